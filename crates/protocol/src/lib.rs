@@ -24,3 +24,4 @@ pub use io::{Input, LinkId, Machine, Output};
 pub use node::Node;
 pub use settings::{Role, Settings, Stored};
 pub use time::{Now, Time};
+pub use transfer::lag;

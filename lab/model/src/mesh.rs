@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use crate::peer::{Id, Link, Peer};
 use crate::physics::HANDSHAKE;
 use crate::rules::{
-    ASK_PAUSE, DIAL_PATIENCE, INTRODUCED, LINKS_MIN, ORIGINS_WANTED, PLAYERS_WANTED,
-    SEEDERS_WANTED, SLACK, STARVED_EXTRA, links_max, long_idle, seeders_pause,
+    ASK_PAUSE, DIAL_PATIENCE, INTRODUCED, LINKS_MIN, ORIGINS_WANTED, PLAYER_LINKS_WANTED,
+    PLAYERS_WANTED, SEEDERS_WANTED, SLACK, links_max, long_idle, seeders_pause,
 };
 use crate::swarm::Swarm;
 
@@ -113,12 +113,16 @@ impl Swarm<'_> {
     }
 
     fn wants(&self, peer: &Peer, role: Role) -> usize {
-        let extra = if self.is_starved(peer) { STARVED_EXTRA } else { 0 };
         let (wanted, has) = match (role, peer.is_hungry()) {
             (Role::Seeder, false) if peer.role != Role::Seeder => return 0,
             (Role::Seeder, _) if self.clock.end() <= peer.pace.seeders_at => return 0,
             (Role::Seeder, _) => (SEEDERS_WANTED, peer.count(role, true)),
-            (_, true) => (PLAYERS_WANTED + extra, peer.count(role, true)),
+            (_, true) if self.is_starved(peer) => (PLAYER_LINKS_WANTED, peer.count(role, true)),
+            (_, true) => {
+                let chosen = peer.count(role, true);
+                let callers = peer.count(role, false) - chosen;
+                (PLAYERS_WANTED.max(PLAYER_LINKS_WANTED.saturating_sub(callers)), chosen)
+            }
             (_, false) => (LINKS_MIN, peer.degree() - peer.count(Role::Origin, false)),
         };
         wanted.saturating_sub(has)

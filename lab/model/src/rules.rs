@@ -1,13 +1,13 @@
 //! The protocol's own figures, under the names that they have in `crates/protocol`.
 //! A change there belongs here too. Times are seconds.
 
-use patchswarm_protocol::Role as Part;
+use patchswarm_protocol::{Role as Part, lag};
 use patchswarm_scenario::Role;
 
 // mesh/dialling.rs
 pub(crate) const SEEDERS_WANTED: usize = 4;
-pub(crate) const PLAYERS_WANTED: usize = 7;
-pub(crate) const STARVED_EXTRA: usize = 4;
+pub(crate) const PLAYERS_WANTED: usize = 6;
+pub(crate) const PLAYER_LINKS_WANTED: usize = 11;
 pub(crate) const LINKS_MIN: usize = 6;
 pub(crate) const ORIGINS_WANTED: usize = 2;
 pub(crate) const DIAL_PATIENCE: f32 = 0.8;
@@ -34,10 +34,6 @@ pub(crate) const OWED_MAX: f32 = 256.0;
 pub(crate) const BATCH: (f32, f32) = (0.12, (4 << 20) as f32);
 pub(crate) const UNFINISHED_MAX: f32 = 16.0;
 pub(crate) const STALL_CUT: f32 = 16.0;
-const SPEED_UP: f32 = 4.0;
-const CAPACITY_USED: f32 = 0.85;
-const URGENCY_POWER: i32 = 12;
-const WEIGHT_MAX: f32 = 4.0;
 
 pub(crate) fn links_max(role: Role) -> usize {
     let part = match role {
@@ -50,15 +46,15 @@ pub(crate) fn links_max(role: Role) -> usize {
 
 /// A neighbour's share of an uplink, from its expected wait and the median of its rivals'.
 pub(crate) fn weight(expected_wait: f32, usual_wait: f32) -> f32 {
-    let urgency = (expected_wait / usual_wait).clamp(0.5, 2.0);
-    urgency.powi(URGENCY_POWER).clamp(1.0 / WEIGHT_MAX, WEIGHT_MAX)
+    lag::share_for(f64::from(expected_wait / usual_wait).min(lag::LAG_MAX)) as f32
 }
 
 /// The whole wait that a player says it expects. It knows its downlink's `capacity`, in blocks a
 /// second, only once it has filled it.
 pub(crate) fn expected_wait(waited: f32, here: f32, missing: f32, capacity: Option<f32>) -> f32 {
-    let hoped = SPEED_UP * (here + 1.0) / waited;
-    waited + missing / capacity.map_or(hoped, |capacity| hoped.min(capacity * CAPACITY_USED))
+    let done = 1.0 - f64::from(missing) / f64::from(here + missing + 1.0);
+    let rest_at_best = capacity.map_or(0.0, |capacity| missing / capacity);
+    lag::expected_wait(waited.into(), done, rest_at_best.into()) as f32
 }
 
 pub(crate) fn long_idle(interval: f32) -> f32 {

@@ -15,8 +15,10 @@ use crate::{Event, Output, Role, Time};
 /// best relays.
 const SEEDERS_WANTED: usize = 4;
 
-/// Players that a downloading peer dials. As many again dial it.
-const PLAYERS_WANTED: usize = 7;
+/// Players that a downloading peer dials. As many again dial it, unless it is among the last to
+/// come, so it dials more until it has the second number in all.
+const PLAYERS_WANTED: usize = 6;
+pub(super) const PLAYER_LINKS_WANTED: usize = 11;
 
 /// Links that a peer with the whole patch keeps up, so that keys and proofs still reach it.
 pub(super) const LINKS_MIN: usize = 6;
@@ -187,9 +189,13 @@ impl Mesh {
         // Only the links that we chose count towards downloading: attackers can fill the rest.
         let players = match needs {
             Needs { starved: true, .. } => {
-                (PLAYERS_WANTED + 4).saturating_sub(count(Role::Player, true))
+                PLAYER_LINKS_WANTED.saturating_sub(count(Role::Player, true))
             }
-            Needs { blocks: true, .. } => PLAYERS_WANTED.saturating_sub(count(Role::Player, true)),
+            Needs { blocks: true, .. } => {
+                let in_all = PLAYER_LINKS_WANTED + self.extra_links;
+                let chosen = PLAYERS_WANTED.saturating_sub(count(Role::Player, true));
+                chosen.max(in_all.saturating_sub(count(Role::Player, false)))
+            }
             _ => LINKS_MIN.saturating_sub(count(Role::Player, false) + count(Role::Seeder, false)),
         };
         let wants_seeders = cx.role == Role::Seeder || needs.blocks;

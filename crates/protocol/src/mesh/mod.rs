@@ -37,6 +37,8 @@ pub(crate) struct Mesh {
     pub(crate) departed: Vec<LinkId>,
     evictions: Allowance,
     rewired_at: Time,
+    /// Links beyond the usual, for a player with a fast uplink.
+    extra_links: usize,
 }
 
 /// What the other parts need to know of a neighbour.
@@ -93,6 +95,7 @@ impl Mesh {
             departed: Vec::new(),
             evictions: Allowance::default(),
             rewired_at: cx.now,
+            extra_links: 0,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::dialling::LINKS_MIN;
+use super::dialling::{LINKS_MIN, PLAYER_LINKS_WANTED};
 use super::{Link, Mesh};
 use crate::context::Context;
 use crate::wire::Farewell;
@@ -11,11 +11,16 @@ use crate::{LinkId, Role};
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 const SLACK: Duration = Duration::from_secs(2);
 
+/// Neighbours wanted for each time that a player uploads what it has downloaded.
+const TAKERS_PER_COPY: f64 = 5.0;
+
 /// What the node lacks, which decides how hard the mesh looks for new neighbours.
 #[derive(Clone, Copy)]
 pub(crate) struct Needs {
     /// It is downloading.
     pub(crate) blocks: bool,
+    /// The blocks that it has uploaded for each that it got.
+    pub(crate) amplification: f64,
     /// It is downloading, and nothing has come for a while.
     pub(crate) starved: bool,
     /// Its direct links bring so little that it takes blocks through relays too.
@@ -27,7 +32,8 @@ pub(crate) struct Needs {
 }
 
 impl Role {
-    /// The most neighbours that a peer keeps. A source's uplink is worth some thirty players'.
+    /// The most neighbours that a peer keeps. A source's uplink is worth some thirty players'. A
+    /// player whose uplink proves to be worth many may keep up to twice as many.
     pub const fn links_max(self) -> usize {
         match self {
             Self::Origin => 256,
@@ -39,6 +45,7 @@ impl Role {
 
 impl Mesh {
     pub(crate) fn rewire(&mut self, cx: &mut Context, needs: Needs) {
+        self.extra_links = self.extra_links.max(extra_links(needs.amplification));
         let dead = |link: &Link| match link.role {
             Some(_) => cx.now - link.heard_at > cx.interval * 5 / 2 + SLACK,
             None => cx.now - link.opened_at > SLACK * 2,
@@ -58,7 +65,8 @@ impl Mesh {
         }
         self.rewired_at = cx.now;
         let spent = |link: &Link| match needs.blocks {
-            true => link.dialled && cx.now - link.gave_at > idle,
+            true if needs.starved => link.dialled && cx.now - link.gave_at > idle,
+            true => link.dialled && cx.now - link.gave_at.max(link.took_at) > idle,
             // Two peers that both have everything only take up each other's room.
             false => cx.role == Role::Player && link.whole && cx.now - link.gave_at > idle,
         };
@@ -71,7 +79,7 @@ impl Mesh {
     /// Whether the new link may stay, perhaps at another's cost. A link that we chose is never
     /// given up for one that we did not, so dialling us is no way to surround us.
     pub(super) fn make_room(&mut self, cx: &mut Context, new: LinkId, role: Role) -> bool {
-        let max = cx.role.links_max();
+        let max = cx.role.links_max() + self.extra_links;
         if self.admitted().count() < max {
             return true;
         }
@@ -98,6 +106,14 @@ impl Mesh {
         }
         evict
     }
+}
+
+/// A neighbour can take each of our blocks only once, and has most of them from elsewhere. So an
+/// uplink that is many times as fast as the download needs more takers to stay full. The transport
+/// has room for twice the usual number.
+fn extra_links(amplification: f64) -> usize {
+    let takers = (amplification * TAKERS_PER_COPY) as usize;
+    takers.saturating_sub(PLAYER_LINKS_WANTED).min(Role::Player.links_max())
 }
 
 /// A link this long without a block is of no use. On a slow uplink a good one waits for several

@@ -132,7 +132,10 @@ impl Node {
         match (asked, useless) {
             (false, _) => cx.blame(link, Fault::Flood),
             (true, true) => self.download.useless(cx, link),
-            (true, false) => self.mesh.gave(cx, link),
+            (true, false) => {
+                self.mesh.gave(cx, link);
+                self.upload.offers.gave(cx, neighbour.peer);
+            }
         }
     }
 

@@ -153,7 +153,7 @@ impl Node {
             Input::Message(link, message) => self.on_message(link, message),
             Input::Garbage(link) => cx.blame(link, Fault::Garbage),
             Input::BlockLeft(link) => {
-                self.upload.block_left(cx, link);
+                self.upload.block_left(cx, link, &self.inventory);
                 self.mesh.took(cx, link);
             }
             Input::Closed(link) => self.mesh.closed(cx, link),

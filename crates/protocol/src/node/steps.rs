@@ -146,6 +146,7 @@ impl Node {
         let unstamped = cx.now - self.timers.stamped > cx.interval * 5 / 4;
         Needs {
             blocks,
+            amplification: self.upload.offers.amplification(),
             starved: blocks && cx.now - self.download.fed_at > cx.interval * 2,
             relays: self.download.needs_relays(cx),
             stranded: self.seals.is_stranded() || cx.now - self.timers.stamped > cx.interval * 3,
@@ -174,6 +175,7 @@ impl Node {
         };
         let waited = self.waited_before + (cx.now - self.started_at);
         let expected_wait = self.download.expected_wait(cx, waited, &self.inventory);
+        let expected_wait = expected_wait.min(self.upload.offers.claim_max());
         Status {
             wall_ms: cx.wall_ms,
             distance: self.routes.distance(cx),

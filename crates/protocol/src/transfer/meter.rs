@@ -11,21 +11,32 @@ const SAMPLE: (Duration, u32) = (Duration::from_millis(250), 4);
 /// A link is as fast as it was a moment ago, even if there has been nothing to send since.
 const SAMPLES_KEPT: usize = 16;
 
-#[derive(Default)]
 pub(super) struct Meter {
+    span: Duration,
     since: Option<Time>,
     blocks: u32,
     samples: VecDeque<f64>,
     best: f64,
 }
 
+impl Default for Meter {
+    fn default() -> Self {
+        Self::over(SAMPLE.0)
+    }
+}
+
 impl Meter {
+    /// With samples that last at least for `span`.
+    pub(super) fn over(span: Duration) -> Self {
+        Self { span, since: None, blocks: 0, samples: VecDeque::new(), best: 0.0 }
+    }
+
     pub(super) fn count(&mut self, now: Time) {
         let Some(since) = self.since else { return self.since = Some(now) };
         self.blocks += 1;
-        let rate = f64::from(self.blocks) / (now - since).max(SAMPLE.0).as_secs_f64();
+        let rate = f64::from(self.blocks) / (now - since).max(self.span).as_secs_f64();
         self.best = self.best.max(rate);
-        if now - since >= SAMPLE.0 && self.blocks >= SAMPLE.1 {
+        if now - since >= self.span && self.blocks >= SAMPLE.1 {
             if self.samples.len() == SAMPLES_KEPT {
                 self.samples.pop_front();
             }

@@ -1,11 +1,13 @@
 //! Moving blocks: what we hold, what we ask for, what we serve, and the gates in between.
 
+mod accounts;
 mod announce;
 mod download;
 mod first_copy;
 mod gate;
 mod hash_gate;
 mod inventory;
+pub mod lag;
 mod mac_gate;
 mod meter;
 mod offers;

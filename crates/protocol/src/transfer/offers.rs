@@ -6,8 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use patchswarm_trust::PeerId;
+
 use super::FULL;
+use super::accounts::Accounts;
 use super::first_copy::FirstCopy;
+use super::lag::{self, LAG_MAX};
 use super::meter::Meter;
 use super::warm::Warm;
 use crate::context::Context;
@@ -29,10 +33,8 @@ pub(super) const OFFERS_MAX: usize = 4;
 /// many blocks on our uplink, only pins our memory.
 const STALL_MAX: (Duration, u32) = (Duration::from_secs(5), 64);
 
-/// A neighbour's share grows with this power of its expected wait over the usual one, so that one
-/// 6% behind gets about twice as much. The wait is its own word, so the share is bounded.
-const URGENCY_POWER: i32 = 12;
-const WEIGHT_MAX: f64 = 4.0;
+/// Whatever a neighbour says and does, its turn comes round.
+const SHARE_MIN: f64 = 1.0 / 256.0;
 
 pub(crate) struct Offers {
     takers: BTreeMap<LinkId, Taker>,
@@ -41,13 +43,15 @@ pub(crate) struct Offers {
     meter: Meter,
     /// Smoothed, from an offer to a prompt request.
     round_trip: Duration,
-    usual_wait: f64,
+    accounts: Accounts,
+    /// The median of the waits that hungry neighbours expect.
+    usual_wait: Option<Duration>,
     /// The turn of the neighbour that was served last.
     turn: f64,
 }
 
-#[derive(Default)]
 struct Taker {
+    peer: PeerId,
     whole: bool,
     /// The size and time of each offer that it has not taken up, oldest first.
     offers: VecDeque<(u8, Time)>,
@@ -57,12 +61,36 @@ struct Taker {
     appetite: u32,
     /// When each block that has not left was asked for, oldest first.
     queued: VecDeque<Time>,
-    expected_wait_ms: u32,
-    /// Grows with each block served, the more slowly the greater its share. The lowest goes next.
-    turn: f64,
+    expected_wait: Option<Duration>,
+    /// Of our uplink, where 1 is the usual.
+    share: f64,
+    /// Its turn when it was last made an offer, and the blocks that it has had since.
+    last_turn: f64,
+    served: u32,
 }
 
 impl Taker {
+    fn new(peer: PeerId, turn: f64) -> Self {
+        Self {
+            peer,
+            whole: false,
+            offers: VecDeque::new(),
+            prompt: false,
+            appetite: 1,
+            queued: VecDeque::new(),
+            expected_wait: None,
+            share: 1.0,
+            last_turn: turn,
+            served: 0,
+        }
+    }
+
+    /// Grows with each block served, the more slowly the greater its share. The lowest goes next.
+    /// The share is today's, so one that falls behind need not sit out a wait that it no longer owes.
+    fn turn(&self) -> f64 {
+        self.last_turn + f64::from(self.served) / self.share
+    }
+
     fn has_waited(&self, now: Time, span: Duration) -> bool {
         self.queued.front().is_some_and(|&asked_at| now - asked_at > span)
     }
@@ -76,13 +104,14 @@ impl Offers {
             warm: Warm::default(),
             meter: Meter::default(),
             round_trip: Duration::from_millis(50),
-            usual_wait: 1.0,
+            accounts: Accounts::default(),
+            usual_wait: None,
             turn: 0.0,
         }
     }
 
-    pub(crate) fn linked(&mut self, link: LinkId) {
-        self.takers.insert(link, Taker { appetite: 1, turn: self.turn, ..Taker::default() });
+    pub(crate) fn linked(&mut self, link: LinkId, peer: PeerId) {
+        self.takers.insert(link, Taker::new(peer, self.turn));
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -94,7 +123,23 @@ impl Offers {
     }
 
     pub(crate) fn set_expected_wait(&mut self, link: LinkId, wait_ms: u32) {
-        self.takers.entry(link).and_modify(|taker| taker.expected_wait_ms = wait_ms);
+        let wait = (wait_ms > 0).then(|| Duration::from_millis(wait_ms.into()));
+        self.takers.entry(link).and_modify(|taker| taker.expected_wait = wait);
+    }
+
+    /// The longest wait that it is any use for us to claim.
+    pub(crate) fn claim_max(&self) -> Duration {
+        self.usual_wait.map_or(Duration::MAX, |usual| usual.mul_f64(LAG_MAX))
+    }
+
+    /// This peer has sent us a block that we asked for, and could use.
+    pub(crate) fn gave(&mut self, cx: &Context, peer: PeerId) {
+        self.accounts.gave(cx.now, peer);
+    }
+
+    /// How many blocks we have uploaded for each that we got.
+    pub(crate) fn amplification(&self) -> f64 {
+        self.accounts.amplification()
     }
 
     /// How many blocks the uplink carries in `span`, as far as we have seen.
@@ -118,10 +163,13 @@ impl Offers {
         true
     }
 
-    pub(super) fn block_left(&mut self, cx: &Context, link: LinkId) {
+    /// Only a block that `can_be_repaid` goes on the neighbour's account.
+    pub(super) fn block_left(&mut self, cx: &Context, link: LinkId, can_be_repaid: bool) {
         let Some(taker) = self.takers.get_mut(&link) else { return };
-        let urgency = f64::from(taker.expected_wait_ms) / self.usual_wait;
-        taker.turn += 1.0 / urgency.powi(URGENCY_POWER).clamp(1.0 / WEIGHT_MAX, WEIGHT_MAX);
+        if can_be_repaid {
+            self.accounts.took(cx.now, taker.peer);
+        }
+        taker.served += 1;
         taker.queued.pop_front();
         self.meter.count(cx.now);
     }
@@ -139,11 +187,21 @@ impl Offers {
                 cx.blame(link, Fault::Stalled);
             }
         }
+        self.set_shares(cx);
+    }
+
+    fn set_shares(&mut self, cx: &Context) {
         let hungry = self.takers.values().filter(|taker| !taker.whole);
-        let mut waits: Vec<u32> = hungry.map(|taker| taker.expected_wait_ms).collect();
-        if !waits.is_empty() {
-            let middle = waits.len() / 2;
-            self.usual_wait = f64::from(*waits.select_nth_unstable(middle).1).max(1.0);
+        let mut waits: Vec<Duration> = hungry.filter_map(|taker| taker.expected_wait).collect();
+        let middle = waits.len() / 2;
+        self.usual_wait = (!waits.is_empty()).then(|| *waits.select_nth_unstable(middle).1);
+        // A newcomer has nothing to give until its first key.
+        let grace = self.blocks_in(cx.interval / 2);
+        for taker in self.takers.values_mut() {
+            let waits = taker.expected_wait.zip(self.usual_wait);
+            let lag = waits.map_or(0.0, |(wait, usual)| wait.div_duration_f64(usual));
+            let share = lag::share_for(lag) * self.accounts.standing(&taker.peer, grace);
+            taker.share = share.max(SHARE_MIN);
         }
     }
 
@@ -174,13 +232,14 @@ impl Offers {
                 .takers
                 .iter_mut()
                 .filter(|(_, taker)| is_moving(taker) && may_hold_another(taker));
-            let turn = |link: LinkId, taker: &Taker| taker.turn - self.warm.head_start(link);
+            let turn = |link: LinkId, taker: &Taker| taker.turn() - self.warm.head_start(link);
             let next = waiting.min_by(|(a_link, a), (b_link, b)| {
                 order(a).cmp(&order(b)).then(turn(**a_link, a).total_cmp(&turn(**b_link, b)))
             });
             let Some((&link, taker)) = next else { return };
             // Time spent not asking earns a short head start, not a monopoly.
-            taker.turn = taker.turn.max(self.turn - f64::from(batch));
+            taker.last_turn = taker.turn().max(self.turn - f64::from(batch));
+            taker.served = 0;
             if order(taker) == (0, false) {
                 self.turn = self.turn.max(turn(link, taker));
             }

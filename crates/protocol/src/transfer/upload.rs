@@ -37,7 +37,7 @@ impl Upload {
     }
 
     pub(crate) fn linked(&mut self, link: LinkId, peer: PeerId) {
-        self.offers.linked(link);
+        self.offers.linked(link, peer);
         self.outlets.insert(link, Outlet { peer, loaded: 0, sent: 0 });
     }
 
@@ -70,11 +70,11 @@ impl Upload {
         }
     }
 
-    pub(crate) fn block_left(&mut self, cx: &Context, link: LinkId) {
+    pub(crate) fn block_left(&mut self, cx: &Context, link: LinkId, inventory: &Inventory) {
         if let Some(outlet) = self.outlets.get_mut(&link).filter(|outlet| outlet.sent > 0) {
             outlet.loaded -= 1;
             outlet.sent -= 1;
-            self.offers.block_left(cx, link);
+            self.offers.block_left(cx, link, !cx.is_source() && !inventory.is_complete());
         }
     }
 

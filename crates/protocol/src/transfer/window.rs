@@ -26,6 +26,8 @@ pub(super) struct Window {
     /// The latest reports, newest first.
     queues: [Duration; 3],
     meter: Meter,
+    /// Blocks that share the downlink end in bursts, so its capacity is timed over longer spans.
+    sustained: Meter,
     /// Blocks a second, when the downlink was last found full.
     capacity: Option<f64>,
 }
@@ -39,6 +41,7 @@ impl Window {
             reported_at: None,
             queues: Default::default(),
             meter: Meter::default(),
+            sustained: Meter::over(HORIZON),
             capacity: None,
         }
     }
@@ -49,7 +52,7 @@ impl Window {
 
     /// The most blocks a second that the downlink carries, if it has ever been full.
     pub(super) fn capacity(&self) -> Option<f64> {
-        self.capacity.map(|capacity| capacity.max(self.meter.rate()).max(1.0))
+        self.capacity.map(|capacity| capacity.max(self.sustained.rate()).max(1.0))
     }
 
     pub(super) fn held_back(&mut self) {
@@ -58,6 +61,7 @@ impl Window {
 
     pub(super) fn arrived(&mut self, now: Time) {
         self.meter.count(now);
+        self.sustained.count(now);
         let reports = self.reported_at.is_some_and(|at| now - at < HORIZON);
         if self.limiting && (self.opening || !reports) {
             self.resize(self.blocks + 1.0);
@@ -74,7 +78,7 @@ impl Window {
         // A few percent a report, in proportion to how far the queue is from its target.
         if load > 1.0 {
             self.opening = false;
-            self.capacity = Some(self.meter.rate());
+            self.capacity = Some(self.sustained.rate());
             self.resize(self.blocks * (1.0 - 0.04 * (load - 1.0).min(3.0)));
         } else if self.limiting {
             self.resize(self.blocks * (1.0 + 0.06 * (1.0 - load)));

@@ -14,7 +14,7 @@ use super::offers::OFFERS_MAX;
 use super::supplier::{Promise, Supplier, TRUST_START};
 use super::warm::Hint;
 use super::window::Window;
-use super::{FULL, Inventory};
+use super::{FULL, Inventory, lag};
 use crate::context::Context;
 use crate::mesh::Neighbour;
 use crate::{Fault, LinkId, Role, Time};
@@ -23,11 +23,6 @@ use relays::DirectSupply;
 /// A promise older than this is trickling in, so it no longer takes up the window, and its sender
 /// is asked for less. Otherwise a few slow senders could hold the whole downlink.
 const TRICKLE: Duration = Duration::from_secs(1);
-
-/// The rest of a download is expected to come this much faster than its start, but at no more
-/// than this share of the downlink's best rate. See [`Download::expected_wait`].
-const SPEED_UP: f64 = 4.0;
-const CAPACITY_USED: f64 = 0.85;
 
 /// A good block wears off one demerit, and the link is cut at [`DEMERITS_MAX`].
 const USELESS: u32 = 12;
@@ -126,9 +121,6 @@ impl Download {
     }
 
     /// The whole wait to expect, having `waited` so far. Senders even this out among neighbours.
-    ///
-    /// It assumes that the rest comes faster, if the downlink allows. That favours those
-    /// who came first: newcomers make up for it once those are done and only upload.
     pub(crate) fn expected_wait(
         &self,
         cx: &Context,
@@ -136,11 +128,11 @@ impl Download {
         inventory: &Inventory,
     ) -> Duration {
         let missing = f64::from(inventory.missing().0);
-        let here = f64::from(cx.generations()) * f64::from(FULL) - missing;
-        let hoped = SPEED_UP * (here + 1.0) / waited.as_secs_f64().max(0.001);
-        let rate =
-            self.window.capacity().map_or(hoped, |capacity| hoped.min(capacity * CAPACITY_USED));
-        waited + Duration::from_secs_f64((missing / rate).min(1e9))
+        let all = f64::from(cx.generations()) * f64::from(FULL);
+        let done = 1.0 - missing / (all + 1.0);
+        let rest_at_best = self.window.capacity().map_or(0.0, |capacity| missing / capacity);
+        let wait = lag::expected_wait(waited.as_secs_f64(), done, rest_at_best);
+        Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
     }
 
     /// Neighbours that say they can judge a block of this generation, the most reliable first.
