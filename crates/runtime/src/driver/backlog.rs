@@ -1,9 +1,11 @@
-//! Lets seals overtake an origin's other inputs.
+//! The order in which an origin that is behind takes its inputs.
 //!
 //! Just after a key, requests for pages and any proofs come faster than the loop takes them. They
-//! can wait a second. A stamp that is late costs everyone below that link a whole interval.
+//! can wait a second. A stamp that is late costs everyone below that link a whole interval, and a
+//! late suspect or notice breaks the deadline for an expulsion, so those never wait. For the rest
+//! the links take turns: a newcomer's greeting waits for one input of each, however much they sent.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, LinkId};
@@ -17,9 +19,12 @@ const INPUT_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    waiting: VecDeque<(Input, usize)>,
+    /// Oldest first, each with its cost. Inputs that are about no link share a queue.
+    waiting: BTreeMap<Option<LinkId>, VecDeque<(Input, usize)>>,
+    /// The keys of `waiting`, in the order of their turns.
+    turns: VecDeque<Option<LinkId>>,
     bytes: usize,
-    /// Links whose hello is waiting. A seal that overtook it would be ignored.
+    /// Links whose hello is waiting. A message that overtook it would be ignored.
     greeting: BTreeSet<LinkId>,
 }
 
@@ -31,24 +36,50 @@ impl Backlog {
     /// Hands back an input that should not wait.
     pub(super) fn push(&mut self, input: Input, frame_len: usize) -> Option<Input> {
         match input {
-            Input::Message(link, Message::Seal(_)) if !self.greeting.contains(&link) => {
+            Input::Message(link, Message::Seal(_) | Message::Suspect(_) | Message::Notice(_))
+                if !self.greeting.contains(&link) =>
+            {
                 return Some(input);
             }
             Input::Message(link, Message::Hello(_)) => _ = self.greeting.insert(link),
             _ => {}
         }
+        let link = link_of(&input);
+        let queue = self.waiting.entry(link).or_insert_with(|| {
+            self.turns.push_back(link);
+            VecDeque::new()
+        });
+        queue.push_back((input, INPUT_BYTES + frame_len));
         self.bytes += INPUT_BYTES + frame_len;
-        self.waiting.push_back((input, INPUT_BYTES + frame_len));
         None
     }
 
     pub(super) fn pop(&mut self) -> Option<Input> {
-        let (input, bytes) = self.waiting.pop_front()?;
+        let link = self.turns.pop_front()?;
+        let queue = self.waiting.get_mut(&link)?;
+        let (input, bytes) = queue.pop_front()?;
+        if queue.is_empty() {
+            self.waiting.remove(&link);
+        } else {
+            self.turns.push_back(link);
+        }
         self.bytes -= bytes;
         if let Input::Message(link, Message::Hello(_)) = &input {
             self.greeting.remove(link);
         }
         Some(input)
+    }
+}
+
+fn link_of(input: &Input) -> Option<LinkId> {
+    match *input {
+        Input::Linked { link, .. }
+        | Input::Message(link, _)
+        | Input::Garbage(link)
+        | Input::BlockLeft(link)
+        | Input::Closed(link)
+        | Input::Relayed(link, _) => Some(link),
+        _ => None,
     }
 }
 
@@ -71,5 +102,18 @@ mod tests {
         assert!(matches!(backlog.pop(), Some(Input::Message(_, Message::Hello(_)))));
         assert!(backlog.push(seal(1), 0).is_some());
         assert!(backlog.pop().is_some() && backlog.has_room());
+    }
+
+    #[test]
+    fn a_flood_holds_up_only_its_own_link() {
+        let mut backlog = Backlog::default();
+        for (link, from) in [(1, 0), (1, 1), (1, 2), (2, 3), (2, 4)] {
+            backlog.push(Input::Message(LinkId(link), Message::AskConvicted(from)), 0);
+        }
+        let order = std::iter::from_fn(|| match backlog.pop()? {
+            Input::Message(_, Message::AskConvicted(from)) => Some(from),
+            _ => None,
+        });
+        assert_eq!(order.collect::<Vec<_>>(), [0, 3, 1, 4, 2]);
     }
 }
