@@ -11,6 +11,7 @@ pub mod lag;
 mod mac_gate;
 mod meter;
 mod offers;
+mod outflow;
 mod partial;
 mod picker;
 mod supplier;

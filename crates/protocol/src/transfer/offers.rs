@@ -13,6 +13,7 @@ use super::accounts::Accounts;
 use super::first_copy::FirstCopy;
 use super::lag::{self, LAG_MAX};
 use super::meter::Meter;
+use super::outflow::Outflow;
 use super::warm::Warm;
 use crate::context::Context;
 use crate::wire::Message;
@@ -41,6 +42,7 @@ pub(crate) struct Offers {
     pub(super) first_copy: FirstCopy,
     pub(super) warm: Warm,
     meter: Meter,
+    outflow: Outflow,
     /// Smoothed, from an offer to a prompt request.
     round_trip: Duration,
     accounts: Accounts,
@@ -103,6 +105,7 @@ impl Offers {
             first_copy: FirstCopy::new(cx),
             warm: Warm::default(),
             meter: Meter::default(),
+            outflow: Outflow::default(),
             round_trip: Duration::from_millis(50),
             accounts: Accounts::default(),
             usual_wait: None,
@@ -170,7 +173,9 @@ impl Offers {
             self.accounts.took(cx.now, taker.peer);
         }
         taker.served += 1;
-        taker.queued.pop_front();
+        if let Some(asked_at) = taker.queued.pop_front() {
+            self.outflow.left(cx.now, asked_at);
+        }
         self.meter.count(cx.now);
     }
 
@@ -215,8 +220,6 @@ impl Offers {
             taker.queued.len() as u32
                 + taker.offers.iter().filter(is_fresh).count() as u32 * taker.appetite.min(batch)
         };
-        // Blocks that should have left by now are held up by their taker, not by our uplink, and
-        // must not keep the others waiting.
         let due = (BACKLOG + self.round_trip + self.meter.block_time()) * 2;
         let is_moving = |taker: &Taker| !taker.whole && !taker.has_waited(now, due);
         let may_hold_another = |taker: &Taker| match taker.offers.front() {
@@ -224,8 +227,14 @@ impl Offers {
             None => true,
         };
 
-        let mut promised: u32 =
-            self.takers.values().filter(|taker| is_moving(taker)).map(load).sum();
+        // Late blocks that their taker holds up must not keep the others waiting.
+        let in_line = |taker: &&Taker| {
+            is_moving(taker) || taker.queued.front().is_some_and(|&at| !self.outflow.has_passed(at))
+        };
+        let in_line = self.takers.values().filter(in_line);
+        let oldest = in_line.clone().filter_map(|taker| taker.queued.front().copied()).min();
+        let mut promised: u32 = in_line.map(load).sum();
+        let backlog = backlog + batch * oldest.map_or(0, |at| self.outflow.trials(now, at, due));
         while promised < backlog {
             let order = |taker: &Taker| (taker.offers.len(), load(taker) > batch);
             let waiting = self

@@ -9,6 +9,7 @@ mod every_block_is_judged;
 mod false_suspects;
 mod freshness;
 mod hash_gate;
+mod late_uplink;
 mod limits;
 mod only_proofs_expel;
 mod relays;
