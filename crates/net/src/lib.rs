@@ -24,6 +24,7 @@ mod outbox;
 mod pacer;
 mod rate;
 mod shunned;
+mod stopwatch;
 mod uplink;
 mod window;
 pub mod wire;
