@@ -10,7 +10,7 @@ use patchswarm_trust::{PeerId, Proof};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::caller::Caller;
-use crate::load::{ACCUSING, BATCH_GAP, RELAYS, VICTIMS};
+use crate::load::{ACCUSING, BATCH_GAP, RELAYS, ROUND_TRIP_MIN, VICTIMS};
 use crate::tally::Tally;
 
 /// Proofs that a peer asks of one neighbour at once.
@@ -49,6 +49,8 @@ pub(crate) struct Evidence {
     listed: BTreeSet<PeerId>,
     /// Those, and the ones that it has a proof for.
     shut_out: BTreeSet<PeerId>,
+    /// What the origin has asked for, and when.
+    asked: VecDeque<(PeerId, Instant)>,
     wanted: VecDeque<PeerId>,
     owed: usize,
 }
@@ -64,8 +66,13 @@ impl Evidence {
         self.docket = Some(docket.clone());
     }
 
-    pub(crate) fn tick(&mut self, caller: &Caller) {
+    pub(crate) fn tick(&mut self, caller: &Caller, tally: &Tally) {
         let Some(docket) = &self.docket else { return };
+        let due = self.asked.partition_point(|(_, at)| at.elapsed() >= ROUND_TRIP_MIN);
+        for proof in self.asked.drain(..due).filter_map(|(it, _)| docket.proofs.get(&it)) {
+            caller.send(&Message::Proof(Box::new(proof.clone())));
+            tally.note(|phase| phase.proofs_given += 1);
+        }
         let own = &docket.known[self.relay];
         let step = (own.len() as f64 * BATCH_GAP.div_duration_f64(ACCUSING)).ceil() as usize;
         let news =
@@ -82,15 +89,12 @@ impl Evidence {
         }
     }
 
-    pub(crate) fn hear(&mut self, caller: &Caller, message: Message, tally: &Tally) {
+    pub(crate) fn hear(&mut self, message: Message, tally: &Tally) {
         let Some(docket) = &self.docket else { return };
         let before = self.shut_out.len();
         match message {
             Message::AskProofs(culprits) => {
-                for proof in culprits.iter().filter_map(|culprit| docket.proofs.get(culprit)) {
-                    caller.send(&Message::Proof(Box::new(proof.clone())));
-                    tally.note(|phase| phase.proofs_given += 1);
-                }
+                self.asked.extend(culprits.into_iter().map(|culprit| (culprit, Instant::now())));
             }
             Message::Convicted(culprits) => {
                 let news = culprits.into_iter().filter(|culprit| !self.shut_out.contains(culprit));

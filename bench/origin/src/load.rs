@@ -39,5 +39,9 @@ pub(crate) const VICTIMS: usize = 24;
 /// The same key shows every culprit up, and the proofs reach the relays within this long of it.
 pub(crate) const ACCUSING: Duration = Duration::from_secs(1);
 
+/// Loopback has no delay, which would hide too small a window on proofs. So a relay hands one over
+/// with its first batch after this long: 50 to 150 ms after it was asked.
+pub(crate) const ROUND_TRIP_MIN: Duration = Duration::from_millis(50);
+
 /// Peers that lose their route all dial at once. This many overfill an origin's places.
 pub(crate) const STAMPEDE: usize = 1000;

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use serde_json::json;
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 
 use crate::caller::Caller;
@@ -44,7 +45,10 @@ struct Args {
     /// The cores that the origin may use, as `taskset -c` takes them
     #[arg(long, value_name = "LIST", default_value = "0-7")]
     cores: String,
-    /// Threads for the generator
+    /// A folder on a real disk for the origin's proofs [default: beside the patch, in TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Threads for the generator's relays, and as many for its newcomers
     #[arg(long, value_name = "N", default_value_t = 4)]
     threads: usize,
     /// Pass on each follower's request for pages by itself, to see what batching saves
@@ -60,14 +64,23 @@ fn main() -> Result<ExitCode> {
     let folder = tempfile::tempdir()?;
     let beside = std::env::current_exe()?.with_file_name("patchswarm");
     let program = fs::canonicalize(args.program.as_ref().unwrap_or(&beside))?;
-    let launcher = Launcher { program, folder: folder.path().into(), cores: args.cores.clone() };
+    let state = tempfile::tempdir_in(args.state.as_deref().unwrap_or(folder.path()))?;
+    let launcher = Launcher {
+        program,
+        folder: folder.path().into(),
+        state: fs::canonicalize(&state)?,
+        cores: args.cores.clone(),
+    };
     let stage = Arc::new(Stage::publish(folder.path())?);
     let docket = Arc::new(Docket::new(stage.proofs()?));
 
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    let runtime = runtime.worker_threads(args.threads).enable_all().build()?;
-    let phases = runtime.block_on(run(&launcher, stage, docket, !args.unbatched))?;
-    runtime.shutdown_background();
+    // Apart, or a stamp would wait for the newcomers' own half of their handshakes.
+    let runtime = || Builder::new_multi_thread().worker_threads(args.threads).enable_all().build();
+    let (newcomers, relays) = (runtime()?, runtime()?);
+    let phases =
+        newcomers.block_on(run(&launcher, relays.handle(), stage, docket, !args.unbatched))?;
+    newcomers.shutdown_background();
+    relays.shutdown_background();
 
     let served = |phase: &Phase| {
         let Phase { stamps, links_lost, unsound, .. } = phase;
@@ -88,6 +101,7 @@ fn main() -> Result<ExitCode> {
 /// Joins, seals and pages go on throughout. Each phase adds its own trouble.
 async fn run(
     launcher: &Launcher,
+    relays: &Handle,
     stage: Arc<Stage>,
     docket: Arc<Docket>,
     batches_asks: bool,
@@ -102,9 +116,10 @@ async fn run(
     let second_crowd = newcomers::crowd(&stage, STAMPEDE).await?;
     let mut origin = launcher.start(&stage)?;
     for number in 0..RELAYS {
-        let caller = Caller::new(&stage, true).await?;
+        let own_stage = stage.clone();
+        let caller = relays.spawn(async move { Caller::new(&own_stage, true).await }).await??;
         let (stage, tally, cue) = (stage.clone(), tally.clone(), cue.subscribe());
-        tokio::spawn(Relay { number, stage, tally, cue, batches_asks }.run(caller));
+        relays.spawn(Relay { number, stage, tally, cue, batches_asks }.run(caller));
     }
     // Seeders are there before the release.
     tokio::time::sleep(INTERVAL / 5).await;

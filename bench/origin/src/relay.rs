@@ -37,6 +37,8 @@ pub(crate) struct Relay {
 /// What lasts as long as one link.
 #[derive(Default)]
 struct Session {
+    /// When it began to dial, until a stamp comes. This alone outlasts a failed dial.
+    waiting_since: Option<Instant>,
     admitted: bool,
     seals: VecDeque<(Digest, Instant)>,
     demand: Option<Demand>,
@@ -51,9 +53,11 @@ impl Relay {
         let mut batches = interval(BATCH_GAP);
         batches.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut evidence = Evidence::new(self.number);
+        let mut session = Session::default();
         loop {
             let starts = self.cue.borrow().origin_starts;
-            let mut session = Session::default();
+            let waiting_since = session.waiting_since.or(Some(Instant::now()));
+            session = Session { waiting_since, ..Session::default() };
             caller.dial();
             while self.cue.borrow().origin_starts == starts {
                 tokio::select! {
@@ -94,7 +98,7 @@ impl Relay {
         if let Some(demand) = &mut session.demand {
             demand.ask(caller, self.batches_asks, &self.tally);
         }
-        evidence.tick(caller);
+        evidence.tick(caller, &self.tally);
         if session.status_at.is_none_or(|at| now - at >= INTERVAL) {
             session.status_at = Some(now);
             caller.send(&Message::Status(status()));
@@ -126,7 +130,7 @@ impl Relay {
                     demand.received(pages, &self.stage.manifest, &self.tally);
                 }
             }
-            other => evidence.hear(caller, other, &self.tally),
+            other => evidence.hear(other, &self.tally),
         }
     }
 
@@ -141,6 +145,7 @@ impl Relay {
             phase.stamps.extend(session.seals.drain(..at).map(|_| Duration::MAX));
             phase.stamps.extend(session.seals.pop_front().map(|(_, sent_at)| now - sent_at));
             phase.unsound += u64::from(!sound);
+            phase.first_stamps.extend(session.waiting_since.take().map(|since| now - since));
         });
         let generations = self.stage.manifest.layout().generations();
         session.demand.get_or_insert_with(|| Demand::new(&reply.stamp, generations));

@@ -83,6 +83,7 @@ pub(crate) struct Process(Child);
 pub(crate) struct Launcher {
     pub(crate) program: PathBuf,
     pub(crate) folder: PathBuf,
+    pub(crate) state: PathBuf,
     pub(crate) cores: String,
 }
 
@@ -101,7 +102,7 @@ impl Launcher {
         let mut command = Command::new("taskset");
         command.args(["-c", &self.cores]).arg(&self.program).current_dir(&self.folder);
         command.args(["origin", "patch.manifest", "patch.bin", "--key", "origin.key"]);
-        command.args(["--state", "state", "--listen", &stage.address.to_string()]);
+        command.args(["--listen", &stage.address.to_string(), "--state"]).arg(&self.state);
         let child = command.stdout(Stdio::null()).stderr(File::create(self.log())?).spawn();
         Ok(Process(child.context("cannot run taskset; install util-linux")?))
     }

@@ -16,6 +16,8 @@ pub(crate) struct Tally(Arc<Mutex<Seen>>);
 pub(crate) struct Seen {
     pub(crate) seals: u64,
     pub(crate) stamps: Vec<Duration>,
+    /// For each relay, from its first dial until its first stamp. It sends no seals meanwhile.
+    pub(crate) first_stamps: Vec<Duration>,
     pub(crate) pages_asked: u64,
     pub(crate) pages: Vec<Duration>,
     pub(crate) joins: Vec<Duration>,
@@ -38,6 +40,7 @@ pub(crate) struct Phase {
     seconds: f64,
     seals: u64,
     pub(crate) stamps: Waits,
+    first_stamps: Waits,
     pages_asked: u64,
     pages: Waits,
     joins: Waits,
@@ -84,6 +87,7 @@ impl Tally {
             seconds: took.as_secs_f64().round(),
             seals: seen.seals,
             stamps: Waits::of(seen.stamps),
+            first_stamps: Waits::of(seen.first_stamps),
             pages_asked: seen.pages_asked,
             pages: Waits::of(seen.pages),
             joins: Waits::of(seen.joins),
@@ -133,6 +137,9 @@ impl fmt::Display for Phase {
             "  stamps    {} ({} seals, {} links lost)",
             self.stamps, self.seals, self.links_lost
         )?;
+        if self.first_stamps.count > 0 {
+            writeln!(f, "  first     {}", self.first_stamps)?;
+        }
         writeln!(f, "  pages     {} ({} asked for)", self.pages, self.pages_asked)?;
         writeln!(f, "  joins     {} ({} dials failed)", self.joins, self.dials_failed)?;
         if self.proofs_given + self.proofs_taken > 0 {
