@@ -27,6 +27,10 @@ pub(crate) struct Authority {
     next: u32,
     pub(crate) disclose_at: Time,
     expanded: BTreeMap<(ChainId, u32), Arc<MacKey>>,
+    /// By generation: whether a page was asked for since [`Self::upcoming`] last came by.
+    wanted: Vec<bool>,
+    /// How many generations that has come by, over all its rounds.
+    swept: u64,
 }
 
 impl Authority {
@@ -38,6 +42,8 @@ impl Authority {
             next: 1,
             disclose_at: cx.now + cx.interval,
             expanded: BTreeMap::new(),
+            wanted: vec![false; cx.generations() as usize],
+            swept: 0,
         }
     }
 
@@ -103,6 +109,27 @@ impl Authority {
             cx.work(Task::Tag { generation: page.generation, keys });
         }
         indices.map(|index| PageId { index, ..page }).collect()
+    }
+
+    pub(super) fn note_wanted(&mut self, generations: &[u32]) {
+        generations.iter().for_each(|&generation| self.wanted[generation as usize] = true);
+    }
+
+    /// Goes round the generations once an interval, and names the pages that those in demand will
+    /// need after the next key.
+    ///
+    /// Everyone asks just after a key. Pages that were made only then would be a second late, and
+    /// would take every core at the very time when that key's convictions need them.
+    pub(super) fn upcoming(&mut self, cx: &Context) -> Vec<PageId> {
+        let all = u64::from(cx.generations());
+        let due = (cx.now.since_start().div_duration_f64(cx.interval) * all as f64) as u64;
+        let from = std::mem::replace(&mut self.swept, due).max(due.saturating_sub(all));
+        let (chain, index) = (self.chain.id(), self.next + 1);
+        (from..due)
+            .map(|turn| (turn % all) as u32)
+            .filter(|&generation| std::mem::take(&mut self.wanted[generation as usize]))
+            .map(|generation| PageId { chain, index, generation })
+            .collect()
     }
 
     pub(super) fn owns(&self, chain: ChainId) -> bool {

@@ -1,10 +1,13 @@
 //! Tag pages: fetched ahead of their key for ourselves, and cached and relayed for followers.
 
-use std::collections::{BTreeMap, VecDeque};
+mod cache;
+
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 
+use self::cache::Cache;
 use super::authority::PAGE_REACH;
 use super::{Authority, Keyring, Routes};
 use crate::allowance::Allowance;
@@ -18,13 +21,14 @@ const PLAYER_PAGES_MAX: usize = 2048;
 /// A source may be asked for every generation, under this many keys.
 const SOURCE_KEYS_CACHED: usize = 6;
 
+/// An origin holds this many keys' more, because it makes pages before they are asked for.
+const ORIGIN_KEYS_AHEAD: usize = 2;
+
 /// Pages an interval that a player serves to one neighbour even if its uplink is slow or untried.
 const PLAYER_SERVES_MIN: u32 = 96;
 
 pub(crate) struct Pages {
-    cache: BTreeMap<PageId, Page>,
-    /// Oldest first.
-    cached: VecDeque<PageId>,
+    cache: Cache,
     /// Bounds both the cache and what followers may have us ask for.
     capacity: usize,
     asked: BTreeMap<PageId, Asked>,
@@ -59,11 +63,12 @@ pub(crate) struct Upstream<'a> {
 
 impl Pages {
     pub(crate) fn new(cx: &Context) -> Self {
-        let all = if cx.is_source() { cx.generations() as usize * SOURCE_KEYS_CACHED } else { 0 };
+        let all = if cx.is_source() { cx.generations() as usize } else { 0 };
+        let capacity = (all * SOURCE_KEYS_CACHED).max(PLAYER_PAGES_MAX);
+        let ahead = if cx.role == Role::Origin { all * ORIGIN_KEYS_AHEAD } else { 0 };
         Self {
-            cache: BTreeMap::new(),
-            cached: VecDeque::new(),
-            capacity: all.max(PLAYER_PAGES_MAX),
+            cache: Cache::new(capacity + ahead),
+            capacity,
             asked: BTreeMap::new(),
             allowances: BTreeMap::new(),
             asks: BTreeMap::new(),
@@ -84,14 +89,11 @@ impl Pages {
     pub(crate) fn fetch(&mut self, cx: &mut Context, id: PageId, upstream: &mut Upstream) {
         let before = self.asked.get(&id);
         let expected = |asked: &Asked| asked.of.is_none() || cx.now - asked.at < upstream.patience;
-        if self.cache.contains_key(&id) || before.is_some_and(expected) {
+        if self.cache.get(&id).is_some() || before.is_some_and(expected) {
             return;
         }
         if let Some(authority) = upstream.authority.as_mut().filter(|a| a.owns(id.chain)) {
-            for id in authority.tag(cx, id) {
-                self.asked.entry(id).or_default().at = cx.now;
-            }
-            return;
+            return self.make(cx, id, authority);
         }
 
         let tries = before.map_or(0, |asked| asked.tries);
@@ -116,27 +118,58 @@ impl Pages {
         self.asks.entry((link, id.chain, id.index)).or_default().push(id.generation);
     }
 
+    /// An origin makes the pages that will be asked for after its next key, a few at each tick.
+    pub(crate) fn make_ahead(&mut self, cx: &mut Context, authority: &mut Authority) {
+        for id in authority.upcoming(cx) {
+            if self.cache.get(&id).is_none() && !self.asked.contains_key(&id) {
+                self.make(cx, id, authority);
+            }
+        }
+    }
+
+    fn make(&mut self, cx: &mut Context, id: PageId, authority: &mut Authority) {
+        for id in authority.tag(cx, id) {
+            self.asked.entry(id).or_default().at = cx.now;
+        }
+    }
+
     /// A page is a hundred times the size of the request for it, so a player serves no neighbour
     /// more pages than it can upload `blocks` in an interval.
     pub(crate) fn serve(
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        id: PageId,
+        (chain, index): (ChainId, u32),
+        mut generations: Vec<u32>,
         blocks: u32,
         upstream: &mut Upstream,
     ) {
-        if id.generation >= cx.generations() {
+        if generations.iter().any(|&generation| generation >= cx.generations()) {
             return cx.blame(link, Fault::Garbage);
         }
         let allowed =
             if cx.is_source() { self.capacity as u32 / 2 } else { blocks.max(PLAYER_SERVES_MIN) };
-        if !self.allowances.entry(link).or_default().take(cx.now, allowed, cx.interval) {
-            return;
+        let allowance = self.allowances.entry(link).or_default();
+        generations.retain(|_| allowance.take(cx.now, allowed, cx.interval));
+        if let Some(authority) = upstream.authority.as_mut().filter(|a| a.owns(chain)) {
+            authority.note_wanted(&generations);
         }
-        if let Some(page) = self.cache.get(&id) {
-            return self.reply(link, page.signed().clone(), cx.now);
+
+        let cached = self.cache.under(chain, index);
+        let (mut found, mut missing) = (Vec::with_capacity(generations.len()), Vec::new());
+        for generation in generations {
+            match cached.and_then(|pages| pages.get(&generation)) {
+                Some(page) => found.push(page.signed().clone()),
+                None => missing.push(PageId { chain, index, generation }),
+            }
         }
+        if !found.is_empty() {
+            cx.send(link, Message::Pages(found));
+        }
+        missing.into_iter().for_each(|id| self.await_for(cx, link, id, upstream));
+    }
+
+    fn await_for(&mut self, cx: &mut Context, link: LinkId, id: PageId, upstream: &mut Upstream) {
         let ours = upstream.authority.as_ref().is_some_and(|authority| authority.owns(id.chain));
         let near = upstream
             .keyring
@@ -171,20 +204,13 @@ impl Pages {
     pub(crate) fn insert(&mut self, cx: &Context, page: Page) {
         let id = page.id();
         // An origin's pages come a generation at a time. While many more are on the way, each waits
-        // to share a message, unless its follower's next request can be answered sooner.
+        // to share a message.
         let more_to_come = cx.role == Role::Origin && self.asked.len() > LIST_MAX;
         let due_at = if more_to_come { cx.now + batch_gap(cx) } else { cx.now };
         for link in self.asked.remove(&id).map(|asked| asked.waiters).unwrap_or_default() {
             self.reply(link, page.signed().clone(), due_at);
         }
-        if self.cache.insert(id, page).is_none() {
-            self.cached.push_back(id);
-        }
-        if self.cached.len() > self.capacity
-            && let Some(oldest) = self.cached.pop_front()
-        {
-            self.cache.remove(&oldest);
-        }
+        self.cache.insert(page);
     }
 
     /// When what is being held back for a batch must go.

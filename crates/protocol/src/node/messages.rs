@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, Conviction, KeyRelease, Notice, PageId, PeerId, Proof};
+use patchswarm_trust::{Block, ChainId, Conviction, KeyRelease, Notice, PeerId, Proof};
 
 use super::Node;
 use crate::freshness::Upstream;
@@ -57,10 +57,7 @@ impl Node {
             Message::Stamp(reply) => self.on_stamp(link, &reply),
             Message::Key(release) => self.on_key(link, &release),
             Message::AskPages { chain, index, generations } => {
-                self.on_ask_pages(
-                    link,
-                    generations.iter().map(|&generation| PageId { chain, index, generation }),
-                );
+                self.on_ask_pages(link, (chain, index), generations);
             }
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
 
@@ -166,12 +163,12 @@ impl Node {
         }
     }
 
-    fn on_ask_pages(&mut self, link: LinkId, ids: impl Iterator<Item = PageId>) {
+    fn on_ask_pages(&mut self, link: LinkId, key: (ChainId, u32), generations: Vec<u32>) {
         let Self { cx, routes, keyring, authority, .. } = self;
         let blocks = self.upload.offers.blocks_in(cx.interval);
         let patience = self.seals.patience(cx);
         let mut upstream = Upstream { routes, keyring, authority: authority.as_mut(), patience };
-        ids.for_each(|id| self.pages.serve(cx, link, id, blocks, &mut upstream));
+        self.pages.serve(cx, link, key, generations, blocks, &mut upstream);
     }
 
     /// An accusation is only ever a request to look. Nothing follows from it but a proof.

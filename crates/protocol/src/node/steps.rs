@@ -63,6 +63,9 @@ impl Node {
         self.seals.tick(cx, &mut self.routes);
         self.keyring.tick(cx);
         self.pages.tick(cx);
+        if let Some(authority) = &mut self.authority {
+            self.pages.make_ahead(cx, authority);
+        }
         self.download.tick(cx, inventory);
         self.upload.offers.tick(cx);
         self.ledger.tick(cx);

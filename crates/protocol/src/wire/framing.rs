@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, TagPage};
+use serde::Serialize;
 
 use super::Message;
 use crate::transfer::WARM_MAX;
@@ -12,6 +13,9 @@ pub const LIST_MAX: usize = 128;
 
 /// Room for one tag page.
 const PAGE_MAX: usize = 384;
+
+/// The place of [`Message::Pages`] among the messages.
+const PAGES_TAG: u32 = 19;
 
 /// Room for the longest list of the largest entries, which are tag pages.
 const LIST_FRAME_MAX: usize = LIST_MAX * PAGE_MAX;
@@ -63,13 +67,12 @@ impl Message {
 
     /// The frame for this message.
     pub fn encode(&self) -> Bytes {
-        // Sized first: growing the buffer would copy a block's payload again.
-        let frame = Vec::with_capacity(match self {
-            // Measuring these goes through every tag, and an origin sends 200,000 a second.
-            Self::Pages(pages) => (pages.len() + 1) * PAGE_MAX,
-            _ => self.encoded_len(),
-        });
-        postcard::to_extend(self, frame).expect("messages always serialise").into()
+        match self {
+            Self::Pages(pages) => encode_pages(pages),
+            // Sized first: growing the buffer would copy a block's payload again.
+            _ => extend(Vec::with_capacity(self.encoded_len()), self),
+        }
+        .into()
     }
 
     /// The length of [`Message::encode`].
@@ -105,6 +108,47 @@ impl Message {
                     && request.gaps.len() <= GENERATION_BLOCKS
             }
             _ => true,
+        }
+    }
+}
+
+/// The same bytes as postcard's, which writes tags a byte at a time. An origin sends 200,000 pages a
+/// second from the thread that answers seals.
+fn encode_pages(pages: &[TagPage]) -> Vec<u8> {
+    let frame = extend(Vec::with_capacity((pages.len() + 1) * PAGE_MAX), &(PAGES_TAG, pages.len()));
+    pages.iter().fold(frame, |frame, TagPage { id, masked, signature }| {
+        let mut frame = extend(frame, id);
+        frame.extend_from_slice(masked.map(|tag| tag.0).as_flattened());
+        frame.extend_from_slice(&signature.0);
+        frame
+    })
+}
+
+fn extend(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, frame).expect("messages always serialise")
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_coding::Tag;
+    use patchswarm_trust::{ChainId, PageId, Signature};
+
+    use super::*;
+
+    #[test]
+    fn pages_are_encoded_as_postcard_would() {
+        let page = |n: u32| TagPage {
+            id: PageId {
+                chain: ChainId { origin: 1, anchor: [2; 16] },
+                index: n,
+                generation: n * n,
+            },
+            masked: std::array::from_fn(|i| Tag((u64::from(n) << 8 | i as u64).to_le_bytes())),
+            signature: Signature(std::array::from_fn(|i| i as u8)),
+        };
+        for count in [0, 1, LIST_MAX as u32] {
+            let message = Message::Pages((100..100 + count).map(page).collect());
+            assert_eq!(message.encode(), postcard::to_stdvec(&message).unwrap());
         }
     }
 }
