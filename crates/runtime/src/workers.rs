@@ -5,7 +5,7 @@ use std::io;
 use std::iter::repeat_n;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::thread::{self, JoinHandle};
+use std::thread::{self, JoinHandle, ScopedJoinHandle};
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::store::{Job, Outcome, Scratch, Store};
@@ -159,4 +159,9 @@ impl Shared {
 
 pub(crate) fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A thread's result. Its panic becomes ours.
+pub(crate) fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
 }

@@ -269,6 +269,7 @@ impl Ledger {
             return false;
         }
         self.log.push(culprit);
+        self.asked.remove(&culprit);
         self.tally.count += 1;
         let hash = blake3::hash(&culprit.0);
         self.tally.sum.iter_mut().zip(hash.as_bytes()).for_each(|(sum, byte)| *sum ^= byte);

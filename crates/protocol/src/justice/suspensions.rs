@@ -16,7 +16,7 @@ const SUSPENSION_LIFE: u32 = 16;
 
 /// Notices sent in one step, on a link and on all links. A long history must neither overflow a
 /// lane nor keep stamps waiting, as a restarted origin's 100 MB would.
-const BURST: (usize, usize) = (32, 512);
+const BURST: (usize, usize) = (32, 1024);
 
 #[derive(Default)]
 pub(crate) struct Suspensions {

@@ -11,8 +11,9 @@ use crate::transfer::Sender;
 use crate::wire::{Hello, Message, StampReply, Status, Suspect};
 use crate::{Fault, LinkId};
 
-/// Proofs that may wait for a worker. Any more are verified at once, which slows their senders.
-const VERIFYING_MAX: u32 = 1024;
+/// Proofs that may wait for an origin's workers: a whole launch's, in 50 MB. Any more are verified
+/// at once, which slows their senders.
+const VERIFYING_MAX: u32 = 16_384;
 
 impl Node {
     pub(super) fn on_message(&mut self, link: LinkId, message: Message) {

@@ -1,14 +1,14 @@
 //! Hashing the whole file.
 
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::thread::{self, ScopedJoinHandle};
-use std::{io, panic};
+use std::{io, thread};
 
 use patchswarm_protocol::store::Scratch;
 
 use super::Patch;
 use crate::files::FileContext;
-use crate::{Error, platform, workers};
+use crate::workers::{self, join};
+use crate::{Error, platform};
 
 /// With two threads, one reads while the other hashes. Eight are ahead of any disk.
 const THREADS_MIN: usize = 2;
@@ -79,8 +79,4 @@ impl Patch {
             join(hasher.map_err(Error::System)?).to("read", self.file.name())
         })
     }
-}
-
-fn join<T>(thread: ScopedJoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic))
 }

@@ -1,12 +1,16 @@
 //! The proofs that a peer holds, one to a file.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::{fs, io, thread};
 
 use patchswarm_trust::{Conviction, Manifest, PeerId, Proof};
 
 use crate::files::{self, FileContext};
-use crate::{Error, platform};
+use crate::{Error, platform, workers};
+
+/// Proofs that are worth a thread at a start. On one thread a launch's take two seconds, in which
+/// the peer answers nobody.
+const SHARE_MIN: usize = 256;
 
 /// Files are named `CULPRIT.PATCH.proof`, so that other patches' proofs are left alone.
 #[derive(Clone)]
@@ -29,14 +33,23 @@ impl Evidence {
     /// Verifies every proof for this patch again. One that no longer holds is deleted, and the
     /// neighbours will bring another.
     pub(crate) fn culprits(&self) -> Result<Vec<PeerId>, Error> {
-        let mut culprits = Vec::new();
-        for (culprit, path) in self.files()? {
-            match self.read(&culprit) {
-                Some(_) => culprits.push(culprit),
-                None => drop(fs::remove_file(path)),
+        let verify = |files: &[(PeerId, PathBuf)]| {
+            let mut culprits = Vec::new();
+            for (culprit, path) in files {
+                match self.read(culprit) {
+                    Some(_) => culprits.push(*culprit),
+                    None => drop(fs::remove_file(path)),
+                }
             }
-        }
-        Ok(culprits)
+            culprits
+        };
+        let files = self.files()?;
+        let share = files.len().div_ceil(workers::cores()).max(SHARE_MIN);
+        thread::scope(|scope| {
+            let spawn = |files| thread::Builder::new().spawn_scoped(scope, move || verify(files));
+            let threads: io::Result<Vec<_>> = files.chunks(share).map(spawn).collect();
+            Ok(threads.map_err(Error::System)?.into_iter().flat_map(workers::join).collect())
+        })
     }
 
     pub(super) fn files(&self) -> Result<Vec<(PeerId, PathBuf)>, Error> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::{CLAIMS_MAX, Ledger};
+use crate::Role;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::Suspensions;
@@ -15,6 +16,14 @@ const WINDOW_MAX: usize = 32;
 /// seal that arrives behind them waits as long.
 const OWED_MAX: usize = 256;
 
+/// The same at an origin, whose workers do the checking. Everyone waits for its notices, and with
+/// the smaller window a launch's culprits would take it fifty round trips.
+const ORIGIN_OWED_MAX: usize = 4096;
+
+/// Names looked at in one round of asking. In a mass conviction an origin holds 250,000, most of
+/// them already asked of someone else.
+const LOOKS_MAX: usize = 8192;
+
 /// Choosing whom to ask looks at every neighbour that claims a proof. In a mass conviction that
 /// must not be done again for each proof that comes.
 const REST_PER_CLAIMANT: Duration = Duration::from_micros(20);
@@ -24,16 +33,24 @@ const LISTINGS: (u32, u32) = (4, 4);
 
 impl Ledger {
     pub(super) fn ask(&mut self, cx: &mut Context, suspensions: &Suspensions) {
-        self.asked.retain(|peer, _| !self.culprits.contains(peer));
         let claimants = self.links.values().filter(|gossip| !gossip.claims.is_empty()).count();
         self.rest_until = cx.now + REST_PER_CLAIMANT * claimants as u32;
-        let share = (OWED_MAX / claimants.max(1)).clamp(1, WINDOW_MAX);
+        let owed_max = if cx.role == Role::Origin { ORIGIN_OWED_MAX } else { OWED_MAX };
+        let share = (owed_max / claimants.max(1)).clamp(1, WINDOW_MAX);
         for (&link, gossip) in &mut self.links {
             let room = (2 + gossip.delivered).min(share).saturating_sub(gossip.owed.len());
             let (mut wanted, mut at) = (Vec::new(), 0);
+            let mut looks = LOOKS_MAX / claimants.max(1);
             while wanted.len() < room
                 && let Some(&peer) = gossip.claims.get(at)
             {
+                if looks == 0 {
+                    // The next round goes on from here.
+                    gossip.claims.rotate_left(at);
+                    self.stirred = true;
+                    break;
+                }
+                looks -= 1;
                 if self.culprits.contains(&peer) {
                     gossip.claims.remove(at);
                     continue;
