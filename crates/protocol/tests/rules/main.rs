@@ -11,6 +11,7 @@ mod freshness;
 mod hash_gate;
 mod late_uplink;
 mod limits;
+mod loaded_origin;
 mod only_proofs_expel;
 mod relays;
 mod rig;

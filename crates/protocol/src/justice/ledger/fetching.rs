@@ -26,7 +26,7 @@ const LOOKS_MAX: usize = 8192;
 
 /// Choosing whom to ask looks at every neighbour that claims a proof. In a mass conviction that
 /// must not be done again for each proof that comes.
-const REST_PER_CLAIMANT: Duration = Duration::from_micros(20);
+const REST_PER_CLAIMANT: Duration = Duration::from_micros(100);
 
 /// Pages of neighbours' lists that are read at once, and how many times an interval.
 const LISTINGS: (u32, u32) = (4, 4);

@@ -1,0 +1,63 @@
+//! What lets an origin carry a full launch. `bench/origin` measures it.
+
+use std::collections::BTreeSet;
+
+use patchswarm_protocol::Role;
+use patchswarm_protocol::wire::Message;
+use patchswarm_trust::{Digest, PeerId};
+
+use crate::TAKER;
+use crate::rig::{INTERVAL, Launch, Rig};
+
+impl Rig {
+    /// Asks under the next key, and returns the generations whose pages come at once.
+    fn pages_for(&mut self, generations: Vec<u32>) -> Vec<u32> {
+        self.say(TAKER, Message::Seal(Digest([1; 32])));
+        self.wait(INTERVAL / 100);
+        let mut stamps = self.take(TAKER, |message| match message {
+            Message::Stamp(reply) => Some((reply.stamp.chain, reply.stamp.index)),
+            _ => None,
+        });
+        let (chain, index) = stamps.pop().unwrap();
+        self.sent.clear();
+        self.holds_jobs = true;
+        self.say(TAKER, Message::AskPages { chain, index, generations });
+        let pages = self.take(TAKER, |message| match message {
+            Message::Pages(pages) => Some(pages.clone()),
+            _ => None,
+        });
+        self.holds_jobs = false;
+        self.finish_jobs();
+        pages.concat().iter().map(|page| page.id.generation).collect()
+    }
+}
+
+#[test]
+fn pages_in_demand_are_made_before_they_are_asked_for_and_no_others() {
+    let mut rig = Rig::new(&Launch::of_generations(8), Role::Origin);
+    rig.link(TAKER);
+    assert!(rig.pages_for(vec![0, 1, 2, 3]).is_empty());
+    for _ in 0..5 {
+        rig.wait(INTERVAL);
+        assert_eq!(rig.pages_for(vec![0, 1, 2, 3]), [0, 1, 2, 3]);
+    }
+    assert!(rig.pages_for(vec![4, 5, 6, 7]).is_empty());
+}
+
+/// The last to be asked must find their names behind all that the others were asked for.
+#[test]
+fn a_crowd_that_names_the_same_culprits_is_asked_for_each_once() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    let culprits: Vec<PeerId> = (0..200).map(|name| PeerId([name; 32])).collect();
+    for name in 10..110 {
+        rig.link(name);
+        culprits.chunks(100).for_each(|part| rig.say(name, Message::Convicted(part.to_vec())));
+    }
+    rig.wait(INTERVAL / 10);
+    let asked = rig.sent.iter().flat_map(|(_, message)| match message {
+        Message::AskProofs(culprits) => culprits.as_slice(),
+        _ => &[],
+    });
+    assert_eq!(asked.clone().count(), culprits.len());
+    assert_eq!(BTreeSet::from_iter(asked), BTreeSet::from_iter(&culprits));
+}
