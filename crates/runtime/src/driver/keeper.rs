@@ -1,15 +1,14 @@
 //! Keeps what must outlast this run. Whatever waits for the disk is done off the loop.
 
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::wire::Contact;
 use patchswarm_protocol::{Now, Settings, Time};
-use patchswarm_trust::{Conviction, PeerId, Ticket};
-use tokio::task::JoinHandle;
+use patchswarm_trust::Ticket;
 
-use super::joined;
+use super::chore::Chore;
+use super::proofs::Proofs;
 use crate::patch::{Patch, Storage};
 use crate::state::{Evidence, Resume, State};
 use crate::{Error, files};
@@ -23,25 +22,15 @@ const SYNC_EVERY: Duration = Duration::from_secs(20);
 
 pub(super) struct Keeper {
     state: Arc<State>,
-    evidence: Evidence,
+    pub(super) proofs: Proofs,
     file: Arc<dyn Storage>,
     /// The wait before this run, and when this run began.
     waited: (Duration, Time),
-    /// Proofs that are written, being synced, and synced since the driver last asked. Together
-    /// they are no longer than the list of culprits.
-    new_proofs: Vec<PeerId>,
-    syncing_proofs: Vec<PeerId>,
-    synced_proofs: Vec<PeerId>,
     next_resume: Time,
     next_sync: Time,
-    proofs: Chore,
     resume: Chore,
     data: Chore,
 }
-
-/// At most one piece of work at a time, so that a slow disk cannot pile up threads.
-#[derive(Default)]
-struct Chore(Option<JoinHandle<Result<(), Error>>>);
 
 impl Keeper {
     pub(super) fn new(
@@ -53,47 +42,18 @@ impl Keeper {
     ) -> Self {
         Self {
             state,
-            evidence,
+            proofs: Proofs::new(evidence, settings.role, &settings.convicted),
             file: patch.file.clone(),
             waited: (settings.waited, now.monotonic),
-            // An earlier run may have been killed between writing a proof and syncing it.
-            new_proofs: settings.convicted.clone(),
-            syncing_proofs: Vec::new(),
-            synced_proofs: Vec::new(),
             next_resume: now.monotonic,
             next_sync: now.monotonic + SYNC_EVERY,
-            proofs: Chore::default(),
             resume: Chore::default(),
             data: Chore::default(),
         }
     }
 
-    pub(super) fn evidence(&self) -> &Evidence {
-        &self.evidence
-    }
-
-    pub(super) fn keep_proof(&mut self, conviction: &Conviction) -> Result<(), Error> {
-        self.evidence.write(conviction)?;
-        self.new_proofs.push(conviction.culprit());
-        Ok(())
-    }
-
     pub(super) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
         self.state.keep_ticket(ticket)
-    }
-
-    /// Proofs that come while others are being synced share the next sync.
-    pub(super) fn sync_proofs(&mut self) {
-        if !self.new_proofs.is_empty() && self.proofs.is_idle() {
-            self.syncing_proofs = std::mem::take(&mut self.new_proofs);
-            let (evidence, culprits) = (self.evidence.clone(), self.syncing_proofs.clone());
-            self.proofs.start(move || evidence.sync(&culprits));
-        }
-    }
-
-    /// The culprits whose proofs have become safe from a power cut since the last call.
-    pub(super) fn take_synced_proofs(&mut self) -> Vec<PeerId> {
-        std::mem::take(&mut self.synced_proofs)
     }
 
     pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Vec<Contact>) {
@@ -112,9 +72,7 @@ impl Keeper {
     /// Waits for any chore to end. Safe to cancel.
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
         tokio::select! {
-            result = self.proofs.finished() => {
-                result.map(|()| self.synced_proofs.append(&mut self.syncing_proofs))
-            }
+            result = self.proofs.finished() => result,
             result = self.resume.finished() => result,
             result = self.data.finished() => result,
         }
@@ -124,9 +82,7 @@ impl Keeper {
     pub(super) async fn finish(&mut self, contacts: Vec<Contact>, now: Now) -> Result<(), Error> {
         self.resume.settle().await?;
         self.keep_resume(contacts, now);
-        self.proofs.settle().await?;
-        self.sync_proofs();
-        self.proofs.settle().await?;
+        self.proofs.finish().await?;
         self.resume.settle().await
     }
 
@@ -143,26 +99,5 @@ impl Keeper {
             }
             state.sync_claim()
         });
-    }
-}
-
-impl Chore {
-    fn is_idle(&self) -> bool {
-        self.0.is_none()
-    }
-
-    fn start(&mut self, work: impl FnOnce() -> Result<(), Error> + Send + 'static) {
-        self.0 = Some(tokio::task::spawn_blocking(work));
-    }
-
-    async fn finished(&mut self) -> Result<(), Error> {
-        let Some(task) = &mut self.0 else { return pending().await };
-        let result = joined(task.await);
-        self.0 = None;
-        result
-    }
-
-    async fn settle(&mut self) -> Result<(), Error> {
-        if self.is_idle() { Ok(()) } else { self.finished().await }
     }
 }

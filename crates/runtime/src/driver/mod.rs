@@ -4,9 +4,11 @@
 //! turn's events are on record do its messages and reports leave.
 
 mod backlog;
+mod chore;
 mod keeper;
 mod links;
 mod outputs;
+mod proofs;
 mod saving;
 
 use std::collections::BTreeSet;
@@ -184,7 +186,7 @@ impl Driver {
         }
 
         self.workers.submit(&mut self.jobs);
-        self.keeper.sync_proofs();
+        self.keeper.proofs.flush()?;
         self.record.flush()?;
         self.links.flush();
         self.news.drain(..).for_each(|report| self.reports.send(report));

@@ -15,7 +15,7 @@ impl Driver {
                 Output::DialOrigin(index) => self.links.dial_origin(index),
                 Output::Send(link, message) => self.links.send(link, &message),
                 Output::SendProof(link, culprit) => {
-                    if let Some(proof) = self.keeper.evidence().read(&culprit) {
+                    if let Some(proof) = self.keeper.proofs.get(&culprit) {
                         self.links.send(link, &Message::Proof(Box::new(proof)));
                     }
                 }
@@ -23,8 +23,8 @@ impl Driver {
                 Output::Shun(address) => self.links.shun(address),
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
-                    self.keeper.keep_proof(&conviction)?;
                     self.links.bar_from_relay(conviction.culprit());
+                    self.keeper.proofs.keep(conviction.into())?;
                 }
                 Output::KeepTicket(ticket) => self.keeper.keep_ticket(&ticket)?,
                 Output::Save if self.saved_at.is_some() => {
@@ -69,10 +69,10 @@ impl Driver {
 
     /// Like a save, an expulsion is declared only once no power cut can undo it.
     pub(super) fn declare_expulsions(&mut self) {
-        for culprit in self.keeper.take_synced_proofs() {
+        for culprit in self.keeper.proofs.take_synced() {
             self.record.add(self.at.true_us, Event::Expelled { culprit });
             if self.untold.remove(&culprit) {
-                let proof = self.keeper.evidence().path(&culprit);
+                let proof = self.keeper.proofs.evidence().path(&culprit);
                 self.news.push(Report::Expelled { culprit, proof });
             }
         }

@@ -30,6 +30,11 @@ impl Evidence {
         Ok(Self { folder, draft: state.join("proof.new"), suffix, manifest: manifest.clone() })
     }
 
+    /// Two threads that write at once need a draft each.
+    pub(crate) fn for_another_thread(&self) -> Self {
+        Self { draft: self.draft.with_file_name("other-proof.new"), ..self.clone() }
+    }
+
     /// Verifies every proof for this patch again. One that no longer holds is deleted, and the
     /// neighbours will bring another.
     pub(crate) fn culprits(&self) -> Result<Vec<PeerId>, Error> {

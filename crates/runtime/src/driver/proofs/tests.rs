@@ -1,0 +1,66 @@
+use std::time::Duration;
+
+use patchswarm_coding::Coefficients;
+use patchswarm_trust::{Block, Identity, Layout, Manifest, Origin, Terms, Ticket};
+use tempfile::TempDir;
+
+use super::*;
+use crate::state::State;
+
+const BLOCK_LEN: usize = 64;
+const PATCH: [u8; 32 * BLOCK_LEN] = [0; _];
+
+/// An origin that has just been given so many proofs, and the culprits in order.
+fn origin_with(count: usize, folder: &TempDir) -> (Proofs, Vec<PeerId>) {
+    let studio = Identity::from_bytes(&[1; 32]);
+    let terms = Terms {
+        origins: vec![Origin { key: studio.id(), address: "127.0.0.1:1".into() }],
+        admission: studio.id(),
+        open: false,
+        key_interval: Duration::from_secs(1),
+        max_skew: Duration::from_secs(1),
+    };
+    let layout = Layout::new(PATCH.len() as u64, BLOCK_LEN).unwrap();
+    let manifest = Manifest::publish(&PATCH[..], layout, terms, &studio).unwrap();
+    let evidence = State::open(folder.path(), &manifest).unwrap().evidence().unwrap();
+    let mut proofs = Proofs::new(evidence, Role::Origin, &[]);
+    let convict = |_| {
+        let cheat = Identity::generate(&mut rand::rng());
+        let wrong = vec![1; BLOCK_LEN].into();
+        let (block, claim) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), wrong);
+        let claim = claim.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &studio)));
+        let conviction = Proof::build(&manifest, &claim, &block.payload, &PATCH).unwrap();
+        proofs.keep(conviction.into()).unwrap();
+        cheat.id()
+    };
+    let culprits = sorted((0..count).map(convict).collect());
+    (proofs, culprits)
+}
+
+fn sorted(mut culprits: Vec<PeerId>) -> Vec<PeerId> {
+    culprits.sort_unstable();
+    culprits
+}
+
+#[tokio::test]
+async fn a_few_proofs_are_written_before_the_turn_ends() {
+    let folder = TempDir::new().unwrap();
+    let (mut proofs, culprits) = origin_with(WRITTEN_AT_ONCE, &folder);
+    proofs.flush().unwrap();
+    assert!(proofs.writing.is_idle());
+    assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
+}
+
+#[tokio::test]
+async fn a_flood_is_handed_out_at_once_and_declared_only_from_the_disk() {
+    let folder = TempDir::new().unwrap();
+    let (mut proofs, culprits) = origin_with(300, &folder);
+    assert!(culprits.iter().all(|culprit| proofs.get(culprit).is_some()));
+    proofs.flush().unwrap();
+    proofs.finished().await.unwrap();
+    assert!(proofs.take_synced().is_empty(), "written is not synced");
+
+    proofs.finish().await.unwrap();
+    assert_eq!(sorted(proofs.take_synced()), culprits);
+    assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
+}
