@@ -56,8 +56,9 @@ impl Workers {
         let reader_count = match role {
             Role::Player => 1,
             Role::Seeder => cores().min(SOURCE_READERS_MAX),
-            // A quarter of the cores are left to the loop and the network.
-            Role::Origin => (cores() - cores() / 4).min(SOURCE_READERS_MAX),
+            // Linux leaves each busy worker a core, however nice it is, and crowds the loop and the
+            // network onto the rest. At a launch's peaks they need three of eight.
+            Role::Origin => (cores() - cores() * 3 / 8).min(SOURCE_READERS_MAX),
         };
         let (sender, outcomes) = mpsc::unbounded_channel();
         let (readers, writers) = (Arc::<Shared>::default(), Arc::<Shared>::default());
