@@ -86,7 +86,7 @@ pub(crate) async fn listen(host: Arc<Host>) {
     let kept_for_dials = host.config.links_max / 8;
     // Forged source addresses can hold only these places; later callers must prove their address.
     let unproven = Arc::new(Semaphore::new(host.config.links_max.div_ceil(4)));
-    let mut free_at = Instant::now();
+    let (mut free_at, turns) = (Instant::now(), Arc::new(Semaphore::new(1)));
     while let Some(incoming) = host.endpoint.accept().await {
         if let iroh::endpoint::IncomingAddr::Ip(address) = incoming.remote_addr()
             && host.shunned().holds(address, std::time::Instant::now())
@@ -113,9 +113,11 @@ pub(crate) async fn listen(host: Arc<Host>) {
         // Each caller that waits holds a place, so the wait is bounded.
         let (host, wait) = (host.clone(), free_at.saturating_duration_since(Instant::now()));
         free_at = Instant::now() + wait + ANSWER_GAP;
+        let turns = turns.clone();
         tokio::spawn(async move {
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
+                give_way(&turns).await;
             }
             let connection = handshake(incoming).await;
             drop(benefit_of_doubt);
@@ -127,6 +129,16 @@ pub(crate) async fn listen(host: Arc<Host>) {
             }
         });
     }
+}
+
+/// Lets a crowd through one at a time, each behind all else that is ready to run.
+///
+/// QUIC reads only a few packets each time round the runtime's queue. If handshakes began faster
+/// than the threads finish them, that queue would grow, and every link's packets would wait in
+/// the socket. This way the crowd gets the time that the links leave over.
+async fn give_way(turns: &Semaphore) {
+    let _turn = turns.acquire().await;
+    tokio::task::yield_now().await;
 }
 
 async fn handshake(incoming: Incoming) -> Option<Connection> {
