@@ -107,6 +107,11 @@ impl Network {
         self.0.host.downlink().set_limit(down, Instant::now());
     }
 
+    /// Raises the first guess at the uplink, which is a slow home line's. In bits a second.
+    pub fn assume_uplink(&self, speed: u64) {
+        self.0.host.pacer().assume_uplink(speed);
+    }
+
     /// Starts a dial, which ends in one `Linked`, or in one `DialFailed` after 3 s at most. Among
     /// many dials at once, it may first wait up to a second for its turn, and as long again for
     /// room on the uplink, without which it fails.
@@ -119,6 +124,12 @@ impl Network {
     pub fn send(&self, link: u64, lane: Lane, frame: Bytes) {
         crate::stopwatch::note(0, &frame);
         self.0.host.pacer().send(link, lane, frame);
+    }
+
+    /// Queues a Control frame that later ones, on any link, may overtake. It still goes ahead of
+    /// the other lanes.
+    pub fn send_deferred(&self, link: u64, frame: Bytes) {
+        self.0.host.pacer().defer(link, frame);
     }
 
     /// About how many bytes wait in a lane, for a caller with more to send than a lane holds.

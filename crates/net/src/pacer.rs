@@ -32,6 +32,8 @@ const BLOCKED_RECHECK: Duration = Duration::from_millis(250);
 const WITNESSES: usize = 2;
 /// A packet with only a header in it, and its acknowledgement.
 const PROBE_COST: usize = 160;
+/// A launch's culprits, named to all of an origin's links. Any more are sent without deferring.
+const DEFERRED_BYTES_MAX: usize = 128 << 20;
 
 pub(crate) struct Pacer {
     links: BTreeMap<u64, Outgoing>,
@@ -39,6 +41,9 @@ pub(crate) struct Pacer {
     turns: [VecDeque<u64>; 3],
     /// Bytes sent in each lane's current turn.
     turn_bytes: [usize; 3],
+    /// Control frames that wait until the uplink has nothing more urgent, and their bytes.
+    deferred: VecDeque<(u64, Bytes)>,
+    deferred_bytes: usize,
     uplink: Uplink,
     /// Probes go round the links; this one was the last.
     probed: u64,
@@ -61,6 +66,8 @@ impl Pacer {
             links: BTreeMap::new(),
             turns: Default::default(),
             turn_bytes: [0; 3],
+            deferred: VecDeque::new(),
+            deferred_bytes: 0,
             uplink: Uplink::new(now),
             probed: 0,
             meter,
@@ -71,6 +78,10 @@ impl Pacer {
     pub(crate) fn set_limit(&mut self, limit: Option<u64>) {
         self.uplink.set_limit(limit);
         self.meter.wake_pacer();
+    }
+
+    pub(crate) fn assume_uplink(&mut self, speed: u64) {
+        self.uplink.assume(speed);
     }
 
     /// Starts serving a link. Its outbox comes back when the link should be closed.
@@ -111,6 +122,15 @@ impl Pacer {
             return self.close(link);
         }
         self.give_turn(link, lane);
+    }
+
+    pub(crate) fn defer(&mut self, link: u64, frame: Bytes) {
+        if self.deferred_bytes > DEFERRED_BYTES_MAX {
+            return self.send(link, Lane::Control, frame);
+        }
+        self.deferred_bytes += frame.len();
+        self.deferred.push_back((link, frame));
+        self.meter.wake_pacer();
     }
 
     fn give_turn(&mut self, link: u64, lane: Lane) {
@@ -193,7 +213,29 @@ impl Pacer {
         }
         let waker = Waker::from(self.meter.clone());
         let cx = &mut Context::from_waker(&waker);
-        Lane::ALL.into_iter().filter_map(|lane| self.serve(lane, now, cx)).min()
+        let waits = [
+            self.serve(Lane::Control, now, cx),
+            self.serve_deferred(now, cx),
+            self.serve(Lane::Evidence, now, cx),
+            self.serve(Lane::Bulk, now, cx),
+        ];
+        waits.into_iter().flatten().min()
+    }
+
+    /// Sends deferred frames on Evidence's terms, which leaves Control its overdraft.
+    fn serve_deferred(&mut self, now: Instant, cx: &mut Context) -> Option<Duration> {
+        while !self.deferred.is_empty() {
+            let wait = self.uplink.wait(Lane::Evidence, now);
+            if !wait.is_zero() {
+                return Some(wait.max(SLEEP_MIN));
+            }
+            let (link, frame) = self.deferred.pop_front()?;
+            self.deferred_bytes -= frame.len();
+            // This wakes us again, so whatever is left in the lane is not forgotten.
+            self.send(link, Lane::Control, frame);
+            self.serve(Lane::Control, now, cx);
+        }
+        None
     }
 
     /// Gives turns in one lane until the bucket is empty or every link is blocked.

@@ -110,6 +110,12 @@ impl Estimator {
         }
     }
 
+    /// Raises the first guess.
+    pub(crate) fn assume(&mut self, capacity: f64) {
+        self.capacity = self.capacity.max(capacity).min(self.limit);
+        self.proven = self.proven.max(capacity);
+    }
+
     /// Whether the configured limit sets the rate, and not a guess.
     pub(crate) fn is_at_limit(&self) -> bool {
         self.capacity >= self.limit

@@ -45,6 +45,11 @@ impl Uplink {
         self.bucket.set_rate(self.estimator.rate());
     }
 
+    pub(crate) fn assume(&mut self, speed: u64) {
+        self.estimator.assume(bytes_per_second(speed));
+        self.bucket.set_rate(self.estimator.rate());
+    }
+
     /// Whether the configured limit sets the rate, and not a guess.
     pub(crate) fn is_at_limit(&self) -> bool {
         self.estimator.is_at_limit()
@@ -166,6 +171,19 @@ mod tests {
             assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);
         }
         assert!(dials > 50, "{dials}");
+    }
+
+    #[test]
+    fn an_assumed_speed_neither_lowers_the_guess_nor_passes_the_limit() {
+        let rate = |limit, speed| {
+            let mut uplink = Uplink::new(Instant::now());
+            uplink.set_limit(limit);
+            uplink.assume(speed);
+            uplink.bucket.rate()
+        };
+        assert_eq!(rate(None, 0), Estimator::new().rate());
+        assert!(rate(None, 80_000_000) >= 10e6);
+        assert_eq!(rate(Some(8_000_000), 80_000_000), 1e6);
     }
 
     #[test]

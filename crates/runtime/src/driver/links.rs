@@ -25,6 +25,11 @@ const LINKS_PER_NEIGHBOUR: usize = 3;
 /// An origin looks through this many events for seals in a turn, and takes this many other inputs.
 const ORIGIN_TURN: (usize, usize) = (4096, 32);
 
+/// Bits a second that a restarted origin assumes for each peer that it remembers: 130 Mbit/s in a
+/// full launch. A crowd comes at once, and its short-lived links teach the pacer nothing, so at a
+/// home line's speed the first stamps would wait for the crowd's introductions.
+const UPLINK_PER_CONTACT: u64 = 8_000;
+
 pub(super) struct Links {
     network: Network,
     events: Events,
@@ -46,6 +51,7 @@ enum Action {
     Dial(PeerId, Address),
     DialOrigin(u8),
     Send(LinkId, net::Lane, Bytes),
+    SendDeferred(LinkId, Bytes),
     Close(LinkId),
 }
 
@@ -72,6 +78,9 @@ impl Links {
                 .map(|barred| relay_service(barred, options.relay_limit)),
         })
         .await?;
+        if is_origin {
+            network.assume_uplink(settings.contacts.len() as u64 * UPLINK_PER_CONTACT);
+        }
         Ok(Self {
             network,
             events,
@@ -107,8 +116,11 @@ impl Links {
     /// For an origin, what the control plane has cost since the last call.
     pub(super) fn take_control(&mut self) -> Option<Event> {
         let [sent_bytes, received_bytes] = std::mem::take(&mut self.control);
-        let is_origin = self.barred_from_relay.is_some();
-        is_origin.then_some(Event::Control { sent_bytes, received_bytes })
+        self.is_origin().then_some(Event::Control { sent_bytes, received_bytes })
+    }
+
+    fn is_origin(&self) -> bool {
+        self.barred_from_relay.is_some()
     }
 
     /// Safe to cancel.
@@ -162,7 +174,11 @@ impl Links {
         if lane != net::Lane::Bulk {
             self.control[0] += frame.len() as u64;
         }
-        self.actions.push(Action::Send(link, lane, frame));
+        // An origin's notices can come to 100 MB, and its stamps must not queue behind them.
+        self.actions.push(match message {
+            Message::Notice(_) if self.is_origin() => Action::SendDeferred(link, frame),
+            _ => Action::Send(link, lane, frame),
+        });
     }
 
     pub(super) fn close(&mut self, link: LinkId) {
@@ -190,6 +206,7 @@ impl Links {
                     self.lookups.spawn(look_up(origin, self.network.local_addr()));
                 }
                 Action::Send(link, lane, frame) => self.network.send(link.0, lane, frame),
+                Action::SendDeferred(link, frame) => self.network.send_deferred(link.0, frame),
                 Action::Close(link) => self.network.close(link.0),
             }
         }
