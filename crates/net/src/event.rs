@@ -75,12 +75,12 @@ pub struct Events(mpsc::UnboundedReceiver<Waiting>);
 impl Events {
     /// Waits for the next event; `None` once the network is gone. Safe to cancel.
     pub async fn recv(&mut self) -> Option<Event> {
-        self.0.recv().await.map(|(event, _room)| noted(event))
+        self.0.recv().await.map(|(event, _room)| event)
     }
 
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
-        self.0.try_recv().ok().map(|(event, _room)| noted(event))
+        self.0.try_recv().ok().map(|(event, _room)| event)
     }
 }
 
@@ -115,11 +115,4 @@ impl Reporter {
         let room = self.budgets[lane as usize].clone().acquire_many_owned(cost).await;
         self.report_holding(Event::Frame { link, lane, bytes }, room.ok());
     }
-}
-
-fn noted(event: Event) -> Event {
-    if let Event::Frame { bytes, .. } = &event {
-        crate::stopwatch::note(3, bytes);
-    }
-    event
 }

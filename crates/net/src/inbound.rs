@@ -78,7 +78,6 @@ async fn read_stream(
             if !has_spoken.swap(true, Ordering::Relaxed) {
                 connection.set_receive_window(LINK_WINDOW.into());
             }
-            crate::stopwatch::note(2, &frame);
             host.reporter.report_frame(link, lane, frame).await;
         }
         // A flood of empty chunks must not keep other tasks from running.

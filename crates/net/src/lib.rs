@@ -24,7 +24,6 @@ mod outbox;
 mod pacer;
 mod rate;
 mod shunned;
-mod stopwatch;
 mod uplink;
 mod window;
 pub mod wire;

@@ -171,7 +171,6 @@ impl Queue {
         let ends_frame = end == frame.len();
         self.offset = end;
         if ends_frame {
-            crate::stopwatch::note(1, frame);
             self.queued -= frame.len() + FRAME_OVERHEAD;
             self.frames.pop_front();
             self.offset = 0;
