@@ -16,9 +16,8 @@ use crate::{Event, Output, Role, Time};
 const SEEDERS_WANTED: usize = 4;
 
 /// Players that a downloading peer dials. As many again dial it, unless it is among the last to
-/// come, so it dials more until it has the second number in all.
+/// come, so it dials more until it has [`Needs::takers`] in all.
 const PLAYERS_WANTED: usize = 6;
-pub(super) const PLAYER_LINKS_WANTED: usize = 11;
 
 /// Links that a peer with the whole patch keeps up, so that keys and proofs still reach it.
 pub(super) const LINKS_MIN: usize = 6;
@@ -152,6 +151,12 @@ impl Dialler {
         }
     }
 
+    /// A newcomer that a full origin has sent on has no route yet, but its contacts are fresh. If it
+    /// dialled as if it were cut off, a slow uplink would carry only handshakes for seconds.
+    fn is_joining(&self, cx: &Context) -> bool {
+        cx.now - self.started_at < cx.interval * 2 && self.origins.iter().any(|origin| origin.full)
+    }
+
     fn hopeful(&self, cx: &Context, role: Role) -> usize {
         self.pending
             .values()
@@ -189,12 +194,11 @@ impl Mesh {
         // Only the links that we chose count towards downloading: attackers can fill the rest.
         let players = match needs {
             Needs { starved: true, .. } => {
-                PLAYER_LINKS_WANTED.saturating_sub(count(Role::Player, true))
+                (PLAYERS_WANTED + 5).saturating_sub(count(Role::Player, true))
             }
             Needs { blocks: true, .. } => {
-                let in_all = PLAYER_LINKS_WANTED + self.extra_links;
                 let chosen = PLAYERS_WANTED.saturating_sub(count(Role::Player, true));
-                chosen.max(in_all.saturating_sub(count(Role::Player, false)))
+                chosen.max(needs.takers.saturating_sub(count(Role::Player, false)))
             }
             _ => LINKS_MIN.saturating_sub(count(Role::Player, false) + count(Role::Seeder, false)),
         };
@@ -295,7 +299,10 @@ impl Mesh {
         cut_off: bool,
         fits: impl Fn(&Contact) -> bool,
     ) -> bool {
-        let most = match (cx.now < self.dialler.congested_until, cut_off) {
+        let most = match (
+            cx.now < self.dialler.congested_until,
+            cut_off && !self.dialler.is_joining(cx),
+        ) {
             (true, _) => DIALS_MAX.0,
             (false, false) => DIALS_MAX.1,
             (false, true) => DIALS_MAX.2,

@@ -2,25 +2,23 @@
 
 use std::time::Duration;
 
-use super::dialling::{LINKS_MIN, PLAYER_LINKS_WANTED};
+use super::dialling::LINKS_MIN;
 use super::{Link, Mesh};
 use crate::context::Context;
+use crate::transfer::TAKERS;
 use crate::wire::Farewell;
 use crate::{LinkId, Role};
 
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 const SLACK: Duration = Duration::from_secs(2);
 
-/// Neighbours wanted for each time that a player uploads what it has downloaded.
-const TAKERS_PER_COPY: f64 = 5.0;
-
 /// What the node lacks, which decides how hard the mesh looks for new neighbours.
 #[derive(Clone, Copy)]
 pub(crate) struct Needs {
     /// It is downloading.
     pub(crate) blocks: bool,
-    /// The blocks that it has uploaded for each that it got.
-    pub(crate) amplification: f64,
+    /// How many players it takes to keep its uplink full.
+    pub(crate) takers: usize,
     /// It is downloading, and nothing has come for a while.
     pub(crate) starved: bool,
     /// Its direct links bring so little that it takes blocks through relays too.
@@ -45,7 +43,7 @@ impl Role {
 
 impl Mesh {
     pub(crate) fn rewire(&mut self, cx: &mut Context, needs: Needs) {
-        self.extra_links = self.extra_links.max(extra_links(needs.amplification));
+        self.extra_links = self.extra_links.max(needs.takers.saturating_sub(TAKERS.0));
         let dead = |link: &Link| match link.role {
             Some(_) => cx.now - link.heard_at > cx.interval * 5 / 2 + SLACK,
             None => cx.now - link.opened_at > SLACK * 2,
@@ -106,14 +104,6 @@ impl Mesh {
         }
         evict
     }
-}
-
-/// A neighbour can take each of our blocks only once, and has most of them from elsewhere. So an
-/// uplink that is many times as fast as the download needs more takers to stay full. The transport
-/// has room for twice the usual number.
-fn extra_links(amplification: f64) -> usize {
-    let takers = (amplification * TAKERS_PER_COPY) as usize;
-    takers.saturating_sub(PLAYER_LINKS_WANTED).min(Role::Player.links_max())
 }
 
 /// A link this long without a block is of no use. On a slow uplink a good one waits for several

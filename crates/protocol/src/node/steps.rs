@@ -149,7 +149,7 @@ impl Node {
         let unstamped = cx.now - self.timers.stamped > cx.interval * 5 / 4;
         Needs {
             blocks,
-            amplification: self.upload.offers.amplification(),
+            takers: self.upload.offers.takers_wanted(),
             starved: blocks && cx.now - self.download.fed_at > cx.interval * 2,
             relays: self.download.needs_relays(cx),
             stranded: self.seals.is_stranded() || cx.now - self.timers.stamped > cx.interval * 3,

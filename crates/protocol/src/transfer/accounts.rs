@@ -19,6 +19,13 @@ const GRACE_MIN: u32 = 8;
 /// A share falls with this power of the excess, to no less than this, so that nobody starves.
 const PENALTY: (i32, f64) = (4, 1.0 / 64.0);
 
+/// Players to be linked to: usually and at most, and for each time that we upload what we got.
+pub(crate) const TAKERS: (usize, usize) = (11, 35);
+const TAKERS_PER_COPY: f64 = 5.0;
+
+/// A handshake costs about half of the smallest block.
+const BLOCKS_PER_HANDSHAKE: usize = 2;
+
 /// Accounts outlive their links, or a leech would only have to dial again.
 const ACCOUNTS_MAX: usize = 1024;
 
@@ -51,9 +58,15 @@ impl Accounts {
         (paid / f64::from(account.taken)).min(1.0).powi(PENALTY.0).max(PENALTY.1)
     }
 
-    /// How many blocks we have uploaded for each that we got. It starts low, as few blocks show little.
-    pub(super) fn amplification(&self) -> f64 {
-        f64::from(self.total.taken) / (f64::from(self.total.given) + f64::from(FULL))
+    /// How many players it takes to keep our uplink full.
+    ///
+    /// Each can take a block only once, and has most from elsewhere, so an uplink that is many
+    /// times as fast as the download needs many. A slow one must not be spent on handshakes.
+    pub(super) fn takers_wanted(&self) -> usize {
+        let Account { taken, given, .. } = self.total;
+        let copies = f64::from(taken) / (f64::from(given) + f64::from(FULL));
+        let wanted = ((copies * TAKERS_PER_COPY) as usize).clamp(TAKERS.0, TAKERS.1);
+        wanted.min(taken as usize / BLOCKS_PER_HANDSHAKE)
     }
 
     fn book(&mut self, now: Time, peer: PeerId, entry: fn(&mut Account)) {
@@ -91,6 +104,21 @@ mod tests {
         }
         assert_eq!(accounts.standing(&SLOW, 0), 1.0);
         assert!((0.01..0.02).contains(&accounts.standing(&LEECH, 0)));
+    }
+
+    #[test]
+    fn takers_are_added_as_the_uplink_shows_that_it_can_feed_them() {
+        let after = |taken: u32, given: u32| {
+            Accounts {
+                total: Account { taken, given, ..Account::default() },
+                ..Accounts::default()
+            }
+            .takers_wanted()
+        };
+        assert_eq!(after(0, 100), 0);
+        assert_eq!(after(100, 1000), TAKERS.0);
+        assert_eq!(after(4000, 968), 20);
+        assert_eq!(after(100_000, 1000), TAKERS.1);
     }
 
     #[test]

@@ -6,14 +6,14 @@
 /// The rest of a download is expected to come this much faster than its start: when nothing is
 /// here, and when nearly all is. So a newcomer soon has blocks to fill its uplink with, then
 /// gives way to those who came before it, and makes up for that once they only upload.
-const SPEED_UP: (f64, f64) = (0.5, 3.5);
+const SPEED_UP: (f64, f64) = (0.5, 4.0);
 
 /// Of a downlink's best rate, this much can be kept up.
 const CAPACITY_USED: f64 = 0.95;
 
 /// A player that needs its whole downlink can never make up for a slow start, so it begins this
 /// much further to the front.
-const NO_SLACK: f64 = 0.5;
+const NO_SLACK: f64 = 0.3;
 
 /// A share grows with this power of the lag, so that one 3.5% behind gets twice as much. The lag is
 /// the neighbour's own word, so the share is bounded.
@@ -27,7 +27,7 @@ pub const LAG_MAX: f64 = 2.0;
 /// would take `rest_at_best` with a full downlink. All times are seconds.
 pub fn expected_wait(waited: f64, done: f64, rest_at_best: f64) -> f64 {
     let at_this_rate = waited / done;
-    let speed_up = SPEED_UP.0 + (SPEED_UP.1 - SPEED_UP.0) * done;
+    let speed_up = SPEED_UP.0 + (SPEED_UP.1 - SPEED_UP.0) * done.sqrt();
     // As a multiple of `at_this_rate`, this is the same curve for everyone.
     let curve = done + (1.0 - done) / speed_up;
     let soonest = waited + rest_at_best / CAPACITY_USED;
@@ -52,12 +52,12 @@ mod tests {
     #[test]
     fn at_the_same_rate_a_newcomer_goes_first_and_then_the_earliest() {
         let at = |done: f64| expected_wait(100.0 * done, done, 0.0);
-        assert!(at(0.02) > at(0.9) && at(0.9) > at(0.5));
+        assert!(at(0.01) > at(0.9) && at(0.9) > at(0.5));
     }
 
     #[test]
     fn a_full_downlink_goes_before_one_with_room() {
-        assert!(expected_wait(10.0, 0.25, 30.0) > expected_wait(10.0, 0.25, 10.0) * 1.2);
+        assert!(expected_wait(10.0, 0.25, 30.0) > expected_wait(10.0, 0.25, 10.0) * 1.1);
     }
 
     #[test]

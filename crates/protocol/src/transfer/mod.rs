@@ -19,6 +19,7 @@ mod upload;
 mod warm;
 mod window;
 
+pub(crate) use accounts::TAKERS;
 pub(crate) use announce::Announcer;
 pub(crate) use download::Download;
 pub(crate) use gate::{Gate, Sender, Upshot};

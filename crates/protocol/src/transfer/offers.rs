@@ -140,9 +140,9 @@ impl Offers {
         self.accounts.gave(cx.now, peer);
     }
 
-    /// How many blocks we have uploaded for each that we got.
-    pub(crate) fn amplification(&self) -> f64 {
-        self.accounts.amplification()
+    /// How many players it takes to keep our uplink full.
+    pub(crate) fn takers_wanted(&self) -> usize {
+        self.accounts.takers_wanted()
     }
 
     /// How many blocks the uplink carries in `span`, as far as we have seen.
