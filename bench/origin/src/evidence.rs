@@ -1,7 +1,7 @@
 //! A relay's part in a mass conviction. It names the culprits whose victims are below it, hands
 //! over the proofs that the origin asks for, and then wants every other proof from the origin.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -10,14 +10,17 @@ use patchswarm_trust::{PeerId, Proof};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::caller::Caller;
-use crate::load::{ACCUSING, BATCH_GAP, RELAYS, ROUND_TRIP_MIN, VICTIMS};
+use crate::load::{ACCUSING, BATCH_GAP, CULPRITS, RELAYS, ROUND_TRIP_MIN, VICTIMS};
 use crate::tally::Tally;
 
 /// Proofs that a peer asks of one neighbour at once.
 const WINDOW: usize = 32;
 
 pub(crate) struct Docket {
-    proofs: BTreeMap<PeerId, Proof>,
+    proofs: Vec<Proof>,
+    /// Relays keep their own books by these numbers. With a set of keys each, the generator
+    /// would spend more on the notices than the origin does, and read its stamps late.
+    numbers: HashMap<PeerId, usize>,
     /// For each relay, the culprits that it has proofs for.
     known: Vec<Vec<PeerId>>,
     /// When the key that showed them up was first heard.
@@ -34,8 +37,29 @@ impl Docket {
                 .for_each(|relay| known[relay].push(proof.signer));
         }
         known.iter_mut().for_each(|culprits| culprits.shuffle(&mut rng));
-        let proofs = proofs.into_iter().map(|proof| (proof.signer, proof)).collect();
-        Self { proofs, known, opened_at: OnceLock::new() }
+        let numbers = proofs.iter().map(|proof| proof.signer).zip(0..).collect();
+        Self { proofs, numbers, known, opened_at: OnceLock::new() }
+    }
+}
+
+/// Some of the docket's culprits.
+#[derive(Default)]
+struct Culprits {
+    by_number: Vec<bool>,
+    count: usize,
+}
+
+impl Culprits {
+    fn contains(&self, number: usize) -> bool {
+        self.by_number.get(number) == Some(&true)
+    }
+
+    /// Says whether it is news.
+    fn insert(&mut self, number: usize) -> bool {
+        self.by_number.resize(CULPRITS, false);
+        let news = !std::mem::replace(&mut self.by_number[number], true);
+        self.count += usize::from(news);
+        news
     }
 }
 
@@ -46,9 +70,9 @@ pub(crate) struct Evidence {
     /// How many of its own culprits it has named.
     announced: usize,
     /// Culprits that the origin's notices have named.
-    listed: BTreeSet<PeerId>,
+    listed: Culprits,
     /// Those, and the ones that it has a proof for.
-    shut_out: BTreeSet<PeerId>,
+    shut_out: Culprits,
     /// What the origin has asked for, and when.
     asked: VecDeque<(PeerId, Instant)>,
     wanted: VecDeque<PeerId>,
@@ -62,21 +86,26 @@ impl Evidence {
 
     pub(crate) fn open(&mut self, docket: &Arc<Docket>) {
         docket.opened_at.get_or_init(Instant::now);
-        self.shut_out.extend(&docket.known[self.relay]);
+        for culprit in &docket.known[self.relay] {
+            self.shut_out.insert(docket.numbers[culprit]);
+        }
         self.docket = Some(docket.clone());
     }
 
     pub(crate) fn tick(&mut self, caller: &Caller, tally: &Tally) {
         let Some(docket) = &self.docket else { return };
         let due = self.asked.partition_point(|(_, at)| at.elapsed() >= ROUND_TRIP_MIN);
-        for proof in self.asked.drain(..due).filter_map(|(it, _)| docket.proofs.get(&it)) {
+        for proof in self.asked.drain(..due).map(|(it, _)| &docket.proofs[docket.numbers[&it]]) {
             caller.send(&Message::Proof(Box::new(proof.clone())));
             tally.note(|phase| phase.proofs_given += 1);
         }
         let own = &docket.known[self.relay];
         let step = (own.len() as f64 * BATCH_GAP.div_duration_f64(ACCUSING)).ceil() as usize;
-        let news =
-            own.iter().skip(self.announced).take(step).filter(|it| !self.listed.contains(it));
+        let news = own
+            .iter()
+            .skip(self.announced)
+            .take(step)
+            .filter(|it| !self.listed.contains(docket.numbers[it]));
         for part in news.copied().collect::<Vec<_>>().chunks(LIST_MAX) {
             caller.send(&Message::Convicted(part.to_vec()));
         }
@@ -91,28 +120,31 @@ impl Evidence {
 
     pub(crate) fn hear(&mut self, message: Message, tally: &Tally) {
         let Some(docket) = &self.docket else { return };
-        let before = self.shut_out.len();
+        let before = self.shut_out.count;
         match message {
             Message::AskProofs(culprits) => {
                 self.asked.extend(culprits.into_iter().map(|culprit| (culprit, Instant::now())));
             }
             Message::Convicted(culprits) => {
-                let news = culprits.into_iter().filter(|culprit| !self.shut_out.contains(culprit));
+                let news =
+                    culprits.into_iter().filter(|it| !self.shut_out.contains(docket.numbers[it]));
                 news.for_each(|culprit| self.wanted.push_front(culprit));
             }
             Message::Proof(proof) => {
                 self.owed = self.owed.saturating_sub(1);
-                self.shut_out.insert(proof.signer);
+                self.shut_out.insert(docket.numbers[&proof.signer]);
                 tally.note(|phase| phase.proofs_taken += 1);
             }
             Message::Notice(notice) => {
-                self.listed.extend(&notice.culprits);
-                let news = notice.culprits.into_iter().filter(|&it| self.shut_out.insert(it));
-                self.wanted.extend(news);
+                for culprit in notice.culprits {
+                    let number = docket.numbers[&culprit];
+                    self.listed.insert(number);
+                    self.wanted.extend(self.shut_out.insert(number).then_some(culprit));
+                }
             }
             _ => {}
         }
-        if before < self.shut_out.len() && self.shut_out.len() == docket.proofs.len() {
+        if before < self.shut_out.count && self.shut_out.count == docket.proofs.len() {
             let took = docket.opened_at.get().map(Instant::elapsed);
             tally.note(|phase| phase.all_listed.extend(took));
         }
