@@ -1,6 +1,6 @@
 //! Between the protocol's messages and the transport's frames.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, PoisonError, RwLock};
 
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
-use patchswarm_trust::{Manifest, Origin, PeerId};
+use patchswarm_trust::{Manifest, Origin, PeerId, Signature};
 use tokio::task::JoinSet;
 
 use super::backlog::Backlog;
@@ -41,6 +41,8 @@ pub(super) struct Links {
     /// Origins only.
     barred_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
     backlog: Option<Backlog>,
+    /// An origin's notices as frames, since each goes to hundreds of links.
+    notices: BTreeMap<Signature, Bytes>,
     sent: u64,
     received: u64,
     /// Bytes of all but blocks, sent and received, since they were last taken.
@@ -89,6 +91,7 @@ impl Links {
             lookups: JoinSet::new(),
             barred_from_relay,
             backlog: is_origin.then(Backlog::default),
+            notices: BTreeMap::new(),
             sent: 0,
             received: 0,
             control: [0; 2],
@@ -169,16 +172,23 @@ impl Links {
 
     pub(super) fn send(&mut self, link: LinkId, message: &Message) {
         let lane = net::Lane::ALL[message.lane() as usize];
-        let frame = message.encode();
-        self.sent += frame.len() as u64;
+        let (len, action) = match message {
+            // They can come to 100 MB, and stamps must not queue behind them.
+            Message::Notice(notice) if self.is_origin() => {
+                let frame =
+                    self.notices.entry(notice.signature).or_insert_with(|| message.encode());
+                (frame.len(), Action::SendDeferred(link, frame.clone()))
+            }
+            _ => {
+                let frame = message.encode();
+                (frame.len(), Action::Send(link, lane, frame))
+            }
+        };
+        self.sent += len as u64;
         if lane != net::Lane::Bulk {
-            self.control[0] += frame.len() as u64;
+            self.control[0] += len as u64;
         }
-        // An origin's notices can come to 100 MB, and its stamps must not queue behind them.
-        self.actions.push(match message {
-            Message::Notice(_) if self.is_origin() => Action::SendDeferred(link, frame),
-            _ => Action::Send(link, lane, frame),
-        });
+        self.actions.push(action);
     }
 
     pub(super) fn close(&mut self, link: LinkId) {
