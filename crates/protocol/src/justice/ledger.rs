@@ -15,10 +15,14 @@ use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::wire::{LIST_MAX, Message, Tally};
-use crate::{Event, Fault, LinkId, Output, Time};
+use crate::{Event, Fault, LinkId, Output, Role, Time};
 
 /// Names that one neighbour may have us remember before it has shown their proofs.
 const CLAIMS_MAX: usize = 8 * LIST_MAX;
+
+/// The same at an origin. The average link names 1,200 in a full launch's mass conviction, and a
+/// name that is dropped is not heard again until the lists are compared, long after the deadline.
+const ORIGIN_CLAIMS_MAX: usize = 64 * LIST_MAX;
 
 /// Pushing saves a round trip a hop but sends most proofs twice, so in a mass conviction only the
 /// first few of an interval are pushed.
@@ -151,9 +155,10 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn claimed(&mut self, link: LinkId, culprits: Vec<PeerId>) {
+    pub(crate) fn claimed(&mut self, cx: &Context, link: LinkId, culprits: Vec<PeerId>) {
         let Some(gossip) = self.links.get_mut(&link) else { return };
-        let room = CLAIMS_MAX - gossip.claims.len();
+        let most = if cx.role == Role::Origin { ORIGIN_CLAIMS_MAX } else { CLAIMS_MAX };
+        let room = most - gossip.claims.len();
         gossip
             .claims
             .extend(culprits.into_iter().filter(|peer| !self.culprits.contains(peer)).take(room));

@@ -63,7 +63,7 @@ impl Node {
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
 
             Message::Suspect(suspect) => self.on_suspect(link, *suspect),
-            Message::Convicted(culprits) => self.ledger.claimed(link, culprits),
+            Message::Convicted(culprits) => self.ledger.claimed(cx, link, culprits),
             Message::AskConvicted(from) => self.ledger.list(cx, link, from),
             Message::AskProofs(culprits) => {
                 culprits.into_iter().for_each(|peer| self.ledger.serve(link, peer))

@@ -1,13 +1,13 @@
 //! What lets an origin carry a full launch. `bench/origin` measures it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_trust::{Digest, PeerId};
 
 use crate::TAKER;
-use crate::rig::{INTERVAL, Launch, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, Rig, id};
 
 impl Rig {
     /// Asks under the next key, and returns the generations whose pages come at once.
@@ -60,4 +60,29 @@ fn a_crowd_that_names_the_same_culprits_is_asked_for_each_once() {
     });
     assert_eq!(asked.clone().count(), culprits.len());
     assert_eq!(BTreeSet::from_iter(asked), BTreeSet::from_iter(&culprits));
+}
+
+#[test]
+fn no_culprit_is_lost_among_the_many_that_one_relay_names() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    let mut proofs = BTreeMap::new();
+    for name in 100..1300 {
+        let block = rig.mix(name, 0, Flaw::Bit(0));
+        proofs.insert(id(name), rig.launch.proof(name, &block, 0).unwrap());
+    }
+    rig.link(TAKER);
+    for part in Vec::from_iter(proofs.keys().copied()).chunks(LIST_MAX) {
+        rig.say(TAKER, Message::Convicted(part.to_vec()));
+    }
+    for _ in 0..100 {
+        rig.wait(INTERVAL / 100);
+        let asked = rig.take(TAKER, |message| match message {
+            Message::AskProofs(culprits) => Some(culprits.clone()),
+            _ => None,
+        });
+        for culprit in asked.concat() {
+            rig.say(TAKER, Message::Proof(Box::new(proofs[&culprit].clone())));
+        }
+    }
+    assert_eq!(rig.proofs.len(), proofs.len());
 }
