@@ -9,6 +9,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 
+use anyhow::Context;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use rustix::thread::{self, LinkNameSpaceType, UnshareFlags};
 use rustix::time::{ClockId, clock_gettime};
@@ -99,10 +100,10 @@ pub(crate) fn reap(pid: Pid) -> io::Result<Remains> {
 
 /// Opens one more queue of the TUN device `name`, without blocking, in the
 /// calling thread's network namespace. The device lasts as long as its queues.
-pub(crate) fn open_tun_queue(name: &str) -> io::Result<File> {
+pub(crate) fn open_tun_queue(name: &str) -> anyhow::Result<File> {
     let mut options = File::options();
-    let file =
-        options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
+    options.read(true).write(true).custom_flags(libc::O_NONBLOCK);
+    let file = options.open("/dev/net/tun").map_err(tun_error)?;
     // SAFETY: it holds only integers and pointers, for which zero is valid.
     let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
     for (slot, byte) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
@@ -111,7 +112,31 @@ pub(crate) fn open_tun_queue(name: &str) -> io::Result<File> {
     request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as i16;
     // SAFETY: TUNSETIFF reads and writes one `ifreq`, which outlives the call.
     if unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request) } < 0 {
-        return Err(io::Error::last_os_error());
+        return Err(io::Error::last_os_error()).context(format!("cannot make the device {name}"));
     }
     Ok(file)
+}
+
+/// Tests skip a launch on the first of these messages, so it is kept for a machine that has no
+/// such device for us.
+fn tun_error(error: io::Error) -> anyhow::Error {
+    let message = match error.raw_os_error() {
+        Some(libc::ENOENT | libc::ENODEV | libc::ENXIO | libc::EACCES | libc::EPERM) => {
+            "delay and loss need /dev/net/tun"
+        }
+        _ => "cannot open /dev/net/tun",
+    };
+    anyhow::Error::new(error).context(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_missing_or_forbidden_device_is_said_to_be_needed() {
+        let needed =
+            |code| tun_error(io::Error::from_raw_os_error(code)).to_string().contains("need");
+        assert_eq!([libc::ENOENT, libc::EACCES, libc::EMFILE].map(needed), [true, true, false]);
+    }
 }

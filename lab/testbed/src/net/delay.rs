@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use patchswarm_scenario::Link;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -57,7 +57,7 @@ impl DelayLine {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             rng.set_stream(number as u64);
             let lane = Lane {
-                tun: sys::open_tun_queue(device).context("delay and loss need /dev/net/tun")?,
+                tun: sys::open_tun_queue(device)?,
                 delay: Duration::from_secs_f64(link.rtt_ms / 2e3),
                 loss: link.loss_percent / 100.0,
                 rng,
