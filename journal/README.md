@@ -30,6 +30,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [What recoding buys](what-coding-buys.md)
 - [Where held blocks wait](where-held-blocks-wait.md)
 - [Congestion control](congestion-control.md)
+- [Patching the QUIC library](patching-quic.md)
 - [The mesh on slow uplinks](slow-uplinks.md)
 - [Players behind NAT](nat.md)
 - [Why real launches were slower than simulated ones](one-disk-for-a-hundred.md)

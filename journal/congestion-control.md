@@ -117,7 +117,5 @@ from 14.9 to 13.3 CPU-s/GB and saved 4 MiB, for a build of over four minutes.
   Dials now start three at a time.
 - **Peers aborted inside noq 1.6**, a few in each launch. A send batch takes the size of its first
   packet, and a loss probe that repeats ACK_FREQUENCY is written without a check for room.
-  `tests/links/lossy.rs` hit it in three runs of four, and in none of 24 with `batching.rs`.
-  By reading, noq writes acknowledgement frames without that check too, so a neighbour with its own
-  QUIC stack might overflow a packet with ranges on several paths. We have not tried it, and no
-  setting of iroh prevents it; it needs a fix in noq.
+  `tests/links/lossy.rs` hit it in three runs of four, and in none of 24 with a workaround.
+  Both this and a worse one are now [fixed in the library](patching-quic.md).

@@ -5,7 +5,6 @@
 //! link. The pacer finds the uplink's speed from one-way delay, and keeps its queue short. Peers
 //! behind NAT are reached through a relay that origins embed. No outside service is ever contacted.
 
-mod batching;
 mod bucket;
 mod config;
 mod delay;

@@ -120,7 +120,7 @@ impl Network {
     }
 
     /// Queues a frame. The link is closed instead if the lane already holds 1 MiB of Control, or
-    /// 4 MiB of Evidence or Bulk.
+    /// 16 MiB of Evidence or Bulk.
     pub fn send(&self, link: u64, lane: Lane, frame: Bytes) {
         self.0.host.pacer().send(link, lane, frame);
     }

@@ -12,7 +12,6 @@ use std::{
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 
 use crate::{
-    batching::Batching,
     endpoint::RTT_INITIAL,
     meter::Meter,
     wire::{DATAGRAM_MAX, PACKET_HEADERS},
@@ -50,7 +49,6 @@ impl ControllerFactory for WindowFactory {
             queue: Duration::ZERO,
             loss_share: 0.0,
             acked: 0,
-            batching: Batching::InDoubt(0),
         })
     }
 }
@@ -69,7 +67,6 @@ struct Window {
     loss_share: f64,
     /// Bytes in the acknowledgement being processed.
     acked: u64,
-    batching: Batching,
 }
 
 impl Controller for Window {
@@ -78,26 +75,15 @@ impl Controller for Window {
         self.meter.on_sent(bytes as usize + packets as usize * PACKET_HEADERS);
     }
 
-    fn on_ack_frequency_update(&mut self, _: u64, _: Duration) {
-        self.batching = Batching::FrameWritten;
-    }
-
-    fn on_packet_sent(&mut self, _: Instant, _: u16, number: u64) {
-        self.batching.on_packet_sent(number);
-    }
-
     fn on_ack(
         &mut self,
         _: Instant,
         sent: Instant,
         bytes: u64,
-        number: u64,
+        _: u64,
         _: bool,
         rtt: &RttEstimator,
     ) {
-        if bytes >= self.mtu.into() {
-            self.batching.on_full_packet_acked(number);
-        }
         self.rtt = rtt.get();
         self.queue = rtt.conservative().saturating_sub(rtt.min());
         self.loss_share -= self.loss_share / LOSS_MEMORY;
@@ -156,7 +142,6 @@ impl Controller for Window {
         metrics.congestion_window = self.window;
         metrics.pacing_rate =
             Some((PACING_GAIN * self.window as f64 / self.rtt.as_secs_f64().max(1e-5)) as u64);
-        metrics.send_quantum = (!self.batching.is_allowed()).then_some(self.mtu.into());
         metrics
     }
 

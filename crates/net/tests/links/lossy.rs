@@ -27,7 +27,7 @@ async fn mangle(socket: UdpSocket, server: SocketAddr, seed: u64) -> std::io::Re
     }
 }
 
-/// QUIC once panicked here, in most runs: see `batching.rs`.
+/// QUIC once panicked here, in most runs: see `vendor/README.md`.
 #[tokio::test]
 async fn troubled_handshakes_harm_neither_end() {
     const CALLERS: u8 = 200;

@@ -1,5 +1,6 @@
 //! Real links, on loopback and through NATs in network namespaces.
 
+mod gaps;
 mod hostile;
 #[cfg(target_os = "linux")]
 mod internet;
