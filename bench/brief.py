@@ -32,6 +32,7 @@ def of_report(report):
         figures[name] = "/".join(str(report.get(key)) for key in keys)
     machine = report["machines"][0] if "machines" in report else report["machine"]
     figures["busy"] = f"{machine['cpu_mean']:.2f}/{machine['cpu_peak']:.2f}"
+    figures["disk_wait"] = machine.get("disk_wait_s")
     groups = [group["players"] for group in report["groups"].values() if "players" in group]
     return figures, [ms / 1e3 for group in groups for ms in group["wait_ms"] if ms is not None]
 

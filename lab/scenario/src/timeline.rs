@@ -135,6 +135,9 @@ pub struct Machine {
     pub cpu_mean: f64,
     /// The same in the busiest second.
     pub cpu_peak: f64,
+    /// The seconds in which some task waited for a disk, where the kernel counts them.
+    #[serde(default)]
+    pub disk_wait_s: Option<f64>,
     /// The furthest behind the plan that the harness took a step.
     pub step_late_max_us: u64,
     /// In a fleet, the furthest that this machine's times may be from machine 0's.

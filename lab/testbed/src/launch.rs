@@ -22,7 +22,7 @@ use crate::clock::Clock;
 use crate::display::Display;
 use crate::errands::{Done, Errands};
 use crate::inspect::Inspection;
-use crate::machine::CpuMeter;
+use crate::machine::{CpuMeter, DiskMeter};
 use crate::process::{News, Process};
 use crate::share::{Past, Vigil};
 use crate::stage::Stage;
@@ -58,6 +58,7 @@ pub(crate) struct Launch<'a> {
     poll: Poll,
     errands: Errands,
     cpu: CpuMeter,
+    disk: DiskMeter,
     display: Display<'a>,
 }
 
@@ -117,6 +118,7 @@ impl<'a> Launch<'a> {
             poll,
             errands,
             cpu: CpuMeter::start(sys::now_us())?,
+            disk: DiskMeter::start(),
             display: Display::new(stage, release_us),
         })
     }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
+use patchswarm_scenario::seconds;
 
 /// Long enough that the kernel's coarse ticks give a meaningful share.
 const SAMPLE_US: u64 = 1_000_000;
@@ -58,4 +59,25 @@ impl Ticks {
         let all = self.all.saturating_sub(earlier.all);
         all.saturating_sub(self.idle.saturating_sub(earlier.idle)) as f64 / all.max(1) as f64
     }
+}
+
+/// Follows the time in which some task waited for a disk. All of a machine's peers share one, and
+/// a save must wait until it has taken the whole patch.
+pub(crate) struct DiskMeter {
+    first_us: Option<u64>,
+}
+
+impl DiskMeter {
+    pub(crate) fn start() -> Self {
+        Self { first_us: disk_wait_us() }
+    }
+
+    pub(crate) fn waited_s(&self) -> Option<f64> {
+        Some(seconds(disk_wait_us()?.saturating_sub(self.first_us?)))
+    }
+}
+
+fn disk_wait_us() -> Option<u64> {
+    let pressure = fs::read_to_string("/proc/pressure/io").ok()?;
+    pressure.lines().next()?.rsplit_once("total=")?.1.parse().ok()
 }

@@ -9,6 +9,9 @@ use super::{Excuses, Report};
 /// The JSON report has the rest.
 const VIOLATIONS_SHOWN: usize = 10;
 
+/// A share of the run. A disk that keeps up is waited for in a twentieth or so.
+const DISK_WAIT_NOTED: f64 = 0.1;
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}, seed {}, {:.1} s", self.scenario, self.seed, self.end_s)?;
@@ -16,6 +19,7 @@ impl fmt::Display for Report {
         self.write_attacks(f)?;
         self.write_costs(f)?;
         self.write_fleet(f)?;
+        self.write_disk(f)?;
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
             writeln!(f, "  BROKEN {violation}")?;
         }
@@ -89,6 +93,19 @@ impl Report {
             writeln!(f, "  cost       {rss:.0} MiB a player at most, {cpu:.1} CPU-s/GB")?;
         }
         Ok(())
+    }
+
+    fn write_disk(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let waits = self.machines.iter().filter_map(|machine| machine.disk_wait_s);
+        let waited = waits.fold(0.0, f64::max);
+        if waited <= DISK_WAIT_NOTED * self.end_s {
+            return Ok(());
+        }
+        writeln!(
+            f,
+            "  disk       something waited for it in {waited:.0} s of the run; all peers share it, \
+             so it may have set the score (see TMPDIR in docs/lab.md)"
+        )
     }
 
     fn write_fleet(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -31,6 +31,7 @@ impl Launch<'_> {
             cores: std::thread::available_parallelism()?.get(),
             cpu_mean,
             cpu_peak: self.cpu.peak.max(cpu_mean),
+            disk_wait_s: self.disk.waited_s(),
             step_late_max_us: self.step_late_max_us,
             ..self.vigil.as_ref().map(Vigil::seen).unwrap_or_default()
         });
