@@ -17,7 +17,7 @@ use crate::{
     Event, Lane,
     endpoint::LINK_WINDOW,
     host::Host,
-    nat,
+    nap, nat,
     wire::{Header, Reassembly, STREAMS},
 };
 
@@ -127,6 +127,7 @@ impl Reader<'_> {
         let header = Header::decode(&bytes).ok_or(End::Misuse("unknown flags"))?;
 
         let (size, acks) = (len + usize::from(header.len), self.host.meter.acks.take());
+        nap::on_read(size);
         let now = Instant::now();
         let [held, mut wait] = self.host.downlink().admit(size, acks, now);
         let excess = self.host.pacer().on_header(self.link, &header, now).unwrap_or_default();

@@ -6,11 +6,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use socket2::{Domain, Socket, Type};
 use tokio::runtime::Builder;
 
 /// The thread naps until about this much work has gathered. A wake-up, with its cold caches, then
 /// costs little beside the work.
-const WORK: Duration = Duration::from_micros(600);
+const WORK: Duration = Duration::from_micros(1_500);
+/// Or until data fills this share of the socket's buffer. The system's own records take as much again.
+const BUFFER_SHARE: f64 = 0.3;
+/// The buffer that iroh asks for, and the one that older Linux systems grant.
+const BUFFER_WANTED: usize = 7 << 20;
+const BUFFER_USUAL: usize = 416 << 10;
 /// The longest time between wake-ups, and so the most delay that naps add. The uplink's queue
 /// would run dry in a longer one.
 const PERIOD_MAX: Duration = Duration::from_millis(10);
@@ -27,10 +33,13 @@ struct Rhythm {
     woke_at: Instant,
     /// The share of recent periods spent working.
     load: f64,
+    /// Bytes read since the last nap, and bytes a second before it.
+    read: usize,
+    inflow: f64,
 }
 
 thread_local! {
-    static RHYTHM: Cell<Rhythm> = Cell::new(Rhythm::after(Duration::ZERO, 0.0));
+    static RHYTHM: Cell<Rhythm> = Cell::new(Rhythm::after(Duration::ZERO, 0.0, 0.0));
 }
 
 /// The cheapest runtime to run a [`Network`](crate::Network) on: one thread, which naps.
@@ -39,9 +48,10 @@ thread_local! {
 /// this thread runs out of work it lets packets gather in the socket for up to 10 ms, as a network
 /// card does with interrupts. A thread that was idle is not delayed.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    let bytes_max = BUFFER_SHARE * socket_buffer().unwrap_or(BUFFER_USUAL) as f64;
     Builder::new_current_thread()
         .enable_all()
-        .on_thread_park(nap)
+        .on_thread_park(move || nap(bytes_max))
         .on_thread_unpark(|| RHYTHM.set(Rhythm { woke_at: Instant::now(), ..RHYTHM.get() }))
         .build()
 }
@@ -52,25 +62,42 @@ pub(crate) fn own_delay(now: Instant) -> Duration {
     RHYTHM.get().own_delay(now)
 }
 
-fn nap() {
-    let Rhythm { napped_at, woke_at, load, .. } = RHYTHM.get();
-    let now = Instant::now();
-    let (worked, passed) = (now - woke_at, now - napped_at);
-    let period = period(load);
-    thread::sleep(period.saturating_sub(passed));
-    let load = 0.9 * load + 0.1 * worked.div_duration_f64(period.max(passed));
-    RHYTHM.set(Rhythm::after(now.elapsed(), load));
+/// Counts bytes that came through the socket.
+pub(crate) fn on_read(bytes: usize) {
+    let rhythm = RHYTHM.get();
+    RHYTHM.set(Rhythm { read: rhythm.read.saturating_add(bytes), ..rhythm });
 }
 
-fn period(load: f64) -> Duration {
-    WORK.div_f64(load.max(WORK.div_duration_f64(PERIOD_MAX))).max(PERIOD_MIN)
+/// iroh does not say what it was granted, so we ask for the same.
+fn socket_buffer() -> std::io::Result<usize> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    socket.set_recv_buffer_size(BUFFER_WANTED)?;
+    socket.recv_buffer_size()
+}
+
+fn nap(bytes_max: f64) {
+    let Rhythm { napped_at, woke_at, load, read, inflow, .. } = RHYTHM.get();
+    let now = Instant::now();
+    let (worked, passed) = (now - woke_at, now - napped_at);
+    let period = period(load, inflow / bytes_max);
+    thread::sleep(period.saturating_sub(passed));
+    let load = 0.9 * load + 0.1 * worked.div_duration_f64(period.max(passed));
+    // A rise counts at once, since a full socket loses packets.
+    let inflow = (read as f64 / period.max(passed).as_secs_f64()).max(0.9 * inflow);
+    RHYTHM.set(Rhythm::after(now.elapsed(), load, inflow));
+}
+
+/// `fills` is how many times a second the socket would fill.
+fn period(load: f64, fills: f64) -> Duration {
+    let seconds = (WORK.as_secs_f64() / load).min(1.0 / fills).min(PERIOD_MAX.as_secs_f64());
+    Duration::from_secs_f64(seconds).max(PERIOD_MIN)
 }
 
 impl Rhythm {
     /// The state at the end of a nap.
-    fn after(napped_for: Duration, load: f64) -> Self {
+    fn after(napped_for: Duration, load: f64, inflow: f64) -> Self {
         let now = Instant::now();
-        Self { napped_at: now, napped_for, woke_at: now, load }
+        Self { napped_at: now, napped_for, woke_at: now, load, read: 0, inflow }
     }
 
     fn own_delay(&self, now: Instant) -> Duration {
@@ -86,16 +113,26 @@ impl Rhythm {
 mod tests {
     use super::*;
 
+    fn micros(load: f64, fills: f64) -> f64 {
+        (period(load, fills).as_secs_f64() * 1e6).round()
+    }
+
     #[test]
     fn naps_shorten_as_the_load_grows() {
-        let micros = [0.0, 0.01, 0.2, 1.0].map(|load| (period(load).as_secs_f64() * 1e6).round());
-        assert_eq!(micros, [10_000.0, 10_000.0, 3_000.0, 1_000.0]);
+        let periods = [0.0, 0.1, 0.5, 2.0].map(|load| micros(load, 0.0));
+        assert_eq!(periods, [10_000.0, 10_000.0, 3_000.0, 1_000.0]);
+    }
+
+    #[test]
+    fn naps_end_before_a_fast_download_fills_the_socket() {
+        let periods = [10.0, 500.0, 1e4].map(|fills| micros(0.1, fills));
+        assert_eq!(periods, [10_000.0, 2_000.0, 1_000.0]);
     }
 
     #[test]
     fn only_what_is_read_straight_after_a_long_nap_is_excused() {
         let excused = |nap_ms, later_ms| {
-            let rhythm = Rhythm::after(Duration::from_millis(nap_ms), 0.0);
+            let rhythm = Rhythm::after(Duration::from_millis(nap_ms), 0.0, 0.0);
             rhythm.own_delay(rhythm.napped_at + Duration::from_millis(later_ms)).as_millis()
         };
         assert_eq!([excused(10, 1), excused(2, 1), excused(10, 20)], [7, 0, 0]);

@@ -11,6 +11,9 @@ use crate::{
 
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
 const CHUNK_TIME: Duration = Duration::from_millis(5);
+/// The same while a configured limit sets the rate. The link is then faster than that, so a chunk
+/// keeps Control waiting for less, and both ends wake for fewer of them.
+const CHUNK_TIME_AT_LIMIT: Duration = Duration::from_millis(25);
 /// Packets that iroh hands to the kernel in one call.
 const BATCH: usize = 10;
 /// Four full send batches, and within what a header can count.
@@ -88,7 +91,8 @@ impl Uplink {
         let debt = self.bucket.debt();
         match lane {
             Lane::Control => debt.saturating_sub(CONTROL_OVERDRAFT + self.handshake_time()),
-            Lane::Evidence => debt,
+            // Longer chunks must not make a proof wait longer.
+            Lane::Evidence => debt.saturating_sub(self.chunk_time() - CHUNK_TIME),
             Lane::Bulk => self.draining_until.map_or(debt, |until| debt.max(until - now)),
         }
     }
@@ -121,10 +125,14 @@ impl Uplink {
         self.prepaid += cost;
     }
 
+    fn chunk_time(&self) -> Duration {
+        if self.is_at_limit() { CHUNK_TIME_AT_LIMIT } else { CHUNK_TIME }
+    }
+
     /// A whole number of packets, so that no chunk ends in a nearly empty one, and if possible of
     /// send batches, so that none ends in a system call for little.
     pub(crate) fn chunk_size(&self) -> usize {
-        let bytes = (self.bucket.rate() * CHUNK_TIME.as_secs_f64()) as usize;
+        let bytes = (self.bucket.rate() * self.chunk_time().as_secs_f64()) as usize;
         let packets = (bytes / wire::size_on_link(PACKET_PAYLOAD)).clamp(1, CHUNK_PACKETS_MAX);
         PACKET_PAYLOAD * if packets < BATCH { packets } else { packets - packets % BATCH }
     }
@@ -156,6 +164,16 @@ impl Uplink {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_chunk_under_a_limit_holds_up_only_bulk() {
+        let now = Instant::now();
+        let mut uplink = Uplink::new(now);
+        uplink.set_limit(Some(4_000_000));
+        uplink.pay(uplink.chunk_size());
+        let [control, evidence, bulk] = Lane::ALL.map(|lane| uplink.wait(lane, now));
+        assert!(control.is_zero() && evidence <= CHUNK_TIME && bulk > 4 * CHUNK_TIME);
+    }
 
     #[test]
     fn ceaseless_dialling_never_blocks_control() {
