@@ -27,6 +27,8 @@ const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
 const DIAL_TURN_HANDSHAKES: u32 = 3;
 /// After this a dial starts out of turn, so that dials to the dead never hold up one to the living.
 const DIAL_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A handshake that the uplink has had no room for in this long is given up.
+const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// Callers are answered this far apart. A crowd's handshakes, all at once, would hold up every
 /// established link for as long as they take.
 const ANSWER_GAP: Duration = Duration::from_millis(1);
@@ -43,7 +45,7 @@ pub(crate) async fn dial(host: Arc<Host>, peer: [u8; 32], address: Address) {
         let ways = [address.direct.map(TransportAddr::Ip), relay.map(TransportAddr::Relay)];
         let target = EndpointAddr::from_parts(id, ways.into_iter().flatten());
         let turn = timeout(DIAL_WAIT_MAX, host.dialling.acquire()).await;
-        timeout(DIAL_WAIT_MAX, room_to_dial(&host)).await.ok()?;
+        timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(&host)).await.ok()?;
         let turn_max =
             (host.pacer().handshake_time() * DIAL_TURN_HANDSHAKES).min(DIAL_WAIT_MAX / 2);
         let mut connecting =
@@ -74,9 +76,9 @@ pub(crate) async fn dial(host: Arc<Host>, peer: [u8; 32], address: Address) {
     }
 }
 
-async fn room_to_dial(host: &Host) {
+async fn room_for_handshake(host: &Host) {
     loop {
-        let Err(wait) = host.pacer().begin_dial(Instant::now()) else { return };
+        let Err(wait) = host.pacer().begin_handshake(Instant::now()) else { return };
         tokio::time::sleep(wait).await;
     }
 }
@@ -84,8 +86,9 @@ async fn room_to_dial(host: &Host) {
 /// Answers dials until the endpoint closes.
 pub(crate) async fn listen(host: Arc<Host>) {
     let kept_for_dials = host.config.links_max / 8;
-    // Forged source addresses can hold only these places; later callers must prove their address.
-    let unproven = Arc::new(Semaphore::new(host.config.links_max.div_ceil(4)));
+    // Forged source addresses can hold only these places, as can the calls that piled up while we
+    // were paused. Later callers must prove that they are there.
+    let unproven = Arc::new(Semaphore::new(host.config.links_max.div_ceil(16)));
     let (mut free_at, turns) = (Instant::now(), Arc::new(Semaphore::new(1)));
     while let Some(incoming) = host.endpoint.accept().await {
         if let iroh::endpoint::IncomingAddr::Ip(address) = incoming.remote_addr()
@@ -118,6 +121,11 @@ pub(crate) async fn listen(host: Arc<Host>) {
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
                 give_way(&turns).await;
+            }
+            // Only a known rate is worth waiting for. A guess would hold up a seeder's first callers.
+            let is_paced = host.pacer().is_at_limit();
+            if is_paced && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(&host)).await.is_err() {
+                return incoming.ignore();
             }
             let connection = handshake(incoming).await;
             drop(benefit_of_doubt);

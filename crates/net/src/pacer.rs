@@ -142,14 +142,18 @@ impl Pacer {
     }
 
     /// How long the uplink takes over one handshake, as far as we know.
+    pub(crate) fn is_at_limit(&self) -> bool {
+        self.uplink.is_at_limit()
+    }
+
     pub(crate) fn handshake_time(&self) -> Duration {
         self.uplink.handshake_time()
     }
 
-    /// See [`Uplink::begin_dial`].
-    pub(crate) fn begin_dial(&mut self, now: Instant) -> Result<(), Duration> {
+    /// See [`Uplink::begin_handshake`].
+    pub(crate) fn begin_handshake(&mut self, now: Instant) -> Result<(), Duration> {
         self.uplink.advance(self.meter.sent.take(), self.meter.lost.take(), now);
-        self.uplink.begin_dial()
+        self.uplink.begin_handshake()
     }
 
     /// Whether answering another caller would keep Control from the links that we have.

@@ -101,10 +101,10 @@ impl Uplink {
         Duration::from_secs_f64(HANDSHAKE_BYTES / self.bucket.rate())
     }
 
-    /// Makes room for a dial, or says how long until there is some. QUIC sends a handshake without
+    /// Makes room for a handshake, or says how long until there is some. QUIC sends a handshake without
     /// asking, so it starts only when Control could still follow it. Otherwise a peer whose
     /// messages are late dials more, and none ever leaves again.
-    pub(crate) fn begin_dial(&mut self) -> Result<(), Duration> {
+    pub(crate) fn begin_handshake(&mut self) -> Result<(), Duration> {
         let wait = self.bucket.debt().saturating_sub(CONTROL_OVERDRAFT);
         if !wait.is_zero() {
             return Err(wait);
@@ -183,7 +183,7 @@ mod tests {
         for _ in 0..1_000 {
             now += Duration::from_millis(10);
             uplink.advance(0, 0, now);
-            let dialled = uplink.begin_dial().is_ok();
+            let dialled = uplink.begin_handshake().is_ok();
             dials += usize::from(dialled);
             uplink.advance(usize::from(dialled) * HANDSHAKE_BYTES as usize, 0, now);
             assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);

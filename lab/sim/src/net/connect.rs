@@ -7,6 +7,7 @@ use patchswarm_trust::PeerId;
 
 use super::link::{Link, State};
 use super::packet::{ANSWER_LEN, Body, CALL_LEN, CONFIRM_LEN, Call, HEADERS_LEN, Signal};
+use super::uplink::CONTROL_OVERDRAFT;
 use super::{Due, Map, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
@@ -16,8 +17,8 @@ const DIALS_AT_ONCE: usize = 3;
 const DIAL_TURN_BYTES: usize = 24_000;
 /// After this a dial starts out of turn.
 const DIAL_WAIT_MAX: Nanos = SECOND;
-/// Calls pile up during a pause. Beyond this many, a caller must first show that it is still there.
-const STALE_CALLS_MAX: usize = 24;
+/// A handshake that the uplink has had no room for in this long is given up.
+const HANDSHAKE_WAIT_MAX: Nanos = SECOND;
 /// A link that has heard nothing for this long is closed.
 pub(super) const IDLE_MAX: Nanos = 15 * SECOND;
 const SHUN_FOR: Nanos = 60 * SECOND;
@@ -25,6 +26,12 @@ const PING_AFTER: Nanos = 5 * SECOND;
 const SWEEP_EVERY: Nanos = SECOND;
 /// How long a closing link waits for its last control frames to be acknowledged.
 const FLUSH_MAX: Nanos = 500 * MILLISECOND;
+
+/// One that waits for room on the uplink.
+pub(super) enum Handshake {
+    Call(LinkId, PeerId, Address),
+    Answer(PeerIndex, Call),
+}
 
 impl Net {
     pub(crate) fn dial(&mut self, peer: PeerId, address: Address, now: Nanos) {
@@ -55,7 +62,27 @@ impl Net {
                 self.dial_turns.push(id);
                 self.agenda.add(now + turn, Due::DialTurnOver(id));
             }
-            self.call(id, peer, address, now);
+            self.handshakes.push_back((now, Handshake::Call(id, peer, address)));
+            self.start_handshakes(now);
+        }
+    }
+
+    /// Handshakes overtake the control lane, so one starts only when that could still follow it.
+    pub(super) fn start_handshakes(&mut self, now: Nanos) {
+        while let Some(&(since, _)) = self.handshakes.front() {
+            let wait = self.uplink.line.queue(now).saturating_sub(CONTROL_OVERDRAFT);
+            let give_up_at = since + HANDSHAKE_WAIT_MAX;
+            if wait > 0 && now < give_up_at {
+                return self.agenda.add(give_up_at.min(now + wait), Due::StartHandshakes);
+            }
+            match self.handshakes.pop_front().map(|(_, handshake)| handshake) {
+                Some(Handshake::Call(id, peer, address)) if wait == 0 => {
+                    self.call(id, peer, address, now)
+                }
+                Some(Handshake::Call(_, peer, _)) => self.inputs.push_back(Input::DialFailed(peer)),
+                Some(Handshake::Answer(from, call)) if wait == 0 => self.answer(from, &call, now),
+                _ => {}
+            }
         }
     }
 
@@ -86,12 +113,7 @@ impl Net {
         Some((host, address.relay, 2 * one_way))
     }
 
-    pub(super) fn answer(&mut self, from: PeerIndex, call: &Call, sent: Nanos, now: Nanos) {
-        let answering =
-            || self.links.values().filter(|link| link.state == State::Answering).count();
-        if now - sent > HANDSHAKE_MAX && answering() >= STALE_CALLS_MAX {
-            return;
-        }
+    pub(super) fn called(&mut self, from: PeerIndex, call: Call, sent: Nanos, now: Nanos) {
         let gets_through = call.relay.is_none_or(|origin| {
             self.home_relay == Some(origin) && self.map.relay(origin, self.host, now).is_some()
         });
@@ -99,6 +121,23 @@ impl Net {
         if call.callee != self.identity || !gets_through || (shunned && call.relay.is_none()) {
             return;
         }
+        let answering = self.links.values().filter(|link| link.state == State::Answering).count();
+        let waiting = self.handshakes.iter().filter(|(_, it)| matches!(it, Handshake::Answer(..)));
+        if answering + waiting.count() < self.map.unproven_max(self.host) {
+            self.proven(from, call, now);
+        } else if now - sent < HANDSHAKE_MAX {
+            // Only a caller that is still there answers the challenge.
+            let round_trip = self.uplink.line.queue(now) + 2 * self.map.path(self.host, from).delay;
+            self.agenda.add(now + round_trip, Due::Proven(from, Box::new(call)));
+        }
+    }
+
+    pub(super) fn proven(&mut self, from: PeerIndex, call: Call, now: Nanos) {
+        self.handshakes.push_back((now, Handshake::Answer(from, call)));
+        self.start_handshakes(now);
+    }
+
+    fn answer(&mut self, from: PeerIndex, call: &Call, now: Nanos) {
         let link = Link {
             remote: call.callers_link,
             relayed: call.relay.is_some(),

@@ -99,7 +99,7 @@ impl Net {
     /// The process reads a packet.
     pub(super) fn deliver(&mut self, packet: Packet, now: Nanos) {
         let (id, ack, signal) = match packet.body {
-            Body::Call(call) => return self.answer(packet.from, &call, packet.sent, now),
+            Body::Call(call) => return self.called(packet.from, *call, packet.sent, now),
             Body::OnLink(id, ack, signal) => (id, ack, signal),
         };
         if self.links.get(&id).is_some_and(|l| matches!(l.state, State::Calling | State::Answering))

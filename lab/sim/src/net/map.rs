@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, RwLock};
 
-use patchswarm_scenario::{Action, Nat, PeerIndex, Plan};
+use patchswarm_scenario::{Action, Nat, PeerIndex, Plan, Role};
 use patchswarm_trust::PeerId;
 
 use crate::time::{MICROSECOND, MILLISECOND, Nanos};
@@ -78,6 +78,15 @@ impl Map {
 
     pub(super) fn connects(&self, a: PeerIndex, b: PeerIndex, at: Nanos) -> bool {
         self.plan.reachable(a, b, at / MICROSECOND)
+    }
+
+    /// Handshakes that a host has under way before callers must show that they are still there.
+    pub(super) fn unproven_max(&self, host: PeerIndex) -> usize {
+        match self.plan.peers[host].role {
+            Role::Origin => 48,
+            Role::Seeder => 36,
+            Role::Player => 5,
+        }
     }
 
     pub(super) fn is_public(&self, host: PeerIndex) -> bool {

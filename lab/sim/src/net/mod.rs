@@ -42,6 +42,7 @@ pub(crate) struct Net {
     /// Dials that wait for a turn, and those that have one.
     dials: VecDeque<(Nanos, PeerId, Address)>,
     dial_turns: Vec<LinkId>,
+    handshakes: VecDeque<(Nanos, connect::Handshake)>,
     /// Until when calls from these addresses are ignored.
     shunned: std::collections::BTreeMap<std::net::SocketAddr, Nanos>,
     home_relay: Option<u8>,
@@ -71,6 +72,9 @@ enum Due {
     DialTurnOver(LinkId),
     /// A dial may have waited for long enough.
     StartDials,
+    StartHandshakes,
+    /// A caller has shown that it is still there.
+    Proven(PeerIndex, Box<packet::Call>),
     HandshakeTimeout(LinkId),
     /// A link has had long enough to flush, or to take a block.
     Abandon(LinkId),
@@ -99,6 +103,7 @@ impl Net {
             last_link: LinkId(u64::from(run) << 32),
             dials: VecDeque::new(),
             dial_turns: Vec::new(),
+            handshakes: VecDeque::new(),
             shunned: Default::default(),
             home_relay: None,
             uplink: Uplink::new(peer.up_mbit),
@@ -134,6 +139,8 @@ impl Net {
             Due::Acknowledge(link) => self.acknowledge_if_due(link, now),
             Due::DialFailure(peer) => self.inputs.push_back(Input::DialFailed(peer)),
             Due::StartDials => self.start_dials(now),
+            Due::StartHandshakes => self.start_handshakes(now),
+            Due::Proven(from, call) => self.proven(from, *call, now),
             Due::DialTurnOver(link) => self.end_dial_turn(link, now),
             Due::HandshakeTimeout(link) => self.time_out_handshake(link),
             Due::Abandon(link) => self.reset(link, now),

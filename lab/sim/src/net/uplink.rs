@@ -23,7 +23,7 @@ const TURN_BYTES: usize = 8 * PAYLOAD_MAX;
 /// A busy sender keeps this much queued in its modem, or two packets, and nothing can overtake it.
 const STANDING_QUEUE: Nanos = 10 * MILLISECOND;
 /// How much further the control lane may fill that queue, so that it seldom waits for a turn.
-const CONTROL_OVERDRAFT: Nanos = 80 * MILLISECOND;
+pub(super) const CONTROL_OVERDRAFT: Nanos = 80 * MILLISECOND;
 /// A link that takes no more blocks is closed after this long.
 const STALL_MAX: Nanos = 15 * SECOND;
 
