@@ -35,7 +35,7 @@ impl Caller {
             serve_relay: None,
         })
         .await?;
-        let hello = Hello { ticket: Some(ticket), seeder };
+        let hello = Hello { ticket: Some(ticket), seeder, remote: false };
         Ok(Self { stage: stage.clone(), network, events, hello, link: None })
     }
 

@@ -158,6 +158,7 @@ fn status() -> Status {
         wall_ms: wall.as_millis() as u64,
         distance: Some(1),
         key: None,
+        suspended: 0,
         convicted: Convicted::default(),
         expected_wait_ms: 0,
         serving: true,

@@ -12,14 +12,23 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
+    /// Returns a token early, which would have taken `span` to come back.
+    pub(crate) fn give_back(&mut self, span: Duration) {
+        self.full_at = Time::ZERO + self.full_at.since_start().saturating_sub(span);
+    }
+
     /// Takes one of `size` tokens, which all come back in `period`.
     pub(crate) fn take(&mut self, now: Time, size: u32, period: Duration) -> bool {
-        let full_at = self.full_at.max(now) + period / size;
-        let allowed = full_at - now <= period;
+        let allowed = self.has(now, size, period);
         if allowed {
-            self.full_at = full_at;
+            self.full_at = self.full_at.max(now) + period / size;
         }
         allowed
+    }
+
+    /// Whether [`Self::take`] would succeed.
+    pub(crate) fn has(&self, now: Time, size: u32, period: Duration) -> bool {
+        (self.full_at - now) + period / size <= period
     }
 }
 

@@ -39,6 +39,7 @@ pub(super) enum Words {
     Hello {
         ticket_of: Option<Who>,
         seeder: bool,
+        remote: bool,
     },
     Goodbye(bool),
     Status(Report),
@@ -73,6 +74,8 @@ pub(super) enum Words {
     AskProofs(Vec<Who>),
     Proof(Who, Mix, bool),
     Notice,
+    AskNotices,
+    Holding(Who),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -81,6 +84,7 @@ pub(super) struct Report {
     distance: Option<u8>,
     key: bool,
     convicted: (u32, u8),
+    suspended: u32,
     expected_wait_ms: u32,
     serving: bool,
     relay: Option<u8>,
@@ -137,9 +141,9 @@ impl Words {
         let small = |number: u8| u32::from(number % 4);
         Some(match self {
             Self::Raw(_) => return None,
-            Self::Hello { ticket_of, seeder } => {
+            Self::Hello { ticket_of, seeder, remote } => {
                 let ticket = ticket_of.map(|owner| rig.launch.ticket(owner.name()));
-                Message::Hello(Hello { ticket, seeder })
+                Message::Hello(Hello { ticket, seeder, remote })
             }
             Self::Goodbye(full) => {
                 Message::Goodbye(if full { Farewell::Full } else { Farewell::Expelled })
@@ -184,6 +188,8 @@ impl Words {
                 let block = mix.signed_by(signer, rig);
                 Message::Proof(Box::new(rig.launch.proof(signer.name(), &block, column.into())?))
             }
+            Self::AskNotices => Message::AskNotices,
+            Self::Holding(signer) => Message::Holding(id(signer.name())),
             Self::Notice => {
                 Message::Notice(rig.notice(rig.referee.guilty.iter().copied().collect()))
             }
@@ -199,6 +205,7 @@ impl Report {
             wall_ms: self.wall_ms.map_or_else(|far| far, near),
             key: (self.key && rig.next_key > 1).then(|| rig.chain.key(rig.next_key - 1).release()),
             convicted: Tally { count: self.convicted.0, sum: [self.convicted.1; 16] },
+            suspended: self.suspended,
             expected_wait_ms,
             serving,
             relay,
@@ -214,6 +221,7 @@ fn status(rig: &Rig, distance: Option<u8>) -> Status {
         distance,
         key: None,
         convicted: Tally::default(),
+        suspended: 0,
         expected_wait_ms: 0,
         serving: true,
         relay: None,

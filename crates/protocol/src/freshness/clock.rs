@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use patchswarm_trust::Stamp;
 
+use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::{Event, LinkId, Role, Time};
 
@@ -44,6 +45,9 @@ pub(crate) struct Clock {
     backlog_until: Time,
     /// At an origin: whether they outvote us.
     doubted: bool,
+    /// Elsewhere: the furthest that each neighbour's wall clock has been ahead of our monotonic one.
+    leads: BTreeMap<LinkId, i64>,
+    alarms: Allowance,
     refused: bool,
     /// Our wall clock less our monotonic one, when last looked at.
     own: Option<i64>,
@@ -87,6 +91,16 @@ impl Clock {
         !self.readings.is_empty()
     }
 
+    /// Whether a neighbour's clock has leapt ahead of ours, as it would if ours had stood still.
+    /// Only a stamp can tell, and a liar gets us to ask for no more than two an interval.
+    pub(crate) fn may_have_frozen(&mut self, cx: &Context, link: LinkId, wall_ms: u64) -> bool {
+        let lead = signed(wall_ms) - cx.now.millis();
+        // The greatest is the one that was least delayed.
+        let most = self.leads.entry(link).or_insert(lead);
+        let leap = lead - std::mem::replace(most, lead.max(*most));
+        leap > 2 * STEP_MIN_MS && self.alarms.take(cx.now, 2, cx.interval)
+    }
+
     pub(crate) fn heard(&mut self, cx: &Context, link: LinkId, role: Role, wall_ms: u64) {
         if cx.role != Role::Origin {
             return;
@@ -107,6 +121,7 @@ impl Clock {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.votes.remove(&link);
+        self.leads.remove(&link);
     }
 
     /// At an origin: the span that the true time lies in, if either we are right or the neighbours

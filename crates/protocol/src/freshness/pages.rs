@@ -79,6 +79,9 @@ impl Pages {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.allowances.remove(&link);
+        for asked in self.asked.values_mut().filter(|asked| asked.of == Some(link)) {
+            asked.at = Time::ZERO;
+        }
     }
 
     pub(crate) fn get(&self, id: &PageId) -> Option<&Page> {
@@ -88,7 +91,11 @@ impl Pages {
     /// Asks for a page unless we have it or expect it. Asking again tries another supplier.
     pub(crate) fn fetch(&mut self, cx: &mut Context, id: PageId, upstream: &mut Upstream) {
         let before = self.asked.get(&id);
-        let expected = |asked: &Asked| asked.of.is_none() || cx.now - asked.at < upstream.patience;
+        // Once its key is out, a page is all that stands between a polluter and its conviction.
+        let is_late = upstream.keyring.next_index(id.chain).is_some_and(|next| id.index < next);
+        let patience =
+            if is_late && cx.role == Role::Player { cx.interval / 6 } else { upstream.patience };
+        let expected = |asked: &Asked| asked.of.is_none() || cx.now - asked.at < patience;
         if self.cache.get(&id).is_some() || before.is_some_and(expected) {
             return;
         }

@@ -85,7 +85,13 @@ impl Routes {
         match route.role {
             // An origin that speaks again is back, and no relay's claim should outrank it.
             Role::Origin => route.missed_stamp = None,
-            _ => route.distance = distance.filter(|distance| (1..DISTANCE_MAX).contains(distance)),
+            role => {
+                // A player that says it is as near as a seeder could be only wants our seals.
+                let least = hop(role);
+                route.distance = distance
+                    .filter(|&distance| distance < DISTANCE_MAX)
+                    .map(|distance| distance.max(least));
+            }
         }
     }
 
@@ -95,7 +101,7 @@ impl Routes {
             return Some(0);
         }
         let proven = self.0.values().filter(|route| route.is_proven(cx));
-        Some(proven.filter_map(|route| route.distance).min()? + hop(cx))
+        Some(proven.filter_map(|route| route.distance).min()? + hop(cx.role))
     }
 
     /// Neighbours that claim a route, best first.
@@ -116,12 +122,13 @@ impl Routes {
         self.0.get(&link).is_some_and(|route| route.role == Role::Origin)
     }
 
-    /// Where the next seal goes.
-    pub(super) fn parents(&self, cx: &Context) -> Vec<LinkId> {
-        let ranked = self.ranked(cx);
+    /// Where the next seal goes: to origins, or to neighbours that are `nearer_than` this.
+    pub(super) fn parents(&self, cx: &Context, nearer_than: u8) -> Vec<LinkId> {
+        let mut ranked = self.ranked(cx);
+        ranked.retain(|link| self.0[link].distance < Some(nearer_than.max(1)));
         let Some(best) = ranked.first().map(|link| &self.0[link]) else { return Vec::new() };
         // A second parent that is no nearer than we are might be sealing through us.
-        let ours = best.distance.map(|distance| distance + hop(cx));
+        let ours = best.distance.map(|distance| distance + hop(cx.role));
         let nearer = ranked.iter().filter(|link| self.0[link].distance < ours);
         let lone_origin = best.role == Role::Origin && cx.manifest.terms().origins.len() == 1;
         let mut parents: Vec<LinkId> =
@@ -145,6 +152,16 @@ impl Routes {
     /// Neighbours that have lately had stamps through us, of this chain or of any.
     pub(crate) fn followers(&self, cx: &Context, chain: Option<ChainId>) -> Vec<LinkId> {
         self.having(cx, chain, |route| &route.follows)
+    }
+
+    pub(crate) fn is_follower(&self, cx: &Context, link: LinkId) -> bool {
+        self.0.get(&link).is_some_and(|route| route.follows.live(cx).next().is_some())
+    }
+
+    /// Whether this neighbour follows us, or has only a longer route than ours.
+    pub(crate) fn is_further(&self, cx: &Context, link: LinkId) -> bool {
+        let theirs = self.0.get(&link).and_then(|route| route.distance);
+        self.is_follower(cx, link) || theirs.is_none_or(|theirs| Some(theirs) > self.distance(cx))
     }
 
     pub(super) fn supplied(&mut self, cx: &Context, link: LinkId, chain: ChainId) {
@@ -184,6 +201,6 @@ impl Routes {
     }
 }
 
-fn hop(cx: &Context) -> u8 {
-    if cx.is_source() { 1 } else { PLAYER_HOP }
+fn hop(role: Role) -> u8 {
+    if role == Role::Player { PLAYER_HOP } else { 1 }
 }

@@ -7,6 +7,7 @@ use patchswarm_trust::{ChainId, Digest, NonceBatch, NoncePath, Stamp};
 use rand::RngExt;
 
 use super::{Authority, Clock, Keyring, Routes};
+use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::wire::{Message, StampReply};
 use crate::{Fault, LinkId, Role, Time};
@@ -23,6 +24,9 @@ const PATH_STEPS_MAX: usize = 96;
 
 /// One late stamp is only a full queue somewhere.
 const UNANSWERED_MAX: u32 = 2;
+
+/// A player that has passed on so many stamps in an interval answers each seal only once.
+const STAMPS_PER_INTERVAL: u32 = 48;
 
 /// Added to the lead, for timers and scheduling.
 const MARGIN: Duration = Duration::from_millis(15);
@@ -41,6 +45,7 @@ pub(crate) struct Seals {
     unanswered: u32,
     /// A slowly falling maximum of the time that a stamp takes.
     round_trip: Duration,
+    passed_down: Allowance,
 }
 
 /// Every batch has a nonce of our own as its first leaf, so relaying seals us as well.
@@ -67,12 +72,13 @@ impl Seals {
             stranded: false,
             unanswered: 0,
             round_trip,
+            passed_down: Allowance::default(),
         }
     }
 
     /// How long to wait for anything that comes from an origin before asking someone else.
     pub(crate) fn patience(&self, cx: &Context) -> Duration {
-        (self.round_trip * 2).max(cx.interval / 6)
+        (self.round_trip * 2).clamp(cx.interval / 6, cx.interval / 2)
     }
 
     pub(crate) fn is_stranded(&self) -> bool {
@@ -126,10 +132,29 @@ impl Seals {
         })
     }
 
-    /// Sends the next batch to our parents.
-    pub(crate) fn send(&mut self, cx: &mut Context, routes: &Routes) {
-        let mut batch = self.close_batch(cx);
-        batch.parents = routes.parents(cx);
+    /// Sends the next batch to our parents. We last said that we were `said` from an origin.
+    ///
+    /// Followers' seals only ever go nearer. One that came back to us would start the next batch,
+    /// and so on for ever, and the stamps for them all would fill our uplink. Only a seal of our
+    /// own tries the neighbours that are further off, when the nearer ones fail.
+    pub(crate) fn send(&mut self, cx: &mut Context, routes: &Routes, said: Option<u8>) {
+        let (anywhere, retry) = (routes.parents(cx, u8::MAX), self.retry);
+        let nearer = routes.parents(cx, routes.distance(cx).or(said).unwrap_or(0));
+        if nearer.is_empty() && !std::mem::take(&mut self.waiting).is_empty() && !retry {
+            return;
+        }
+        if !self.waiting.is_empty() {
+            let is_enough = !retry || nearer == anywhere;
+            self.send_batch(cx, nearer);
+            if is_enough {
+                return;
+            }
+        }
+        self.send_batch(cx, anywhere);
+    }
+
+    fn send_batch(&mut self, cx: &mut Context, parents: Vec<LinkId>) {
+        let batch = Batch { parents, ..self.close_batch(cx) };
         if batch.parents.is_empty() {
             self.stranded = true;
             return;
@@ -190,7 +215,12 @@ impl Seals {
         if !batch.answers.iter().any(|&(_, chain)| chain == stamp.chain) {
             keyring.stamped(cx, batch.sealed, fresh);
             clock.stamped(cx, stamp, batch.sent_at);
-            batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
+            // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
+            let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
+            let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
+            if batch.answers.is_empty() || has_room {
+                batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
+            }
         }
         batch.answers.push((link, stamp.chain));
         true

@@ -39,6 +39,8 @@ pub(crate) struct Ledger {
     tally: Tally,
     /// How much of the log has been announced.
     announced: usize,
+    /// How much of it is from earlier runs.
+    inherited: usize,
     links: BTreeMap<LinkId, Gossip>,
     /// When each missing proof was first asked for, and of how many neighbours so far.
     asked: BTreeMap<PeerId, (Time, u32)>,
@@ -76,6 +78,7 @@ impl Ledger {
             log: Vec::new(),
             tally: Tally::default(),
             announced: 0,
+            inherited: 0,
             links: BTreeMap::new(),
             asked: BTreeMap::new(),
             listings: Allowance::default(),
@@ -89,7 +92,7 @@ impl Ledger {
         for &culprit in convicted {
             ledger.enter(culprit);
         }
-        ledger.announced = ledger.log.len();
+        (ledger.announced, ledger.inherited) = (ledger.log.len(), ledger.log.len());
         ledger
     }
 
@@ -101,13 +104,16 @@ impl Ledger {
         self.tally
     }
 
-    /// How many proofs a neighbour last said that it had.
-    pub(crate) fn count_at(&self, link: LinkId) -> u32 {
-        self.links.get(&link).map_or(0, |gossip| gossip.tally.count)
-    }
-
-    pub(crate) fn linked(&mut self, link: LinkId) {
+    /// A new neighbour may be the only way out for what no origin has named yet.
+    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, suspensions: &Suspensions) {
         self.links.insert(link, Gossip::default());
+        let latest =
+            self.log[self.inherited..].iter().rev().take(ANNOUNCEMENTS_PER_INTERVAL as usize);
+        let urgent: Vec<PeerId> =
+            latest.rev().filter(|culprit| !suspensions.is_named(culprit)).copied().collect();
+        if !urgent.is_empty() {
+            cx.send(link, Message::Convicted(urgent));
+        }
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -126,11 +132,10 @@ impl Ledger {
         if !self.enter(culprit) {
             return false;
         }
-        if !self.outbox.is_backed_up() && self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval)
-        {
+        if !push_to.is_empty() && self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval) {
             for &link in push_to {
-                if self.links.get(&link).is_some_and(|gossip| self.is_news(gossip, &culprit)) {
-                    self.outbox.push(link, culprit);
+                if self.links.get(&link).is_some_and(|gossip| !gossip.claims.contains(&culprit)) {
+                    self.outbox.push(link, culprit, true);
                 }
             }
         }
@@ -155,13 +160,23 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn claimed(&mut self, cx: &Context, link: LinkId, culprits: Vec<PeerId>) {
+    /// The newest of those that we do not shut out yet are asked for first.
+    pub(crate) fn claimed(
+        &mut self,
+        cx: &Context,
+        link: LinkId,
+        culprits: Vec<PeerId>,
+        suspensions: &Suspensions,
+    ) {
         let Some(gossip) = self.links.get_mut(&link) else { return };
         let most = if cx.role == Role::Origin { ORIGIN_CLAIMS_MAX } else { CLAIMS_MAX };
         let room = most - gossip.claims.len();
-        gossip
-            .claims
-            .extend(culprits.into_iter().filter(|peer| !self.culprits.contains(peer)).take(room));
+        for peer in culprits.into_iter().filter(|peer| !self.culprits.contains(peer)).take(room) {
+            match suspensions.holds(&peer) {
+                true => gossip.claims.push_back(peer),
+                false => gossip.claims.push_front(peer),
+            }
+        }
         self.stirred = true;
     }
 
@@ -187,11 +202,11 @@ impl Ledger {
     }
 
     /// Nobody needs a proof more than twice, so asking again and again cannot fill our uplink.
-    pub(crate) fn serve(&mut self, link: LinkId, culprit: PeerId) {
+    pub(crate) fn serve(&mut self, link: LinkId, culprit: PeerId, suspensions: &Suspensions) {
         let Some(gossip) = self.links.get_mut(&link) else { return };
         if self.culprits.contains(&culprit) && gossip.served < 2 * self.log.len() {
             gossip.served += 1;
-            self.outbox.push(link, culprit);
+            self.outbox.push(link, culprit, !suspensions.is_named(&culprit));
         }
     }
 
@@ -232,41 +247,35 @@ impl Ledger {
         self.stirred.then_some(self.rest_until)
     }
 
-    /// What no origin has named yet always goes up the routes, so that one does. Other neighbours
-    /// are spared a flood, and those with more proofs than we have are spared our catching up.
+    /// What no origin has named yet always goes up the routes, so that one does, and to all other
+    /// neighbours unless there is a flood. What is named is no longer urgent, and only goes down.
     fn announce(&mut self, cx: &mut Context, routes: &Routes, suspensions: &Suspensions) {
         let news = &self.log[std::mem::replace(&mut self.announced, self.log.len())..];
         if news.is_empty() {
             return;
         }
-        let upward = routes.suppliers(cx, None);
+        let (upward, downward) = (routes.suppliers(cx, None), routes.followers(cx, None));
         for (&link, gossip) in &mut self.links {
+            let is_upward = upward.contains(&link) || routes.is_origin(link);
+            let is_behind =
+                gossip.tally.count < self.tally.count && downward.binary_search(&link).is_ok();
             let mut told = Vec::new();
             for culprit in news.iter().filter(|culprit| !gossip.claims.contains(culprit)) {
-                let behind =
-                    gossip.tally.count < self.tally.count || !suspensions.is_named(culprit);
-                if (upward.contains(&link) && !suspensions.is_named(culprit))
-                    || (behind
-                        && gossip.announcements.take(
-                            cx.now,
-                            ANNOUNCEMENTS_PER_INTERVAL,
-                            cx.interval,
-                        ))
+                let urgent = !suspensions.is_named(culprit);
+                let (most, period) = (ANNOUNCEMENTS_PER_INTERVAL, cx.interval);
+                if (urgent && is_upward)
+                    || ((urgent || is_behind) && gossip.announcements.take(cx.now, most, period))
                 {
                     told.push(*culprit);
-                } else {
+                } else if urgent || is_behind {
                     self.held_back = true;
-                    if !upward.contains(&link) {
+                    if !is_upward {
                         break;
                     }
                 }
             }
             told.chunks(LIST_MAX).for_each(|part| cx.send(link, Message::Convicted(part.to_vec())));
         }
-    }
-
-    fn is_news(&self, gossip: &Gossip, culprit: &PeerId) -> bool {
-        gossip.tally.count < self.tally.count && !gossip.claims.contains(culprit)
     }
 
     fn enter(&mut self, culprit: PeerId) -> bool {

@@ -1,7 +1,8 @@
 //! Proofs that wait for the uplink.
 //!
 //! They go ahead of blocks. Unpaced, attackers who keep coming back under new keys would fill a
-//! slow relay's uplink with true proofs, and nobody behind it would ever finish.
+//! slow relay's uplink with true proofs, and nobody behind it would ever finish. And a proof whose
+//! culprit an origin has named already must not hold up one that is still on its way there.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -16,10 +17,14 @@ use crate::{LinkId, Output, Role};
 const PROOF_BYTES: usize = 3000;
 
 /// Proofs an interval that go even if the uplink is slow or untried.
-const PER_INTERVAL_MIN: u32 = 16;
+const PER_INTERVAL_MIN: u32 = 24;
 
-/// This many intervals' worth may go at once, so that only a lasting flood of proofs is held up.
-const BURST_INTERVALS: u32 = 16;
+/// The same at a seeder, which has several times as many neighbours to give them to.
+const SEEDER_PER_INTERVAL_MIN: u32 = 96;
+
+/// This many intervals' worth of urgent proofs may go at once, so that only a lasting flood of
+/// them is held up.
+const BURST_INTERVALS: u32 = 8;
 
 /// An origin's neighbours are mostly seeders, so it may have sent no blocks to measure by. Its
 /// limit is the thread that reads and checks each proof, and that also answers seals: so many at
@@ -29,22 +34,60 @@ const ORIGIN_PACE: (u32, Duration) = (32, Duration::from_millis(50));
 /// Twice what an honest neighbour asks for at once. More are dropped.
 const WAITING_MAX: usize = 64;
 
+/// Proofs that are not sent again on the same link.
+const REMEMBERED: usize = 16;
+
 #[derive(Default)]
 pub(super) struct Outbox {
+    urgent: Queue,
+    named: Queue,
+    /// The last proofs that went on each link. Requests and suspects may have crossed them.
+    last_sent: BTreeMap<LinkId, VecDeque<PeerId>>,
+}
+
+#[derive(Default)]
+struct Queue {
     waiting: BTreeMap<LinkId, VecDeque<PeerId>>,
     /// The links in `waiting`, in the order of their turns.
     turns: VecDeque<LinkId>,
     allowance: Allowance,
-    backed_up: bool,
 }
 
 impl Outbox {
-    /// Whether the last proofs had to wait.
-    pub(super) fn is_backed_up(&self) -> bool {
-        self.backed_up
+    pub(super) fn push(&mut self, link: LinkId, culprit: PeerId, urgent: bool) {
+        let last_sent = self.last_sent.entry(link).or_default();
+        if !last_sent.contains(&culprit) {
+            last_sent.truncate(REMEMBERED - 1);
+            last_sent.push_front(culprit);
+            if urgent { &mut self.urgent } else { &mut self.named }.push(link, culprit);
+        }
     }
 
-    pub(super) fn push(&mut self, link: LinkId, culprit: PeerId) {
+    pub(super) fn unlinked(&mut self, link: LinkId) {
+        self.last_sent.remove(&link);
+        for queue in [&mut self.urgent, &mut self.named] {
+            queue.waiting.remove(&link);
+            queue.turns.retain(|&turn| turn != link);
+        }
+    }
+
+    /// Sends what fits in half of an uplink that carries so many `blocks` an interval.
+    pub(super) fn send(&mut self, cx: &mut Context, blocks: u32) {
+        let fitting = (blocks as usize * cx.block_cost / 2 / PROOF_BYTES) as u32;
+        let fitting = fitting.max(PER_INTERVAL_MIN);
+        let burst = fitting.saturating_mul(BURST_INTERVALS) / 2;
+        self.urgent.send(cx, (burst, cx.interval * BURST_INTERVALS));
+        let pace = match cx.role {
+            Role::Origin => ORIGIN_PACE,
+            Role::Seeder => (fitting.max(SEEDER_PER_INTERVAL_MIN) / 8, cx.interval / 8),
+            Role::Player => (fitting / 8, cx.interval / 8),
+        };
+        self.named.send(cx, pace);
+    }
+}
+
+impl Queue {
+    fn push(&mut self, link: LinkId, culprit: PeerId) {
         let waiting = self.waiting.entry(link).or_insert_with(|| {
             self.turns.push_back(link);
             VecDeque::new()
@@ -54,19 +97,7 @@ impl Outbox {
         }
     }
 
-    pub(super) fn unlinked(&mut self, link: LinkId) {
-        self.waiting.remove(&link);
-        self.turns.retain(|&turn| turn != link);
-    }
-
-    /// Sends what fits in half of an uplink that carries so many `blocks` an interval.
-    pub(super) fn send(&mut self, cx: &mut Context, blocks: u32) {
-        let fitting = (blocks as usize * cx.block_cost / 2 / PROOF_BYTES) as u32;
-        let burst = fitting.max(PER_INTERVAL_MIN).saturating_mul(BURST_INTERVALS);
-        let (burst, period) = match cx.role {
-            Role::Origin => ORIGIN_PACE,
-            Role::Seeder | Role::Player => (burst, cx.interval * BURST_INTERVALS),
-        };
+    fn send(&mut self, cx: &mut Context, (burst, period): (u32, Duration)) {
         while !self.turns.is_empty()
             && self.allowance.take(cx.now, burst, period)
             && let Some(link) = self.turns.pop_front()
@@ -79,6 +110,5 @@ impl Outbox {
                 self.turns.push_back(link);
             }
         }
-        self.backed_up = !self.turns.is_empty();
     }
 }

@@ -1,36 +1,39 @@
 //! Shutting peers out on an origin's word, while their proofs are on the way.
 //!
-//! When thousands of attackers turn in the same second, their proofs are more than a slow link
-//! carries in a key interval. Origins' notices name them in 32 bytes each, and follow the keys down.
+//! A notice names a culprit in 32 bytes, and is passed on at once. A proof is a hundred times that,
+//! and when thousands turn in the same second, their proofs are more than a slow link carries.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod feeds;
+
+use std::collections::BTreeSet;
 
 use patchswarm_trust::{Notice, PeerId};
 
+use self::feeds::Feeds;
+use crate::allowance::Allowance;
 use crate::context::Context;
-use crate::wire::{LIST_MAX, Message};
+use crate::wire::LIST_MAX;
 use crate::{Event, Fault, LinkId, Time};
 
 /// Suspensions lapse when none has been borne out by a proof for this many intervals.
 const SUSPENSION_LIFE: u32 = 16;
 
-/// Notices sent in one step, on a link and on all links. A long history must neither overflow a
-/// lane nor keep stamps waiting, as a restarted origin's 100 MB would.
-const BURST: (usize, usize) = (32, 1024);
+/// Notices that an origin issues in an interval without waiting for more culprits to list.
+const PROMPT_PER_INTERVAL: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Suspensions {
     /// Listed by an origin, and not yet convicted here.
     suspended: BTreeSet<PeerId>,
-    /// Every notice that named someone new, and all whom they name.
-    notices: Vec<Notice>,
+    /// All whom a notice has named.
     named: BTreeSet<PeerId>,
-    /// How many of the notices each follower has had, or does not need.
-    sent: BTreeMap<LinkId, usize>,
+    pub(crate) feeds: Feeds,
     /// At an origin: convictions that no notice names yet.
     unlisted: Vec<PeerId>,
-    /// When a suspension last began or was borne out.
+    prompt: Allowance,
+    /// When a suspension last began or was borne out, or no proof could have come.
     moved_at: Time,
+    ticked_at: Time,
 }
 
 impl Suspensions {
@@ -44,17 +47,13 @@ impl Suspensions {
         self.suspended.contains(peer)
     }
 
+    pub(crate) fn count(&self) -> u32 {
+        self.suspended.len() as u32
+    }
+
     /// Whether the origins already know of this culprit.
     pub(crate) fn is_named(&self, peer: &PeerId) -> bool {
         self.named.contains(peer)
-    }
-
-    pub(crate) fn has_notices(&self) -> bool {
-        !self.notices.is_empty()
-    }
-
-    pub(crate) fn unlinked(&mut self, link: LinkId) {
-        self.sent.remove(&link);
     }
 
     pub(crate) fn convicted(&mut self, cx: &Context, culprit: PeerId) {
@@ -66,39 +65,59 @@ impl Suspensions {
         }
     }
 
-    /// Returns the peers that are newly suspended.
+    /// Returns the peers that are newly suspended, if the notice is true and names someone new.
     pub(crate) fn noticed(
         &mut self,
         cx: &mut Context,
         link: LinkId,
         notice: Notice,
         convicted: impl Fn(&PeerId) -> bool,
-    ) -> Vec<PeerId> {
+    ) -> Option<Vec<PeerId>> {
         if notice.culprits.iter().all(|culprit| self.named.contains(culprit)) {
-            return Vec::new();
+            return None;
         }
         if notice.verify(&cx.manifest).is_err() {
             cx.blame(link, Fault::FalseRelay);
-            return Vec::new();
+            return None;
         }
-        let mut news = self.keep(notice);
+        let mut news = self.keep(cx, notice, Some(link));
         news.retain(|culprit| !convicted(culprit));
         if !news.is_empty() {
             self.suspended.extend(&news);
             self.moved_at = cx.now;
             cx.report(Event::Suspended { culprits: news.clone() });
         }
-        news
+        Some(news)
     }
 
-    /// An origin lists its new convictions. Suspensions that nobody can bear out lapse.
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
-        if let Some(origin) = cx.manifest.origin_index(&cx.id) {
-            let mut unlisted = std::mem::take(&mut self.unlisted);
-            unlisted.retain(|culprit| !self.named.contains(culprit));
-            for culprits in unlisted.chunks(LIST_MAX) {
-                self.keep(Notice::issue(&cx.manifest, &cx.identity, origin, culprits.to_vec()));
-            }
+    /// An origin lists the first few convictions of an interval at once, and the rest in batches.
+    /// Says whether it did.
+    pub(crate) fn list_promptly(&mut self, cx: &mut Context) -> bool {
+        let may =
+            !self.unlisted.is_empty() && self.prompt.take(cx.now, PROMPT_PER_INTERVAL, cx.interval);
+        if may {
+            self.list(cx);
+        }
+        may
+    }
+
+    fn list(&mut self, cx: &mut Context) {
+        let Some(origin) = cx.manifest.origin_index(&cx.id) else { return };
+        let mut unlisted = std::mem::take(&mut self.unlisted);
+        unlisted.retain(|culprit| !self.named.contains(culprit));
+        for culprits in unlisted.chunks(LIST_MAX) {
+            let notice = Notice::issue(&cx.manifest, &cx.identity, origin, culprits.to_vec());
+            self.keep(cx, notice, None);
+        }
+    }
+
+    /// Suspensions that nobody can bear out lapse. That only shows while an origin is `in_reach`:
+    /// a pause, or a cut between us and the proof, must not let a culprit back in.
+    pub(crate) fn tick(&mut self, cx: &mut Context, in_reach: bool) {
+        self.list(cx);
+        let gap = cx.now - std::mem::replace(&mut self.ticked_at, cx.now);
+        if gap > cx.interval || !in_reach {
+            self.moved_at = cx.now;
         }
         if !self.suspended.is_empty() && cx.now - self.moved_at > cx.interval * SUSPENSION_LIFE {
             // They stay named, so that the same notice cannot be played to us again.
@@ -107,29 +126,10 @@ impl Suspensions {
         }
     }
 
-    /// Passes notices on to `followers`, each given with the number of proofs that it has.
-    pub(crate) fn spread(
-        &mut self,
-        cx: &mut Context,
-        followers: impl Iterator<Item = (LinkId, u32)>,
-    ) {
-        let burst = (BURST.1 / self.sent.len().max(1)).clamp(1, BURST.0);
-        for (link, proofs) in followers {
-            let sent = self.sent.entry(link).or_insert_with(|| {
-                let behind = proofs < self.named.len() as u32;
-                if behind { 0 } else { self.notices.len() }
-            });
-            for notice in self.notices[*sent..].iter().take(burst) {
-                cx.send(link, Message::Notice(notice.clone()));
-                *sent += 1;
-            }
-        }
-    }
-
-    fn keep(&mut self, notice: Notice) -> Vec<PeerId> {
-        let news =
-            notice.culprits.iter().copied().filter(|&culprit| self.named.insert(culprit)).collect();
-        self.notices.push(notice);
+    fn keep(&mut self, cx: &Context, notice: Notice, from: Option<LinkId>) -> Vec<PeerId> {
+        let culprits = notice.culprits.iter().copied();
+        let news: Vec<PeerId> = culprits.filter(|&culprit| self.named.insert(culprit)).collect();
+        self.feeds.add(cx, notice, from, self.named.len() as u32);
         news
     }
 }

@@ -38,11 +38,16 @@ struct Entry {
     /// Dials since it last let us in.
     tries: u32,
     tried_at: Option<Time>,
+    /// It answered the last dial, and would not have us.
+    unwilling: bool,
+    /// A dial has got through to it, or the launcher says that one would.
+    reachable: bool,
 }
 
 impl Entry {
     fn dial(&mut self, cx: &Context) -> Contact {
         self.tries += 1;
+        self.unwilling = false;
         self.tried_at = Some(cx.now);
         self.contact
     }
@@ -82,7 +87,14 @@ impl Book {
             self.evict(cx);
         }
         self.positions.insert(contact.peer, self.entries.len());
-        self.entries.push(Entry { contact, introducer, tries: 0, tried_at: None });
+        self.entries.push(Entry {
+            contact,
+            introducer,
+            tries: 0,
+            tried_at: None,
+            unwilling: false,
+            reachable: introducer == cx.id,
+        });
     }
 
     /// An origin meets each seeder once, and then hundreds of players a second. If they pushed the
@@ -98,11 +110,19 @@ impl Book {
     }
 
     /// First-hand knowledge.
-    pub(super) fn met(&mut self, cx: &mut Context, contact: Contact) {
+    pub(super) fn met(&mut self, cx: &mut Context, contact: Contact, dialled: bool) {
+        let reachable = dialled
+            || self.positions.get(&contact.peer).is_some_and(|&at| self.entries[at].reachable);
         self.insert(cx, contact, cx.id);
         if let Some(&at) = self.positions.get(&contact.peer) {
-            self.entries[at] =
-                Entry { contact, introducer: cx.id, tries: 0, tried_at: Some(cx.now) };
+            self.entries[at] = Entry {
+                contact,
+                introducer: cx.id,
+                tries: 0,
+                tried_at: Some(cx.now),
+                unwilling: false,
+                reachable,
+            };
         }
     }
 
@@ -111,6 +131,34 @@ impl Book {
         if let Some(&at) = self.positions.get(peer) {
             self.entries[at].tries = DOUBLINGS_MAX;
         }
+    }
+
+    pub(super) fn turned_away(&mut self, peer: &PeerId) {
+        if let Some(&at) = self.positions.get(peer) {
+            self.entries[at].unwilling = true;
+        }
+    }
+
+    /// Draws the contact that has gone untried for longest, if possible among those that are
+    /// `reachable`, or are not. `wanted` is also told whether our last dial went unanswered.
+    pub(super) fn next_in_round(
+        &mut self,
+        cx: &Context,
+        reachable: bool,
+        wanted: impl Fn(&Contact, bool) -> bool,
+    ) -> Option<Contact> {
+        let is_ready = |entry: &&mut Entry| {
+            let rest = match **entry {
+                Entry { unwilling: true, .. } => cx.interval * 2,
+                Entry { reachable: true, tries: 0, .. } => cx.interval / 4,
+                Entry { reachable: true, .. } => cx.interval / 2,
+                Entry { tries, .. } => cx.interval / 2 * (1 << tries.min(3)),
+            };
+            entry.tried_at.is_none_or(|at| cx.now - at >= rest)
+                && wanted(&entry.contact, entry.tries > 0 && !entry.unwilling)
+        };
+        let ready = self.entries.iter_mut().filter(is_ready);
+        Some(ready.min_by_key(|entry| (entry.reachable != reachable, entry.tried_at))?.dial(cx))
     }
 
     pub(super) fn remove(&mut self, peer: &PeerId) {

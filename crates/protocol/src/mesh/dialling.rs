@@ -126,6 +126,20 @@ impl Dialler {
         }
     }
 
+    /// Whether our first dials have had their time, and no origin has said that it is full.
+    pub(super) fn expects_no_origin(&self, cx: &Context) -> bool {
+        cx.now - self.started_at > cx.interval / 8 && !self.origins.iter().any(|origin| origin.full)
+    }
+
+    pub(super) fn was_parent(&self, peer: &PeerId) -> bool {
+        self.parents.contains(peer)
+    }
+
+    /// Every link goes at once after a freeze, though by our clock we have only just dialled.
+    pub(super) fn lost_last_link(&mut self) {
+        self.origins.iter_mut().filter(|origin| !origin.full).for_each(|it| it.tried_at = None);
+    }
+
     pub(super) fn linked(&mut self, peer: &PeerId) {
         if let Some(origin) = self.origins.iter_mut().find(|origin| origin.peer == *peer) {
             (origin.tries, origin.full) = (0, false);
@@ -168,6 +182,9 @@ impl Dialler {
 impl Mesh {
     pub(crate) fn dial_failed(&mut self, peer: &PeerId) {
         self.dialler.pending.remove(peer);
+        if let Some(origin) = self.dialler.origins.iter_mut().find(|origin| origin.peer == *peer) {
+            origin.full = false;
+        }
     }
 
     /// `expelled` says which contacts not to bother with.
@@ -207,13 +224,16 @@ impl Mesh {
             true => SEEDERS_WANTED.saturating_sub(count(Role::Seeder, true)),
             false => 0,
         };
-        let mut short = false;
+        let (mut short, remote) = (false, self.is_remote(cx));
         for (seeder, wanted) in [(true, seeders), (false, players)] {
             let fits = |contact: &Contact| contact.seeder == seeder && !expelled(&contact.peer);
-            short |=
-                !(0..wanted).all(|_| self.dial_contact(cx, needs.route && needs.stranded, fits));
+            short |= !(0..wanted)
+                .all(|_| self.dial_contact(cx, needs.route && needs.stranded && !remote, fits));
         }
-        short |= !self.search(cx, needs, short, &expelled);
+        short |= match remote {
+            true => !self.sweep(cx, &expelled),
+            false => !self.search(cx, needs, short, &expelled),
+        };
         if short || needs.starved {
             self.ask_for_peers(cx, needs);
         }
@@ -263,7 +283,14 @@ impl Mesh {
         let live: Vec<bool> =
             self.dialler.origins.iter().map(|origin| live(&origin.peer)).collect();
         let urgent = cx.role == Role::Origin || needs.route || self.admitted().next().is_none();
-        let wanted = if cx.role == Role::Origin { live.len() } else { ORIGINS_WANTED };
+        // Origins that have room for us show that the swarm is small, and can afford more.
+        let is_small =
+            live.contains(&true) && !self.dialler.origins.iter().any(|origin| origin.full);
+        let wanted = match cx.role {
+            Role::Origin => live.len(),
+            _ if is_small => ORIGINS_WANTED + 1,
+            _ => ORIGINS_WANTED,
+        };
         let mut have =
             live.iter().filter(|&&live| live).count() + self.dialler.hopeful(cx, Role::Origin);
         let crowd = self.crowd(cx);

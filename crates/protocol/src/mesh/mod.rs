@@ -6,6 +6,7 @@ mod book;
 mod dialling;
 mod introductions;
 mod rewiring;
+mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ use self::bars::Bars;
 use self::book::Book;
 use self::dialling::Dialler;
 pub(crate) use self::rewiring::Needs;
+use self::sweep::Sweep;
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::wire::{Address, Contact, Farewell, Hello, Message};
@@ -32,6 +34,7 @@ pub(crate) struct Mesh {
     book: Book,
     bars: Bars,
     dialler: Dialler,
+    sweep: Sweep,
     ticket: Option<Ticket>,
     /// Links that were let in and have since ended, for the other parts to forget.
     pub(crate) departed: Vec<LinkId>,
@@ -74,6 +77,11 @@ struct Link {
 }
 
 impl Link {
+    /// A neighbour speaks at least once an interval.
+    fn is_live(&self, cx: &Context) -> bool {
+        cx.now - self.heard_at < cx.interval * 5 / 4
+    }
+
     fn contact(&self) -> Option<Contact> {
         let role = self.role.filter(|&role| role != Role::Origin)?;
         Some(Contact { peer: self.peer, address: self.address, seeder: role == Role::Seeder })
@@ -91,6 +99,7 @@ impl Mesh {
             book,
             bars: Bars::default(),
             dialler: Dialler::new(cx),
+            sweep: Sweep::default(),
             ticket: settings.ticket.clone(),
             departed: Vec::new(),
             evictions: Allowance::default(),
@@ -139,6 +148,11 @@ impl Mesh {
         if peer == cx.id || self.bars.holds(cx, &peer) {
             return turn_away(cx, id, Farewell::Barred);
         }
+        // Without a ticket yet, our hello would get us barred.
+        let is_origin = |peer| cx.manifest.origin_index(peer).is_some();
+        if self.ticket.is_none() && !is_origin(&cx.id) && !is_origin(&peer) {
+            return turn_away(cx, id, Farewell::Rewiring);
+        }
         // We dial again while a path is down, and all those dials get through when it returns.
         let got_through =
             |link: &Link| link.peer == peer && link.dialled && cx.now - link.heard_at < cx.interval;
@@ -166,7 +180,11 @@ impl Mesh {
             introductions: Allowance::default(),
         };
         self.links.insert(id, link);
-        let hello = Hello { ticket: self.ticket.clone(), seeder: cx.role == Role::Seeder };
+        let hello = Hello {
+            ticket: self.ticket.clone(),
+            seeder: cx.role == Role::Seeder,
+            remote: self.is_remote(cx),
+        };
         cx.send(id, Message::Hello(hello));
     }
 
@@ -193,12 +211,12 @@ impl Mesh {
         }
 
         let Link { address, dialled, .. } = self.links[&id];
-        let room = self.make_room(cx, id, role);
+        let room = self.make_room(cx, id, role, hello.remote);
         if role != Role::Origin {
             if !dialled && (cx.role == Role::Origin || !room) {
                 self.introduce(cx, id);
             }
-            self.book.met(cx, Contact { peer, address, seeder: role == Role::Seeder });
+            self.book.met(cx, Contact { peer, address, seeder: role == Role::Seeder }, dialled);
         }
         if !room {
             self.close(cx, id, Farewell::Full);
@@ -206,6 +224,9 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.dialler.linked(&peer);
+        if dialled && role != Role::Origin && self.is_remote(cx) {
+            cx.send(id, Message::AskPeers);
+        }
         cx.report(Event::Linked { peer });
         self.neighbour(id)
     }
@@ -221,6 +242,9 @@ impl Mesh {
         let Some(link) = self.links.get(&id) else { return };
         if cx.manifest.origin_index(&link.peer).is_some() {
             self.dialler.turned_away(cx, &link.peer, why);
+        }
+        if why != Farewell::Rewiring {
+            self.book.turned_away(&link.peer);
         }
         if why == Farewell::Full {
             self.book.found_full(&link.peer);
@@ -259,7 +283,7 @@ impl Mesh {
         };
         link.address.relay = relay;
         if let Some(contact) = link.contact() {
-            self.book.met(cx, contact);
+            self.book.met(cx, contact, false);
         }
     }
 
@@ -270,6 +294,10 @@ impl Mesh {
 
     /// Ends a link and shuts its peer out for a while. Only a proof does so for good.
     pub(crate) fn cut(&mut self, cx: &mut Context, id: LinkId, fault: Fault) {
+        // One that says nothing at all has crashed or is cut off, and may be needed when it is back.
+        if fault == Fault::Stalled && self.links.get(&id).is_some_and(|link| !link.is_live(cx)) {
+            return self.close(cx, id, Farewell::Rewiring);
+        }
         if self.links.contains_key(&id) {
             let why = if fault == Fault::NoTicket { Farewell::NoTicket } else { Farewell::Barred };
             turn_away(cx, id, why);
@@ -301,6 +329,9 @@ impl Mesh {
         let barred = fault.map_or(Duration::ZERO, |_| self.bars.add(cx, link.peer));
         if link.role.is_some() {
             self.departed.push(id);
+            if self.admitted().next().is_none() && cx.now - link.opened_at > cx.interval {
+                self.dialler.lost_last_link();
+            }
         }
         if link.role.is_some() || fault.is_some() {
             let barred_ms = barred.as_millis() as u64;

@@ -12,6 +12,9 @@ use crate::{LinkId, Role};
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 const SLACK: Duration = Duration::from_secs(2);
 
+/// Further places for peers that no origin answers. Others can look elsewhere when we are full.
+const GUESTS_MAX: usize = 16;
+
 /// What the node lacks, which decides how hard the mesh looks for new neighbours.
 #[derive(Clone, Copy)]
 pub(crate) struct Needs {
@@ -58,7 +61,10 @@ impl Mesh {
             true => (cx.interval / 4, cx.interval * 2 + SLACK),
             false => (cx.interval + SLACK, long_idle(cx)),
         };
-        if cx.now - self.rewired_at < pause || self.admitted().count() <= LINKS_MIN {
+        // Far from the origins, an idle link may be the only one that will carry a proof.
+        let keeps_all =
+            self.admitted().count() <= LINKS_MIN || (self.is_remote(cx) && !self.is_crowded(cx));
+        if cx.now - self.rewired_at < pause || keeps_all {
             return;
         }
         self.rewired_at = cx.now;
@@ -76,9 +82,15 @@ impl Mesh {
 
     /// Whether the new link may stay, perhaps at another's cost. A link that we chose is never
     /// given up for one that we did not, so dialling us is no way to surround us.
-    pub(super) fn make_room(&mut self, cx: &mut Context, new: LinkId, role: Role) -> bool {
+    pub(super) fn make_room(
+        &mut self,
+        cx: &mut Context,
+        new: LinkId,
+        role: Role,
+        remote: bool,
+    ) -> bool {
         let max = cx.role.links_max() + self.extra_links;
-        if self.admitted().count() < max {
+        if self.admitted().count() < max + if remote { GUESTS_MAX } else { 0 } {
             return true;
         }
         // An origin's links are the top of every route, so it keeps most of them for seeders.

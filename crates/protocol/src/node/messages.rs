@@ -3,13 +3,14 @@
 use patchswarm_trust::{Block, ChainId, Conviction, KeyRelease, Notice, PeerId, Proof};
 
 use super::Node;
+use crate::context::Context;
 use crate::freshness::Upstream;
 use crate::justice::Charge;
 use crate::mesh::Neighbour;
 use crate::store::Task;
 use crate::transfer::Sender;
 use crate::wire::{Hello, Message, StampReply, Status, Suspect};
-use crate::{Fault, LinkId};
+use crate::{Fault, LinkId, Role};
 
 /// Proofs that may wait for an origin's workers: a whole launch's, in 50 MB. Any more are verified
 /// at once, which slows their senders.
@@ -63,14 +64,24 @@ impl Node {
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
 
             Message::Suspect(suspect) => self.on_suspect(link, *suspect),
-            Message::Convicted(culprits) => self.ledger.claimed(cx, link, culprits),
-            Message::AskConvicted(from) => self.ledger.list(cx, link, from),
-            Message::AskProofs(culprits) => {
-                culprits.into_iter().for_each(|peer| self.ledger.serve(link, peer))
+            Message::Convicted(culprits) => {
+                self.ledger.claimed(cx, link, culprits, &self.suspensions)
             }
+            Message::AskConvicted(from) => self.ledger.list(cx, link, from),
+            Message::AskProofs(culprits) => culprits
+                .into_iter()
+                .for_each(|peer| self.ledger.serve(link, peer, &self.suspensions)),
             Message::Proof(proof) => self.on_proof(link, *proof),
             Message::Notice(notice) => self.on_notice(link, notice),
 
+            Message::AskNotices => {
+                self.suspensions.feeds.subscribed(cx, link);
+                self.spread_notices();
+            }
+            Message::Holding(signer) => {
+                self.cases.held_by(cx, link, signer);
+                self.send_cases();
+            }
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
         }
@@ -81,10 +92,11 @@ impl Node {
         self.download.linked(&self.cx, link, neighbour);
         self.upload.linked(link, neighbour.peer);
         self.routes.linked(link, neighbour);
-        self.ledger.linked(link);
+        self.suspensions.feeds.linked(link);
         self.announcer.greet(&mut self.cx, link, &self.inventory);
         let status = self.status();
         self.cx.send(link, Message::Status(status));
+        self.ledger.linked(&mut self.cx, link, &self.suspensions);
         self.dial();
     }
 
@@ -92,15 +104,24 @@ impl Node {
         let cx = &mut self.cx;
         self.clock.heard(cx, link, neighbour.role, status.wall_ms);
         self.routes.claimed(link, status.distance);
-        if status.distance.is_some() && self.said_distance.is_none() && self.authority.is_none() {
+        let offers_route = status.distance.is_some() && self.said_distance.is_none();
+        if self.authority.is_none()
+            && (self.clock.may_have_frozen(cx, link, status.wall_ms) || offers_route)
+        {
             self.seals.hurry();
         }
         self.ledger.tallied(cx, link, status.convicted);
+        self.suspensions
+            .feeds
+            .counted(link, status.convicted.count.saturating_add(status.suspended));
         self.upload.offers.set_expected_wait(link, status.expected_wait_ms);
         self.download.set_serving(link, status.serving);
         self.mesh.set_relay(cx, link, status.relay);
         if let Some(release) = &status.key {
             self.on_key(link, release);
+        }
+        if status.convicted.count.saturating_add(status.suspended) != self.shut_out_count() {
+            self.exchange_notices();
         }
     }
 
@@ -177,15 +198,17 @@ impl Node {
         let Suspect { signer, hops_left, .. } = suspect;
         let cx = &mut self.cx;
         if self.ledger.contains(&signer) {
-            return self.ledger.serve(link, signer);
+            return self.ledger.serve(link, signer, &self.suspensions);
         }
-        if !self.cases.may_accuse(cx, link) {
+        if !self.cases.couriers.may_accuse(cx, link) {
             return;
         }
         let Some(charge) = Charge::verify(&cx.manifest, suspect) else {
             return cx.blame(link, Fault::FalseRelay);
         };
+        self.cases.couriers.helped(link);
         if self.inventory.is_whole(charge.claim.generation()) {
+            cx.send(link, Message::Holding(signer));
             cx.work(charge.into_task(Some(link)));
         } else {
             self.cases.relay(cx, link, charge, hops_left);
@@ -209,8 +232,9 @@ impl Node {
 
     pub(super) fn on_verdict(&mut self, link: LinkId, conviction: Option<Conviction>) {
         let Some(conviction) = conviction else { return self.cx.blame(link, Fault::FalseRelay) };
+        self.cases.couriers.helped(link);
         // One that came down a route is already known further up.
-        let from_below = self.routes.followers(&self.cx, None).contains(&link);
+        let from_below = self.routes.is_further(&self.cx, link);
         self.expel(conviction, None, from_below);
     }
 
@@ -219,9 +243,15 @@ impl Node {
         let culprit = conviction.culprit();
         let mut push_to = self.cases.close(culprit);
         push_to.extend(accuser);
-        push_to.extend(self.routes.followers(cx, None));
         if push_up {
-            push_to.extend(self.routes.suppliers(cx, None));
+            // Origins tell each other, but another parent may be a colluder.
+            let parents = self.routes.suppliers(cx, None);
+            let is_origin = parents.first().is_some_and(|&link| self.routes.is_origin(link));
+            push_to.extend(parents.into_iter().take(if is_origin { 1 } else { 2 }));
+        }
+        // A notice is quicker, and those who have had one can ask in their own time.
+        if self.authority.is_some() || self.suspensions.is_named(&culprit) {
+            push_to.clear();
         }
         push_to.sort_unstable();
         push_to.dedup();
@@ -231,25 +261,40 @@ impl Node {
         if self.ledger.convict(cx, conviction, &push_to) {
             self.suspensions.convicted(cx, culprit);
             self.shut_out(&[culprit]);
+            if self.suspensions.list_promptly(&mut self.cx) {
+                self.spread_notices();
+            }
         }
     }
 
     fn on_notice(&mut self, link: LinkId, notice: Notice) {
-        let suspended =
-            self.suspensions.noticed(&mut self.cx, link, notice, |peer| self.ledger.contains(peer));
-        self.shut_out(&suspended);
-        self.spread_notices();
+        let convicted = |peer: &PeerId| self.ledger.contains(peer);
+        if let Some(suspended) = self.suspensions.noticed(&mut self.cx, link, notice, convicted) {
+            self.cases.couriers.helped(link);
+            self.shut_out(&suspended);
+            self.spread_notices();
+        }
     }
 
-    pub(super) fn spread_notices(&mut self) {
-        if self.suspensions.has_notices() {
-            // Origins follow nobody, so they tell each other.
-            let is_peer_origin =
-                |&link: &LinkId| self.authority.is_some() && self.routes.is_origin(link);
-            let origins: Vec<LinkId> = self.mesh.neighbours().filter(is_peer_origin).collect();
-            let followers = self.routes.followers(&self.cx, None).into_iter().chain(origins);
-            self.suspensions
-                .spread(&mut self.cx, followers.map(|link| (link, self.ledger.count_at(link))));
+    fn shut_out_count(&self) -> u32 {
+        self.ledger.tally().count + self.suspensions.count()
+    }
+
+    pub(super) fn exchange_notices(&mut self) {
+        self.spread_notices();
+        let ours = self.shut_out_count();
+        self.suspensions.feeds.ask(&mut self.cx, ours);
+    }
+
+    fn spread_notices(&mut self) {
+        let ours = self.shut_out_count();
+        let Self { cx, routes, .. } = self;
+        // Origins follow nobody, so they tell each other.
+        let is_follower = |cx: &Context, link| {
+            routes.is_follower(cx, link) || (cx.role == Role::Origin && routes.is_origin(link))
+        };
+        if self.suspensions.feeds.spread(cx, ours, is_follower) {
+            self.hasten_status();
         }
     }
 

@@ -197,7 +197,7 @@ impl Node {
         self.pages.unlinked(link);
         self.clock.unlinked(link);
         self.ledger.unlinked(link);
-        self.suspensions.unlinked(link);
+        self.suspensions.feeds.unlinked(link);
         self.cases.unlinked(link);
         self.surveys.unlinked(link);
     }

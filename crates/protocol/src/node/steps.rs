@@ -41,8 +41,9 @@ impl Node {
         self.upload.advance(cx, serving, inventory);
         self.ledger.send_proofs(cx, self.upload.offers.blocks_in(cx.interval));
         if self.ledger.advance(cx, &self.routes, &self.suspensions) {
-            self.timers.status = self.timers.status.min(self.timers.status_sent + cx.interval / 4);
+            self.hasten_status();
         }
+        let cx = &self.cx;
         if cx.now >= self.timers.status
             || (announced && cx.now + STATUS_DELAY >= self.timers.status)
         {
@@ -69,16 +70,22 @@ impl Node {
         self.download.tick(cx, inventory);
         self.upload.offers.tick(cx);
         self.ledger.tick(cx);
-        self.suspensions.tick(cx);
         // An origin has no stamps of its own to go by, so it mends itself by the hash.
         let keyless = cx.role == Role::Origin || cx.now - self.timers.stamped > cx.interval * 2;
+        let sees_origin =
+            if cx.role == Role::Origin { !self.routes.origins().is_empty() } else { !keyless };
+        self.suspensions.tick(cx, sees_origin);
         if trading && self.gate.try_hashes(cx, inventory, keyless) {
             self.download.look_again();
         }
         self.mesh.rewire(cx, needs);
+        let distance = self.routes.distance(&self.cx);
+        if self.said_distance.is_some_and(|said| distance.is_none_or(|distance| distance > said)) {
+            self.hasten_status();
+        }
         self.dial();
         self.send_cases();
-        self.spread_notices();
+        self.exchange_notices();
         self.surveys.tick(&mut self.cx, &self.routes, |peer| self.ledger.contains(peer));
     }
 
@@ -90,12 +97,12 @@ impl Node {
         {
             match authority {
                 Some(authority) => self.seals.answer(cx, routes, authority, &self.clock),
-                None => self.seals.send(cx, routes),
+                None => self.seals.send(cx, routes, self.said_distance),
             }
             self.timers.pages = cx.now;
         }
         if cx.now >= self.timers.pages {
-            self.timers.pages = cx.now + cx.interval / 5;
+            self.timers.pages = cx.now + cx.interval / 10;
             let patience = self.seals.patience(cx);
             let mut upstream = Upstream { routes, keyring, authority: None, patience };
             for id in self.gate.wanted_pages(cx, &self.inventory, keyring) {
@@ -140,6 +147,10 @@ impl Node {
     pub(super) fn send_cases(&mut self) {
         let holders = |generation| self.download.holders(generation);
         let blocks = self.upload.offers.blocks_in(self.cx.interval);
+        // Neighbours that fail the same signer then spare themselves, and us, another block.
+        for signer in std::mem::take(&mut self.cases.unannounced) {
+            self.mesh.neighbours().for_each(|link| self.cx.send(link, Message::Holding(signer)));
+        }
         self.cases.send(&mut self.cx, holders, &self.routes, blocks);
     }
 
@@ -159,6 +170,11 @@ impl Node {
                     || self.cases.is_unheard(cx)
                     || self.clock.wants_second_opinion(cx)),
         }
+    }
+
+    /// Neighbours should soon hear that they have missed a culprit, or that our route has failed.
+    pub(super) fn hasten_status(&mut self) {
+        self.timers.status = self.timers.status.min(self.timers.status_sent + self.cx.interval / 4);
     }
 
     fn send_status(&mut self) {
@@ -184,6 +200,7 @@ impl Node {
             distance: self.routes.distance(cx),
             key,
             convicted: self.ledger.tally(),
+            suspended: self.suspensions.count(),
             expected_wait_ms: expected_wait.as_millis().try_into().unwrap_or(u32::MAX),
             serving: self.is_serving(),
             relay: self.relay,

@@ -84,13 +84,17 @@ pub enum Message {
     AskProofs(Vec<PeerId>),
     /// A proof, asked for or pushed.
     Proof(Box<Proof>),
-    /// An origin's list of culprits, for neighbours that seal through the sender.
+    /// An origin's list of culprits.
     Notice(Notice),
 
     /// An origin's question to a sample of the swarm, for neighbours that seal through the sender.
     Survey(Survey),
     /// An answer to it, on its way back.
     Answer(Box<Answer>),
+    /// Asks for the notices that the sender seems to lack, and for new ones for an interval.
+    AskNotices,
+    /// The sender has a suspect against this signer in hand, and needs no other.
+    Holding(PeerId),
 }
 
 /// See [`Message::Hello`].
@@ -100,6 +104,8 @@ pub struct Hello {
     pub ticket: Option<Ticket>,
     /// Whether it says that it is a seeder. Unless the patch is open, its ticket must say so too.
     pub seeder: bool,
+    /// No origin answers it, so we may be its only way to one.
+    pub remote: bool,
 }
 
 /// Why a link is closed.
@@ -128,6 +134,8 @@ pub struct Status {
     pub key: Option<KeyRelease>,
     /// Sums up its list of culprits.
     pub convicted: Tally,
+    /// How many more it shuts out on an origin's word.
+    pub suspended: u32,
     /// The whole wait that it expects, in milliseconds. Those furthest behind are served first.
     pub expected_wait_ms: u32,
     /// Whether it serves blocks at present.

@@ -6,6 +6,7 @@
 
 mod bars;
 mod every_block_is_judged;
+mod evidence_travels;
 mod false_suspects;
 mod freshness;
 mod hash_gate;

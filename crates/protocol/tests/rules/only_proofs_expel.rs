@@ -128,9 +128,20 @@ fn a_notice_shuts_a_flood_of_culprits_out_at_once_and_proofs_then_expel_them() {
 #[test]
 fn a_notice_that_no_proof_bears_out_lapses() {
     let (mut rig, _) = notified_player();
-    rig.wait(INTERVAL * 17);
+    (0..17).for_each(|_| rig.key_round(ORIGIN));
     assert!(rig.link(CROWD.start));
     assert_eq!(rig.node.progress().expelled, 0);
+}
+
+#[test]
+fn a_notice_stands_while_no_origin_could_bear_it_out() {
+    let (mut rig, _) = notified_player();
+    rig.wait(INTERVAL * 40);
+    assert!(!rig.link(CROWD.start));
+
+    assert!(rig.link(ORIGIN));
+    (0..17).for_each(|_| rig.key_round(ORIGIN));
+    assert!(rig.link(CROWD.start));
 }
 
 #[test]

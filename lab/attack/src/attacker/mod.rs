@@ -188,7 +188,10 @@ impl Attacker {
         let Some(link) = self.stage.links.get_mut(&id) else { return };
         link.adopted = true;
         if !link.hello_sent {
-            self.say(id, Message::Hello(Hello { ticket: self.ticket.clone(), seeder: false }));
+            self.say(
+                id,
+                Message::Hello(Hello { ticket: self.ticket.clone(), seeder: false, remote: true }),
+            );
         }
     }
 
@@ -202,6 +205,7 @@ impl Attacker {
             Message::Hello(hello) => {
                 link.hello_sent = true;
                 hello.seeder |= is_posing;
+                hello.remote |= is_posing;
             }
             Message::Status(status) => {
                 link.status_sent = self.stage.now.monotonic;
@@ -226,6 +230,7 @@ impl Attacker {
         let due = self.stage.links.iter().filter(|(_, link)| is_due(link)).map(|(&id, _)| id);
         for id in due.collect::<Vec<_>>() {
             let status = Status {
+                suspended: 0,
                 wall_ms: now.wall_ms,
                 distance: None,
                 key: self.stage.coven.lore().keys.last().cloned(),

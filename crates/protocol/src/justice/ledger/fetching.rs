@@ -37,7 +37,13 @@ impl Ledger {
         self.rest_until = cx.now + REST_PER_CLAIMANT * claimants as u32;
         let owed_max = if cx.role == Role::Origin { ORIGIN_OWED_MAX } else { OWED_MAX };
         let share = (owed_max / claimants.max(1)).clamp(1, WINDOW_MAX);
-        for (&link, gossip) in &mut self.links {
+        // While proofs are coming, one that is late is likelier to be in a queue of our own.
+        let pause = cx.interval / if self.is_catching_up(cx) { 3 } else { 8 };
+        let mut links: Vec<_> =
+            self.links.iter_mut().filter(|(_, gossip)| !gossip.claims.is_empty()).collect();
+        // Liars claim every culprit and deliver none.
+        links.sort_by_key(|(_, gossip)| (gossip.owed.len(), gossip.delivered == 0));
+        for (&link, gossip) in links {
             let room = (2 + gossip.delivered).min(share).saturating_sub(gossip.owed.len());
             let (mut wanted, mut at) = (Vec::new(), 0);
             let mut looks = LOOKS_MAX / claimants.max(1);
@@ -57,11 +63,12 @@ impl Ledger {
                 }
                 at += 1;
                 let (first_at, asks) = self.asked.entry(peer).or_insert((cx.now, 0));
-                // Whoever was asked may be holding it back, so after a short wait several more
-                // are. There is no such hurry for a culprit that is already suspended.
+                // Whoever was asked may be holding it back, so after a short wait as many more
+                // are. There is no hurry for a culprit that is already suspended, and its proof
+                // would get in the way of those who turned with it.
                 let wait = match suspensions.holds(&peer) {
-                    true => cx.interval * *asks,
-                    false => cx.interval / 6 * asks.div_ceil(3),
+                    true => cx.interval * *asks + cx.interval / 4,
+                    false => pause * (*asks + 1).ilog2(),
                 };
                 let owes =
                     wanted.contains(&peer) || gossip.owed.iter().any(|&(owed, _)| owed == peer);

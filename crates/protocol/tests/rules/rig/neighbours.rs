@@ -13,7 +13,7 @@ impl Rig {
     /// Connects and shows a ticket. Says whether the node keeps the link.
     pub(crate) fn link(&mut self, name: Name) -> bool {
         self.connect(name, false);
-        let hello = Hello { ticket: Some(self.launch.ticket(name)), seeder: false };
+        let hello = Hello { ticket: Some(self.launch.ticket(name)), seeder: false, remote: false };
         self.say(name, Message::Hello(hello));
         self.link_to(name).is_some()
     }

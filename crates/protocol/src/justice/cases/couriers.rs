@@ -1,0 +1,71 @@
+//! How each neighbour has dealt with evidence. Colluders pass none on against each other, but they
+//! claim the best routes and every generation, so claims alone would send every suspect to them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use patchswarm_trust::PeerId;
+
+use crate::allowance::Allowance;
+use crate::context::Context;
+use crate::{LinkId, Time};
+
+/// Suspects that we look at for one neighbour in an interval.
+const HEARD_PER_INTERVAL: u32 = 32;
+
+/// Cases of one neighbour's that we remember.
+const HOLDING_MAX: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Couriers(BTreeMap<LinkId, Courier>);
+
+#[derive(Default)]
+struct Courier {
+    accusations: Allowance,
+    /// It has brought us a true charge, notice or proof.
+    helped: bool,
+    /// Suspects that we have sent it since, which had brought nothing by their next round.
+    swallowed: u32,
+    /// The signers that it last said it has cases against, and when. Newest first.
+    holding: VecDeque<(PeerId, Time)>,
+}
+
+impl Couriers {
+    pub(crate) fn unlinked(&mut self, link: LinkId) {
+        self.0.remove(&link);
+    }
+
+    /// Whether this neighbour may have another suspect looked at.
+    pub(crate) fn may_accuse(&mut self, cx: &Context, link: LinkId) -> bool {
+        self.0.entry(link).or_default().accusations.take(cx.now, HEARD_PER_INTERVAL, cx.interval)
+    }
+
+    /// This neighbour has brought us true evidence.
+    pub(crate) fn helped(&mut self, link: LinkId) {
+        let courier = self.0.entry(link).or_default();
+        (courier.helped, courier.swallowed) = (true, 0);
+    }
+
+    pub(super) fn has_helped(&self, link: LinkId) -> bool {
+        self.0.get(&link).is_some_and(|courier| courier.helped)
+    }
+
+    pub(super) fn swallowed(&mut self, link: LinkId) {
+        self.0.entry(link).or_default().swallowed += 1;
+    }
+
+    pub(super) fn count_swallowed(&self, link: LinkId) -> u32 {
+        self.0.get(&link).map_or(0, |courier| courier.swallowed)
+    }
+
+    pub(super) fn note_holding(&mut self, cx: &Context, link: LinkId, signer: PeerId) {
+        let holding = &mut self.0.entry(link).or_default().holding;
+        holding.truncate(HOLDING_MAX - 1);
+        holding.push_front((signer, cx.now));
+    }
+
+    /// Whether it has lately said that it has a case against this signer.
+    pub(super) fn is_holding(&self, cx: &Context, link: LinkId, signer: PeerId) -> bool {
+        let mut holding = self.0.get(&link).into_iter().flat_map(|courier| &courier.holding);
+        holding.any(|&(held, at)| held == signer && cx.now - at < cx.interval)
+    }
+}

@@ -1,0 +1,123 @@
+//! Evidence gets past colluders, and neither it nor seals fill a slow uplink on the way.
+
+use patchswarm_protocol::wire::{Hello, Message, Status, Tally};
+use patchswarm_protocol::{Role, Verdict};
+use patchswarm_trust::Digest;
+
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER, keyed_player};
+
+fn tell_status(rig: &mut Rig, name: Name, distance: Option<u8>, suspended: u32) {
+    let status = Status {
+        wall_ms: rig.now.wall_ms,
+        distance,
+        key: None,
+        convicted: Tally::default(),
+        suspended,
+        expected_wait_ms: 0,
+        serving: true,
+        relay: None,
+    };
+    rig.say(name, Message::Status(status));
+}
+
+fn count_sent(rig: &mut Rig, name: Name, is_wanted: fn(&Message) -> bool) -> usize {
+    rig.take(name, |message| is_wanted(message).then_some(())).len()
+}
+
+fn suspects(rig: &mut Rig, name: Name) -> usize {
+    count_sent(rig, name, |message| matches!(message, Message::Suspect(_)))
+}
+
+fn notices(rig: &mut Rig, name: Name) -> usize {
+    count_sent(rig, name, |message| matches!(message, Message::Notice(_)))
+}
+
+fn seals(rig: &mut Rig, name: Name) -> usize {
+    count_sent(rig, name, |message| matches!(message, Message::Seal(_)))
+}
+
+#[test]
+fn a_relay_passes_on_one_suspect_for_each_signer() {
+    let mut rig = keyed_player(1);
+    for accuser in 10..20 {
+        rig.link(accuser);
+        let block = rig.mix(ATTACKER, 0, Flaw::Bit(accuser.into()));
+        rig.say(accuser, Message::Suspect(Box::new(rig.launch.suspect(ATTACKER, block, false))));
+    }
+    assert_eq!(suspects(&mut rig, ORIGIN), 1);
+}
+
+#[test]
+fn a_neighbour_that_has_a_case_is_not_sent_another() {
+    let mut rig = keyed_player(1);
+    rig.link_holder(ATTACKER);
+    assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
+    rig.link_holder(HONEST);
+    rig.link_holder(TAKER);
+    rig.stamp_for_an_interval(ORIGIN);
+    rig.say(HONEST, Message::Holding(id(ATTACKER)));
+    let key = rig.disclose();
+    rig.say(ORIGIN, key);
+    rig.serve_pages(ORIGIN);
+    assert_eq!(rig.mac_verdicts(Verdict::Fail), 1);
+    rig.wait(INTERVAL / 2);
+    assert_eq!((suspects(&mut rig, HONEST), suspects(&mut rig, TAKER) > 0), (0, true));
+}
+
+#[test]
+fn a_few_notices_go_to_every_neighbour_and_the_rest_to_one_that_asks() {
+    let mut rig = keyed_player(1);
+    rig.link(TAKER);
+    tell_status(&mut rig, TAKER, None, 0);
+    for culprit in 100..140 {
+        rig.referee.guilty.insert(id(culprit));
+        rig.say(ORIGIN, Message::Notice(rig.notice(vec![id(culprit)])));
+    }
+    let flooded = notices(&mut rig, TAKER);
+    assert!((1..20).contains(&flooded), "{flooded}");
+
+    rig.say(TAKER, Message::AskNotices);
+    rig.wait(INTERVAL / 5);
+    assert!(flooded + notices(&mut rig, TAKER) >= 40);
+}
+
+#[test]
+fn a_neighbour_that_shuts_out_more_peers_is_asked_for_its_notices() {
+    let mut rig = keyed_player(1);
+    for (name, suspended, asks) in [(HONEST, 0, 0), (TAKER, 500, 1)] {
+        rig.link(name);
+        tell_status(&mut rig, name, None, suspended);
+        assert_eq!(count_sent(&mut rig, name, |message| *message == Message::AskNotices), asks);
+    }
+}
+
+#[test]
+fn a_followers_seal_never_goes_further_from_the_origins() {
+    let mut rig = keyed_player(1);
+    rig.link(TAKER);
+    tell_status(&mut rig, TAKER, Some(6), 0);
+    // The origin falls silent, so our own seals try the follower, who sends each one back.
+    let (mut returned, steps) = (0, 32);
+    for _ in 0..steps {
+        rig.wait(INTERVAL / 16);
+        for _ in 0..seals(&mut rig, TAKER) {
+            returned += 1;
+            rig.say(TAKER, Message::Seal(Digest([returned; 32])));
+        }
+    }
+    assert!((1..steps / 2).contains(&returned), "{returned}");
+}
+
+#[test]
+fn a_full_peer_has_a_few_more_places_for_those_that_no_origin_answers() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    (10..60).for_each(|name| _ = rig.link(name));
+    let full = rig.node.progress().links;
+    for name in 60..160 {
+        rig.connect(name, false);
+        let hello = Hello { ticket: Some(rig.launch.ticket(name)), seeder: false, remote: true };
+        rig.say(name, Message::Hello(hello));
+    }
+    assert_eq!(rig.node.progress().links, full + 16);
+}
