@@ -45,6 +45,7 @@ impl Node {
 
             Message::Have(ranks) => self.on_have(link, Some(&ranks)),
             Message::HaveAll => self.on_have(link, None),
+            Message::ExpectedWait(ms) => self.upload.offers.set_expected_wait(cx, link, ms),
             Message::Offer(blocks) => self.download.offered(cx, link, blocks),
             Message::Unsent(generation, blocks) => self.download.unsent(link, generation, blocks),
             Message::Warm(generations) => self.download.hinted(cx, link, generations),
@@ -114,7 +115,7 @@ impl Node {
         self.suspensions
             .feeds
             .counted(link, status.convicted.count.saturating_add(status.suspended));
-        self.upload.offers.set_expected_wait(link, status.expected_wait_ms);
+        self.upload.offers.set_expected_wait(cx, link, status.expected_wait_ms);
         self.download.set_serving(link, status.serving);
         self.mesh.set_relay(cx, link, status.relay);
         if let Some(release) = &status.key {

@@ -16,6 +16,10 @@ const TICK: Duration = Duration::from_millis(50);
 /// Time for a key's checks to finish, so that the status shares a packet with what they release.
 const STATUS_DELAY: Duration = Duration::from_millis(40);
 
+/// Senders that hear of our wait only once a long interval overshoot. It is repeated after this
+/// long, or after a quarter of a MiB on the uplink if that takes longer, so that it costs little.
+const WAIT_PAUSE: Duration = Duration::from_millis(1200);
+
 impl Node {
     pub(super) fn advance(&mut self) {
         if self.cx.now >= self.timers.tick {
@@ -84,6 +88,7 @@ impl Node {
             self.hasten_status();
         }
         self.dial();
+        self.repeat_expected_wait();
         self.send_cases();
         self.exchange_notices();
         self.surveys.tick(&mut self.cx, &self.routes, |peer| self.ledger.contains(peer));
@@ -177,7 +182,24 @@ impl Node {
         self.timers.status = self.timers.status.min(self.timers.status_sent + self.cx.interval / 4);
     }
 
+    fn repeat_expected_wait(&mut self) {
+        let pause = self.cx.now - self.timers.wait_sent;
+        let is_cheap = self.upload.offers.blocks_in(pause * 4) >= self.cx.blocks_in_mib(1);
+        if self.is_downloading() && pause >= WAIT_PAUSE && is_cheap {
+            self.timers.wait_sent = self.cx.now;
+            let ms = self.expected_wait_ms();
+            self.mesh.neighbours().for_each(|link| self.cx.send(link, Message::ExpectedWait(ms)));
+        }
+    }
+
+    fn expected_wait_ms(&self) -> u32 {
+        let waited = self.waited_before + (self.cx.now - self.started_at);
+        let wait = self.download.expected_wait(&self.cx, waited, &self.inventory);
+        wait.min(self.upload.offers.claim_max()).as_millis().try_into().unwrap_or(u32::MAX)
+    }
+
     fn send_status(&mut self) {
+        self.timers.wait_sent = self.cx.now;
         let status = self.status();
         self.said_distance = status.distance;
         let cx = &mut self.cx;
@@ -192,16 +214,13 @@ impl Node {
             Some(authority) => authority.newest(),
             None => self.keyring.primary().and_then(|chain| self.keyring.newest(chain)),
         };
-        let waited = self.waited_before + (cx.now - self.started_at);
-        let expected_wait = self.download.expected_wait(cx, waited, &self.inventory);
-        let expected_wait = expected_wait.min(self.upload.offers.claim_max());
         Status {
             wall_ms: cx.wall_ms,
             distance: self.routes.distance(cx),
             key,
             convicted: self.ledger.tally(),
             suspended: self.suspensions.count(),
-            expected_wait_ms: expected_wait.as_millis().try_into().unwrap_or(u32::MAX),
+            expected_wait_ms: self.expected_wait_ms(),
             serving: self.is_serving(),
             relay: self.relay,
         }

@@ -11,9 +11,9 @@ const SPEED_UP: (f64, f64) = (0.5, 4.0);
 /// Of a downlink's best rate, this much can be kept up.
 const CAPACITY_USED: f64 = 0.95;
 
-/// A player that needs its whole downlink can never make up for a slow start, so it begins this
-/// much further to the front.
-const NO_SLACK: f64 = 0.3;
+/// Claims grow as a launch goes on, by about this much of the time that passes. Unless an old one
+/// is aged likewise, whoever spoke last seems furthest behind.
+pub(super) const DRIFT: f64 = 0.7;
 
 /// A share grows with this power of the lag, so that one 3.5% behind gets twice as much. The lag is
 /// the neighbour's own word, so the share is bounded.
@@ -26,12 +26,10 @@ pub const LAG_MAX: f64 = 2.0;
 /// The whole wait to expect, having `waited` for the share of the patch that is `done`, if the rest
 /// would take `rest_at_best` with a full downlink. All times are seconds.
 pub fn expected_wait(waited: f64, done: f64, rest_at_best: f64) -> f64 {
-    let at_this_rate = waited / done;
     let speed_up = SPEED_UP.0 + (SPEED_UP.1 - SPEED_UP.0) * done.sqrt();
-    // As a multiple of `at_this_rate`, this is the same curve for everyone.
-    let curve = done + (1.0 - done) / speed_up;
-    let soonest = waited + rest_at_best / CAPACITY_USED;
-    curve * at_this_rate.max(soonest * (1.0 + NO_SLACK * (1.0 - done)))
+    let hoped = waited * (1.0 - done) / done / speed_up;
+    // One who needs its whole downlink can never make up for lost time, so this keeps it in front.
+    waited + hoped.max(rest_at_best / CAPACITY_USED)
 }
 
 /// The share of an uplink for a neighbour that expects to wait `lag` times as long as is usual.

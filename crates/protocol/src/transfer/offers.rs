@@ -63,7 +63,8 @@ struct Taker {
     appetite: u32,
     /// When each block that has not left was asked for, oldest first.
     queued: VecDeque<Time>,
-    expected_wait: Option<Duration>,
+    /// The wait that it expects, and when it said so.
+    claim: Option<(Duration, Time)>,
     /// Of our uplink, where 1 is the usual.
     share: f64,
     /// Its turn when it was last made an offer, and the blocks that it has had since.
@@ -80,7 +81,7 @@ impl Taker {
             prompt: false,
             appetite: 1,
             queued: VecDeque::new(),
-            expected_wait: None,
+            claim: None,
             share: 1.0,
             last_turn: turn,
             served: 0,
@@ -91,6 +92,10 @@ impl Taker {
     /// The share is today's, so one that falls behind need not sit out a wait that it no longer owes.
     fn turn(&self) -> f64 {
         self.last_turn + f64::from(self.served) / self.share
+    }
+
+    fn expected_wait(&self, now: Time) -> Option<Duration> {
+        self.claim.map(|(wait, at)| wait + (now - at).mul_f64(lag::DRIFT))
     }
 
     fn has_waited(&self, now: Time, span: Duration) -> bool {
@@ -125,9 +130,9 @@ impl Offers {
         self.takers.entry(link).and_modify(|taker| taker.whole = whole);
     }
 
-    pub(crate) fn set_expected_wait(&mut self, link: LinkId, wait_ms: u32) {
-        let wait = (wait_ms > 0).then(|| Duration::from_millis(wait_ms.into()));
-        self.takers.entry(link).and_modify(|taker| taker.expected_wait = wait);
+    pub(crate) fn set_expected_wait(&mut self, cx: &Context, link: LinkId, wait_ms: u32) {
+        let wait = (wait_ms > 0).then(|| (Duration::from_millis(wait_ms.into()), cx.now));
+        self.takers.entry(link).and_modify(|taker| taker.claim = wait);
     }
 
     /// The longest wait that it is any use for us to claim.
@@ -197,13 +202,14 @@ impl Offers {
 
     fn set_shares(&mut self, cx: &Context) {
         let hungry = self.takers.values().filter(|taker| !taker.whole);
-        let mut waits: Vec<Duration> = hungry.filter_map(|taker| taker.expected_wait).collect();
+        let mut waits: Vec<Duration> =
+            hungry.filter_map(|taker| taker.expected_wait(cx.now)).collect();
         let middle = waits.len() / 2;
         self.usual_wait = (!waits.is_empty()).then(|| *waits.select_nth_unstable(middle).1);
         // A newcomer has nothing to give until its first key.
         let grace = self.blocks_in(cx.interval / 2);
         for taker in self.takers.values_mut() {
-            let waits = taker.expected_wait.zip(self.usual_wait);
+            let waits = taker.expected_wait(cx.now).zip(self.usual_wait);
             let lag = waits.map_or(0.0, |(wait, usual)| wait.div_duration_f64(usual));
             let share = lag::share_for(lag) * self.accounts.standing(&taker.peer, grace);
             taker.share = share.max(SHARE_MIN);
@@ -242,8 +248,11 @@ impl Offers {
                 .iter_mut()
                 .filter(|(_, taker)| is_moving(taker) && may_hold_another(taker));
             let turn = |link: LinkId, taker: &Taker| taker.turn() - self.warm.head_start(link);
+            // A batch is paid for ahead, or each new link would get one however small its share.
+            let end =
+                |link: LinkId, taker: &Taker| turn(link, taker) + f64::from(batch) / taker.share;
             let next = waiting.min_by(|(a_link, a), (b_link, b)| {
-                order(a).cmp(&order(b)).then(turn(**a_link, a).total_cmp(&turn(**b_link, b)))
+                order(a).cmp(&order(b)).then(end(**a_link, a).total_cmp(&end(**b_link, b)))
             });
             let Some((&link, taker)) = next else { return };
             // Time spent not asking earns a short head start, not a monopoly.

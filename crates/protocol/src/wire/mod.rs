@@ -95,6 +95,9 @@ pub enum Message {
     AskNotices,
     /// The sender has a suspect against this signer in hand, and needs no other.
     Holding(PeerId),
+
+    /// A newer [`Status::expected_wait_ms`], when statuses are far apart.
+    ExpectedWait(u32),
 }
 
 /// See [`Message::Hello`].

@@ -98,6 +98,7 @@ impl Tactic for Flood {
     fn say(&mut self, stage: &mut Stage, id: LinkId, mut message: Message) -> Option<Message> {
         match (&mut message, conduct(&stage.links[&id])) {
             (Message::Status(status), _) => status.expected_wait_ms = u32::MAX,
+            (Message::ExpectedWait(ms), _) => *ms = u32::MAX,
             (Message::HaveAll, Conduct::Leech) => return None,
             _ => {}
         }

@@ -63,6 +63,7 @@ impl Tactic for TimeLie {
 
     fn say(&mut self, stage: &mut Stage, id: LinkId, mut message: Message) -> Option<Message> {
         match &mut message {
+            Message::ExpectedWait(ms) => *ms = u32::MAX,
             Message::Status(status) if self.pace.take(stage.time()) => {
                 let off = stage.manifest.terms().max_skew * SKEWS_OFF + Duration::from_secs(1);
                 let off = off.as_millis() as i64;
