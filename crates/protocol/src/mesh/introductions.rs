@@ -20,6 +20,10 @@ impl Mesh {
         }
     }
 
+    pub(crate) fn expects_introduction(&self, id: LinkId) -> bool {
+        self.links.get(&id).is_some_and(|link| link.may_introduce)
+    }
+
     pub(crate) fn introduced(&mut self, cx: &mut Context, id: LinkId, contacts: Vec<Contact>) {
         let Some(link) = self.links.get_mut(&id) else { return };
         if std::mem::take(&mut link.may_introduce) {

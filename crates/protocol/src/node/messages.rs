@@ -9,7 +9,7 @@ use crate::justice::Charge;
 use crate::mesh::Neighbour;
 use crate::store::Task;
 use crate::transfer::Sender;
-use crate::wire::{Hello, Message, StampReply, Status, Suspect};
+use crate::wire::{Hello, LIST_MAX, Message, StampReply, Status, Suspect};
 use crate::{Fault, LinkId, Role};
 
 /// Proofs that may wait for an origin's workers: a whole launch's, in 50 MB. Any more are verified
@@ -32,6 +32,10 @@ impl Node {
             }
             return;
         };
+        if self.is_noise(link, &message) {
+            self.noise.heard(&mut self.cx, link);
+        }
+        let cx = &mut self.cx;
         match message {
             Message::Hello(_) => cx.blame(link, Fault::Garbage),
             Message::Ticket(ticket) => self.mesh.ticket(cx, ticket),
@@ -85,6 +89,18 @@ impl Node {
             }
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
+        }
+    }
+
+    fn is_noise(&self, link: LinkId, message: &Message) -> bool {
+        match message {
+            Message::Peers(_) => !self.mesh.expects_introduction(link),
+            Message::AskProofs(culprits) => !culprits.iter().all(|peer| self.ledger.contains(peer)),
+            // In a mass conviction, true names reach a source faster than it can ask for proofs.
+            Message::Convicted(names) => {
+                names.len() == LIST_MAX && !self.cx.is_source() && self.ledger.is_swamped_by(link)
+            }
+            _ => false,
         }
     }
 

@@ -1,6 +1,7 @@
 //! One peer. Origins, seeders and players are all this machine; only an origin has an authority.
 
 mod messages;
+mod noise;
 mod outcomes;
 mod steps;
 mod surveys;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
+use self::noise::Noise;
 use crate::census::Surveys;
 use crate::context::Context;
 use crate::freshness::{Authority, Clock, Keyring, Pages, Routes, Seals};
@@ -22,6 +24,7 @@ use crate::{Fault, Input, LinkId, Machine, Now, Output, Progress, Role, Settings
 pub struct Node {
     cx: Context,
     mesh: Mesh,
+    noise: Noise,
 
     inventory: Inventory,
     announcer: Announcer,
@@ -85,6 +88,7 @@ impl Node {
         let now = cx.now;
         Self {
             mesh: Mesh::new(&mut cx, &settings),
+            noise: Noise::default(),
             inventory: Inventory::new(&mut cx, settings.stored),
             announcer: Announcer::default(),
             download: Download::new(&cx),
@@ -198,6 +202,7 @@ impl Node {
     }
 
     fn forget(&mut self, link: LinkId) {
+        self.noise.unlinked(link);
         self.announcer.unlinked(link);
         self.download.unlinked(link, &mut self.inventory);
         self.upload.unlinked(link);

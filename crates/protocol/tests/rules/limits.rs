@@ -3,7 +3,7 @@
 
 use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_protocol::{Event, Fault, Role};
-use patchswarm_trust::Digest;
+use patchswarm_trust::{Digest, PeerId};
 
 use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST};
@@ -105,6 +105,24 @@ fn a_flood_of_seals_is_not_queued() {
     rig.wait(INTERVAL / 10);
     let stamps = rig.take(ATTACKER, |message| matches!(message, Message::Stamp(_)).then_some(()));
     assert!((1..=8).contains(&stamps.len()), "{} seals were answered", stamps.len());
+}
+
+#[test]
+fn lists_that_come_to_nothing_cost_the_link_but_a_few_do_not() {
+    let strangers = || (0..=127).map(|name| PeerId([name; 32])).collect::<Vec<_>>();
+    let lists = [
+        Message::Peers(Vec::new()),
+        Message::AskProofs(strangers()),
+        Message::Convicted(strangers()),
+    ];
+    for list in lists {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.link(ATTACKER);
+        (0..10).for_each(|_| rig.say(ATTACKER, list.clone()));
+        assert_eq!(rig.fault_of(ATTACKER), None);
+        (0..20).for_each(|_| rig.say(ATTACKER, list.clone()));
+        assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Flood));
+    }
 }
 
 #[test]
