@@ -91,6 +91,11 @@ pub(crate) async fn listen(host: Arc<Host>) {
     let unproven = Arc::new(Semaphore::new(host.config.links_max.div_ceil(16)));
     let (mut free_at, turns) = (Instant::now(), Arc::new(Semaphore::new(1)));
     while let Some(incoming) = host.endpoint.accept().await {
+        // Once a task has used up its turn, tokio calls the socket busy, and QUIC then drops a
+        // Retry or a refusal unsent. Most of a crowd would hear nothing.
+        if !tokio::task::coop::has_budget_remaining() {
+            tokio::task::yield_now().await;
+        }
         if let iroh::endpoint::IncomingAddr::Ip(address) = incoming.remote_addr()
             && host.shunned().holds(address, std::time::Instant::now())
         {
@@ -105,7 +110,12 @@ pub(crate) async fn listen(host: Arc<Host>) {
         let place = host.places.clone().try_acquire_owned().ok();
         let Some(place) = place.filter(|_| host.places.available_permits() >= kept_for_dials)
         else {
-            incoming.refuse();
+            // Most of an origin's callers leave at once, so it will have room when this one's QUIC
+            // tries again. Refused, the caller would stay away for half a key interval.
+            match host.config.serve_relay {
+                Some(_) => incoming.ignore(),
+                None => incoming.refuse(),
+            }
             continue;
         };
         let benefit_of_doubt = unproven.clone().try_acquire_owned().ok();
