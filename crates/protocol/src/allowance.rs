@@ -26,6 +26,15 @@ impl Allowance {
         allowed
     }
 
+    /// Takes something that is made up for in `span`, unless over `period` is owed already.
+    pub(crate) fn spend(&mut self, now: Time, span: Duration, period: Duration) -> bool {
+        let allowed = self.full_at - now <= period;
+        if allowed {
+            self.full_at = self.full_at.max(now) + span;
+        }
+        allowed
+    }
+
     /// Whether [`Self::take`] would succeed.
     pub(crate) fn has(&self, now: Time, size: u32, period: Duration) -> bool {
         (self.full_at - now) + period / size <= period

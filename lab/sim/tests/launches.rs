@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use patchswarm_checker::Promise;
 use patchswarm_scenario::{Plan, RunFolder, Scenario};
-use patchswarm_sim::random::{self, Failure, Summary};
+use patchswarm_sim::random::{self, Summary};
 use patchswarm_sim::{Options, simulate};
 use rayon::prelude::*;
 
 const LAUNCHES_PER_CORE: u64 = 25;
 const LAUNCHES_MAX: u64 = 400;
 
-fn random_launches() -> Summary {
+/// If this fails, mend the system. Do not narrow it: see journal/what-the-simulator-found.md.
+#[test]
+fn random_launches_keep_every_promise() {
     let count = LAUNCHES_MAX.min(LAUNCHES_PER_CORE * rayon::current_num_threads() as u64);
     let launch = |seed| {
         let scenario = random::scenario(seed);
@@ -21,31 +22,8 @@ fn random_launches() -> Summary {
     };
     let summary = (0..count).into_par_iter().map(launch).reduce(Summary::default, Summary::merge);
     assert!(summary.totals["bad_blocks_received"] > 0, "no attack reached an honest peer");
-    summary
-}
-
-fn assert_none<'a>(failures: impl Iterator<Item = &'a Failure>) {
-    let failures: Vec<_> = failures.map(ToString::to_string).collect();
+    let failures: Vec<_> = summary.failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-}
-
-/// The system does not pass this yet. Do not narrow it: see journal/what-the-simulator-found.md.
-#[test]
-#[ignore = "KNOWN TO FAIL: about 2% of the launches expel or refuse late; run with --ignored"]
-fn random_launches_keep_every_promise() {
-    assert_none(random_launches().failures.iter());
-}
-
-/// Guards the other promises on the same launches until the test above passes. It is weaker than
-/// that test and does not replace it: it does not check 4a, 4c or 5e at all.
-#[test]
-fn random_launches_miss_nothing_but_deadlines() {
-    let deadlines =
-        [Promise::ExpelledInTime, Promise::CatchesUpInTime, Promise::WrongClockIsRefused];
-    let is_worse = |failure: &&Failure| {
-        failure.violations.iter().any(|broken| !deadlines.contains(&broken.promise))
-    };
-    assert_none(random_launches().failures.iter().filter(is_worse));
 }
 
 /// Large enough for hosts to run side by side, with colluders and faults.

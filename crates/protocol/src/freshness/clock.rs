@@ -48,6 +48,9 @@ pub(crate) struct Clock {
     /// Elsewhere: the furthest that each neighbour's wall clock has been ahead of our monotonic one.
     leads: BTreeMap<LinkId, i64>,
     alarms: Allowance,
+    /// The low end of each origin's last reading, however old, and when one last fell below that.
+    last_lows: BTreeMap<u8, i64>,
+    set_back_at: Option<Time>,
     refused: bool,
     /// Our wall clock less our monotonic one, when last looked at.
     own: Option<i64>,
@@ -76,6 +79,11 @@ impl Clock {
     /// Whether our wall clock has just been stepped, so that we need a new reading.
     pub(crate) fn just_stepped(&self, cx: &Context) -> bool {
         self.stepped_at == Some(cx.now)
+    }
+
+    /// Whether an origin's time has just gone back, so that it should hear ours.
+    pub(crate) fn just_set_back(&self, cx: &Context) -> bool {
+        self.set_back_at == Some(cx.now)
     }
 
     /// Whether we hear only origins that doubt themselves, and so refuse nobody, or are refused
@@ -158,6 +166,12 @@ impl Clock {
                 old.shaken_at.get_or_insert(cx.now);
             }
         }
+        // Nothing that befalls our own clocks sets an origin's time back. It has been frozen, and
+        // will know as soon as its neighbours have spoken.
+        let latest_before = self.last_lows.insert(stamp.chain.origin, reading.low);
+        if latest_before.is_some_and(|low| reading.high + 2 * STEP_MIN_MS < low) {
+            self.set_back_at = Some(cx.now);
+        }
         // A stamp that was held up allows almost any clock, which is no reason to end a refusal.
         for old in self.readings.values().filter(|old| self.refused && !old.doubted) {
             let drift = ROUNDING_MS + (cx.now - old.at).as_millis() as i64 / DRIFT_DIVISOR;
@@ -190,7 +204,9 @@ impl Clock {
         let stepped_at =
             self.stepped_at.filter(|&at| self.readings.values().all(|r| r.asked_at < at));
         self.stepped_at = stepped_at;
-        let refused = error.abs() > skew_ms(cx) && (self.refused || stepped_at.is_none());
+        let is_wary = self.set_back_at.is_some_and(|at| cx.now - at < cx.interval / 2);
+        let may_begin = stepped_at.is_none() && !is_wary;
+        let refused = error.abs() > skew_ms(cx) && (self.refused || may_begin);
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
         if changed {
             cx.report(if refused { Event::Refused { error_ms: error } } else { Event::Admitted });

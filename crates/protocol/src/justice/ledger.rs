@@ -6,11 +6,12 @@
 mod fetching;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use patchswarm_trust::{Conviction, PeerId};
 
 use super::Suspensions;
-use super::outbox::Outbox;
+use super::outbox::{Need, Outbox};
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
@@ -31,6 +32,9 @@ const PUSHES_PER_INTERVAL: u32 = 6;
 /// Names announced to one neighbour in an interval. Telling everyone of every culprit in a mass
 /// conviction would fill a slow uplink; beyond this they learn from notices and tallies.
 const ANNOUNCEMENTS_PER_INTERVAL: u32 = 16;
+
+/// Culprits that a new neighbour is told of, if no origin has named them.
+const HANDED_OVER_MAX: usize = 64;
 
 pub(crate) struct Ledger {
     culprits: BTreeSet<PeerId>,
@@ -107,13 +111,26 @@ impl Ledger {
     /// A new neighbour may be the only way out for what no origin has named yet.
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, suspensions: &Suspensions) {
         self.links.insert(link, Gossip::default());
-        let latest =
-            self.log[self.inherited..].iter().rev().take(ANNOUNCEMENTS_PER_INTERVAL as usize);
-        let urgent: Vec<PeerId> =
-            latest.rev().filter(|culprit| !suspensions.is_named(culprit)).copied().collect();
+        let urgent = self.unnamed(suspensions);
         if !urgent.is_empty() {
             cx.send(link, Message::Convicted(urgent));
         }
+    }
+
+    /// We have no route, and this neighbour has one. What we gathered meanwhile is late already.
+    pub(crate) fn hand_over(&mut self, cx: &Context, link: LinkId, suspensions: &Suspensions) {
+        for culprit in self.unnamed(suspensions) {
+            if self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval) {
+                self.outbox.push(link, culprit, Need::Upward);
+            }
+        }
+    }
+
+    /// This run's latest culprits that no origin has named, oldest first.
+    fn unnamed(&self, suspensions: &Suspensions) -> Vec<PeerId> {
+        let from = self.log.len().saturating_sub(HANDED_OVER_MAX);
+        let latest = self.log[from.max(self.inherited)..].iter().copied();
+        latest.filter(|culprit| !suspensions.is_named(culprit)).collect()
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -122,20 +139,24 @@ impl Ledger {
     }
 
     /// The only way to expel: it takes a verified proof. Says whether the culprit is news.
+    /// One that `is_late`, from a neighbour that was cut off, is pushed however many there are.
     pub(crate) fn convict(
         &mut self,
         cx: &mut Context,
         conviction: Conviction,
         push_to: &[LinkId],
+        is_late: bool,
     ) -> bool {
         let culprit = conviction.culprit();
         if !self.enter(culprit) {
             return false;
         }
-        if !push_to.is_empty() && self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval) {
+        if !push_to.is_empty()
+            && (is_late || self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval))
+        {
             for &link in push_to {
                 if self.links.get(&link).is_some_and(|gossip| !gossip.claims.contains(&culprit)) {
-                    self.outbox.push(link, culprit, true);
+                    self.outbox.push(link, culprit, Need::Upward);
                 }
             }
         }
@@ -207,11 +228,28 @@ impl Ledger {
     }
 
     /// Nobody needs a proof more than twice, so asking again and again cannot fill our uplink.
-    pub(crate) fn serve(&mut self, link: LinkId, culprit: PeerId, suspensions: &Suspensions) {
+    pub(crate) fn serve(
+        &mut self,
+        link: LinkId,
+        culprit: PeerId,
+        suspensions: &Suspensions,
+        (is_nearer, origins): (bool, &[LinkId]),
+    ) {
         let Some(gossip) = self.links.get_mut(&link) else { return };
         if self.culprits.contains(&culprit) && gossip.served < 2 * self.log.len() {
             gossip.served += 1;
-            self.outbox.push(link, culprit, !suspensions.is_named(&culprit));
+            let need = match suspensions.is_named(&culprit) {
+                true => Need::Named,
+                // Origins tell each other, so one of them is enough.
+                false
+                    if is_nearer
+                        && !origins.iter().any(|&to| self.outbox.has_sent(to, &culprit)) =>
+                {
+                    Need::Upward
+                }
+                false => Need::Unnamed,
+            };
+            self.outbox.push(link, culprit, need);
         }
     }
 
@@ -230,19 +268,21 @@ impl Ledger {
         self.stirred = true;
     }
 
-    /// Announces and asks. Says whether neighbours should hear our new tally soon.
+    /// Announces and asks, with a downlink on which packets `queue` for so long.
+    /// Says whether neighbours should hear our new tally soon.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
         routes: &Routes,
         suspensions: &Suspensions,
+        queue: Duration,
     ) -> bool {
         if self.due_at().is_none_or(|due| cx.now < due) {
             return false;
         }
         self.stirred = false;
         self.announce(cx, routes, suspensions);
-        self.ask(cx, suspensions);
+        self.ask(cx, suspensions, queue);
         self.compare_lists(cx, routes);
         !self.is_catching_up(cx) && std::mem::take(&mut self.held_back)
     }

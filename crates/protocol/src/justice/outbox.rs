@@ -1,8 +1,8 @@
 //! Proofs that wait for the uplink.
 //!
 //! They go ahead of blocks. Unpaced, attackers who keep coming back under new keys would fill a
-//! slow relay's uplink with true proofs, and nobody behind it would ever finish. And a proof whose
-//! culprit an origin has named already must not hold up one that is still on its way there.
+//! slow relay's uplink with true proofs, and nobody behind it would ever finish. And a proof that
+//! is still on its way to an origin must not share that uplink with twenty copies for others.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,9 +22,9 @@ const PER_INTERVAL_MIN: u32 = 24;
 /// The same at a seeder, which has several times as many neighbours to give them to.
 const SEEDER_PER_INTERVAL_MIN: u32 = 96;
 
-/// This many intervals' worth of urgent proofs may go at once, so that only a lasting flood of
-/// them is held up.
-const BURST_INTERVALS: u32 = 8;
+/// Proofs that may go towards the origins at once, and in how many intervals they are made up for.
+/// Only a lasting flood of them is held up.
+const UPWARD: (u32, u32) = (96, 4);
 
 /// An origin's neighbours are mostly seeders, so it may have sent no blocks to measure by. Its
 /// limit is the thread that reads and checks each proof, and that also answers seals: so many at
@@ -37,10 +37,23 @@ const WAITING_MAX: usize = 64;
 /// Proofs that are not sent again on the same link.
 const REMEMBERED: usize = 16;
 
+/// Who waits for a proof, the most urgent first.
+#[derive(Clone, Copy)]
+pub(super) enum Need {
+    /// It is on its way to an origin, so everyone does.
+    Upward,
+    /// A neighbour that still deals with the culprit.
+    Unnamed,
+    /// One that has probably had a notice.
+    Named,
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
-    urgent: Queue,
-    named: Queue,
+    /// One for each [`Need`].
+    queues: [Queue; 3],
+    upward: Allowance,
+    onward: Allowance,
     /// The last proofs that went on each link. Requests and suspects may have crossed them.
     last_sent: BTreeMap<LinkId, VecDeque<PeerId>>,
 }
@@ -50,22 +63,25 @@ struct Queue {
     waiting: BTreeMap<LinkId, VecDeque<PeerId>>,
     /// The links in `waiting`, in the order of their turns.
     turns: VecDeque<LinkId>,
-    allowance: Allowance,
 }
 
 impl Outbox {
-    pub(super) fn push(&mut self, link: LinkId, culprit: PeerId, urgent: bool) {
+    pub(super) fn push(&mut self, link: LinkId, culprit: PeerId, need: Need) {
         let last_sent = self.last_sent.entry(link).or_default();
         if !last_sent.contains(&culprit) {
             last_sent.truncate(REMEMBERED - 1);
             last_sent.push_front(culprit);
-            if urgent { &mut self.urgent } else { &mut self.named }.push(link, culprit);
+            self.queues[need as usize].push(link, culprit);
         }
+    }
+
+    pub(super) fn has_sent(&self, link: LinkId, culprit: &PeerId) -> bool {
+        self.last_sent.get(&link).is_some_and(|last_sent| last_sent.contains(culprit))
     }
 
     pub(super) fn unlinked(&mut self, link: LinkId) {
         self.last_sent.remove(&link);
-        for queue in [&mut self.urgent, &mut self.named] {
+        for queue in &mut self.queues {
             queue.waiting.remove(&link);
             queue.turns.retain(|&turn| turn != link);
         }
@@ -73,16 +89,17 @@ impl Outbox {
 
     /// Sends what fits in half of an uplink that carries so many `blocks` an interval.
     pub(super) fn send(&mut self, cx: &mut Context, blocks: u32) {
+        let [upward, unnamed, named] = &mut self.queues;
+        upward.send(cx, &mut self.upward, (UPWARD.0, cx.interval * UPWARD.1));
         let fitting = (blocks as usize * cx.block_cost / 2 / PROOF_BYTES) as u32;
-        let fitting = fitting.max(PER_INTERVAL_MIN);
-        let burst = fitting.saturating_mul(BURST_INTERVALS) / 2;
-        self.urgent.send(cx, (burst, cx.interval * BURST_INTERVALS));
         let pace = match cx.role {
             Role::Origin => ORIGIN_PACE,
             Role::Seeder => (fitting.max(SEEDER_PER_INTERVAL_MIN) / 8, cx.interval / 8),
-            Role::Player => (fitting / 8, cx.interval / 8),
+            Role::Player => (fitting.max(PER_INTERVAL_MIN) / 8, cx.interval / 8),
         };
-        self.named.send(cx, pace);
+        // The deadline is running for these, so they may have all of it.
+        unnamed.send(cx, &mut self.onward, (pace.0 * 2, pace.1));
+        named.send(cx, &mut self.onward, pace);
     }
 }
 
@@ -97,9 +114,14 @@ impl Queue {
         }
     }
 
-    fn send(&mut self, cx: &mut Context, (burst, period): (u32, Duration)) {
+    fn send(
+        &mut self,
+        cx: &mut Context,
+        allowance: &mut Allowance,
+        (burst, period): (u32, Duration),
+    ) {
         while !self.turns.is_empty()
-            && self.allowance.take(cx.now, burst, period)
+            && allowance.take(cx.now, burst, period)
             && let Some(link) = self.turns.pop_front()
             && let Some(waiting) = self.waiting.get_mut(&link)
         {

@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use patchswarm_trust::{Notice, PeerId};
 
 use self::feeds::Feeds;
+use super::Ledger;
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::wire::LIST_MAX;
@@ -45,6 +46,11 @@ impl Suspensions {
 
     pub(crate) fn holds(&self, peer: &PeerId) -> bool {
         self.suspended.contains(peer)
+    }
+
+    /// Whether the peer is suspended, or expelled.
+    pub(crate) fn shuts_out(&self, ledger: &Ledger, peer: &PeerId) -> bool {
+        self.holds(peer) || ledger.contains(peer)
     }
 
     pub(crate) fn count(&self) -> u32 {

@@ -16,6 +16,15 @@ use crate::{Fault, LinkId, Role};
 /// at once, which slows their senders.
 const VERIFYING_MAX: u32 = 16_384;
 
+/// Where a proof came from.
+pub(super) enum Provenance {
+    /// We built it, from a block of our own or a neighbour's suspect.
+    Built {
+        accuser: Option<LinkId>,
+    },
+    Neighbour(LinkId),
+}
+
 impl Node {
     pub(super) fn on_message(&mut self, link: LinkId, message: Message) {
         let cx = &mut self.cx;
@@ -73,9 +82,7 @@ impl Node {
                 self.ledger.claimed(cx, link, culprits, &self.suspensions)
             }
             Message::AskConvicted(from) => self.ledger.list(cx, link, from),
-            Message::AskProofs(culprits) => culprits
-                .into_iter()
-                .for_each(|peer| self.ledger.serve(link, peer, &self.suspensions)),
+            Message::AskProofs(culprits) => self.serve_proofs(link, &culprits),
             Message::Proof(proof) => self.on_proof(link, *proof),
             Message::Notice(notice) => self.on_notice(link, notice),
 
@@ -126,6 +133,9 @@ impl Node {
             && (self.clock.may_have_frozen(cx, link, status.wall_ms) || offers_route)
         {
             self.seals.hurry();
+        }
+        if offers_route && self.authority.is_none() {
+            self.ledger.hand_over(cx, link, &self.suspensions);
         }
         self.ledger.tallied(cx, link, status.convicted);
         self.suspensions
@@ -185,7 +195,7 @@ impl Node {
         (self.timers.stamped, self.timers.pages) = (cx.now, cx.now);
         self.judge_clock();
         // Neighbours without a route are waiting to hear of one.
-        if self.said_distance.is_none() {
+        if self.said_distance.is_none() || self.clock.just_set_back(&self.cx) {
             self.timers.status = self.cx.now;
         }
     }
@@ -215,7 +225,7 @@ impl Node {
         let Suspect { signer, hops_left, .. } = suspect;
         let cx = &mut self.cx;
         if self.ledger.contains(&signer) {
-            return self.ledger.serve(link, signer, &self.suspensions);
+            return self.serve_proofs(link, &[signer]);
         }
         if !self.cases.couriers.may_accuse(cx, link) {
             return;
@@ -230,6 +240,13 @@ impl Node {
         } else {
             self.cases.relay(cx, link, charge, hops_left);
             self.send_cases();
+        }
+    }
+
+    fn serve_proofs(&mut self, link: LinkId, culprits: &[PeerId]) {
+        let (is_nearer, origins) = (self.routes.is_nearer(&self.cx, link), self.routes.origins());
+        for &culprit in culprits {
+            self.ledger.serve(link, culprit, &self.suspensions, (is_nearer, &origins));
         }
     }
 
@@ -250,33 +267,37 @@ impl Node {
     pub(super) fn on_verdict(&mut self, link: LinkId, conviction: Option<Conviction>) {
         let Some(conviction) = conviction else { return self.cx.blame(link, Fault::FalseRelay) };
         self.cases.couriers.helped(link);
-        // One that came down a route is already known further up.
-        let from_below = self.routes.is_further(&self.cx, link);
-        self.expel(conviction, None, from_below);
+        self.expel(conviction, Provenance::Neighbour(link));
     }
 
-    pub(super) fn expel(&mut self, conviction: Conviction, accuser: Option<LinkId>, push_up: bool) {
+    pub(super) fn expel(&mut self, conviction: Conviction, provenance: Provenance) {
         let cx = &mut self.cx;
         let culprit = conviction.culprit();
-        let mut push_to = self.cases.close(culprit);
-        push_to.extend(accuser);
-        if push_up {
-            // Origins tell each other, but another parent may be a colluder.
-            let parents = self.routes.suppliers(cx, None);
-            let is_origin = parents.first().is_some_and(|&link| self.routes.is_origin(link));
-            push_to.extend(parents.into_iter().take(if is_origin { 1 } else { 2 }));
-        }
+        let mut accusers = self.cases.close(culprit);
+        let (goes_up, is_late) = match provenance {
+            Provenance::Built { accuser } => {
+                accusers.extend(accuser);
+                (true, false)
+            }
+            // One that came down a route is already known further up.
+            Provenance::Neighbour(link) => {
+                (self.routes.is_further(cx, link), self.routes.has_none(link))
+            }
+        };
+        let mut push_to = if goes_up { self.routes.suppliers(cx, None) } else { Vec::new() };
+        // Origins tell each other, but another parent may be a colluder.
+        let is_origin = push_to.first().is_some_and(|&link| self.routes.is_origin(link));
+        push_to.truncate(if is_origin { 1 } else { 2 });
         // A notice is quicker, and those who have had one can ask in their own time.
         if self.authority.is_some() || self.suspensions.is_named(&culprit) {
-            push_to.clear();
+            (accusers, push_to) = Default::default();
         }
-        push_to.sort_unstable();
-        push_to.dedup();
         push_to.retain(|&link| {
             self.mesh.neighbour(link).is_some_and(|neighbour| neighbour.peer != culprit)
         });
-        if self.ledger.convict(cx, conviction, &push_to) {
+        if self.ledger.convict(cx, conviction, &push_to, is_late) {
             self.suspensions.convicted(cx, culprit);
+            accusers.into_iter().for_each(|link| self.serve_proofs(link, &[culprit]));
             self.shut_out(&[culprit]);
             if self.suspensions.list_promptly(&mut self.cx) {
                 self.spread_notices();
@@ -310,7 +331,11 @@ impl Node {
         let is_follower = |cx: &Context, link| {
             routes.is_follower(cx, link) || (cx.role == Role::Origin && routes.is_origin(link))
         };
-        if self.suspensions.feeds.spread(cx, ours, is_follower) {
+        if self.suspensions.feeds.spread(
+            cx,
+            (ours, self.upload.offers.blocks_in(cx.interval)),
+            is_follower,
+        ) {
             self.hasten_status();
         }
     }
@@ -327,11 +352,11 @@ impl Node {
 
     /// Lets go of the held blocks of all who are shut out.
     pub(super) fn purge(&mut self) {
-        let shut_out = |peer: &PeerId| self.ledger.contains(peer) || self.suspensions.holds(peer);
+        let shut_out = |peer: &PeerId| self.suspensions.shuts_out(&self.ledger, peer);
         self.gate.purge(&mut self.cx, &mut self.inventory, shut_out);
     }
 
     pub(super) fn is_shut_out(&self, peer: &PeerId) -> bool {
-        self.ledger.contains(peer) || self.suspensions.holds(peer)
+        self.suspensions.shuts_out(&self.ledger, peer)
     }
 }

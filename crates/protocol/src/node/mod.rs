@@ -153,7 +153,7 @@ impl Node {
         match input {
             Input::Woke => {}
             Input::Linked { link, peer, seen_at, dialled }
-                if self.ledger.contains(&peer) || self.suspensions.holds(&peer) =>
+                if self.suspensions.shuts_out(&self.ledger, &peer) =>
             {
                 self.mesh.dial_failed(&peer);
                 turn_away(cx, link, Farewell::Expelled);

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use patchswarm_trust::Claim;
 
 use super::Node;
+use super::messages::Provenance;
 use crate::justice::Charge;
 use crate::store::{Done, Held, Judgement, Place, Source};
 use crate::transfer::Upshot;
@@ -61,7 +62,7 @@ impl Node {
             Judgement::Good => Some(Verdict::Redundant),
             Judgement::Guilty(conviction) => {
                 let accuser = if let Source::Suspect(accuser, _) = source { accuser } else { None };
-                self.expel(*conviction, accuser, true);
+                self.expel(*conviction, Provenance::Built { accuser });
                 Some(Verdict::Fail)
             }
             Judgement::Damaged => {

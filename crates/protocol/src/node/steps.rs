@@ -44,7 +44,8 @@ impl Node {
         }
         self.upload.advance(cx, serving, inventory);
         self.ledger.send_proofs(cx, self.upload.offers.blocks_in(cx.interval));
-        if self.ledger.advance(cx, &self.routes, &self.suspensions) {
+        let queue = self.download.downlink_wait(cx);
+        if self.ledger.advance(cx, &self.routes, &self.suspensions, queue) {
             self.hasten_status();
         }
         let cx = &self.cx;
@@ -145,7 +146,7 @@ impl Node {
 
     pub(super) fn dial(&mut self) {
         let needs = self.needs();
-        let shut_out = |peer: &_| self.ledger.contains(peer) || self.suspensions.holds(peer);
+        let shut_out = |peer: &_| self.suspensions.shuts_out(&self.ledger, peer);
         self.mesh.dial(&mut self.cx, needs, shut_out);
     }
 

@@ -68,6 +68,11 @@ impl Window {
         self.capacity().map_or(u32::MAX, fitting).min(self.size().div_ceil(3))
     }
 
+    /// How long packets queued on the downlink, if that was lately reported.
+    pub(super) fn queue(&self, now: Time) -> Duration {
+        self.reported_at.filter(|&at| now - at < HORIZON).map_or(Duration::ZERO, |_| self.queues[0])
+    }
+
     pub(super) fn held_back(&mut self) {
         self.limiting = true;
     }

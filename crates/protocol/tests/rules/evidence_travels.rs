@@ -67,7 +67,8 @@ fn a_neighbour_that_has_a_case_is_not_sent_another() {
 
 #[test]
 fn a_few_notices_go_to_every_neighbour_and_the_rest_to_one_that_asks() {
-    let mut rig = keyed_player(1);
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(1), Role::Player, 16 << 10);
+    rig.link(ORIGIN);
     rig.link(TAKER);
     tell_status(&mut rig, TAKER, None, 0);
     for culprit in 100..140 {

@@ -66,8 +66,8 @@ impl Cases {
         }
     }
 
-    /// Origins first, then those who have helped before. Among equals, a step nearer an origin and
-    /// a holder by turns.
+    /// A holder that has always helped, so that a crowd of victims does not swamp one origin. Then
+    /// origins, then others who have helped. Among equals, a parent and a holder by turns.
     fn choose(
         &self,
         cx: &Context,
@@ -75,6 +75,7 @@ impl Cases {
         mut kinds: [&[LinkId]; 2],
         routes: &Routes,
     ) -> Option<LinkId> {
+        let holders = kinds[1];
         kinds.rotate_left(case.awaited.len() % 2);
         let has_it = |link: LinkId| {
             [&case.accusers, &case.awaited, &case.tried].iter().any(|links| links.contains(&link))
@@ -83,7 +84,9 @@ impl Cases {
         let doubt = |&link: &LinkId| {
             let is_origin = routes.is_origin(link);
             let is_untested = !is_origin && !self.couriers.has_helped(link);
-            (!is_origin, is_untested, self.couriers.count_swallowed(link))
+            let swallowed = self.couriers.count_swallowed(link);
+            let is_sure = !is_origin && !is_untested && swallowed == 0 && holders.contains(&link);
+            (!(is_sure && case.rounds == 0), !is_origin, is_untested, swallowed)
         };
         kinds.into_iter().flatten().copied().filter(|&link| !has_it(link)).min_by_key(doubt)
     }
@@ -91,7 +94,7 @@ impl Cases {
 
 impl Case {
     /// A peer among many liars must soon try them all to reach its honest neighbours. An origin
-    /// never colludes, so it gets the first round to itself.
+    /// never colludes, so the first round ends with one.
     fn is_due(&self, cx: &Context, routes: &Routes) -> bool {
         let breadth = match (self.rounds, self.own) {
             (0, _) if self.awaited.iter().any(|&link| routes.is_origin(link)) => 1,

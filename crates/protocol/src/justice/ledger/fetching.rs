@@ -9,7 +9,8 @@ use crate::freshness::Routes;
 use crate::justice::Suspensions;
 use crate::wire::{LIST_MAX, Message};
 
-/// Proofs asked of one neighbour at once, when it has been delivering them.
+/// Proofs asked of one neighbour at once: at first, and when it has been delivering them.
+const WINDOW_FIRST: usize = 6;
 const WINDOW_MAX: usize = 32;
 
 /// Proofs asked of all neighbours together. Checking and keeping that many takes some 50 ms, and a
@@ -32,19 +33,22 @@ const REST_PER_CLAIMANT: Duration = Duration::from_micros(100);
 const LISTINGS: (u32, u32) = (4, 4);
 
 impl Ledger {
-    pub(super) fn ask(&mut self, cx: &mut Context, suspensions: &Suspensions) {
+    pub(super) fn ask(&mut self, cx: &mut Context, suspensions: &Suspensions, queue: Duration) {
         let claimants = self.links.values().filter(|gossip| !gossip.claims.is_empty()).count();
         self.rest_until = cx.now + REST_PER_CLAIMANT * claimants as u32;
         let owed_max = if cx.role == Role::Origin { ORIGIN_OWED_MAX } else { OWED_MAX };
         let share = (owed_max / claimants.max(1)).clamp(1, WINDOW_MAX);
         // While proofs are coming, one that is late is likelier to be in a queue of our own.
         let pause = cx.interval / if self.is_catching_up(cx) { 3 } else { 8 };
+        let pause = (pause + queue).min(cx.interval / 2);
+        let rest = (cx.interval / 4 + queue * 4).min(cx.interval);
         let mut links: Vec<_> =
             self.links.iter_mut().filter(|(_, gossip)| !gossip.claims.is_empty()).collect();
         // Liars claim every culprit and deliver none.
         links.sort_by_key(|(_, gossip)| (gossip.owed.len(), gossip.delivered == 0));
         for (&link, gossip) in links {
-            let room = (2 + gossip.delivered).min(share).saturating_sub(gossip.owed.len());
+            let room =
+                (WINDOW_FIRST + gossip.delivered).min(share).saturating_sub(gossip.owed.len());
             let (mut wanted, mut at) = (Vec::new(), 0);
             let mut looks = LOOKS_MAX / claimants.max(1);
             while wanted.len() < room
@@ -67,7 +71,7 @@ impl Ledger {
                 // are. There is no hurry for a culprit that is already suspended, and its proof
                 // would get in the way of those who turned with it.
                 let wait = match suspensions.holds(&peer) {
-                    true => cx.interval * *asks + cx.interval / 4,
+                    true => cx.interval * *asks + rest,
                     false => pause * (*asks + 1).ilog2(),
                 };
                 let owes =

@@ -22,6 +22,13 @@ const BURST: (usize, usize) = (32, 1024);
 /// player's links they come to about 20 KB.
 const FLOODED: (u32, usize) = (4, 8);
 
+/// A player's notices may have this part of its uplink, which carries at least so many blocks an
+/// interval. They go ahead of proofs, and any new link can claim to lack them all.
+const PLAYER_SHARE: (u32, u32) = (4, 10);
+
+/// What a notice takes on the wire besides its names.
+const NOTICE_OVERHEAD: usize = 160;
+
 /// Neighbours that we ask for notices at once, and how many times an interval.
 const ASKS: (u32, u32) = (2, 8);
 
@@ -33,6 +40,7 @@ pub(crate) struct Feeds {
     heard_at: Option<Time>,
     floods: Allowance,
     asks: Allowance,
+    uplink: Allowance,
 }
 
 struct Kept {
@@ -113,15 +121,20 @@ impl Feeds {
     }
 
     /// Sends what is due. Says whether some neighbour was passed over, and should see that we shut
-    /// out so many peers as `ours`.
+    /// out so many peers as `ours`. Our uplink carries so many `blocks` an interval.
     pub(crate) fn spread(
         &mut self,
         cx: &mut Context,
-        ours: u32,
+        (ours, blocks): (u32, u32),
         is_follower: impl Fn(&Context, LinkId) -> bool,
     ) -> bool {
         let burst = (BURST.1 / self.links.len().max(1)).clamp(1, BURST.0);
         let mut passed_over = false;
+        let bytes = (blocks.max(PLAYER_SHARE.1) / PLAYER_SHARE.0) as usize * cx.block_cost;
+        let mut fits = |cx: &Context, notice: &Notice| {
+            let share = (NOTICE_OVERHEAD + size_of_val(&notice.culprits[..])) as f64 / bytes as f64;
+            cx.is_source() || self.uplink.spend(cx.now, cx.interval.mul_f64(share), cx.interval / 4)
+        };
         for (&link, feed) in &mut self.links {
             if feed.next == self.kept.len() && feed.missed(&self.kept).is_none() {
                 continue;
@@ -131,6 +144,7 @@ impl Feeds {
             let mut room = burst;
             while room > 0
                 && let Some(kept) = self.kept.get(feed.next)
+                && (!wants_all || kept.flooded || kept.from == Some(link) || fits(cx, &kept.notice))
             {
                 feed.next += 1;
                 if kept.from == Some(link) {
@@ -150,6 +164,7 @@ impl Feeds {
             while room > 0
                 && let Some((at, behind)) = feed.missed(&self.kept)
                 && (wants_all || (at < feed.linked_at && behind as usize <= FLOODED.1))
+                && fits(cx, &self.kept[at].notice)
             {
                 cx.send(link, Message::Notice(self.kept[at].notice.clone()));
                 feed.take_missed();

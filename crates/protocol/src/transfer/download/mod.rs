@@ -116,6 +116,10 @@ impl Download {
         self.update(link, |supplier| supplier.warm = Hint { generations, heard_at: cx.now });
     }
 
+    pub(crate) fn downlink_wait(&self, cx: &Context) -> Duration {
+        self.window.queue(cx.now)
+    }
+
     pub(crate) fn downlink_queue(&mut self, cx: &Context, queue: Duration) {
         self.window.queued(cx.now, queue, self.usual_latency);
     }
