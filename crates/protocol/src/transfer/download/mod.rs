@@ -121,7 +121,7 @@ impl Download {
     }
 
     pub(crate) fn downlink_queue(&mut self, cx: &Context, queue: Duration) {
-        self.window.queued(cx.now, queue, self.usual_latency);
+        self.window.queued(cx.now, queue);
     }
 
     /// The whole wait to expect, having `waited` so far. Senders even this out among neighbours.

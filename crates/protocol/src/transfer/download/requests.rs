@@ -29,7 +29,7 @@ impl Download {
                 window.saturating_sub(expected).min(budget.saturating_sub(owed + gate.in_memory()));
             let wanted = u32::from(supplier.offers[0].0)
                 .min(share(supplier, budget))
-                .min(self.window.batch_max().min(budget.div_ceil(3)));
+                .min(window.div_ceil(3));
             // Waiting for room for a fair batch is cheaper than many requests for one block.
             if room < wanted.min(window.div_ceil(6)) {
                 return self.window.held_back();
