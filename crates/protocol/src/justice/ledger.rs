@@ -49,6 +49,7 @@ pub(crate) struct Ledger {
     /// When each missing proof was first asked for, and of how many neighbours so far.
     asked: BTreeMap<PeerId, (Time, u32)>,
     listings: Allowance,
+    glances: Allowance,
     delivered_at: Option<Time>,
     pushes: Allowance,
     outbox: Outbox,
@@ -66,6 +67,8 @@ struct Gossip {
     tallied_at: Time,
     /// How much of its list we have seen.
     listed: u32,
+    /// Whether we have also had a look at its end.
+    glanced: bool,
     /// Culprits that it says it has proofs for.
     claims: VecDeque<PeerId>,
     owed: Vec<(PeerId, Time)>,
@@ -86,6 +89,7 @@ impl Ledger {
             links: BTreeMap::new(),
             asked: BTreeMap::new(),
             listings: Allowance::default(),
+            glances: Allowance::default(),
             delivered_at: None,
             pushes: Allowance::default(),
             outbox: Outbox::default(),

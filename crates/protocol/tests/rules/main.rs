@@ -5,6 +5,7 @@
 //! referee also fails it if a bad block passes or is sent, or if an honest peer is shut out.
 
 mod bars;
+mod catching_up;
 mod every_block_is_judged;
 mod evidence_travels;
 mod false_suspects;

@@ -32,6 +32,9 @@ const REST_PER_CLAIMANT: Duration = Duration::from_micros(100);
 /// Pages of neighbours' lists that are read at once, and how many times an interval.
 const LISTINGS: (u32, u32) = (4, 4);
 
+/// A glance at the end of a list takes in this many names, and twice as many more as we lack.
+const GLANCE_MIN: u32 = 16;
+
 impl Ledger {
     pub(super) fn ask(&mut self, cx: &mut Context, suspensions: &Suspensions, queue: Duration) {
         let claimants = self.links.values().filter(|gossip| !gossip.claims.is_empty()).count();
@@ -98,6 +101,7 @@ impl Ledger {
         for gossip in self.links.values_mut().filter(|gossip| gossip.tally == self.tally) {
             gossip.listed = gossip.tally.count;
         }
+        self.glance_at_lists(cx);
         if self.is_catching_up(cx) {
             return;
         }
@@ -117,6 +121,23 @@ impl Ledger {
             }
             cx.send(link, Message::AskConvicted(gossip.listed));
             gossip.listed = gossip.tally.count.min(gossip.listed.saturating_add(LIST_MAX as u32));
+        }
+    }
+
+    /// A peer that was away for a moment lacks the newest few culprits. Reading every neighbour's
+    /// list from its start would come to those last, long after the deadline.
+    fn glance_at_lists(&mut self, cx: &mut Context) {
+        for (&link, gossip) in self.links.iter_mut().filter(|(_, gossip)| !gossip.glanced) {
+            let Some(lacked) = gossip.tally.count.checked_sub(self.tally.count) else { continue };
+            let names = GLANCE_MIN.saturating_add(lacked.saturating_mul(2));
+            let unread = gossip.tally.count.saturating_sub(gossip.listed);
+            if names as usize <= LIST_MAX && unread as usize > LIST_MAX {
+                if !self.glances.take(cx.now, LISTINGS.0, cx.interval / LISTINGS.1) {
+                    return;
+                }
+                gossip.glanced = true;
+                cx.send(link, Message::AskConvicted(gossip.tally.count - names));
+            }
         }
     }
 }

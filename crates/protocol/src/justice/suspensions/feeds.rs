@@ -71,10 +71,12 @@ struct Feed {
 impl Feed {
     /// The newest notice that it may have missed, and by how many culprits it is behind. It most
     /// likely lacks the latest, so we go back twice as far as that and no further.
-    fn missed(&self, kept: &[Kept]) -> Option<(usize, u32)> {
-        let behind = kept.last()?.named.saturating_sub(self.has);
+    /// We shut out so many peers as `ours`, which is more than our notices name if we came late.
+    fn missed(&self, kept: &[Kept], ours: u32) -> Option<(usize, u32)> {
+        let named = kept.last()?.named;
+        let behind = ours.max(named).saturating_sub(self.has);
         let at = self.backlog.last()?.end.checked_sub(1)?;
-        (behind > 0 && kept[at].named > self.has.saturating_sub(behind)).then_some((at, behind))
+        (named - kept[at].named < behind.saturating_mul(2)).then_some((at, behind))
     }
 
     fn pass_over(&mut self, notices: Range<usize>) {
@@ -136,7 +138,7 @@ impl Feeds {
             cx.is_source() || self.uplink.spend(cx.now, cx.interval.mul_f64(share), cx.interval / 4)
         };
         for (&link, feed) in &mut self.links {
-            if feed.next == self.kept.len() && feed.missed(&self.kept).is_none() {
+            if feed.next == self.kept.len() && feed.missed(&self.kept, ours).is_none() {
                 continue;
             }
             let wants_all = feed.subscribed_at.is_some_and(|at| cx.now - at < cx.interval)
@@ -162,7 +164,7 @@ impl Feeds {
                 }
             }
             while room > 0
-                && let Some((at, behind)) = feed.missed(&self.kept)
+                && let Some((at, behind)) = feed.missed(&self.kept, ours)
                 && (wants_all || (at < feed.linked_at && behind as usize <= FLOODED.1))
                 && fits(cx, &self.kept[at].notice)
             {
