@@ -16,9 +16,10 @@ use crate::{Error, files};
 /// Neighbours change slowly, so contacts this old are still worth dialling.
 const RESUME_EVERY: Duration = Duration::from_secs(5);
 
-/// The most progress that a power cut costs. Each sync also writes out blocks that are about to
-/// be decoded in place, so syncing much more often would write the patch twice.
-const SYNC_EVERY: Duration = Duration::from_secs(20);
+/// The most progress that a power cut costs; on Linux it is less, as each generation is sent to
+/// the disk when it is decoded. A sync stalls the whole disk, and also writes out blocks that are
+/// about to be decoded in place, so syncing often would write the patch twice.
+const SYNC_EVERY: Duration = Duration::from_secs(60);
 
 pub(super) struct Keeper {
     state: Arc<State>,
@@ -27,6 +28,7 @@ pub(super) struct Keeper {
     /// The wait before this run, and when this run began.
     waited: (Duration, Time),
     next_resume: Time,
+    next_spare_resume: Time,
     next_sync: Time,
     resume: Chore,
     data: Chore,
@@ -46,6 +48,7 @@ impl Keeper {
             file: patch.file.clone(),
             waited: (settings.waited, now.monotonic),
             next_resume: now.monotonic,
+            next_spare_resume: now.monotonic,
             next_sync: now.monotonic + SYNC_EVERY,
             resume: Chore::default(),
             data: Chore::default(),
@@ -88,13 +91,19 @@ impl Keeper {
 
     fn keep_resume(&mut self, mut contacts: Vec<Contact>, now: Now) {
         let (state, waited) = (self.state.clone(), self.waited.0 + (now.monotonic - self.waited.1));
+        let with_spare = self.next_spare_resume <= now.monotonic;
+        if with_spare {
+            self.next_spare_resume = now.monotonic + SYNC_EVERY;
+        }
         self.resume.start(move || {
             // A peer that is cut off for now should not forget whom it knew.
             if contacts.is_empty() {
                 contacts = state.resume().contacts;
             }
+            let resume = Resume::new(contacts, waited, now.wall_ms);
+            let spare = || if with_spare { state.keep_spare_resume(&resume) } else { Ok(()) };
             // These are only hints, not worth ending a download for.
-            if let Err(error) = state.keep_resume(&Resume::new(contacts, waited, now.wall_ms)) {
+            if let Err(error) = state.keep_resume(&resume).and_then(|()| spare()) {
                 tracing::warn!(%error, "contacts were not saved");
             }
             state.sync_claim()

@@ -7,6 +7,7 @@ mod open;
 mod scan;
 mod source;
 mod storage;
+mod write_back;
 
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ pub(crate) use download::{Download, Found, Verified};
 pub(crate) use scan::GiveUp;
 pub(crate) use source::Source;
 pub(crate) use storage::Storage;
+use write_back::WriteBack;
 
 /// The file or folder, and the store that works on it.
 #[derive(Clone)]
@@ -49,7 +51,8 @@ pub(crate) enum Custody {
 impl Patch {
     fn new(file: Arc<dyn Storage>, manifest: &Manifest, identity: &Identity) -> Self {
         let shared = Arc::new(manifest.clone());
-        let store = Store::new(shared, identity.clone(), file.clone(), &mut rand::rng());
+        let disk = Arc::new(WriteBack::new(file.clone()));
+        let store = Store::new(shared, identity.clone(), disk, &mut rand::rng());
         Self { file, store: Arc::new(store), layout: manifest.layout() }
     }
 }

@@ -24,6 +24,7 @@ const IDENTITY: &str = "identity.key";
 const TICKET: &str = "ticket";
 const CLAIM: &str = "file.json";
 const RESUME: &str = "resume.json";
+const RESUME_SYNCED: &str = "resume-synced.json";
 
 /// The key of the peer that uses this state folder, made now if there is none yet.
 pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
@@ -89,12 +90,17 @@ impl State {
     }
 
     pub(crate) fn resume(&self) -> Resume {
-        self.read_json(RESUME).unwrap_or_default()
+        self.read_json(RESUME).or_else(|| self.read_json(RESUME_SYNCED)).unwrap_or_default()
     }
 
-    /// Synced, or a power cut leaves it empty and the player goes to the back of every queue.
+    /// Not synced, so a power cut may leave it empty.
     pub(crate) fn keep_resume(&self, resume: &Resume) -> Result<(), Error> {
-        files::write_durably(&self.folder.join(RESUME), &self.json(resume), Readers::Anyone)
+        self.write(RESUME, &self.json(resume))
+    }
+
+    /// What is read instead then, or the player would go to the back of every queue.
+    pub(crate) fn keep_spare_resume(&self, resume: &Resume) -> Result<(), Error> {
+        files::write_durably(&self.folder.join(RESUME_SYNCED), &self.json(resume), Readers::Anyone)
     }
 
     /// Whether `path` is known to be this patch: we downloaded to it, or saw it match.
@@ -168,4 +174,34 @@ fn load_or_make_identity(folder: &Path) -> Result<Identity, Error> {
         Error::KeyOrTicketFile { path, .. } => Error::IdentityDamaged(path),
         other => other,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use patchswarm_trust::{Layout, Origin, Terms};
+
+    use super::*;
+
+    #[test]
+    fn the_spare_resume_counts_only_once_the_latest_is_lost() {
+        let (identity, second) = (Identity::from_bytes(&[1; 32]), Duration::from_secs(1));
+        let terms = Terms {
+            origins: vec![Origin { key: identity.id(), address: "127.0.0.1:1".into() }],
+            admission: identity.id(),
+            open: true,
+            key_interval: second,
+            max_skew: second,
+        };
+        let manifest = Manifest::publish(&[0][..], Layout::new(1, 64).unwrap(), terms, &identity);
+        let folder = tempfile::tempdir().unwrap();
+        let state = State::open(folder.path(), &manifest.unwrap()).unwrap();
+
+        state.keep_spare_resume(&Resume::new(Vec::new(), second, 0)).unwrap();
+        state.keep_resume(&Resume::new(Vec::new(), 2 * second, 0)).unwrap();
+        assert_eq!(state.resume().waited_ms, 2000);
+        std::fs::write(folder.path().join(RESUME), "").unwrap();
+        assert_eq!(state.resume().waited_ms, 1000);
+    }
 }
