@@ -30,9 +30,9 @@ pub(crate) const LINK_WINDOW: u32 = LANE_WINDOW + (128 << 10);
 const STRANGER_WINDOW: u32 = 64 << 10;
 /// iroh pings an idle link every 5 s, so this allows for two lost pings.
 const IDLE_MAX: Duration = Duration::from_secs(15);
-/// Acknowledge every tenth packet, one send batch, and not every second: a slow uplink must
+/// Acknowledge every twentieth packet, two send batches, and not every second: a slow uplink must
 /// acknowledge a downlink eight times as fast.
-const PACKETS_PER_ACK: u32 = 10;
+const PACKETS_PER_ACK: u32 = 20;
 /// QUIC's default of 333 ms would leave a dial time for only one lost packet.
 pub(crate) const RTT_INITIAL: Duration = Duration::from_millis(150);
 /// After falling back to small packets, how soon to look for the path's real limit.

@@ -6,7 +6,7 @@ use crate::{delay::OneWay, rate::Loss, wire::Header};
 
 /// An echo may cost the neighbour a packet on its scarce uplink, so we ask only after both this
 /// long and `ASK_BYTES`.
-const ASK_INTERVAL: Duration = Duration::from_millis(20);
+const ASK_INTERVAL: Duration = Duration::from_millis(40);
 const ASK_BYTES: usize = 8_000;
 /// While a configured limit sets the rate, echoes only have to show when it no longer does.
 const ASK_INTERVAL_AT_LIMIT: Duration = Duration::from_millis(100);
