@@ -75,7 +75,7 @@ pub(super) enum Words {
     Proof(Who, Mix, bool),
     Notice,
     AskNotices,
-    Holding(Who),
+    Holding(Vec<Who>),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -189,7 +189,7 @@ impl Words {
                 Message::Proof(Box::new(rig.launch.proof(signer.name(), &block, column.into())?))
             }
             Self::AskNotices => Message::AskNotices,
-            Self::Holding(signer) => Message::Holding(id(signer.name())),
+            Self::Holding(names) => Message::Holding(ids(names)),
             Self::Notice => {
                 Message::Notice(rig.notice(rig.referee.guilty.iter().copied().collect()))
             }

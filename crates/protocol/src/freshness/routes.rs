@@ -170,11 +170,6 @@ impl Routes {
         theirs.is_some_and(|theirs| self.distance(cx).is_none_or(|ours| theirs < ours))
     }
 
-    /// Whether this neighbour says that it has no route.
-    pub(crate) fn has_none(&self, link: LinkId) -> bool {
-        self.0.get(&link).is_some_and(|route| route.distance.is_none())
-    }
-
     pub(super) fn supplied(&mut self, cx: &Context, link: LinkId, chain: ChainId) {
         if let Some(route) = self.0.get_mut(&link) {
             route.supplies.note(cx, chain);

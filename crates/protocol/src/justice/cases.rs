@@ -15,6 +15,7 @@ use self::rounds::ROUNDS_QUICK;
 use super::Charge;
 use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::wire::{LIST_MAX, Message};
 use crate::{LinkId, Time};
 
 /// One for each of a player's neighbours. Each case holds a block.
@@ -35,7 +36,7 @@ pub(crate) struct Cases {
     open: Vec<Case>,
     pub(crate) couriers: Couriers,
     /// Signers whose cases neighbours have not been told of.
-    pub(crate) unannounced: Vec<PeerId>,
+    unannounced: Vec<PeerId>,
     uplink: Allowance,
     /// What one suspect takes from that.
     suspect_time: Duration,
@@ -98,6 +99,16 @@ impl Cases {
         case.hops_left = case.hops_left.max(hops_left);
         if !case.accusers.contains(&link) {
             case.accusers.push(link);
+        }
+    }
+
+    /// Neighbours that fail the same signers then spare themselves, and us, more blocks.
+    pub(crate) fn announce(&mut self, cx: &mut Context, neighbours: impl Iterator<Item = LinkId>) {
+        let mut signers = std::mem::take(&mut self.unannounced);
+        signers.retain(|&signer| self.open.iter().any(|case| case.signer() == signer));
+        signers.truncate(LIST_MAX);
+        if !signers.is_empty() {
+            neighbours.for_each(|link| cx.send(link, Message::Holding(signers.clone())));
         }
     }
 

@@ -36,6 +36,12 @@ const ANNOUNCEMENTS_PER_INTERVAL: u32 = 16;
 /// Culprits that a new neighbour is told of, if no origin has named them.
 const HANDED_OVER_MAX: usize = 64;
 
+/// So many proofs on their way to us, while we relay one, are a backlog.
+const RUSH_MIN: usize = 4;
+
+/// Intervals between backlogs, so that attackers with tickets to spare cannot stop a download.
+const RUSH_REST: u32 = 8;
+
 pub(crate) struct Ledger {
     culprits: BTreeSet<PeerId>,
     /// The same, in the order that we list them.
@@ -51,6 +57,8 @@ pub(crate) struct Ledger {
     listings: Allowance,
     glances: Allowance,
     delivered_at: Option<Time>,
+    /// When we last began to relay a backlog.
+    rushed_at: Option<Time>,
     pushes: Allowance,
     outbox: Outbox,
     /// Some neighbour was not told of a culprit, so it should soon see our tally.
@@ -91,6 +99,7 @@ impl Ledger {
             listings: Allowance::default(),
             glances: Allowance::default(),
             delivered_at: None,
+            rushed_at: None,
             pushes: Allowance::default(),
             outbox: Outbox::default(),
             held_back: false,
@@ -106,6 +115,11 @@ impl Ledger {
 
     pub(crate) fn contains(&self, peer: &PeerId) -> bool {
         self.culprits.contains(peer)
+    }
+
+    /// Whether we are the way out for a backlog of proofs, so that all else should wait.
+    pub(crate) fn is_rushed(&self, cx: &Context) -> bool {
+        self.rushed_at.is_some_and(|at| cx.now - at < cx.interval * 3 / 4)
     }
 
     pub(crate) fn tally(&self) -> Tally {
@@ -143,26 +157,30 @@ impl Ledger {
     }
 
     /// The only way to expel: it takes a verified proof. Says whether the culprit is news.
-    /// One that `is_late`, from a neighbour that was cut off, is pushed however many there are.
+    /// One that `is_relayed` for those below us is pushed however many there are.
     pub(crate) fn convict(
         &mut self,
         cx: &mut Context,
         conviction: Conviction,
         push_to: &[LinkId],
-        is_late: bool,
+        is_relayed: bool,
     ) -> bool {
         let culprit = conviction.culprit();
         if !self.enter(culprit) {
             return false;
         }
         if !push_to.is_empty()
-            && (is_late || self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval))
+            && (is_relayed || self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval))
         {
             for &link in push_to {
                 if self.links.get(&link).is_some_and(|gossip| !gossip.claims.contains(&culprit)) {
                     self.outbox.push(link, culprit, Need::Upward);
                 }
             }
+        }
+        let has_rested = self.rushed_at.is_none_or(|at| cx.now - at > cx.interval * RUSH_REST);
+        if is_relayed && !push_to.is_empty() && self.asked.len() >= RUSH_MIN && has_rested {
+            self.rushed_at = Some(cx.now);
         }
         cx.outputs.push_back(Output::KeepProof(Box::new(conviction)));
         cx.report(Event::Expelled { culprit });
@@ -303,9 +321,15 @@ impl Ledger {
         if news.is_empty() {
             return;
         }
+        // A backlog's culprits reach the others sooner by the origin's notice.
+        let is_rushed = self.is_rushed(cx);
         let (upward, downward) = (routes.suppliers(cx, None), routes.followers(cx, None));
         for (&link, gossip) in &mut self.links {
             let is_upward = upward.contains(&link) || routes.is_origin(link);
+            if is_rushed && !is_upward {
+                self.held_back = true;
+                continue;
+            }
             let is_behind =
                 gossip.tally.count < self.tally.count && downward.binary_search(&link).is_ok();
             let mut told = Vec::new();

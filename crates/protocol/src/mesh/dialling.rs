@@ -234,7 +234,7 @@ impl Mesh {
             true => !self.sweep(cx, &expelled),
             false => !self.search(cx, needs, short, &expelled),
         };
-        if short || needs.starved {
+        if short || needs.starved || remote {
             self.ask_for_peers(cx, needs);
         }
     }
@@ -380,7 +380,12 @@ impl Mesh {
         if needs.starved && self.dialler.ask_pause == ASK_PAUSE_MAX {
             self.dialler.origins.iter_mut().for_each(|origin| origin.full = false);
         }
-        self.dialler.ask_at = cx.now + cx.jitter(self.dialler.ask_pause);
+        // The way to an origin may be a peer that has only just come, and that a neighbour has met.
+        let pause = match self.is_remote(cx) {
+            true => self.dialler.ask_pause.min(cx.interval / 3),
+            false => self.dialler.ask_pause,
+        };
+        self.dialler.ask_at = cx.now + cx.jitter(pause);
         self.dialler.ask_pause = ASK_PAUSE_MAX.min(self.dialler.ask_pause * 2);
     }
 }

@@ -113,6 +113,11 @@ impl Mesh {
         Some(Neighbour { peer: link.peer, role: link.role?, relayed: link.relayed })
     }
 
+    /// Whether this neighbour has spoken as lately as a running one does.
+    pub(crate) fn is_live(&self, cx: &Context, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| link.is_live(cx))
+    }
+
     pub(crate) fn set_relayed(&mut self, link: LinkId, relayed: bool) {
         self.links.entry(link).and_modify(|link| link.relayed = relayed);
     }
@@ -157,6 +162,17 @@ impl Mesh {
         let got_through =
             |link: &Link| link.peer == peer && link.dialled && cx.now - link.heard_at < cx.interval;
         if dialled && self.links.values().any(got_through) {
+            return turn_away(cx, id, Farewell::Rewiring);
+        }
+        // It dialled us meanwhile, and has a hello on that link only. Changing would lose what is
+        // under way there.
+        let is_new =
+            |link: &&mut Link| link.role.is_some() && cx.now - link.opened_at < cx.interval;
+        if dialled
+            && let Some(link) =
+                self.links.values_mut().filter(is_new).find(|link| link.peer == peer)
+        {
+            link.chosen = true;
             return turn_away(cx, id, Farewell::Rewiring);
         }
         if !dialled && !self.make_room_for_caller(cx, &peer) {

@@ -90,8 +90,8 @@ impl Node {
                 self.suspensions.feeds.subscribed(cx, link);
                 self.spread_notices();
             }
-            Message::Holding(signer) => {
-                self.cases.held_by(cx, link, signer);
+            Message::Holding(signers) => {
+                signers.into_iter().for_each(|signer| self.cases.held_by(cx, link, signer));
                 self.send_cases();
             }
             Message::Survey(survey) => self.on_survey(link, survey),
@@ -235,7 +235,7 @@ impl Node {
         };
         self.cases.couriers.helped(link);
         if self.inventory.is_whole(charge.claim.generation()) {
-            cx.send(link, Message::Holding(signer));
+            cx.send(link, Message::Holding(vec![signer]));
             cx.work(charge.into_task(Some(link)));
         } else {
             self.cases.relay(cx, link, charge, hops_left);
@@ -274,15 +274,14 @@ impl Node {
         let cx = &mut self.cx;
         let culprit = conviction.culprit();
         let mut accusers = self.cases.close(culprit);
-        let (goes_up, is_late) = match provenance {
+        let (goes_up, is_relayed) = match provenance {
             Provenance::Built { accuser } => {
                 accusers.extend(accuser);
                 (true, false)
             }
             // One that came down a route is already known further up.
-            Provenance::Neighbour(link) => {
-                (self.routes.is_further(cx, link), self.routes.has_none(link))
-            }
+            // A player is few peers' way up, and may be their only one.
+            Provenance::Neighbour(link) => (self.routes.is_further(cx, link), !cx.is_source()),
         };
         let mut push_to = if goes_up { self.routes.suppliers(cx, None) } else { Vec::new() };
         // Origins tell each other, but another parent may be a colluder.
@@ -295,7 +294,7 @@ impl Node {
         push_to.retain(|&link| {
             self.mesh.neighbour(link).is_some_and(|neighbour| neighbour.peer != culprit)
         });
-        if self.ledger.convict(cx, conviction, &push_to, is_late) {
+        if self.ledger.convict(cx, conviction, &push_to, is_relayed) {
             self.suspensions.convicted(cx, culprit);
             accusers.into_iter().for_each(|link| self.serve_proofs(link, &[culprit]));
             self.shut_out(&[culprit]);
@@ -336,7 +335,7 @@ impl Node {
             (ours, self.upload.offers.blocks_in(cx.interval)),
             is_follower,
         ) {
-            self.hasten_status();
+            self.hasten_status(self.cx.interval / 2);
         }
     }
 

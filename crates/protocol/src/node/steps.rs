@@ -5,6 +5,7 @@ use std::time::Duration;
 use patchswarm_trust::KeyRelease;
 
 use super::Node;
+use crate::context::Context;
 use crate::freshness::Upstream;
 use crate::mesh::Needs;
 use crate::wire::{Message, Status};
@@ -39,14 +40,14 @@ impl Node {
             (gate.is_checking(), self.upload.is_busy()),
             self.mesh.neighbours(),
         );
-        if downloading {
+        if downloading && !self.ledger.is_rushed(cx) {
             self.download.request(cx, inventory, gate);
         }
         self.upload.advance(cx, serving, inventory);
         self.ledger.send_proofs(cx, self.upload.offers.blocks_in(cx.interval));
         let queue = self.download.downlink_wait(cx);
         if self.ledger.advance(cx, &self.routes, &self.suspensions, queue) {
-            self.hasten_status();
+            self.hasten_status(self.cx.interval / 2);
         }
         let cx = &self.cx;
         if cx.now >= self.timers.status
@@ -86,10 +87,11 @@ impl Node {
         self.mesh.rewire(cx, needs);
         let distance = self.routes.distance(&self.cx);
         if self.said_distance.is_some_and(|said| distance.is_none_or(|distance| distance > said)) {
-            self.hasten_status();
+            self.hasten_status(self.cx.interval / 4);
         }
         self.dial();
         self.repeat_expected_wait();
+        self.cases.announce(&mut self.cx, self.mesh.neighbours());
         self.send_cases();
         self.exchange_notices();
         self.surveys.tick(&mut self.cx, &self.routes, |peer| self.ledger.contains(peer));
@@ -152,12 +154,9 @@ impl Node {
 
     pub(super) fn send_cases(&mut self) {
         let holders = |generation| self.download.holders(generation);
+        let is_live = |cx: &Context, link| self.mesh.is_live(cx, link);
         let blocks = self.upload.offers.blocks_in(self.cx.interval);
-        // Neighbours that fail the same signer then spare themselves, and us, another block.
-        for signer in std::mem::take(&mut self.cases.unannounced) {
-            self.mesh.neighbours().for_each(|link| self.cx.send(link, Message::Holding(signer)));
-        }
-        self.cases.send(&mut self.cx, holders, &self.routes, blocks);
+        self.cases.send(&mut self.cx, holders, is_live, &self.routes, blocks);
     }
 
     fn needs(&self) -> Needs {
@@ -179,8 +178,8 @@ impl Node {
     }
 
     /// Neighbours should soon hear that they have missed a culprit, or that our route has failed.
-    pub(super) fn hasten_status(&mut self) {
-        self.timers.status = self.timers.status.min(self.timers.status_sent + self.cx.interval / 4);
+    pub(super) fn hasten_status(&mut self, gap: Duration) {
+        self.timers.status = self.timers.status.min(self.timers.status_sent + gap);
     }
 
     fn repeat_expected_wait(&mut self) {

@@ -8,6 +8,9 @@ use crate::Time;
 /// A downlink queue this long means that the link is full. Keys and proofs wait in it too.
 const QUEUE_TARGET: Duration = Duration::from_millis(30);
 
+/// Nothing more is asked for while the queue is longer than this.
+const QUEUE_MAX: Duration = Duration::from_millis(120);
+
 /// Two requests in flight, so that one slow sender cannot idle the link.
 const WINDOW_MIN: f64 = 4.0;
 
@@ -58,6 +61,12 @@ impl Window {
     /// How long packets queued on the downlink, if that was lately reported.
     pub(super) fn queue(&self, now: Time) -> Duration {
         self.reported_at.filter(|&at| now - at < HORIZON).map_or(Duration::ZERO, |_| self.queues[0])
+    }
+
+    /// Whether the queue is so long that shrinking by degrees would hold up keys and proofs.
+    pub(super) fn is_swamped(&self, now: Time) -> bool {
+        let is_current = self.reported_at.is_some_and(|at| now - at < QUEUE_MAX);
+        is_current && self.queues[0] > QUEUE_MAX
     }
 
     pub(super) fn held_back(&mut self) {

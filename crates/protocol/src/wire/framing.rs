@@ -96,7 +96,9 @@ impl Message {
             Self::Peers(list) => list.len() <= LIST_MAX,
             Self::Pages(list) => list.len() <= LIST_MAX,
             Self::AskPages { generations, .. } => generations.len() <= LIST_MAX,
-            Self::Convicted(list) | Self::AskProofs(list) => list.len() <= LIST_MAX,
+            Self::Convicted(list) | Self::AskProofs(list) | Self::Holding(list) => {
+                list.len() <= LIST_MAX
+            }
             Self::Notice(notice) => notice.culprits.len() <= LIST_MAX,
             Self::Warm(generations) => generations.len() <= WARM_MAX,
             Self::Have(ranks) => {

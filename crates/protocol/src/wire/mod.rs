@@ -93,8 +93,8 @@ pub enum Message {
     Answer(Box<Answer>),
     /// Asks for the notices that the sender seems to lack, and for new ones for an interval.
     AskNotices,
-    /// The sender has a suspect against this signer in hand, and needs no other.
-    Holding(PeerId),
+    /// The sender has suspects against these signers in hand, and needs no others.
+    Holding(Vec<PeerId>),
 
     /// A newer [`Status::expected_wait_ms`], when statuses are far apart.
     ExpectedWait(u32),

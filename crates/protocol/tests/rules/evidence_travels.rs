@@ -56,7 +56,7 @@ fn a_neighbour_that_has_a_case_is_not_sent_another() {
     rig.link_holder(HONEST);
     rig.link_holder(TAKER);
     rig.stamp_for_an_interval(ORIGIN);
-    rig.say(HONEST, Message::Holding(id(ATTACKER)));
+    rig.say(HONEST, Message::Holding(vec![id(ATTACKER)]));
     let key = rig.disclose();
     rig.say(ORIGIN, key);
     rig.serve_pages(ORIGIN);

@@ -23,6 +23,7 @@ impl Cases {
         &mut self,
         cx: &mut Context,
         holders: impl Fn(u32) -> Vec<LinkId>,
+        is_live: impl Fn(&Context, LinkId) -> bool,
         routes: &Routes,
         blocks: u32,
     ) {
@@ -30,12 +31,16 @@ impl Cases {
         if self.open.is_empty() {
             return;
         }
-        let (parents, pace) = (routes.ranked(cx), (blocks / 2).max(PER_INTERVAL_MIN));
+        let living = |cx: &Context, mut links: Vec<LinkId>| {
+            links.retain(|&link| is_live(cx, link));
+            links
+        };
+        let (parents, pace) = (living(cx, routes.ranked(cx)), (blocks / 2).max(PER_INTERVAL_MIN));
         self.suspect_time = cx.interval / pace;
         loop {
             let due = self.open.iter().enumerate().filter(|(_, case)| case.is_due(cx, routes));
             let choices = due.filter_map(|(at, case)| {
-                let holders = holders(case.charge.claim.generation());
+                let holders = living(cx, holders(case.charge.claim.generation()));
                 let link = self.choose(cx, case, [&parents, &holders], routes)?;
                 Some((case.tried.len() + case.awaited.len(), at, link))
             });

@@ -43,8 +43,12 @@ impl Ledger {
         let share = (owed_max / claimants.max(1)).clamp(1, WINDOW_MAX);
         // While proofs are coming, one that is late is likelier to be in a queue of our own.
         let pause = cx.interval / if self.is_catching_up(cx) { 3 } else { 8 };
-        let pause = (pause + queue).min(cx.interval / 2);
-        let rest = (cx.interval / 4 + queue * 4).min(cx.interval);
+        let pause = (pause + queue * 2).min(cx.interval);
+        let rest = if self.is_rushed(cx) {
+            cx.interval * 2
+        } else {
+            (cx.interval / 4 + queue * 4).min(cx.interval)
+        };
         let mut links: Vec<_> =
             self.links.iter_mut().filter(|(_, gossip)| !gossip.claims.is_empty()).collect();
         // Liars claim every culprit and deliver none.

@@ -20,6 +20,9 @@ impl Download {
         for generation in std::mem::take(&mut inventory.reopened) {
             self.reconsider(generation);
         }
+        if self.window.is_swamped(cx.now) {
+            return;
+        }
         let budget = cx.blocks_in_mib(BUDGET_MIB);
         let window = self.window.size().min(budget);
         while let Some(link) = self.next_offer(cx, budget, inventory) {
