@@ -1,15 +1,19 @@
 //! A peer that was away for a moment learns of the newest culprits first, however many came before.
 
+use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Message, Status, Tally};
 
-use crate::rig::{Flaw, INTERVAL, Name, ORIGIN, Rig, id};
-use crate::{HONEST, keyed_player};
+use crate::HONEST;
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 
 const CONVICTED: u32 = 140;
 
-/// It has had these proofs, and no notice of them.
+/// It has had these proofs, and no notice of them. Notices are paced by the cost of a block, which
+/// is therefore that of the smallest real one.
 fn player_with_many_proofs() -> Rig {
-    let mut rig = keyed_player(1);
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(1), Role::Player, 16 << 10);
+    rig.link(ORIGIN);
+    rig.key_round(ORIGIN);
     for culprit in (100..).take(CONVICTED as usize) {
         let block = rig.mix(culprit, 0, Flaw::Bit(0));
         let proof = rig.launch.proof(culprit, &block, 0).unwrap();
