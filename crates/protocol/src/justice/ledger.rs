@@ -1,8 +1,9 @@
 //! Who is expelled, and the gossip that brings every proof to every peer.
 //!
-//! A new proof is pushed along the routes, and announced on every other link for whoever still
-//! lacks it. Neighbours also compare tallies, which catches up a peer that was away.
+//! A new proof is pushed towards the origins, and announced on every other link until a notice
+//! names its culprit. Neighbours also compare tallies, which catches up a peer that was away.
 
+mod announcing;
 mod fetching;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,13 +29,6 @@ const ORIGIN_CLAIMS_MAX: usize = 64 * LIST_MAX;
 /// Pushing saves a round trip a hop but sends most proofs twice, so in a mass conviction only the
 /// first few of an interval are pushed.
 const PUSHES_PER_INTERVAL: u32 = 6;
-
-/// Names announced to one neighbour in an interval. Telling everyone of every culprit in a mass
-/// conviction would fill a slow uplink; beyond this they learn from notices and tallies.
-const ANNOUNCEMENTS_PER_INTERVAL: u32 = 16;
-
-/// Culprits that a new neighbour is told of, if no origin has named them.
-const HANDED_OVER_MAX: usize = 64;
 
 /// So many proofs on their way to us, while we relay one, are a backlog.
 const RUSH_MIN: usize = 4;
@@ -124,31 +118,6 @@ impl Ledger {
 
     pub(crate) fn tally(&self) -> Tally {
         self.tally
-    }
-
-    /// A new neighbour may be the only way out for what no origin has named yet.
-    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, suspensions: &Suspensions) {
-        self.links.insert(link, Gossip::default());
-        let urgent = self.unnamed(suspensions);
-        if !urgent.is_empty() {
-            cx.send(link, Message::Convicted(urgent));
-        }
-    }
-
-    /// We have no route, and this neighbour has one. What we gathered meanwhile is late already.
-    pub(crate) fn hand_over(&mut self, cx: &Context, link: LinkId, suspensions: &Suspensions) {
-        for culprit in self.unnamed(suspensions) {
-            if self.pushes.take(cx.now, PUSHES_PER_INTERVAL, cx.interval) {
-                self.outbox.push(link, culprit, Need::Upward);
-            }
-        }
-    }
-
-    /// This run's latest culprits that no origin has named, oldest first.
-    fn unnamed(&self, suspensions: &Suspensions) -> Vec<PeerId> {
-        let from = self.log.len().saturating_sub(HANDED_OVER_MAX);
-        let latest = self.log[from.max(self.inherited)..].iter().copied();
-        latest.filter(|culprit| !suspensions.is_named(culprit)).collect()
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -312,43 +281,6 @@ impl Ledger {
     /// When [`Self::advance`] next has something to do.
     pub(crate) fn due_at(&self) -> Option<Time> {
         self.stirred.then_some(self.rest_until)
-    }
-
-    /// What no origin has named yet always goes up the routes, so that one does, and to all other
-    /// neighbours unless there is a flood. What is named is no longer urgent, and only goes down.
-    fn announce(&mut self, cx: &mut Context, routes: &Routes, suspensions: &Suspensions) {
-        let news = &self.log[std::mem::replace(&mut self.announced, self.log.len())..];
-        if news.is_empty() {
-            return;
-        }
-        // A backlog's culprits reach the others sooner by the origin's notice.
-        let is_rushed = self.is_rushed(cx);
-        let (upward, downward) = (routes.suppliers(cx, None), routes.followers(cx, None));
-        for (&link, gossip) in &mut self.links {
-            let is_upward = upward.contains(&link) || routes.is_origin(link);
-            if is_rushed && !is_upward {
-                self.held_back = true;
-                continue;
-            }
-            let is_behind =
-                gossip.tally.count < self.tally.count && downward.binary_search(&link).is_ok();
-            let mut told = Vec::new();
-            for culprit in news.iter().filter(|culprit| !gossip.claims.contains(culprit)) {
-                let urgent = !suspensions.is_named(culprit);
-                let (most, period) = (ANNOUNCEMENTS_PER_INTERVAL, cx.interval);
-                if (urgent && is_upward)
-                    || ((urgent || is_behind) && gossip.announcements.take(cx.now, most, period))
-                {
-                    told.push(*culprit);
-                } else if urgent || is_behind {
-                    self.held_back = true;
-                    if !is_upward {
-                        break;
-                    }
-                }
-            }
-            told.chunks(LIST_MAX).for_each(|part| cx.send(link, Message::Convicted(part.to_vec())));
-        }
     }
 
     fn enter(&mut self, culprit: PeerId) -> bool {

@@ -1,5 +1,6 @@
 //! One peer. Origins, seeders and players are all this machine; only an origin has an authority.
 
+mod evidence;
 mod messages;
 mod noise;
 mod outcomes;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use patchswarm_trust::Claim;
 
 use super::Node;
-use super::messages::Provenance;
+use super::evidence::Provenance;
 use crate::justice::Charge;
 use crate::store::{Done, Held, Judgement, Place, Source};
 use crate::transfer::Upshot;
