@@ -17,6 +17,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [A proof is one column](proofs-of-one-column.md)
 - [Stamps, keys and tags through neighbours](sealing-through-neighbours.md)
 - [A witness among liars](a-witness-among-liars.md)
+- [Getting evidence through a slow relay](getting-evidence-through.md)
 - [What a free key buys](what-a-free-key-buys.md)
 - [Saving the output](saving-the-output.md)
 - [When a peer may overwrite a file](whose-file-is-it.md)
