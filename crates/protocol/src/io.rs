@@ -18,7 +18,7 @@ pub trait Machine {
     fn handle(&mut self, now: Now, input: Input);
 
     /// The next thing to do. Outputs are carried out in order: an event is on record, and a proof
-    /// is kept, before any later message leaves.
+    /// is kept, before any later message leaves. Only an origin in a flood may write proofs later.
     fn poll(&mut self) -> Option<Output>;
 
     /// When the peer wants [`Input::Woke`], unless another input comes first.
