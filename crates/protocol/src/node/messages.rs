@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, KeyRelease};
+use patchswarm_trust::{Block, ChainId, KeyRelease, PeerId};
 
 use super::Node;
 use crate::freshness::Upstream;
@@ -25,9 +25,7 @@ impl Node {
             }
             return;
         };
-        if self.is_noise(link, &message) {
-            self.noise.heard(&mut self.cx, link);
-        }
+        self.count_noise(link, &message);
         let cx = &mut self.cx;
         match message {
             Message::Hello(_) => cx.blame(link, Fault::Garbage),
@@ -83,16 +81,30 @@ impl Node {
         }
     }
 
-    fn is_noise(&self, link: LinkId, message: &Message) -> bool {
-        match message {
-            Message::Peers(_) => !self.mesh.expects_introduction(link),
-            Message::AskProofs(culprits) => !culprits.iter().all(|peer| self.ledger.contains(peer)),
-            // In a mass conviction, true names reach a source faster than it can ask for proofs.
-            Message::Convicted(names) => {
-                names.len() == LIST_MAX && !self.cx.is_source() && self.ledger.is_swamped_by(link)
+    fn count_noise(&mut self, link: LinkId, message: &Message) {
+        let is_known = |peer: &&PeerId| self.is_shut_out(peer) || self.suspensions.is_named(peer);
+        let known = |names: &[PeerId]| names.iter().filter(is_known).count();
+        let (useless, repeated) = match message {
+            Message::Peers(_) if !self.mesh.expects_introduction(link) => (LIST_MAX, 0),
+            Message::AskProofs(names) if !names.iter().all(|it| self.ledger.contains(it)) => {
+                (LIST_MAX, 0)
             }
-            _ => false,
-        }
+            // An origin's loop has no time to look each name up twice.
+            Message::Convicted(_) if self.authority.is_some() => return,
+            // In a mass conviction, true names reach a source faster than it can ask for proofs.
+            Message::Convicted(names)
+                if !self.cx.is_source() && self.ledger.is_swamped_by(link) =>
+            {
+                (names.len(), 0)
+            }
+            Message::Convicted(names) => (0, known(names)),
+            Message::Notice(notice) => (0, known(&notice.culprits)),
+            Message::Holding(signers) => (signers.len(), 0),
+            _ => return,
+        };
+        let known = self.shut_out_count() as usize;
+        self.noise.heard(&mut self.cx, link, useless);
+        self.noise.repeated(&mut self.cx, link, repeated, known);
     }
 
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {

@@ -6,7 +6,7 @@ use patchswarm_protocol::{Event, Fault, Role};
 use patchswarm_trust::{Digest, PeerId};
 
 use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig};
-use crate::{ATTACKER, HONEST};
+use crate::{ATTACKER, HONEST, ORIGIN, id, keyed_player};
 
 /// The limits that docs/protocol.md declares. With blocks of 1 MiB, the first is a count too.
 const REQUESTED_MIB_MAX: usize = 32;
@@ -122,6 +122,23 @@ fn lists_that_come_to_nothing_cost_the_link_but_a_few_do_not() {
         assert_eq!(rig.fault_of(ATTACKER), None);
         (0..20).for_each(|_| rig.say(ATTACKER, list.clone()));
         assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Flood));
+    }
+}
+
+#[test]
+fn so_do_shorter_lists_and_repeats() {
+    let names: Vec<_> = (100..220).map(id).collect();
+    let mut rig = keyed_player(1);
+    rig.referee.guilty.extend(&names);
+    let notice = Message::Notice(rig.notice(names.clone()));
+    rig.say(ORIGIN, notice.clone());
+    let lists = [notice, Message::Convicted(names.clone()), Message::Holding(names)];
+    for (flooder, list) in (10..).zip(lists) {
+        rig.link(flooder);
+        (0..4).for_each(|_| rig.say(flooder, list.clone()));
+        assert_eq!(rig.fault_of(flooder), None);
+        (0..30).for_each(|_| rig.say(flooder, list.clone()));
+        assert_eq!(rig.fault_of(flooder), Some(Fault::Flood));
     }
 }
 
