@@ -6,7 +6,7 @@ use patchswarm_scenario::{AttackKind, Plan, Role, seconds};
 use rand::RngExt;
 
 use crate::peer::{Bar, Id};
-use crate::physics::{HOP_QUEUE, PROOF, PROOF_CHECK, Physics};
+use crate::physics::{HOP_QUEUE, PROOF, PROOF_CHECK, Physics, WORD_OF_CULPRIT};
 use crate::rules::{BAR_INTERVALS, OWED_MAX, STALL_CUT, links_max};
 use crate::swarm::Swarm;
 
@@ -83,9 +83,9 @@ impl Justice {
         self.shut_out[peer as usize]
     }
 
-    /// Every peer fetches every proof so far.
+    /// Every peer hears of every culprit so far, and fetches its proof.
     pub(crate) fn proof_blocks(&self, physics: &Physics) -> f32 {
-        physics.in_blocks(self.shut_out_after.len() as f32 * PROOF)
+        physics.in_blocks(self.shut_out_after.len() as f32 * (WORD_OF_CULPRIT + PROOF))
     }
 }
 

@@ -60,8 +60,11 @@ impl Swarm<'_> {
             return false;
         }
         let handshake = self.physics.in_blocks(HANDSHAKE);
-        self.peer_mut(from).chores += handshake;
-        self.peer_mut(to).chores += handshake;
+        for id in [from, to] {
+            let peer = self.peer_mut(id);
+            peer.chores += handshake;
+            peer.calls += handshake;
+        }
         self.log.handshakes += 1;
         let room = self.make_room(to, from, false) && self.make_room(from, to, true);
         if self.peer(to).role == Role::Origin || !room {

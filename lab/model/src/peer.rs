@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub(crate) fed_at: f32,
     /// Handshakes and pages that its uplink must carry before any more blocks.
     pub(crate) chores: f32,
+    /// The handshakes that its downlink must carry.
+    pub(crate) calls: f32,
     /// Proofs come over the same links as blocks, and ahead of them.
     pub(crate) proofs: f32,
     pub(crate) received: f64,
@@ -124,6 +126,7 @@ impl Peer {
             capacity: None,
             fed_at: 0.0,
             chores: 0.0,
+            calls: 0.0,
             proofs: 0.0,
             received: 0.0,
             sent: 0.0,

@@ -31,7 +31,10 @@ const LINK_WINDOW: f32 = (1 << 20) as f32;
 /// The queues at both ends of a busy link, which even a key must cross.
 pub(crate) const HOP_QUEUE: f32 = 0.04;
 pub(crate) const PROOF: f32 = 3000.0;
-/// What an origin takes to check and keep one.
+/// The notices and lists that bring a player word of one culprit, from all its neighbours. Counted
+/// in a real launch with 300 culprits.
+pub(crate) const WORD_OF_CULPRIT: f32 = 2800.0;
+/// What an origin takes to check and keep a proof.
 pub(crate) const PROOF_CHECK: f32 = 0.000_25;
 pub(crate) const PAGE: f32 = 340.0;
 pub(crate) const NAME: f32 = 33.0;

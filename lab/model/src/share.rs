@@ -199,7 +199,10 @@ impl Stall {
         let chores = peer.chores.min(uplink);
         peer.chores -= chores;
         self.uplink = uplink - chores;
-        self.downlink = physics.download_rate(peer.down, peer.links.len(), peer.giving) * span;
+        let downlink = physics.download_rate(peer.down, peer.links.len(), peer.giving) * span;
+        let calls = peer.calls.min(downlink);
+        peer.calls -= calls;
+        self.downlink = downlink - calls;
     }
 
     /// Neighbours' stocks overlap, so together they hold less than their sum. Junk has no end.
