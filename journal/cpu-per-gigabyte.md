@@ -2,7 +2,7 @@
 
 **The problem.** The aim is 16 CPU-s/GB on `launch-100 --net kernel`. A quiet 32-core EPYC machine
 measured about 40. On slow links it was 100 or more, which decides how many machines a large run needs.
-**The aim is missed: we are at about 33.**
+**The aim is missed.** A first round reached about 33, and [a second](#the-second-round) the middle twenties.
 
 ## The profile
 
@@ -73,12 +73,37 @@ Rows on `launch-100` are single runs on the quiet machine. Its disk stalled in s
 | that, with 10 ms chunks, an acknowledgement for 30 packets, and rare echoes | 27.0 | no gain |
 | naps of up to 20 ms | 71 to 63 on *slow* | longer than the uplink's queue lasts |
 
-Whoever ships a build can have the fat one:
-`CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 cargo build --release`.
-
 **A mistake.** With X25519 we also chose AES-128, without measuring it. iroh seals Retry tokens with a
 32-byte key under the first cipher suite, so any crowd of callers then aborted the process. e12b5c9 undid it.
 
 **Not tried,** as the profile gives each about 2% or less: keeping neighbours' keys decompressed, the
 copies in `Message::encode` and `decode`, and the record's JSON. Reaching 16 would take fewer packets, so
 a QUIC that lets acknowledgements ride along, and mixing without a copy from the page cache.
+
+## The second round
+
+That last guess was wrong. With [our own copy of QUIC](patching-quic.md) we could try it, and **the cost is in
+wake-ups, not in packets**. On slow links a peer wakes a hundred times a second, with cold caches, for a packet or two.
+
+Trials ran side by side with the unchanged build on a busy Xeon, one pair each; alone, a run varies by 20% there.
+*Slow* is now 40 players of `kestrel-100` with 12 MiB, and *fast* is 15 of `launch-100`.
+
+| trial | change in CPU | verdict |
+| --- | --- | --- |
+| acknowledgements ride along (b024820) | slow −3%; fast none | dropped: the library's patch stays a bug fix that can be deleted |
+| that, and they may wait 100 ms | slow −5%, for 11% fewer packets | dropped: a lost stamp would be sent again that much later |
+| **naps for 1.5 ms of work**, not 0.6 | `launch-100` on the quiet machine: 28.0 to 23.0 with files in memory, and 33.4 to 31.4 on disk; fast −2% | kept. Single runs, and the first pair flatters it |
+| **chunks of 25 ms under a configured limit** | slow −7% | kept; Evidence may overdraw by the difference |
+| chunks of 20 ms on shaped links | slow −8%, with slower acknowledgements too; score 1.38 to 1.46 | dropped |
+| naps of up to 20 ms | slow −17%, likewise; score 1.27 to 1.31, and on shaped links 1.41 to 1.60 | dropped |
+| **an acknowledgement for 20 packets, and an echo in 40 ms** | the mesh benchmark, with the longer naps: −4 to −6% | kept. Control's median delay moved by 3 ms at most, either way |
+| huge pages for the heap | none, for 3 MiB more | dropped |
+| **fat link-time optimisation** | see below | kept: tests use another profile, and `--profile quick` is for daily work |
+
+A longer nap could overflow the socket of a fast download on a fast processor, so it also ends when the socket's
+buffer would be a third full.
+
+**What is left.** In the best run, on the EPYC, the workers took 45%: coding 14, copies from the page cache 11,
+Ed25519 6 and BLAKE3 6. Each byte meets 96 multiplications (mixing, decoding and four MACs), and a request for
+six blocks reads all 32. That alone is 11 CPU-s/GB, so 16 would leave the whole transport 5, where it takes 13.
+It would need larger blocks and requests, and bulk data outside QUIC. Neither was tried.
