@@ -2,7 +2,7 @@
 
 **The problem.** The aim is 16 CPU-s/GB on `launch-100 --net kernel`. A quiet 32-core EPYC machine
 measured about 40. On slow links it was 100 or more, which decides how many machines a large run needs.
-**The aim is missed.** A first round reached about 33, and [a second](#the-second-round) the middle twenties.
+**The aim is missed.** A first round reached about 33, and [a second](#the-second-round) about 27.
 
 ## The profile
 
@@ -102,6 +102,16 @@ Trials ran side by side with the unchanged build on a busy Xeon, one pair each; 
 
 A longer nap could overflow the socket of a fast download on a fast processor, so it also ends when the socket's
 buffer would be a third full.
+
+| CPU-s/GB | before | after |
+| --- | --- | --- |
+| link-time optimisation alone, side by side: slow | 89, 84, 87 | 80, 76, 77 |
+| the same: fast | 22.8, 21.4, 21.9 | 21.1, 20.2, 21.0 |
+| that and the naps: `launch-100` on the quiet EPYC, alternating, seeds 1 to 4 | 35.7, 30.2, 30.5, 29.4 | 26.5, 27.6, 26.1, 28.0 |
+
+In the last row every "after" run [waited 8 to 14 s for the disk](one-disk-for-a-hundred.md#the-slow-runs-that-remained), which
+costs idle CPU and spoils its score, and naps still assumed a small socket. The final build has not run on that machine.
+A release now builds in 273 s there, for 82. On slow links that the kernel shapes, only the optimisation helps.
 
 **What is left.** In the best run, on the EPYC, the workers took 45%: coding 14, copies from the page cache 11,
 Ed25519 6 and BLAKE3 6. Each byte meets 96 multiplications (mixing, decoding and four MACs), and a request for
