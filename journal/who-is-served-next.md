@@ -44,8 +44,9 @@ has shown. That last clause keeps slow players at the front from the start.
   attackers: 1.341 and 1.337), and the expected wait is a peer's own word. In a random launch four liars
   took three quarters of a lone relay's uplink. With 1/4 to 4 a liar gets at most four ordinary shares.
 
-## Left open: leeches
+## Leeches
 
 Five flooders that claim the longest wait and take all they can raised a simulated 192 MiB `launch-100` from 1.17 to 1.46. We
 considered ignoring absurd claims, and giving turns only to peers that show progress or give blocks back. Each would beat our
-own flooder, and none an attacker that claims a little less, invents its progress or uploads one block in sixteen. None was built.
+own flooder, and none an attacker that claims a little less, invents its progress or uploads one block in sixteen. None was built then.
+[Later we built two of them](equal-waits.md), since they more than halve the harm of one that only lies with care, and changed the curve and the range above.
