@@ -2,12 +2,14 @@
 
 A checker that shares its authors and its arithmetic with the system can share their mistakes. So `tools/independent-check`
 was written from the documents alone, in Python, with its own GF(2^8), BLAKE3 tree and proof verifier. The lab's checker, and a few
-lines of the system's code, were read only afterwards. To repeat it on the current build, in about four minutes:
+lines of the system's code, were read only afterwards. To repeat it on the current build, in about ten minutes:
 
 ```sh
 tools/independent-check/repeat          # five real launches, both checkers, tampering, the commands
 tools/independent-check/check kept      # or judge any run that `patchswarm-lab run --keep` left
 ```
+
+[The latest round](#the-second-round) is at the end.
 
 ## What is promised, and what was checked
 
@@ -56,11 +58,11 @@ Repeated on `2befbae`, all five launches held again (slowest 1.17 intervals), as
 
 1. **`get` follows a link at `OUTPUT.partial`** when the patch is one file. It overwrites the link's target and exits 0. Mended in `dfcefab`.
 2. **A thawed origin gets right clocks refused.** In `bad-origins` 7 peers, and then all 14, refused themselves for up to 0.3 s.
-   record.md excuses this; 5f in [promises.md](../docs/promises.md) does not.
+   record.md excuses this; 5f in [promises.md](../docs/promises.md) does not. Not seen in the second round.
 3. Honest peers cut honest peers 79 times, 78 of them as `stalled`. That is allowed.
 4. commands.md says that a download is synced every ten seconds. In 35 s it was synced once, after 20 s.
 5. record.md is not "enough to write another checker". The fields of `plan.json` and `timeline.json` had to be learnt from samples,
-   as had that cuts count from the release and the timeline does not. An `anchor` is a list of numbers, not hexadecimal.
+   as had that cuts count from the release and the timeline does not. An `anchor` is a list of numbers, not hexadecimal. Since added.
 6. formats.md was enough for a verifier that agreed at the first try. It should say that an overlong `var` is accepted and that bytes
    after a proof are not, since verifiers must agree. It gives no wire form for a notice, a survey or an answer.
 
@@ -82,7 +84,7 @@ Repeated on `2befbae`, all five launches held again (slowest 1.17 intervals), as
 | `9c530de`, doubts and suspensions | Stricter. All three altered records above now fail, and the unaltered one passes. A proof still has 16 intervals to follow a suspension. |
 | `d7322ef`, `fc5f589` | They change reports only, and no verdict. |
 
-## The last check, on `9d8ada8`
+## The first round's last check, on `9d8ada8`
 
 After the round's last fixes, an independent check ran `tools/independent-check/repeat` once. **Both checkers passed all five launches.**
 All 20 alterations were caught, no proof with a flipped bit convicted, and all 52 expectations of the commands held.
@@ -109,15 +111,86 @@ only. The edits below were judged by reading them.
 | `22db670`, a crashed peer, and its private address | As strict. The runtime still goes before the peer, the key and port are the same, and no assertion changed. |
 | `6f9d136`, the time test's private address | As strict. No assertion changed. |
 | `0e96253`, the fleet's outage | As strict in what it asserts, and closer to a power cut. It no longer chances on a resume while old peers are dying. Its wait has no limit, so a peer that outlived its share would hang the test. |
-| `7f07515`, `SKIPPED` without `/dev/net/tun` | The same where the device works. **Weaker elsewhere:** a real launch with delay or loss (`home-routers`) failed there, and now passes with a notice. Any error in setting up the device is skipped too, even one that is the lab's own bug. |
+| `7f07515`, `SKIPPED` without `/dev/net/tun` | The same where the device works. **Weaker elsewhere:** a real launch with delay or loss (`home-routers`) failed there, and now passes with a notice. Any error in setting up the device is skipped too, even one that is the lab's own bug. That part is mended in `d36de53`. |
 | `9c530de`, doubts and suspensions | Stricter: three new ways to fail, and the one expectation that changed gains a violation. One excuse is wider: an attacker's key that the harness never saw now counts as a vote. |
 | `3353d15`, "not a file" | As strict. A folder is now a valid patch, so `/dev/null` takes its place, with the same exit code and words. |
-| `603da31`, random launches | **Weaker, as it says.** The strict test keeps its seeds and assertions, but no longer runs by default. The system has not been mended, and the new test is no replacement. |
+| `603da31`, random launches | **Weaker, as it says.** The strict test keeps its seeds and assertions, but no longer runs by default. The system has not been mended, and the new test is no replacement. **Superseded:** `c522cc0` runs the strict test again, and removes the weaker. |
 
-What the documents say of `603da31` is true and plain in the main: the strict test is known to fail, in 2% of launches. They leave out three things:
+What the documents then said of `603da31` (now superseded) was true in the main: the strict test was known to fail, in 2% of launches. They left out three things:
 
 - "Late" is too kind. The weaker test drops 4a, 4c and 5e whole. It would pass a peer that never expels or is never refused, one that
   uploads while refused, and an origin that never doubts its wrong clock.
 - Both tests run 25 seeds for each core, so 400 only with 16 cores or more. On one core the strict test stops short of its first failure.
 - testing.md and protocol.md name only missed deadlines. Over 10,000 seeds a few launches also broke 3b, 4b, 5a, 5f and 5g, as
   [the journal](what-the-simulator-found.md) says. The weaker test passes because none of those is among its seeds.
+
+## The second round
+
+Another checker, who wrote none of the code, reviewed all that changed from `76abcf0` to `70619e9`, and ran each launch below once on the latter.
+The promises are those of the first table. What it leaves out is still unchecked, as are the round's new figures: the limits on remote
+peers, on useless names and on notices, and an origin's pace under load.
+
+### Real launches
+
+**Both checkers passed all six.** All 20 alterations were caught, no proof with a flipped bit convicted, and all 52 expectations of the commands held.
+The sixth is new, and its seed was drawn before it first ran: two tiers reach no origin, twelve culprits turn at once while every relay is down,
+and four more just before both origins are killed.
+
+```sh
+patchswarm-lab run tools/independent-check/relays.toml --keep kept && tools/independent-check/check kept
+```
+
+| | `repeat`, five launches | `relays` |
+| --- | --- | --- |
+| blocks sent by honest peers, all good | 154,021 | 33,615 |
+| bad blocks received; passed or sent on | 186; 0 | 77; 0 |
+| keys accepted, all true | 4,224 | 854 |
+| expulsions, each with a valid proof; of honest peers | 2,457; 0 | 475; 0 |
+| injectors proved | 83 of 83 | 16 of 16 |
+| slowest shutting out, in intervals | 1.19 | 1.13 |
+| slowest first proof after an injection, with no excuses | 1.14 | 4.41, across the outages |
+| scored players saved | 81 of 81 | 13 of 13 |
+| most unchecked at one peer, MiB | 4.8 | 5.5 |
+
+### Seeds that nobody had seen
+
+The test's 400 random launches all pass, but they are the ones that the mending looked at. On fresh seeds
+(`patchswarm-lab sim --random 1600 --seed 700000`) **the round gained little, and more players failed to finish:**
+
+| of 1,600 launches | `76abcf0` | `70619e9` |
+| --- | --- | --- |
+| broke a promise | 27 | 23 |
+| in which a player never saved; such players, of 22,343 | 1; 1 | 4; 11 |
+| passed on a bad block, or expelled an honest peer | 0 | 0 |
+
+The rest expelled or refused late, or let a suspension lapse. Four against one is too few to prove a trend.
+
+### Findings, as of `70619e9`
+
+1. **One attacker can erase a remote peer's contacts** (seed 701582, seven peers; breaks 5a). A remote peer now asks for names every T/3. A full
+   book drops the entry that was tried most, which is an honest one that a partition hid. After 8 s the player dialled no honest peer again, and in all it made 3,621 dials to invented ones.
+2. **New keys outrank an honest supplier that was once late** (seed 700953, where 7 of 9 never saved; breaks 5a). In 100 s a relay sent 391 requests for its last
+   generation to 149 links of attackers that kept rejoining, and left an honest offer standing. `next_offer` puts any stall last, and a stranger has none. That rule is old.
+   Seeds 700211 and 700275, which also have such attackers, were not traced.
+3. **Two attacks were disarmed by accident.** Attackers learn a true proof only if it is pushed to them, and since `837b67b` proofs are not pushed down the routes. In simulations
+   of `independent.toml` the framer got 29, 26 and 14 proofs before, and now none. So `frame` seldom has one to alter, nor `withhold` one to tout. With attackers changed to ask for
+   proofs, they got one in 24 of 100 random launches, not 3, and seeds 0 to 399 still passed.
+4. **A neighbour can still fill a downlink and keep its link.** The first rule on useless lists knew only the lab's own flooder: 127 names, or a `Holding`, went free. `c3c2b25` mended those. A proof or a suspect against
+   a known culprit is still free. One flooder that replayed a proof among 36 slow players took the score from 1.40-1.48, with the lab's flooder, to 1.68-1.75 (three seeds). No promise broke.
+5. Anyone can say that it is remote, and so take the 16 places that are kept for those who are. This was only read, not tried.
+
+No way was found to panic a peer, or to grow its memory without bound, with `Holding`, `AskNotices`, `Hello.remote` or `Status.suspended`. That too rests on reading.
+
+### Changes to the tests
+
+| change | verdict |
+| --- | --- |
+| `c522cc0`, random launches | Stricter. The strict test runs by default, and its generator, seeds, assertions and checker are unchanged. But see above for fresh seeds. |
+| `8cdc3c6`, the simulator's handshakes | **Kinder than the real thing, to no measurable gain.** The challenge's limits match `crates/net`, though it costs no bytes and is never lost. Every simulated answer waits for the uplink, and a real one only under `--up-mbit`. With answers modelled as without that option, 23 of the fresh seeds fail, as before. Of the test's own, 242 failed in an earlier trial. |
+| `837b67b`, a notice lapses | **The rule changed, and the test with it.** The old test had a suspension lapse with no origin in reach, and its new sibling asserts the opposite. With an origin it is as strict. This favours 4b over 3b: a peer that is cut off shuts a culprit out on an origin's word, with no proof, for as long as it runs. Only a culprit can be named. protocol.md states the new rule. |
+| `837b67b`, the attackers | **Weaker, unnoticed:** finding 3. Their own edits are stricter: they also lie in `ExpectedWait` and `Hello.remote`. |
+| `7ec6b74`, catching up | As strict. A new test gets a real block's cost, and keeps its assertions. |
+| `32017dc`, naps | It follows new constants, and adds a case. |
+| `d36de53`, no TUN device | Stricter: only a missing or forbidden device skips a launch. |
+| `bench/origin` | The same load and target. Harder: proofs take a round trip, and may go to a real disk. Easier: relays have threads of their own, which takes the generator's delay out of the figures. The wait for a first stamp is reported, and not judged. |
+| the checker, the scenarios | No verdict, and no scenario, changed. |
