@@ -31,19 +31,45 @@ that the cuts were real, we wrote a small file without syncing it just before fi
 | 1,000 players, 1 | 29 of 190 slow players never saved, each making six links a second and hearing nothing | QUIC sends handshakes past the pacer, which then owes for them. At 0.5 Mbit/s the debt stopped Control, so no stamp came, so the peer dialled more. [Holding back when handshakes are slow](slow-uplinks.md) did not help: under a configured limit they never are. | A dial waits until Control could still follow it. All 950 saved. |
 | three regions, 1 | Score 1.64 | We blamed the region that was cut off, wrongly: its cable players' median was 105 s, like everyone's. On three machines that had lost power it was 122 to 138 s. `resume.json` was not synced, so their players came back as newcomers and were served last. | It is synced. Score 1.37. |
 | three regions, 2 | 36 peers aborted | To save CPU we had kept only AES-128. iroh seals Retry tokens with a 32-byte key under the first suite, and a Retry is sent only to a crowd of callers. | The default suites. |
-| 10,000 players | All saved, but 291 peers broke 4a or 4c, the worst taking 3.7 intervals. Score 1.48. | **Not found.** See below. | None yet. |
+| 10,000 players | All saved, but 291 peers broke 4a or 4c, the worst taking 3.7 intervals. Score 1.48. | Origins were seconds behind, and late uplinks offered more. | [Below](#why-the-first-10000-missed). |
+| 2,375 players | 4c at one peer, 2.6 intervals | It had restarted, and lacked the fourth-newest of 300 culprits. Lists were read from their start, every neighbour's first page before any second, which took 13 s. And a peer that had joined late counted only its own notices when it judged who was behind. | The end of a list is read first, and all culprits are counted. |
 
 No run lost a saved file, forwarded a bad block or expelled an honest peer.
 
-## What is known about the 10,000
+## Why the first 10,000 missed
 
-Every late expulsion fell between 50 and 62 s, after 100 attackers had turned in the same second in which an origin crashed. Two things show.
+Its records had not been kept, so we had only the report: 291 late expulsions, and 109,394 honest links cut as `stalled`. The simulator has no
+processors to run out of. With 2,375 players and all 300 injectors it expelled in 1.67 intervals and cut 0.6 honest links a peer in 90 s, so
+the state machines alone did neither. We then counted each peer's messages, handshakes and waits for a core, on real machines.
 
-- For 268 of the 291 peers the first miss was one attacker. Its block failed a check at 45.2 s, and no proof existed until 53.8 s.
-  Others took up to 5 s. So the time went between the suspect and a holder, before any gossip.
-- In each of the 20 slowest expulsions the last to act was the same origin. At 1,000 players an origin was last, too, when all turned at once.
+| run | build | peers a machine | busy, mean and peak | origins behind by | expelled | honest `stalled`, a player |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,188 players, 100 s | old | 85 | 49%, 88% | 0.6 s | 1.27 | 0.83 |
+| the same | with both cures | 85 | 49%, 88% | not looked at | 1.22 | 0.12 |
+| 2,375 players, 72 s | old | 109 | 80%, 99% | **7 to 10 s** | **5.29** | **11** |
+| the same, to the end (267 s) | with both cures, and others | 88 | 54%, 96% | 2.8 s | 1.70, and the 4c above | 0.42 |
 
-The test bed may be part of it. The median machine's busiest second was 92%, honest peers cut each other as `stalled` 11 times each
-(0.5 at 1,000 players), and the records were not kept. The next run should have at most 43 peers to eight cores, as at 1,000.
+So it took a slow test bed to set the failure off, and two faults of ours to make it that bad. The last two rows differ in load as well as in
+build: **the new build has not been run at 109 peers a machine.**
 
-Summaries were 350 KB for 81 peers and 299 injectors, and merging 128 of them took 9 s.
+**An origin's queue.** In the report, one origin acted 9.2 to 9.5 s after the first proof, time after time. A constant lag is a queue. In the
+third row an origin's loop got 10 to 20% of a core and had 2 to 4 MB of inputs waiting, most of them names of culprits (every link names
+each one), requests for pages and answers to surveys. Only seals overtook that queue. So the origin went on stamping promptly and stayed
+everyone's best parent, while the suspects that were sent to it alone waited their turn. Two origins also doubted their own clocks, probably
+because their neighbours' times were stale. Now suspects and notices overtake too, and the links take turns, so that a greeting waits for one input of each.
+[Proofs are written off the loop](origin-under-load.md) as well.
+
+**A late uplink offered more.** A block that was overdue stopped counting against the backlog, so that a neighbour that does not read
+could not stop all offers. But when it is the uplink that is late, that adds two blocks every 1.2 s. With less than about 27 kB/s left for blocks,
+the queue grew until all twenty neighbours waited on it for over 16 s. They cut the link, and their new handshakes kept it late. A slow uplink
+has 62 kB/s, and a newcomer's first ten seconds bring it 75 handshakes of about 6 kB. A starved processor does the same to any uplink.
+Now a late block stops counting only once a later one has left, and while nothing leaves, one more offer is tried each time that the wait doubles.
+On one machine, with twelve of 76 peers at 0.3 Mbit/s, honest cuts in 80 s went from 176 to 1.
+
+**Wrong guesses.** We had blamed the 1.5 s after which a promise is given up, and suspects sent to a dead origin. Giving up three times cut no link
+in the runs of the old build, and the origin that was last was not the one that had crashed. We also took the slow players for the only victims; at 109 peers a machine most were cable.
+
+**Left alone.** Players sit at 21 of their 24 links, so many dials end in `Full`. In the flow model a cap of 32 saves a third of the handshakes but under 1% of the
+score, and introducing newcomers to each other saves half and nothing. All origins' surveys fall in the same second, just after a key.
+
+Summaries are 350 KB for 81 peers and 299 injectors, and merging 128 of them takes 9 s.

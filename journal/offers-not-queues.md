@@ -36,7 +36,8 @@ mixed arrives despite the cancellation: nine in ten redundant blocks came in the
 ## What went wrong later
 
 - **Counting every queued block against one backlog** let a neighbour that asks and does not read
-  stop all offers. Blocks that should have left by now no longer count.
+  stop all offers. Blocks that should have left by now no longer count, once a later one has left.
+  Without that condition [a late uplink drowned itself](many-machines.md#why-the-first-10000-missed).
 - **Taking the oldest offer after a cancellation** passed a player's last blocks from one trickling
   attacker to the next: a p99 wait of 37 s against 21. Senders that stalled now go last and rest.
 - **Cutting a late sender** made overload worse, since each new link is a handshake. On a saturated
