@@ -42,15 +42,17 @@ Its records had not been kept, so we had only the report: 291 late expulsions, a
 processors to run out of. With 2,375 players and all 300 injectors it expelled in 1.67 intervals and cut 0.6 honest links a peer in 90 s, so
 the state machines alone did neither. We then counted each peer's messages, handshakes and waits for a core, on real machines.
 
-| run | build | peers a machine | busy, mean and peak | origins behind by | expelled | honest `stalled`, a player |
+| run | build | peers a machine | busy, mean and peak | origins behind, at most | expelled | honest `stalled`, a player |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1,188 players, 100 s | old | 85 | 49%, 88% | 0.6 s | 1.27 | 0.83 |
-| the same | with both cures | 85 | 49%, 88% | not looked at | 1.22 | 0.12 |
+| the same | with both cures | 85 | 49%, 88% | 1.7 s | 1.22 | 0.12 |
 | 2,375 players, 72 s | old | 109 | 80%, 99% | **7 to 10 s** | **5.29** | **11** |
 | the same, to the end (267 s) | with both cures, and others | 88 | 54%, 96% | 2.8 s | 1.70, and the 4c above | 0.42 |
 
 So it took a slow test bed to set the failure off, and two faults of ours to make it that bad. The last two rows differ in load as well as in
-build: **the new build has not been run at 109 peers a machine.**
+build: **the new build has not been run at 109 peers a machine, nor with 10,000 players.** We asked for 128 machines and then for 112, and neither could be had.
+The 2,375 scored 1.40, and the flow model gives the same for them and 1.39 for the 10,000. So the cures should not be expected to reach 1.35:
+it gives 1.36 without the cost of hearing of 300 culprits and of handshakes on downlinks, which weigh on a patch of 64 MiB and hardly on one of 40 GB.
 
 **An origin's queue.** In the report, one origin acted 9.2 to 9.5 s after the first proof, time after time. A constant lag is a queue. In the
 third row an origin's loop got 10 to 20% of a core and had 2 to 4 MB of inputs waiting, most of them names of culprits (every link names
@@ -66,8 +68,8 @@ has 62 kB/s, and a newcomer's first ten seconds bring it 75 handshakes of about 
 Now a late block stops counting only once a later one has left, and while nothing leaves, one more offer is tried each time that the wait doubles.
 On one machine, with twelve of 76 peers at 0.3 Mbit/s, honest cuts in 80 s went from 176 to 1.
 
-**Wrong guesses.** We had blamed the 1.5 s after which a promise is given up, and suspects sent to a dead origin. Giving up three times cut no link
-in the runs of the old build, and the origin that was last was not the one that had crashed. We also took the slow players for the only victims; at 109 peers a machine most were cable.
+**Wrong guesses.** We had blamed the 1.5 s after which a promise is given up, and suspects sent to a dead origin. Giving up three times cut four links
+in both runs of the old build, and the origin that was last was not the one that had crashed. We also took the slow players for the only victims; at 109 peers a machine most were cable.
 
 **Left alone.** Players sit at 21 of their 24 links, so many dials end in `Full`. In the flow model a cap of 32 saves a third of the handshakes but under 1% of the
 score, and introducing newcomers to each other saves half and nothing. All origins' surveys fall in the same second, just after a key.

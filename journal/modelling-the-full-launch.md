@@ -34,19 +34,34 @@ player is assumed to hash its file at 1 GB/s. No real run was used to set anythi
 | `kestrel-1k-turn`, **real** | predicted | 106.1, 126.2 | 108.2, 121.5 | +2.0%, -3.8% |
 | `kestrel-10k`, **real** | predicted before the run | 169.5, 191.4 | 156.8, 166.5 | -7.5%, **-13.0%** |
 
-All are of seed 1, and each real one is the scenario's latest. The protocol changed while they were made, and the model follows the last
-build; against an early real `kestrel-100` it was off by -12.5% and -8.9%. One real `launch-100` in three is a fifth slower than the
+All are of seed 1, and each real one was then the scenario's latest. The protocol changed while they were made, and the model followed 22db670; against an early real `kestrel-100` it was off by -12.5% and -8.9%. One real `launch-100` in three is a fifth slower than the
 others, which the model never is. In simulated `pile-up`, 2 s of the gap is the assumed hash, which the simulator does eight times as
 fast, and the model's flooder sends for a whole interval where a real one is cut at its first offence.
 
-**It misses `kestrel-10k`'s p99 by more than the 10% wanted.** That run's machines were 91% busy at the peak, and honest peers cut each other
-as stalled 109,000 times; the model has neither. We did not refit it to one run on a saturated test bed, so whether the gap is the test bed's or
-the swarm's is open. It matters: that run scored 1.48 against a predicted 1.36, and the same ratio would put `kestrel` at **1.38**, not 1.27.
-With waits 15% longer, the last arrivals would finish at about 7,300 s, just past the deadline.
+**That model missed `kestrel-10k`'s p99 by more than the 10% wanted.** The run's machines were 91% busy at the peak, and honest peers cut each other
+as stalled 109,000 times; the model has neither. We did not refit it to that run. [The second calibration](#the-second-calibration) is below.
 
 The estimate of the time to shut an injector out is weaker still. It gave 1.53 intervals on `kestrel-1k` and 1.59 on `kestrel-1k-turn`, where the
 first real runs to keep every promise took 1.03 and 1.54. On `kestrel-10k` it gave 1.25, and **the real run took 3.71 and broke the promise**, when attackers
 turned as an origin crashed. The model mends routes at once, so its 1.70 for `kestrel`, which has the same coincidence, is no assurance.
+
+## The second calibration
+
+The p99 wait is a slow player's, and its downlink is full throughout. So we counted what such a player receives, in a real launch of 2,375 with 300
+injectors. Two costs were missing. Its 130 handshakes cross its downlink too, and the model had charged them only to uplinks. And word of each culprit,
+in notices and lists, came to 2,800 bytes, as much as the proof. We added both (62150bf), and changed no figure that was set by hand.
+
+| real run | its build | its p50, p99 | the model's | error | score, real and modelled |
+| --- | --- | --- | --- | --- | --- |
+| `kestrel-2500-1`, which the count is from | 837b67b | 154.1, 186.1 | 154.4, 175.5 | +0.2%, -5.7% | 1.40, 1.40 |
+| `kestrel-10k-1` | 22db670 | 169.5, 191.4 | 162.7, 175.0 | -4.0%, -8.5% | 1.48, 1.39 |
+| `kestrel-1k-3` | 22db670 | 108.8, 128.4 | 114.5, 128.7 | +5.2%, +0.2% | 1.34, 1.38 |
+| `kestrel-100-2` | 22db670 | 109.4, 127.4 | 113.7, 122.6 | +4.0%, -3.8% | 1.30, 1.35 |
+| `kestrel-1k-turn-2` | 22db670 | 106.1, 126.2 | 115.3, 147.5 | +8.7%, **+16.8%** | 1.37, 1.45 |
+
+The model follows 70619e9, so a row of 22db670 compares two protocols as well, and we knew those runs' figures when we added the costs. **No run of 10,000 has tested the new model.**
+Without the two costs it gives 165.0 s for that p99, and 120.7 s at 1,000. Ten seconds is more than the bytes alone explain, so its tail is sensitive.
+It now gives `kestrel` a score of 1.252, with the last save at 6,661 s. With waits 9% longer that would be 1.37, and about 7,100 s.
 
 ## What it found: origins forgot the seeders
 
