@@ -75,6 +75,7 @@ pub(super) enum Words {
     Proof(Who, Mix, bool),
     Notice,
     AskNotices,
+    ExpectedWait(u32),
     Holding(Vec<Who>),
 }
 
@@ -188,6 +189,7 @@ impl Words {
                 let block = mix.signed_by(signer, rig);
                 Message::Proof(Box::new(rig.launch.proof(signer.name(), &block, column.into())?))
             }
+            Self::ExpectedWait(ms) => Message::ExpectedWait(ms),
             Self::AskNotices => Message::AskNotices,
             Self::Holding(names) => Message::Holding(ids(names)),
             Self::Notice => {

@@ -3,10 +3,14 @@
 
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::{Farewell, Hello, Message, Tally};
+use patchswarm_trust::PeerId;
 
 use crate::Note;
 use crate::link::Side;
 use crate::stage::Stage;
+
+/// True proofs that the coven gathers, for framers to alter and withholders to tout.
+const PROOFS_WANTED: usize = 16;
 
 /// Takes note of a message, and returns what the honest node may see of it.
 pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Option<Message> {
@@ -55,6 +59,9 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
         Message::Notice(notice) => {
             stage.convicted |= notice.culprits.contains(&me);
             stage.coven.share(Note::Notice(notice.clone()));
+            if stage.manifest.origin_index(&sender).is_some() {
+                ask_for_proofs(stage, id, &notice.culprits);
+            }
             return None;
         }
         Message::Convicted(culprits) => {
@@ -67,4 +74,13 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
         _ => {}
     }
     Some(message)
+}
+
+/// Nobody pushes proofs down the routes, so attackers must ask.
+fn ask_for_proofs(stage: &mut Stage, id: LinkId, culprits: &[PeerId]) {
+    let held: Vec<PeerId> = stage.coven.lore().proofs.iter().map(|proof| proof.accused()).collect();
+    let wanted: Vec<_> = culprits.iter().copied().filter(|it| !held.contains(it)).take(4).collect();
+    if held.len() < PROOFS_WANTED && !wanted.is_empty() {
+        stage.send(id, Message::AskProofs(wanted));
+    }
 }

@@ -103,9 +103,13 @@ impl Book {
         // On an open patch a seeder is whoever says so, and must not get a place for good.
         let spare_seeders = cx.role == Role::Origin && !cx.manifest.terms().open;
         let count = if spare_seeders { ORIGIN_EVICTION_SAMPLE } else { EVICTION_SAMPLE };
+        // Or a neighbour could invent addresses until a peer that was cut off had no true one left.
+        let is_origin = cx.role == Role::Origin;
+        let is_hearsay = |entry: &Entry| !is_origin && !entry.reachable;
         let sample = self.entries.sample(&mut cx.rng, count);
-        let worst =
-            sample.max_by_key(|entry| (spare_seeders && !entry.contact.seeder, entry.tries));
+        let worst = sample.max_by_key(|entry| {
+            (spare_seeders && !entry.contact.seeder, is_hearsay(entry), entry.tries)
+        });
         self.remove(&worst.map(|entry| entry.contact.peer).expect("a full book has entries"));
     }
 

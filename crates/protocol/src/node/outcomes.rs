@@ -112,7 +112,10 @@ impl Node {
         for upshot in std::mem::take(&mut self.gate.upshots) {
             let cx = &mut self.cx;
             match upshot {
-                Upshot::Cut(signer) => self.mesh.cut_peer(cx, signer, Fault::FailedCheck),
+                Upshot::Cut(signer) => {
+                    self.download.cheated(cx);
+                    self.mesh.cut_peer(cx, signer, Fault::FailedCheck);
+                }
                 Upshot::Suspect(Charge { claim, .. })
                     if claim.ticket().is_none() || self.ledger.contains(&claim.signer()) => {}
                 Upshot::Suspect(charge) => {

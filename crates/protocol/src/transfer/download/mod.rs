@@ -38,6 +38,7 @@ pub(crate) struct Download {
     direct: DirectSupply,
     /// When a block last came, or we began to need one.
     pub(crate) fed_at: Time,
+    cheated_at: Option<Time>,
 }
 
 impl Download {
@@ -50,6 +51,7 @@ impl Download {
             usual_latency: TRICKLE / 4,
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,
+            cheated_at: None,
         }
     }
 

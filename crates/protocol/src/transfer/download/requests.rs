@@ -14,7 +14,19 @@ use crate::wire::{Message, Request};
 /// Memory for blocks that are asked for, being written, or kept only to be judged.
 const BUDGET_MIB: usize = 32;
 
+/// While bad blocks are coming, an offer that has stood for this many intervals goes first.
+const NEGLECT_INTERVALS: u32 = 8;
+
 impl Download {
+    /// A neighbour's block has failed its check.
+    pub(crate) fn cheated(&mut self, cx: &Context) {
+        self.cheated_at = Some(cx.now);
+    }
+
+    fn is_cheated(&self, cx: &Context) -> bool {
+        self.cheated_at.is_some_and(|at| cx.now - at < cx.interval * NEGLECT_INTERVALS)
+    }
+
     /// Takes up offers while there is room on the downlink and in memory.
     pub(crate) fn request(&mut self, cx: &mut Context, inventory: &mut Inventory, gate: &mut Gate) {
         for generation in std::mem::take(&mut inventory.reopened) {
@@ -60,7 +72,10 @@ impl Download {
         let ending = inventory.lacking() <= 2 + self.window.size() / u32::from(FULL);
         let order = |s: &Supplier| {
             let slowness = if ending { s.latency.unwrap_or(TRICKLE / 2) } else { Duration::ZERO };
-            (s.stalls > 0, slowness, s.offers[0].1)
+            // Attackers who keep coming back under new keys are always quick and have no record.
+            let is_neglected =
+                cx.now - s.offers[0].1.max(s.moved_at) > cx.interval * NEGLECT_INTERVALS;
+            (!(is_neglected && self.is_cheated(cx)), s.stalls > 0, slowness, s.offers[0].1)
         };
         usable.min_by_key(|(_, supplier)| order(supplier)).map(|(&link, _)| link)
     }
