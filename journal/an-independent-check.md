@@ -194,3 +194,24 @@ No way was found to panic a peer, or to grow its memory without bound, with `Hol
 | `d36de53`, no TUN device | Stricter: only a missing or forbidden device skips a launch. |
 | `bench/origin` | The same load and target. Harder: proofs take a round trip, and may go to a real disk. Easier: relays have threads of their own, which takes the generator's delay out of the figures. The wait for a first stamp is reported, and not judged. |
 | the checker, the scenarios | No verdict, and no scenario, changed. |
+
+### After the last fixes, on `d0abf4b`
+
+A checker who wrote none of the code ran `tools/independent-check/repeat` once. To save time it was built without link-time optimisation
+(`CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`). `relays` was not run again.
+
+**Both checkers passed all five launches.** Honest peers sent 153,482 blocks, all good. Of 181 bad blocks received, none was passed or sent on.
+All 79 injectors were proved, and shut out within 1.07 intervals. No honest peer was expelled, and 81 of 81 scored players saved.
+All 20 alterations were caught, and all 52 expectations of the commands held.
+
+**Of the 1,600 simulated launches above, 20 still break a promise**, against 23: four now pass, and 701434 is new. One player never saves, against 11.
+None passed on a bad block or expelled an honest peer. The fixes were made for these seeds, so they are no longer fresh.
+
+| finding | now |
+| --- | --- |
+| 1, the address book | Mended: 701582 passes. A contact that a dial has reached goes only if all four in the sample are such. One that only ever dialled in is not protected. |
+| 2, `next_offer` | Mended: 700953 and 700211 pass. The new rule acts only after a failed check, so new keys that merely stall do not set it off. **700275 still breaks 3b and 5a:** among attackers that keep rejoining, a player on 1.8 Mbit/s never saves. It is not traced. |
+| 3, the attackers | Mended for `frame`, and stricter than `70619e9`: the change only adds requests for proofs. In the real launches framers replayed a true proof 129 times, in four launches; before, 16 times, in one. Attackers ask only origins, so those that reach none gain nothing. `withhold` draws on the same proofs, but is not in these launches. |
+| 4 and 5 | Open. |
+
+The commit changes no checker, scenario or seed. It adds no test either, and the three seeds are outside the default 400, so nothing guards these fixes.
