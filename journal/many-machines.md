@@ -51,8 +51,8 @@ the state machines alone did neither. We then counted each peer's messages, hand
 
 So it took a slow test bed to set the failure off, and two faults of ours to make it that bad. The last two rows differ in load as well as in
 build: **the new build has not been run at 109 peers a machine, nor with 10,000 players.** We asked for 128 machines and then for 112, and neither could be had.
-The 2,375 scored 1.40, and the flow model gives the same for them and 1.39 for the 10,000. So the cures should not be expected to reach 1.35:
-it gives 1.36 without the cost of hearing of 300 culprits and of handshakes on downlinks, which weigh on a patch of 64 MiB and hardly on one of 40 GB.
+The 2,375 scored 1.40, and the flow model gives the same for them and 1.39 for the 10,000. But on the later 70619e9 it gives 1.38 for a `kestrel-1k` that
+scored 1.28. Whether the 10,000 would now reach 1.35 is open.
 
 **An origin's queue.** In the report, one origin acted 9.2 to 9.5 s after the first proof, time after time. A constant lag is a queue. In the
 third row an origin's loop got 10 to 20% of a core and had 2 to 4 MB of inputs waiting, most of them names of culprits (every link names
