@@ -3,7 +3,7 @@
 ## The problem
 
 About 2.3% of [the random launches](what-the-simulator-found.md) expelled or refused late, and two rounds of local fixes had not moved that.
-We had put it down to paths that nobody had dialled, and to links too slow for the evidence. This time we traced some sixty failures message
+We had put it down to paths that nobody had dialled, and to links too slow for the evidence. This time we traced some forty failures message
 by message, and counted what each peer on the path was sending:
 
 ```sh
@@ -45,7 +45,15 @@ tells the origin its own time and waits half an interval. Three simulated runs o
 | and paced handshakes | 3,000 | 34 |
 | and no loops (`837b67b`) | 1,000 | 6 |
 
-[The last run of 10,000](what-the-simulator-found.md) has the figure for seeds that we never looked at.
+**Those are seeds that we worked on, and they flatter the gain.** [An independent check](an-independent-check.md) ran 1,600 fresh ones: 27 failed
+before and 23 after, with more players that never saved (11, for 1). It traced two causes, and with those mended 20 fail and one player never saves:
+
+- A cut-off peer now keeps asking for addresses, and its book dropped the most-tried entry. So one attacker could push out every true contact.
+  Hearsay goes first now.
+- Attackers with fresh keys always went ahead of an honest supplier that had once been late. While bad blocks are coming, an offer that has stood
+  for eight intervals goes first.
+
+[The last run of 10,000](what-the-simulator-found.md) is the larger sample.
 
 Ordinary launches did not pay for it. Simulated scores on seeds 1 to 3, just before and after the largest step:
 
@@ -65,7 +73,7 @@ Ordinary launches did not pay for it. Simulated scores on seeds 1 to 3, just bef
   further out, pushes it.
 - **A first version of the notice feed** sent the same ones again whenever it skipped one. Its unit test found that; no launch had.
 - **Passing on a given seed meant little.** Any change reshuffles a launch, and a few of the first 400 sat on the edge. So we also ran those
-  400 with other random streams for the peers, and worked on every seed that failed under any. Seed 373 still fails under about one in four.
+  400 with other random streams for the peers, and worked on every seed that failed under any. Seed 373 still failed under about one in four, and 183 and 372 under one in twelve.
 
 Not built: a suspect that is a few hundred bytes of chunk fingerprints, for which a holder sends back the true column. It would help where
 seven colluders' blocks must cross one slow link, but takes two more trips, and relays could no longer check a suspect before passing it on.
