@@ -26,6 +26,16 @@ fn random_launches_keep_every_promise() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// In the first, an attacker invents addresses until a cut-off peer has no true one left. In the
+/// others, fresh keys keep going ahead of an honest supplier that was once late.
+#[test]
+fn players_that_attackers_once_crowded_out_finish() {
+    [701_582, 700_953, 700_211].into_par_iter().for_each(|seed| {
+        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+        assert_eq!(report.players_saved, report.players_scored, "seed {seed}");
+    });
+}
+
 /// Large enough for hosts to run side by side, with colluders and faults.
 fn busy_scenario(seed: u64) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/kestrel-1k.toml");
