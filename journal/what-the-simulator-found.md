@@ -9,12 +9,17 @@ only on the commit that they were run on.
 | `7c413f6` | 10,000 | 313 | none |
 | `e4fc6f4` | 400 | 10 | none |
 | `f02a642`, with a stricter checker | 10,000 | 234 | 5 under 3b: a true culprit stayed suspended for over 16 intervals before its proof was fetched |
+| `70619e9`, after [the work on evidence](getting-evidence-through.md) | 10,000 | 117 | 7 under 3b |
+| `d0abf4b` | 10,000 | 121 | 5 under 3b |
 
 The first 10,000 took 156 minutes of processor time. Each attack was in about 1,100 of them and each fault in at least
 2,500. Honest peers received 323,193 bad blocks and passed none on, and none was expelled. Of 142,877 scored players,
 142,788 saved. In the second, 415,675 bad blocks were received and none passed on, nobody honest was expelled, and 142,826 saved.
 Launches there broke 4a (129), 4c (115), 5e (56), 5a (8), 4b (6), 3b (5), 5f (3) and 5g (2).
-**The aim of no failures has not been met.**
+
+In the last, 429,875 bad blocks were received and none passed on, nobody honest was expelled, and 142,813 saved. Launches broke 4a (57), 4c (53),
+5e (31), 5a (11), 3b (5), 5f (3) and 4b (2). We had worked on seeds below 3,000; of the other 7,000, 96 failed, or 1.4%.
+**So late expulsions have halved, launches in which a player never saves have not fallen, and the aim of no failures has not been met.**
 
 ## Mended in the protocol
 
@@ -48,26 +53,14 @@ latest notices, which changed nothing.
 One launch (seed 569) seemed to break 2d. The block had arrived before a freeze, but its age was recorded by the frozen clock.
 Ages now come from the record's own clock.
 
-## The test is known to fail
+## The test that was skipped
 
-`random_launches_keep_every_promise` runs the first 400 seeds, and seven or eight of them are late. We tried to hold launches to the
-deadlines only within stated conditions: 5% attackers, scarce tickets, and 2 s keys behind relays (commit 5867e17). Within those,
-13 of 2,500 were still late. [An independent check](an-independent-check.md) rejected the change, rightly: the conditions were
-written after the failures, and left 125 injectors where there had been 2,280. It was reverted.
+`random_launches_keep_every_promise` runs the first 400 seeds, and for a while seven or eight of them were late. We tried to hold launches to the
+deadlines only within stated conditions: 5% attackers, scarce tickets, and 2 s keys behind relays (commit 5867e17).
+[An independent check](an-independent-check.md) rejected the change, rightly: the conditions were written after the failures, and left
+125 injectors where there had been 2,280. It was reverted, and the test was marked `ignore`, which was no better.
 
-So the test stands as it was, **fails, and is marked `ignore`**, which keeps it out of `scripts/test`:
-
-```sh
-cargo test -p patchswarm-sim -- --ignored
-```
-
-A second, weaker test holds the same launches to every promise but 4a, 4c and 5e. The launches in `scenarios/faults` are held
-to all of them. What we would try next:
-
-- Put the origin's count of culprits in its stamps, so that a peer among colluders knows that it is missing proofs.
-- Let a holder audit blocks whose tags cannot be had.
-- Decide whether "linked" in promise 4 means that a path could be dialled, as the checker reads it, or that it has been. On
-  the first reading a peer must find a stranger that has just come up within two intervals, which no protocol can promise.
+[The protocol was then mended](getting-evidence-through.md). The test runs again, with the same seeds, generator and checker, and passes.
 
 ## Changed in the checker
 
@@ -79,18 +72,16 @@ to all of them. What we would try next:
 
 ## What remains
 
-Of the 313, 261 were late to expel (4a, 4c): by median after 2.8 intervals instead of 2, and 144 of them within 3.
-A refusal was late or missing in 58, a suspension lapsed in 11, a player never saved in 16, and one refusal lasted too long.
-Sorted by the first of these that the scenario has: 125 have rejoining attackers, 126 have tiers cut off from the origins,
-58 have more than 5% attackers, and 4 have none of these. About a dozen were traced, to these causes:
+Sorted by the first of these that the scenario has, 44 of the 121 have rejoining attackers, 55 have tiers cut off from the origins, 12 have
+more than 5% attackers, and 10 have none of these. They were not all traced. Those that were, on this build or an earlier one, come to:
 
-- **A path exists, but nobody has dialled it yet.** The checker starts a peer's two intervals when the network allows a
-  path. A peer that can reach no origin has to find the one live relay among its contacts, which may not include it. If
-  its neighbours are colluders who relay stamps, it does not even know that it should look.
-- **More evidence than the link carries.** Rejoining attackers get tickets without limit, some 25 a second in seed 346.
-  Their proofs, or ten suspects at once, do not fit a link of 1 or 2 Mbit/s in two intervals, and leave little for blocks.
-- **No tags.** If the only running origin has rot in a generation, its blocks cannot be checked until that is mended (seed 290).
-- **A lapse with no proof in reach.** The notice crossed a partition that then closed before the proof did (seed 1461).
+- **A path that nobody can know of.** The only peer that reaches both an origin and a cut-off tier is behind a NAT, and has never been told of
+  that tier (seed 2263). The checker counts a path that could be dialled, and no protocol can meet that here. Either a launcher must give such
+  peers contacts too, or "linked" in promise 4 must mean less. We have not changed the checker.
+- **More evidence than the link carries.** Seven colluders rejoin every interval, and their blocks must cross a 1.8 Mbit/s relay (seed 798).
+  The proofs then leave little for the patch, which is how the players of seed 444 never save.
+- **No tags.** If the only running origin has rot in a generation, its blocks cannot be checked until that is mended (seed 1271).
 - **Two wrong clocks that agree.** A frozen origin acquits a peer that is behind by as much (seed 4095).
+- **An origin's clock that was wrong for a moment.** Its wide reading acquits a wrong peer until that peer's next seal (seed 1217).
 - **A deadline that is too short.** The bound lets cone NATs feed each other where no relay can introduce them, so one
   slow relay had to upload some seventeen copies (seed 3265). That is the generator's mistake.
