@@ -114,7 +114,10 @@ impl Book {
     }
 
     /// First-hand knowledge.
-    pub(super) fn met(&mut self, cx: &mut Context, contact: Contact, dialled: bool) {
+    pub(super) fn met(&mut self, cx: &mut Context, mut contact: Contact, dialled: bool) {
+        // A link through a relay shows no address, and the one that we had outlives that relay.
+        let known = self.get(&contact.peer).and_then(|known| known.address.direct);
+        contact.address.direct = contact.address.direct.or(known);
         let reachable = dialled
             || self.positions.get(&contact.peer).is_some_and(|&at| self.entries[at].reachable);
         self.insert(cx, contact, cx.id);
