@@ -55,7 +55,8 @@ pub(crate) struct Conduct {
     pub(crate) blocks: Blocks,
     /// When it was refused or, if it is an origin, doubted its own clock.
     pub(crate) refusals: Spans,
-    /// When it was linked to each neighbour. Only origins keep these, for the vote on their clocks.
+    /// When it was linked to each neighbour. Only origins keep these, for the vote on their clocks,
+    /// and peers behind NATs, to show whom they knew of.
     pub(crate) links: BTreeMap<Name, Vec<Span>>,
     pub(crate) neighbours: BTreeMap<Name, Dealings>,
     pub(crate) injections: Vec<Injection>,

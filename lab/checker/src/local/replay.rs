@@ -151,7 +151,8 @@ impl Replay<'_> {
     fn link(&mut self, time: Time, peer: PeerId) {
         self.expulsions.forbid(&mut self.out, time, peer, "let in");
         self.out.conduct.neighbour(peer).links += 1;
-        if self.case.plan.peers[self.case.peer].role == Role::Origin {
+        let planned = &self.case.plan.peers[self.case.peer];
+        if planned.role == Role::Origin || planned.nat != patchswarm_scenario::Nat::None {
             let links = self.out.conduct.links.entry(peer.into()).or_default();
             close(links, time);
             links.push(Span::new(time, NEVER));

@@ -93,6 +93,9 @@ pub struct Excuses {
     pub injector_left: u64,
     /// The run ended.
     pub run_ended: u64,
+    /// Not a count: for how long from release a peer behind a NAT was no bridge to peers that reach
+    /// no origin, since it could not have known of them.
+    pub strangers_ms: u64,
 }
 
 /// Whom honest peers cut off for one kind of fault.

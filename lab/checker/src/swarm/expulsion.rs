@@ -27,6 +27,7 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
         joined: BTreeMap::new(),
         excuses: Excuses::default(),
     };
+    judge.excuses.strangers_ms = swarm.strangers_until as u64 / 1000;
     judge.excuses.dropped_unchecked =
         swarm.honest().map(|(_, p)| p.conduct.blocks.dropped_bad).sum();
     let mut injectors: Vec<_> =

@@ -6,6 +6,7 @@ pub(crate) mod expulsion;
 pub(crate) mod innocence;
 pub(crate) mod keys;
 mod reach;
+mod strangers;
 mod suspensions;
 
 use std::collections::BTreeMap;
@@ -28,6 +29,8 @@ pub(crate) struct Swarm<'a> {
     /// For each peer of the plan, when it was running, honest and unrefused.
     present: Vec<Spans>,
     reach: Reach,
+    /// Until when some peers were taken to have no way of knowing of each other.
+    strangers_until: Time,
 }
 
 impl<'a> Swarm<'a> {
@@ -47,8 +50,13 @@ impl<'a> Swarm<'a> {
                 _ => peer.life.running.minus(&peer.conduct.refusals),
             };
         }
-        let reach = Reach::new(plan, &present);
-        Self { plan, end, peers, owners, present, reach }
+        let reach = Reach::new(plan, &plan.cuts, &present);
+        let mut swarm = Self { plan, end, peers, owners, present, reach, strangers_until: 0 };
+        if let Some(cut) = strangers::cut(&swarm) {
+            swarm.strangers_until = reach::cut_span(&cut).until.min(end);
+            swarm.reach = Reach::new(plan, &[&plan.cuts[..], &[cut]].concat(), &swarm.present);
+        }
+        swarm
     }
 
     pub(crate) fn honest(&self) -> impl Iterator<Item = (PeerIndex, &'a PeerSummary)> {

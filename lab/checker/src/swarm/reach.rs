@@ -41,16 +41,16 @@ struct Era {
 
 impl Reach {
     /// `present` says when each peer can be part of a path.
-    pub(super) fn new(plan: &Plan, present: &[Spans]) -> Self {
+    pub(super) fn new(plan: &Plan, cuts: &[Cut], present: &[Spans]) -> Self {
         let position = |peer: PeerIndex| Position {
             nat: plan.peers[peer].nat,
             is_origin: plan.peers[peer].role == Role::Origin,
-            sides: plan.cuts.iter().map(|cut| cut.sides_of(peer)).collect(),
+            sides: cuts.iter().map(|cut| cut.sides_of(peer)).collect(),
         };
         let (class_of, positions) = number((0..plan.peers.len()).map(position));
         let filled = unite(&class_of, present, positions.len());
 
-        let cuts: Vec<_> = plan.cuts.iter().map(cut_span).collect();
+        let cuts: Vec<_> = cuts.iter().map(cut_span).collect();
         let phases = stretches(Span::new(DAWN, NEVER), cuts.iter().copied());
         let eras = phases.into_iter().flat_map(|phase| eras(phase, &positions, &cuts, &filled));
         Self { class_of, classes: positions.len(), eras: eras.collect() }
@@ -202,7 +202,7 @@ mod tests {
             let in_micros = |stay: &Span| Span::new(stay.from * SECOND, stay.until * SECOND);
             let present: Vec<Spans> =
                 stays.iter().map(|s| Spans::from_iter([in_micros(s)])).collect();
-            let reach = Reach::new(&plan, &present);
+            let reach = Reach::new(&plan, &plan.cuts, &present);
 
             for second in 0..20 {
                 let time = second * SECOND;
