@@ -5,6 +5,7 @@ mod bars;
 mod book;
 mod dialling;
 mod introductions;
+mod returns;
 mod rewiring;
 mod sweep;
 
@@ -19,6 +20,7 @@ use self::admission::credentials;
 use self::bars::Bars;
 use self::book::Book;
 use self::dialling::Dialler;
+use self::returns::{Place, Returns};
 pub(crate) use self::rewiring::Needs;
 use self::sweep::Sweep;
 use crate::allowance::Allowance;
@@ -33,6 +35,7 @@ pub(crate) struct Mesh {
     links: BTreeMap<LinkId, Link>,
     book: Book,
     bars: Bars,
+    returns: Returns,
     dialler: Dialler,
     sweep: Sweep,
     ticket: Option<Ticket>,
@@ -98,6 +101,7 @@ impl Mesh {
             links: BTreeMap::new(),
             book,
             bars: Bars::default(),
+            returns: Returns::default(),
             dialler: Dialler::new(cx),
             sweep: Sweep::default(),
             ticket: settings.ticket.clone(),
@@ -227,7 +231,9 @@ impl Mesh {
         }
 
         let Link { address, dialled, .. } = self.links[&id];
-        let room = self.make_room(cx, id, role, hello.remote);
+        let place = address.direct.map(Place::of).filter(|_| role != Role::Origin);
+        let room = !place.is_some_and(|place| self.is_haunted(cx, place))
+            && self.make_room(cx, id, role, hello.remote);
         if role != Role::Origin {
             if !dialled && (cx.role == Role::Origin || !room) {
                 self.introduce(cx, id);
@@ -240,6 +246,7 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.dialler.linked(&peer);
+        place.into_iter().for_each(|place| self.returns.let_in(place, peer));
         if dialled && role != Role::Origin && self.is_remote(cx) {
             cx.send(id, Message::AskPeers);
         }
@@ -329,6 +336,9 @@ impl Mesh {
     }
 
     pub(crate) fn expel(&mut self, cx: &mut Context, culprit: PeerId) {
+        if let Some(address) = self.book.seen_at(&culprit) {
+            self.returns.convicted(cx, Place::of(address), culprit);
+        }
         self.book.remove(&culprit);
         for id in self.links_to(&culprit) {
             self.close(cx, id, Farewell::Expelled);
