@@ -62,6 +62,7 @@ struct Link {
     dialled: bool,
     /// We dialled it, and it is what it was introduced as. Only such links are safe from eviction.
     chosen: bool,
+    said_remote: bool,
     /// An origin's relay is its only path.
     relayed: bool,
     /// Goes with each of its blocks, since a proof needs it. Origins have none.
@@ -120,6 +121,11 @@ impl Mesh {
     /// Whether this neighbour has spoken as lately as a running one does.
     pub(crate) fn is_live(&self, cx: &Context, link: LinkId) -> bool {
         self.links.get(&link).is_some_and(|link| link.is_live(cx))
+    }
+
+    /// Whether the link is too young for a key to have tested its blocks.
+    pub(crate) fn is_new(&self, cx: &Context, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| cx.now - link.opened_at < cx.interval * 2)
     }
 
     pub(crate) fn set_relayed(&mut self, link: LinkId, relayed: bool) {
@@ -188,6 +194,7 @@ impl Mesh {
             address: Address { direct: seen_at, relay },
             dialled,
             chosen: dialled,
+            said_remote: self.is_remote(cx),
             relayed: false,
             ticket: None,
             role: None,
@@ -266,7 +273,9 @@ impl Mesh {
         if cx.manifest.origin_index(&link.peer).is_some() {
             self.dialler.turned_away(cx, &link.peer, why);
         }
-        if why != Farewell::Rewiring {
+        if why != Farewell::Rewiring
+            && !(crate::x('f') && why == Farewell::Full && !link.said_remote)
+        {
             self.book.turned_away(&link.peer);
         }
         if why == Farewell::Full {

@@ -27,6 +27,9 @@ impl Node {
     pub(super) fn on_suspect(&mut self, link: LinkId, suspect: Suspect) {
         let Suspect { signer, hops_left, .. } = suspect;
         let cx = &mut self.cx;
+        if crate::x('w') {
+            cx.send(link, Message::Holding(vec![signer]));
+        }
         if self.ledger.contains(&signer) {
             return self.serve_proofs(link, &[signer]);
         }
@@ -38,7 +41,9 @@ impl Node {
         };
         self.cases.couriers.helped(link);
         if self.inventory.is_whole(charge.claim.generation()) {
-            cx.send(link, Message::Holding(vec![signer]));
+            if !crate::x('w') {
+                cx.send(link, Message::Holding(vec![signer]));
+            }
             cx.work(charge.into_task(Some(link)));
         } else {
             self.cases.relay(cx, link, charge, hops_left);

@@ -167,7 +167,12 @@ impl Node {
     /// Even a block that nobody asked for is judged: its signature may be all that convicts.
     fn on_block(&mut self, link: LinkId, neighbour: Neighbour, block: Block) {
         let cx = &mut self.cx;
-        let sender = Sender { link, peer: neighbour.peer, ticket: self.mesh.ticket_of(link) };
+        let sender = Sender {
+            link,
+            is_new: crate::x('n') && self.mesh.is_new(cx, link),
+            peer: neighbour.peer,
+            ticket: self.mesh.ticket_of(link),
+        };
         self.surveys.blocks_received += 1;
         let asked = self.download.delivered(cx, link, block.generation, &mut self.inventory);
         let useless = self.gate.arrive(cx, sender, block, asked, &mut self.inventory);

@@ -39,6 +39,7 @@ struct Arriving {
     link: LinkId,
     ticket: Option<Arc<Ticket>>,
     generation: u32,
+    is_new: bool,
     slot: Option<u8>,
     at: Time,
     record_us: u64,
@@ -48,6 +49,7 @@ struct Arriving {
 pub(crate) struct Sender {
     pub(crate) link: LinkId,
     pub(crate) peer: PeerId,
+    pub(crate) is_new: bool,
     /// Stays with the block, whose sender may be gone by the time that a proof needs it.
     pub(crate) ticket: Option<Arc<Ticket>>,
 }
@@ -79,7 +81,7 @@ impl Gate {
     pub(crate) fn arrive(
         &mut self,
         cx: &mut Context,
-        Sender { link, peer: signer, ticket }: Sender,
+        Sender { link, peer: signer, ticket, is_new }: Sender,
         block: Block,
         asked: bool,
         inventory: &mut Inventory,
@@ -94,7 +96,15 @@ impl Gate {
         let slot = placed.flatten();
         self.arriving.insert(
             arrival,
-            Arriving { link, ticket, generation, slot, at: cx.now, record_us: cx.record_us },
+            Arriving {
+                link,
+                ticket,
+                is_new,
+                generation,
+                slot,
+                at: cx.now,
+                record_us: cx.record_us,
+            },
         );
         cx.work(Task::Receive { arrival, signer, block, slot });
         inventory.unpromise(generation, 0);
@@ -109,7 +119,7 @@ impl Gate {
         unwritten: Option<Bytes>,
         inventory: &mut Inventory,
     ) {
-        let Some(Arriving { link, ticket, generation, slot, at, record_us }) =
+        let Some(Arriving { link, ticket, is_new, generation, slot, at, record_us }) =
             self.arriving.remove(&arrival)
         else {
             return;
@@ -125,7 +135,7 @@ impl Gate {
         let waiting = Waiting {
             held: Held { arrival, claim, place },
             since: at,
-            tried: arrival,
+            tried: if crate::x('q') || is_new { 0 } else { arrival },
             on_trial: false,
         };
         match (slot, inventory.open.get_mut(&generation)) {
@@ -133,7 +143,7 @@ impl Gate {
             _ => self.keep_spare(cx, waiting, inventory),
         }
         // A seal or a key may have come while it was being written.
-        self.stirred |= cx.last_freshness > arrival;
+        self.stirred |= cx.last_freshness > arrival || crate::x('q') || is_new;
     }
 
     pub(super) fn keep_spare(&mut self, cx: &mut Context, waiting: Waiting, inventory: &Inventory) {

@@ -27,6 +27,8 @@ struct Courier {
     swallowed: u32,
     /// The signers that it last said it has cases against, and when. Newest first.
     holding: VecDeque<(PeerId, Time)>,
+    /// The signers of suspects that we have sent it and that it has not acknowledged, and when.
+    on_the_way: Vec<(PeerId, Time)>,
 }
 
 impl Couriers {
@@ -57,7 +59,21 @@ impl Couriers {
         self.0.get(&link).map_or(0, |courier| courier.swallowed)
     }
 
+    pub(super) fn sent(&mut self, cx: &Context, link: LinkId, signer: PeerId) {
+        let on_the_way = &mut self.0.entry(link).or_default().on_the_way;
+        on_the_way.retain(|&(_, at)| cx.now - at < cx.interval * 2);
+        on_the_way.push((signer, cx.now));
+    }
+
+    pub(super) fn is_busy(&self, cx: &Context, link: LinkId, signer: PeerId) -> bool {
+        let on_the_way = self.0.get(&link).into_iter().flat_map(|courier| &courier.on_the_way);
+        let mut on_the_way = on_the_way.filter(|&&(_, at)| cx.now - at < cx.interval * 2);
+        on_the_way.clone().count() >= if crate::x('1') { 1 } else { 2 }
+            || on_the_way.any(|&(sent, _)| sent == signer)
+    }
+
     pub(super) fn note_holding(&mut self, cx: &Context, link: LinkId, signer: PeerId) {
+        self.0.entry(link).or_default().on_the_way.retain(|&(sent, _)| sent != signer);
         let holding = &mut self.0.entry(link).or_default().holding;
         holding.truncate(HOLDING_MAX - 1);
         holding.push_front((signer, cx.now));

@@ -35,7 +35,10 @@ impl Cases {
             links.retain(|&link| is_live(cx, link));
             links
         };
-        let (parents, pace) = (living(cx, routes.ranked(cx)), (blocks / 2).max(PER_INTERVAL_MIN));
+        let (parents, pace) = (
+            living(cx, routes.ranked(cx)),
+            (blocks / 2).max(PER_INTERVAL_MIN) * if crate::x('S') { 8 } else { 1 },
+        );
         self.suspect_time = cx.interval / pace;
         loop {
             let due = self.open.iter().enumerate().filter(|(_, case)| case.is_due(cx, routes));
@@ -50,6 +53,7 @@ impl Cases {
                 return;
             }
             self.open[at].send(cx, link);
+            self.couriers.sent(cx, link, self.open[at].signer());
         }
     }
 
@@ -85,13 +89,16 @@ impl Cases {
         let has_it = |link: LinkId| {
             [&case.accusers, &case.awaited, &case.tried].iter().any(|links| links.contains(&link))
                 || self.couriers.is_holding(cx, link, case.signer())
+                || (crate::x('w') && self.couriers.is_busy(cx, link, case.signer()))
         };
         let doubt = |&link: &LinkId| {
             let is_origin = routes.is_origin(link);
             let is_untested = !is_origin && !self.couriers.has_helped(link);
             let swallowed = self.couriers.count_swallowed(link);
             let is_sure = !is_origin && !is_untested && swallowed == 0 && holders.contains(&link);
-            (!(is_sure && case.rounds == 0), !is_origin, is_untested, swallowed)
+            let is_below =
+                crate::x('b') && routes.is_follower(cx, link) && !holders.contains(&link);
+            (!(is_sure && case.rounds == 0), !is_origin, is_below, is_untested, swallowed)
         };
         kinds.into_iter().flatten().copied().filter(|&link| !has_it(link)).min_by_key(doubt)
     }
@@ -107,7 +114,8 @@ impl Case {
             (..ROUNDS_QUICK, false) | (_, true) => 2,
             (_, false) => 0,
         };
-        self.awaited.len() < breadth && cx.now >= self.rests_until
+        self.awaited.len() < breadth * if crate::x('S') { 4 } else { 1 }
+            && cx.now >= self.rests_until
     }
 
     fn send(&mut self, cx: &mut Context, link: LinkId) {
