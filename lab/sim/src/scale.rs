@@ -29,27 +29,6 @@ impl Scale {
 
     /// How long the message's frame would be in the real launch.
     pub(crate) fn frame_len(&self, message: &Message) -> usize {
-        static Y: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-        let y = Y.get_or_init(|| std::env::var("Y").unwrap_or_default());
-        match message {
-            Message::Suspect(s)
-                if y.contains('s') && s.block.payload.len() <= self.small.block_len() =>
-            {
-                return 1700;
-            }
-            Message::Proof(_) if y.contains('p') => return 200,
-            Message::Stamp(_) | Message::Pages(_) if y.contains('t') => return 60,
-            Message::Convicted(_)
-            | Message::Notice(_)
-            | Message::Peers(_)
-            | Message::Status(_)
-            | Message::AskProofs(_)
-                if y.contains('c') =>
-            {
-                return 20;
-            }
-            _ => {}
-        }
         message.encoded_len()
             + match message {
                 Message::Block(block) => self.missing_from_block(block),

@@ -102,10 +102,6 @@ impl Cases {
         }
     }
 
-    pub(crate) fn signers(&self) -> Vec<PeerId> {
-        self.open.iter().map(Case::signer).collect()
-    }
-
     /// Neighbours that fail the same signers then spare themselves, and us, more blocks.
     pub(crate) fn announce(&mut self, cx: &mut Context, neighbours: impl Iterator<Item = LinkId>) {
         let mut signers = std::mem::take(&mut self.unannounced);

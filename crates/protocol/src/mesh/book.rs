@@ -42,7 +42,6 @@ struct Entry {
     unwilling: bool,
     /// A dial has got through to it, or the launcher says that one would.
     reachable: bool,
-    given: bool,
     /// Where its packets have come from.
     seen_at: Option<std::net::SocketAddr>,
 }
@@ -103,7 +102,6 @@ impl Book {
             unwilling: false,
             reachable: introducer == cx.id,
             seen_at: None,
-            given: introducer == cx.id && cx.last_freshness == 0,
         });
     }
 
@@ -141,7 +139,6 @@ impl Book {
                 unwilling: false,
                 reachable,
                 seen_at,
-                given: self.entries[at].given,
             };
         }
     }
@@ -171,10 +168,6 @@ impl Book {
             let rest = match **entry {
                 Entry { unwilling: true, .. } => cx.interval * 2,
                 Entry { reachable: true, tries: 0, .. } => cx.interval / 4,
-                Entry { given: true, .. } if crate::x('g') => cx.interval / 4,
-                Entry { reachable: true, tries, .. } if crate::x('g') => {
-                    cx.interval / 2 * (1 << (tries / 8).min(2))
-                }
                 Entry { reachable: true, .. } => cx.interval / 2,
                 Entry { tries, .. } => cx.interval / 2 * (1 << tries.min(3)),
             };

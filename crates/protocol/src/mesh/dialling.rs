@@ -54,7 +54,6 @@ pub(super) struct Dialler {
     origins: Vec<OriginDial>,
     started_at: Time,
     congested_until: Time,
-    is_large: bool,
     patience: Duration,
     /// Who last brought us stamps, newest first. A route that returns is likeliest to be theirs.
     parents: VecDeque<PeerId>,
@@ -102,7 +101,6 @@ impl Dialler {
             origins,
             started_at: cx.now,
             congested_until: cx.now,
-            is_large: false,
             patience: DIAL_PATIENCE.1 / 2,
             parents: VecDeque::new(),
             search_at: cx.now,
@@ -151,7 +149,6 @@ impl Dialler {
     pub(super) fn turned_away(&mut self, cx: &mut Context, peer: &PeerId, why: Farewell) {
         if let Some(origin) = self.origins.iter_mut().find(|origin| origin.peer == *peer) {
             origin.full = why == Farewell::Full;
-            self.is_large |= origin.full;
         }
         // Only an origin's word on this is worth passing to the user.
         if matches!(why, Farewell::NoTicket | Farewell::Expelled) {
@@ -302,7 +299,6 @@ impl Mesh {
 
         for (origin, live) in self.dialler.origins.iter_mut().zip(live) {
             let rest = match (urgent, origin.full) {
-                (true, false) if crate::x('d') && !self.dialler.is_large => cx.interval / 4,
                 (true, false) => cx.interval / 2 * crowd,
                 (true, true) => cx.interval * 2 * crowd,
                 (false, false) => cx.interval * (1 << origin.tries.min(6)),

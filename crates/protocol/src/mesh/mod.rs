@@ -62,6 +62,7 @@ struct Link {
     dialled: bool,
     /// We dialled it, and it is what it was introduced as. Only such links are safe from eviction.
     chosen: bool,
+    /// Our hello said that no origin answers us.
     said_remote: bool,
     /// An origin's relay is its only path.
     relayed: bool,
@@ -118,9 +119,9 @@ impl Mesh {
         Some(Neighbour { peer: link.peer, role: link.role?, relayed: link.relayed })
     }
 
-    /// Whether this neighbour has spoken as lately as a running one does.
-    pub(crate) fn is_live(&self, cx: &Context, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|link| link.is_live(cx))
+    /// The neighbour, if it has spoken as lately as a running one does.
+    pub(crate) fn live_peer(&self, cx: &Context, link: LinkId) -> Option<PeerId> {
+        self.links.get(&link).filter(|link| link.is_live(cx)).map(|link| link.peer)
     }
 
     /// Whether the link is too young for a key to have tested its blocks.
@@ -273,9 +274,9 @@ impl Mesh {
         if cx.manifest.origin_index(&link.peer).is_some() {
             self.dialler.turned_away(cx, &link.peer, why);
         }
-        if why != Farewell::Rewiring
-            && !(crate::x('f') && why == Farewell::Full && !link.said_remote)
-        {
+        // It may still have a place for us, once we have found that no origin answers.
+        let asked_too_soon = why == Farewell::Full && !link.said_remote;
+        if why != Farewell::Rewiring && !asked_too_soon {
             self.book.turned_away(&link.peer);
         }
         if why == Farewell::Full {

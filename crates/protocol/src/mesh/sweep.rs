@@ -46,11 +46,7 @@ impl Mesh {
         let stands = |cx: &Context, link: &Link| {
             link.is_live(cx) || cx.now - link.opened_at < cx.interval * 2
         };
-        while self.sweep.pace.has(
-            cx.now,
-            DIALS.0,
-            cx.interval / if crate::x('s') { 6 } else { DIALS.1 },
-        ) {
+        while self.sweep.pace.has(cx.now, DIALS.0, cx.interval / DIALS.1) {
             let wanted = |Contact { peer, .. }: &Contact, unanswered: bool| {
                 (unanswered || !is_sated || self.dialler.was_parent(peer))
                     && !expelled(peer)
@@ -62,11 +58,7 @@ impl Mesh {
             let Some(contact) = self.book.next_in_round(cx, reachable_first, wanted) else {
                 return false;
             };
-            self.sweep.pace.take(
-                cx.now,
-                DIALS.0,
-                cx.interval / if crate::x('s') { 6 } else { DIALS.1 },
-            );
+            self.sweep.pace.take(cx.now, DIALS.0, cx.interval / DIALS.1);
             self.sweep.dials = self.sweep.dials.wrapping_add(1);
             cx.outputs.push_back(Output::Dial(contact.peer, contact.address));
         }

@@ -27,10 +27,8 @@ impl Node {
     pub(super) fn on_suspect(&mut self, link: LinkId, suspect: Suspect) {
         let Suspect { signer, hops_left, .. } = suspect;
         let cx = &mut self.cx;
-        if crate::x('w') {
-            cx.send(link, Message::Holding(vec![signer]));
-        }
         if self.ledger.contains(&signer) {
+            cx.send(link, Message::Holding(vec![signer]));
             return self.serve_proofs(link, &[signer]);
         }
         if !self.cases.couriers.may_accuse(cx, link) {
@@ -40,10 +38,8 @@ impl Node {
             return cx.blame(link, Fault::FalseRelay);
         };
         self.cases.couriers.helped(link);
+        cx.send(link, Message::Holding(vec![signer]));
         if self.inventory.is_whole(charge.claim.generation()) {
-            if !crate::x('w') {
-                cx.send(link, Message::Holding(vec![signer]));
-            }
             cx.work(charge.into_task(Some(link)));
         } else {
             self.cases.relay(cx, link, charge, hops_left);

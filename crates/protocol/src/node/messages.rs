@@ -169,7 +169,7 @@ impl Node {
         let cx = &mut self.cx;
         let sender = Sender {
             link,
-            is_new: crate::x('n') && self.mesh.is_new(cx, link),
+            is_new: self.mesh.is_new(cx, link),
             peer: neighbour.peer,
             ticket: self.mesh.ticket_of(link),
         };

@@ -154,14 +154,9 @@ impl Node {
 
     pub(super) fn send_cases(&mut self) {
         let holders = |generation| self.download.holders(generation);
-        let accused = self.cases.signers();
-        let is_live = |cx: &Context, link| {
-            self.mesh.is_live(cx, link)
-                && !(crate::x('a')
-                    && self.mesh.neighbour(link).is_some_and(|it| accused.contains(&it.peer)))
-        };
+        let live_peer = |cx: &Context, link| self.mesh.live_peer(cx, link);
         let blocks = self.upload.offers.blocks_in(self.cx.interval);
-        self.cases.send(&mut self.cx, holders, is_live, &self.routes, blocks);
+        self.cases.send(&mut self.cx, holders, live_peer, &self.routes, blocks);
     }
 
     fn needs(&self) -> Needs {

@@ -49,6 +49,8 @@ struct Arriving {
 pub(crate) struct Sender {
     pub(crate) link: LinkId,
     pub(crate) peer: PeerId,
+    /// No key has tested it yet. Its blocks are also tried against the last one disclosed, which
+    /// can pass none, but catches at once a polluter that does not forge.
     pub(crate) is_new: bool,
     /// Stays with the block, whose sender may be gone by the time that a proof needs it.
     pub(crate) ticket: Option<Arc<Ticket>>,
@@ -135,7 +137,7 @@ impl Gate {
         let waiting = Waiting {
             held: Held { arrival, claim, place },
             since: at,
-            tried: if crate::x('q') || is_new { 0 } else { arrival },
+            tried: if is_new { 0 } else { arrival },
             on_trial: false,
         };
         match (slot, inventory.open.get_mut(&generation)) {
@@ -143,7 +145,7 @@ impl Gate {
             _ => self.keep_spare(cx, waiting, inventory),
         }
         // A seal or a key may have come while it was being written.
-        self.stirred |= cx.last_freshness > arrival || crate::x('q') || is_new;
+        self.stirred |= cx.last_freshness > arrival || is_new;
     }
 
     pub(super) fn keep_spare(&mut self, cx: &mut Context, waiting: Waiting, inventory: &Inventory) {

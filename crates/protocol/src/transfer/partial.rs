@@ -32,6 +32,7 @@ pub(super) struct Waiting {
     pub(super) held: Held,
     pub(super) since: Time,
     /// The serial of the newest key that it has been tried against, or at first its own.
+    /// Zero has it tried against a key that was out before it came.
     pub(super) tried: u64,
     pub(super) on_trial: bool,
 }

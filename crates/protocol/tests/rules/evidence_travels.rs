@@ -122,3 +122,26 @@ fn a_full_peer_has_a_few_more_places_for_those_that_no_origin_answers() {
     }
     assert_eq!(rig.node.progress().links, full + 16);
 }
+
+#[test]
+fn a_suspect_is_not_sent_again_while_the_first_may_be_in_a_queue() {
+    let mut rig = keyed_player(1);
+    rig.link_holder(ATTACKER);
+    assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
+    rig.key_round(ORIGIN);
+    rig.wait(INTERVAL * 3 / 2);
+    assert_eq!(suspects(&mut rig, ORIGIN), 1);
+    rig.wait(INTERVAL * 3);
+    assert!(suspects(&mut rig, ORIGIN) > 0, "one that was dropped never went again");
+}
+
+#[test]
+fn a_new_neighbours_plain_corruption_is_caught_without_waiting_for_a_key() {
+    let mut rig = keyed_player(1);
+    rig.link_holder(HONEST);
+    rig.link_holder(ATTACKER);
+    assert_eq!((rig.upload(HONEST, 1, Flaw::None), rig.upload(ATTACKER, 1, Flaw::Bit(0))), (1, 1));
+    rig.wait(INTERVAL / 5);
+    rig.serve_pages(ORIGIN);
+    assert_eq!((rig.mac_verdicts(Verdict::Fail), rig.mac_verdicts(Verdict::Pass)), (1, 0));
+}

@@ -4,6 +4,7 @@
 //! removes each rule in turn, and shows that its test then fails. Whatever a test asserts, the rig's
 //! referee also fails it if a bad block passes or is sent, or if an honest peer is shut out.
 
+mod addresses;
 mod bars;
 mod catching_up;
 mod every_block_is_judged;

@@ -199,3 +199,34 @@ fn a_suspension_shuts_out_until_the_process_ends() {
     launch.start(ANN, 5.0);
     launch.breaks(&["4b", "4c"]);
 }
+
+/// Ann never reaches the origin. Only Bob, behind a NAT, could call her, until the seeder can.
+fn with_ann_out_of_reach(seeder_reaches_her_at: f64, others_expel_at: f64) -> Launch {
+    let mut launch = Launch::clean();
+    launch.plan.peers[BOB].nat = patchswarm_scenario::Nat::Cone;
+    launch.cut(&[ANN], Some(&[SEEDER]), [0.0, seeder_reaches_her_at]);
+    launch.cut(&[ANN], Some(&[ORIGIN]), [0.0, 0.0]);
+    launch.plan.cuts.last_mut().unwrap().until_us = None;
+    [ORIGIN, SEEDER, BOB].into_iter().for_each(|peer| launch.expel_later(peer, others_expel_at));
+    launch
+}
+
+#[test]
+fn a_peer_behind_a_nat_is_no_bridge_to_peers_that_it_cannot_know_of() {
+    assert_eq!(with_ann_out_of_reach(5.0, 6.9).breaks(&[]).expulsion_excuses.strangers_ms, 5000);
+    with_ann_out_of_reach(5.0, 7.1).breaks(&["4c"]);
+}
+
+#[test]
+fn it_is_one_once_it_has_met_them() {
+    let mut launch = with_ann_out_of_reach(5.0, 6.9);
+    launch.say(BOB, 3.0, Event::Linked { peer: id(ANN) });
+    launch.breaks(&["4c"]);
+}
+
+#[test]
+fn it_is_one_if_it_could_have_been_introduced() {
+    let mut launch = with_ann_out_of_reach(0.1, 6.9);
+    launch.cut(&[ANN], Some(&[SEEDER]), [0.2, 5.0]);
+    launch.breaks(&["4a"]);
+}

@@ -14,6 +14,8 @@ const HEARD_PER_INTERVAL: u32 = 32;
 
 /// Cases of one neighbour's that we remember.
 const HOLDING_MAX: usize = 16;
+/// Suspects that one neighbour may have left unacknowledged.
+const ON_THE_WAY_MAX: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Couriers(BTreeMap<LinkId, Courier>);
@@ -61,20 +63,21 @@ impl Couriers {
 
     pub(super) fn sent(&mut self, cx: &Context, link: LinkId, signer: PeerId) {
         let on_the_way = &mut self.0.entry(link).or_default().on_the_way;
-        on_the_way.retain(|&(_, at)| cx.now - at < cx.interval * 2);
+        on_the_way.retain(|&(_, at)| is_recent(cx, at));
         on_the_way.push((signer, cx.now));
     }
 
+    /// Links lose nothing, so a suspect that has not been acknowledged is in a queue, or with a
+    /// colluder. Another would only wait behind it.
     pub(super) fn is_busy(&self, cx: &Context, link: LinkId, signer: PeerId) -> bool {
         let on_the_way = self.0.get(&link).into_iter().flat_map(|courier| &courier.on_the_way);
-        let mut on_the_way = on_the_way.filter(|&&(_, at)| cx.now - at < cx.interval * 2);
-        on_the_way.clone().count() >= if crate::x('1') { 1 } else { 2 }
-            || on_the_way.any(|&(sent, _)| sent == signer)
+        let mut on_the_way = on_the_way.filter(|&&(_, at)| is_recent(cx, at));
+        on_the_way.clone().count() >= ON_THE_WAY_MAX || on_the_way.any(|&(sent, _)| sent == signer)
     }
 
     pub(super) fn note_holding(&mut self, cx: &Context, link: LinkId, signer: PeerId) {
-        self.0.entry(link).or_default().on_the_way.retain(|&(sent, _)| sent != signer);
-        let holding = &mut self.0.entry(link).or_default().holding;
+        let Courier { holding, on_the_way, .. } = self.0.entry(link).or_default();
+        on_the_way.retain(|&(sent, _)| sent != signer);
         holding.truncate(HOLDING_MAX - 1);
         holding.push_front((signer, cx.now));
     }
@@ -84,4 +87,9 @@ impl Couriers {
         let mut holding = self.0.get(&link).into_iter().flat_map(|courier| &courier.holding);
         holding.any(|&(held, at)| held == signer && cx.now - at < cx.interval)
     }
+}
+
+/// After this long, a neighbour is taken to have dropped a suspect.
+fn is_recent(cx: &Context, sent_at: Time) -> bool {
+    cx.now - sent_at < cx.interval * 2
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use patchswarm_trust::PeerId;
+
 use super::{Case, Cases};
 use crate::LinkId;
 use crate::context::Context;
@@ -23,7 +25,7 @@ impl Cases {
         &mut self,
         cx: &mut Context,
         holders: impl Fn(u32) -> Vec<LinkId>,
-        is_live: impl Fn(&Context, LinkId) -> bool,
+        live_peer: impl Fn(&Context, LinkId) -> Option<PeerId>,
         routes: &Routes,
         blocks: u32,
     ) {
@@ -31,14 +33,12 @@ impl Cases {
         if self.open.is_empty() {
             return;
         }
+        let accused: Vec<PeerId> = self.open.iter().map(Case::signer).collect();
         let living = |cx: &Context, mut links: Vec<LinkId>| {
-            links.retain(|&link| is_live(cx, link));
+            links.retain(|&link| live_peer(cx, link).is_some_and(|peer| !accused.contains(&peer)));
             links
         };
-        let (parents, pace) = (
-            living(cx, routes.ranked(cx)),
-            (blocks / 2).max(PER_INTERVAL_MIN) * if crate::x('S') { 8 } else { 1 },
-        );
+        let (parents, pace) = (living(cx, routes.ranked(cx)), (blocks / 2).max(PER_INTERVAL_MIN));
         self.suspect_time = cx.interval / pace;
         loop {
             let due = self.open.iter().enumerate().filter(|(_, case)| case.is_due(cx, routes));
@@ -76,7 +76,8 @@ impl Cases {
     }
 
     /// A holder that has always helped, so that a crowd of victims does not swamp one origin. Then
-    /// origins, then others who have helped. Among equals, a parent and a holder by turns.
+    /// origins, then others who have helped. Followers come last: they would only send it back.
+    /// Among equals, a parent and a holder by turns.
     fn choose(
         &self,
         cx: &Context,
@@ -89,15 +90,14 @@ impl Cases {
         let has_it = |link: LinkId| {
             [&case.accusers, &case.awaited, &case.tried].iter().any(|links| links.contains(&link))
                 || self.couriers.is_holding(cx, link, case.signer())
-                || (crate::x('w') && self.couriers.is_busy(cx, link, case.signer()))
+                || self.couriers.is_busy(cx, link, case.signer())
         };
         let doubt = |&link: &LinkId| {
             let is_origin = routes.is_origin(link);
             let is_untested = !is_origin && !self.couriers.has_helped(link);
             let swallowed = self.couriers.count_swallowed(link);
             let is_sure = !is_origin && !is_untested && swallowed == 0 && holders.contains(&link);
-            let is_below =
-                crate::x('b') && routes.is_follower(cx, link) && !holders.contains(&link);
+            let is_below = routes.is_follower(cx, link) && !holders.contains(&link);
             (!(is_sure && case.rounds == 0), !is_origin, is_below, is_untested, swallowed)
         };
         kinds.into_iter().flatten().copied().filter(|&link| !has_it(link)).min_by_key(doubt)
@@ -114,8 +114,7 @@ impl Case {
             (..ROUNDS_QUICK, false) | (_, true) => 2,
             (_, false) => 0,
         };
-        self.awaited.len() < breadth * if crate::x('S') { 4 } else { 1 }
-            && cx.now >= self.rests_until
+        self.awaited.len() < breadth && cx.now >= self.rests_until
     }
 
     fn send(&mut self, cx: &mut Context, link: LinkId) {

@@ -1,5 +1,6 @@
 //! What scripted neighbours do: link, talk, and trade blocks.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use patchswarm_coding::Coefficients;
@@ -13,6 +14,10 @@ impl Rig {
     /// Connects and shows a ticket. Says whether the node keeps the link.
     pub(crate) fn link(&mut self, name: Name) -> bool {
         self.connect(name, false);
+        self.greet(name)
+    }
+
+    pub(crate) fn greet(&mut self, name: Name) -> bool {
         let hello = Hello { ticket: Some(self.launch.ticket(name)), seeder: false, remote: false };
         self.say(name, Message::Hello(hello));
         self.link_to(name).is_some()
@@ -25,10 +30,14 @@ impl Rig {
     }
 
     pub(crate) fn connect(&mut self, name: Name, dialled: bool) {
+        self.connect_from(name, Some(([127, 0, 0, 1], name).into()), dialled);
+    }
+
+    /// Without an address, it comes through a relay.
+    pub(crate) fn connect_from(&mut self, name: Name, seen_at: Option<SocketAddr>, dialled: bool) {
         self.links_made += 1;
         let link = LinkId(self.links_made);
         self.links.insert(link, name);
-        let seen_at = Some(([127, 0, 0, 1], name).into());
         self.give(Input::Linked { link, peer: id(name), seen_at, dialled });
     }
 
