@@ -148,6 +148,7 @@ impl Excuses {
             (self.no_key, "no key"),
             (self.injector_left, "injector left"),
             (self.run_ended, "run ended"),
+            (self.strangers_ms, "ms without an introduction"),
         ];
         let used = counts.into_iter().filter(|&(count, _)| count > 0);
         used.map(|(count, excuse)| format!("{excuse} {count}")).collect()
