@@ -18,3 +18,19 @@ packets. Keeping it for the next packet looked kinder, but would spin if no pack
 
 The copy also let us fix [the earlier panic](congestion-control.md#what-went-wrong-on-the-way) where it arose, and
 delete the workaround, which sent single packets for a link's first round trip.
+
+## A review, and two more
+
+A second reader compared the copy with the release, and found the patch right: every other frame already checks its room,
+and the size buffer holds the 64 ranges that a path can have. But it mended two panics, not the kind. Reading
+on turned up a third, and reading would not have found them all, so the `quic` fuzz target now plays a stranger who writes
+its own packets. It found a fourth in under 25 s. Each aborted a real endpoint on the first try, with no ticket.
+
+| what the caller does | why it panicked |
+| --- | --- |
+| says that it never acknowledges sooner than in 10 s | `clamp(that, round trip)`, with the lower bound above the upper |
+| sends a Retry, marked for ECN, to the id of its second path | only the first path has a space for handshake packets, and a Retry needs no key |
+
+We first meant to fuzz a real connection by rewriting its packets. A handshake of two bytes with no encryption is far
+quicker, at 1,200 connections a second on each core, and a caller holds its own keys anyway. The price is that TLS, and iroh's
+handling of the library's events, are not covered.

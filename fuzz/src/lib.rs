@@ -3,6 +3,7 @@
 pub mod formats;
 pub mod node;
 pub mod proof;
+pub mod quic;
 #[path = "../../crates/protocol/tests/rules/rig/mod.rs"]
 #[allow(dead_code, reason = "the rules' tests use the rest")]
 mod rig;

@@ -1,6 +1,5 @@
 //! Real links, on loopback and through NATs in network namespaces.
 
-mod gaps;
 mod hostile;
 #[cfg(target_os = "linux")]
 mod internet;
@@ -9,3 +8,4 @@ mod lossy;
 mod nat;
 mod ordinary;
 mod peer;
+mod quic;

@@ -1,4 +1,4 @@
-//! A caller with a QUIC stack of its own, which is owed more acknowledgements than a packet holds.
+//! A caller with a QUIC stack of its own.
 
 use std::{
     net::{SocketAddr, UdpSocket},
@@ -8,8 +8,10 @@ use std::{
 };
 
 use noq_proto::{
-    ClientConfig, Connection, ConnectionHandle, DatagramEvent, Endpoint, FourTuple, PathId,
-    PathStatus, TransportConfig, crypto::rustls::QuicClientConfig,
+    ClientConfig, ConnectError, Connection, ConnectionHandle, DatagramEvent, Endpoint, FourTuple,
+    PathId, PathStatus, Side, TransportConfig,
+    crypto::{self, rustls::QuicClientConfig},
+    transport_parameters::TransportParameters,
 };
 use rustls::{
     DigitallySignedStruct, Error, SignatureScheme,
@@ -18,32 +20,12 @@ use rustls::{
     sign::CertifiedKey,
 };
 
-use crate::peer::{Peer, config};
+use crate::peer::config;
 
 /// As many as iroh allows.
-const PATHS: u32 = 8;
-/// The most ranges that noq acknowledges on one path.
-const GAPS: u64 = 64;
-/// A gap of this many packets takes two bytes to describe.
-const GAP_PACKETS: u64 = 70;
+pub(super) const PATHS: u32 = 8;
 
-/// This once aborted the victim: see `vendor/README.md`.
-#[tokio::test]
-async fn gaps_on_many_paths_harm_nobody() {
-    let mut victim = Peer::start(config(1)).await;
-    let address = victim.network.local_addr();
-    let attack = tokio::task::spawn_blocking(move || Caller::dial(address).leave_gaps());
-    let link = victim.linked().await;
-    attack.await.unwrap();
-
-    let connection = victim.network.connection(link).unwrap();
-    assert!(connection.stats().frame_rx.ping > u64::from(PATHS) * GAPS, "the attack fell short");
-    Peer::start(config(2)).await.link(&mut victim).await;
-    // A goodbye acknowledges every path. A panic poisons the connection's lock, and shows here.
-    victim.network.shutdown().await;
-}
-
-struct Caller {
+pub(super) struct Caller {
     socket: UdpSocket,
     victim: FourTuple,
     endpoint: Endpoint,
@@ -52,39 +34,43 @@ struct Caller {
 }
 
 impl Caller {
-    fn dial(victim: SocketAddr) -> Self {
+    pub(super) fn dial(victim: SocketAddr, parameters: &'static [u8]) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.connect(victim).unwrap();
+        // Packets that are marked for ECN are counted, which takes the victim through more code.
+        socket2::SockRef::from(&socket).set_tos_v4(0b10).unwrap();
         socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
         let mut endpoint = Endpoint::new(Arc::default(), None, false);
         let (handle, connection) =
-            endpoint.connect(Instant::now(), settings(), victim, "victim").unwrap();
+            endpoint.connect(Instant::now(), settings(parameters), victim, "victim").unwrap();
         Self { socket, victim: FourTuple::from_remote(victim), endpoint, handle, connection }
     }
 
-    fn leave_gaps(mut self) {
+    pub(super) fn open_paths(&mut self) -> Vec<PathId> {
         let (mut paths, start) = (vec![PathId::ZERO], Instant::now());
         while self.connection.stats().frame_rx.path_response < u64::from(PATHS - 1) {
             assert!(start.elapsed() < Duration::from_secs(40), "the paths never opened");
             paths.extend(self.connection.open_path(self.victim, PathStatus::Available, start));
             self.exchange();
         }
-        // From here on nothing is read, so the victim never learns that it may forget a gap.
-        for round in 0..(GAPS + 2) * GAP_PACKETS {
-            paths.iter().for_each(|&path| self.connection.ping_path(path).unwrap());
-            let is_sent = round % GAP_PACKETS == 0;
-            self.transmit(is_sent);
-            if is_sent {
-                std::thread::sleep(Duration::from_millis(5));
-            }
-        }
+        paths
+    }
+
+    /// The packets that would ping these paths.
+    pub(super) fn pings(&mut self, paths: &[PathId]) -> Vec<Vec<u8>> {
+        paths.iter().for_each(|&path| self.connection.ping_path(path).unwrap());
+        self.packets()
+    }
+
+    pub(super) fn send(&self, packet: &[u8]) {
+        self.socket.send(packet).unwrap();
     }
 
     /// Behaves, until the victim falls silent.
     fn exchange(&mut self) {
         let mut buffer = [0; 1500];
         self.connection.handle_timeout(Instant::now());
-        self.transmit(true);
+        self.packets().iter().for_each(|packet| self.send(packet));
         while let Ok(len) = self.socket.recv(&mut buffer) {
             let (now, packet) = (Instant::now(), buffer[..len].into());
             if let Some(DatagramEvent::ConnectionEvent(_, event)) =
@@ -100,22 +86,35 @@ impl Caller {
         }
     }
 
-    fn transmit(&mut self, is_sent: bool) {
-        let mut packet = Vec::new();
-        while self
-            .connection
-            .poll_transmit(Instant::now(), NonZeroUsize::MIN, &mut packet)
-            .is_some()
-        {
-            if is_sent {
-                self.socket.send(&packet).unwrap();
-            }
-            packet.clear();
-        }
+    fn packets(&mut self) -> Vec<Vec<u8>> {
+        let next = || {
+            let mut packet = Vec::new();
+            self.connection.poll_transmit(Instant::now(), NonZeroUsize::MIN, &mut packet)?;
+            Some(packet)
+        };
+        std::iter::from_fn(next).collect()
     }
 }
 
-fn settings() -> ClientConfig {
+/// TLS that announces further transport parameters, given as they are on the wire.
+struct Announcing(QuicClientConfig, &'static [u8]);
+
+impl crypto::ClientConfig for Announcing {
+    fn start_session(
+        &self,
+        version: u32,
+        name: &str,
+        usual: &TransportParameters,
+    ) -> Result<Box<dyn crypto::Session>, ConnectError> {
+        let mut bytes = Vec::new();
+        usual.write(&mut bytes);
+        bytes.extend(self.1);
+        let all = TransportParameters::read(Side::Server, &mut &bytes[..]).unwrap();
+        self.0.start_session(version, name, &all)
+    }
+}
+
+fn settings(parameters: &'static [u8]) -> ClientConfig {
     /// What precedes an Ed25519 seed in PKCS #8.
     const PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
     let secret = PrivatePkcs8KeyDer::from([PREFIX, &[9; 32]].concat());
@@ -134,7 +133,8 @@ fn settings() -> ClientConfig {
     let mut transport = TransportConfig::default();
     transport.max_concurrent_multipath_paths(PATHS);
     transport.congestion_controller_factory(Arc::new(unlimited));
-    let mut settings = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).unwrap()));
+    let tls = Announcing(QuicClientConfig::try_from(tls).unwrap(), parameters);
+    let mut settings = ClientConfig::new(Arc::new(tls));
     settings.transport_config(Arc::new(transport));
     settings
 }

@@ -1,0 +1,68 @@
+//! Callers who need no ticket, each of whom once aborted its victim: see `vendor/README.md`.
+
+mod caller;
+
+use std::time::Duration;
+
+use patchswarm_net::Connection;
+
+use self::caller::{Caller, PATHS};
+use crate::peer::{Peer, config};
+
+/// The most ranges that noq acknowledges on one path.
+const GAPS: u64 = 64;
+/// A gap of this many packets takes two bytes to describe.
+const GAP_PACKETS: u64 = 70;
+
+/// Returns the victim's end of the attacker's link.
+async fn survive(parameters: &'static [u8], attack: fn(Caller)) -> Connection {
+    let mut victim = Peer::start(config(1)).await;
+    let address = victim.network.local_addr();
+    let attack = tokio::task::spawn_blocking(move || attack(Caller::dial(address, parameters)));
+    let link = victim.linked().await;
+    let connection = victim.network.connection(link).unwrap();
+    attack.await.unwrap();
+
+    Peer::start(config(2)).await.link(&mut victim).await;
+    // A goodbye acknowledges every path. A panic poisons the connection's lock, and shows here.
+    victim.network.shutdown().await;
+    connection
+}
+
+/// The caller is owed more acknowledgements than a packet holds.
+#[tokio::test]
+async fn gaps_on_many_paths_harm_nobody() {
+    let connection = survive(&[], |mut caller| {
+        let paths = caller.open_paths();
+        // From here on nothing is read, so the victim never learns that it may forget a gap.
+        for round in 0..(GAPS + 2) * GAP_PACKETS {
+            let pings = caller.pings(&paths);
+            if round % GAP_PACKETS == 0 {
+                pings.iter().for_each(|ping| caller.send(ping));
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        }
+    });
+    let pings = connection.await.stats().frame_rx.ping;
+    assert!(pings > u64::from(PATHS) * GAPS, "the attack fell short");
+}
+
+#[tokio::test]
+async fn a_retry_on_a_later_path_harms_nobody() {
+    /// The first byte of a Retry, the version, and the length of the id that follows.
+    const RETRY: [u8; 6] = [0xf0, 0, 0, 0, 1, 8];
+    let attack = |mut caller: Caller| {
+        let paths = caller.open_paths();
+        for ping in caller.pings(&paths) {
+            caller.send(&[&RETRY, &ping[1..9], &[0; 32]].concat());
+        }
+    };
+    survive(&[], attack).await;
+}
+
+#[tokio::test]
+async fn a_caller_that_acknowledges_slowly_harms_nobody() {
+    /// At most 16 s, and at least 10 s: far above any round trip.
+    const DELAYS: &[u8] = b"\x0b\x02\x7e\x80\xc0\0\0\0\xff\x04\xde\x1b\x04\x80\x98\x96\x80";
+    survive(DELAYS, |mut caller| _ = caller.open_paths()).await;
+}
