@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_runtime::files;
-use patchswarm_trust::{Block, Proof, Ticket};
+use patchswarm_trust::{Block, Identity, Proof, Ticket};
 
 use crate::harness::{Launch, MIB};
 
@@ -14,18 +14,22 @@ use crate::harness::{Launch, MIB};
 pub(crate) fn convict(launch: &Launch) -> (String, String) {
     let culprit = launch.succeed("identity --state cheat.state");
     let cheat = files::read_key(&launch.path("cheat.state/identity.key")).unwrap();
+    let path = keep_proof(launch, &cheat, "pub/origin-0.key.state");
+    (culprit, path)
+}
+
+fn keep_proof(launch: &Launch, cheat: &Identity, state: &str) -> String {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     let payload = vec![0; manifest.layout().block_len()].into();
-    let (block, claim) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), payload);
+    let (block, claim) = Block::sign(&manifest, cheat, 0, Coefficients::unit(0), payload);
     let admission = files::read_key(&launch.path("pub/admission.key")).unwrap();
     let claim = claim.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
     let conviction = Proof::build(&manifest, &claim, &block.payload, &launch.bytes).unwrap();
 
-    let folder = "pub/origin-0.key.state/evidence";
-    let path = format!("{folder}/{culprit}.{:.16}.proof", manifest.id());
-    fs::create_dir_all(launch.path(folder)).unwrap();
+    let path = format!("{state}/evidence/{}.{:.16}.proof", cheat.id(), manifest.id());
+    fs::create_dir_all(launch.path(state).join("evidence")).unwrap();
     launch.write(&path, conviction.proof().to_bytes());
-    (culprit, path)
+    path
 }
 
 #[test]
@@ -60,6 +64,36 @@ fn a_kept_proof_reaches_later_arrivals_and_survives_their_restart() {
     launch.write(proof, &launch.read(proof)[1..]);
     assert_eq!(launch.get("out", "--linger 1h").expect("progress")["expelled"], 0);
     assert!(!launch.has(proof));
+}
+
+/// So many come at once that the origin writes them off its loop, and names them before it has.
+#[test]
+fn an_origin_killed_in_a_mass_conviction_keeps_what_it_declared_and_learns_the_rest() {
+    const CULPRITS: usize = 1500;
+    let launch = Launch::new(MIB, "");
+    let options = launch.admit("witness");
+    for _ in 0..CULPRITS {
+        keep_proof(&launch, &Identity::generate(&mut rand::rng()), "witness.state");
+    }
+    let _witness = launch.seed("patch", &options);
+    let kept = || fs::read_dir(launch.path("pub/origin-0.key.state/evidence")).unwrap().count();
+
+    let mut declared = Vec::new();
+    for lifetime in [1, 30, 100] {
+        let mut origin = launch.origin();
+        (0..lifetime).for_each(|_| _ = origin.expect("expelled"));
+        origin.kill().end();
+        declared.extend(origin.seen.iter().filter_map(|it| Some(it["proof"].as_str()?.to_owned())));
+        assert!(kept() < CULPRITS, "the kill came too late to show anything");
+        let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+        for path in &declared {
+            Proof::from_bytes(&launch.read(path)).unwrap().verify(&manifest).unwrap();
+        }
+    }
+    let mut origin = launch.origin();
+    while origin.expect("progress")["expelled"] != CULPRITS {}
+    origin.terminate().expect_success();
+    assert_eq!(kept(), CULPRITS);
 }
 
 #[test]

@@ -190,6 +190,11 @@ impl Process {
         self
     }
 
+    pub(crate) fn kill(&mut self) -> &mut Self {
+        self.child.kill().unwrap();
+        self
+    }
+
     pub(crate) fn expect_success(&mut self) {
         let (code, errors) = self.end();
         assert_eq!(code, Some(0), "{errors}");
