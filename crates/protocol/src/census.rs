@@ -232,7 +232,7 @@ fn round_time(cx: &Context) -> Duration {
 
 /// For one survey. A player's 16, sent twice, hold up the slowest uplink for a tenth of a second.
 /// A seeder has room for more than are wanted, so that the origin notices when it asks too many.
-fn answers_max(role: Role) -> usize {
+pub(crate) fn answers_max(role: Role) -> usize {
     match role {
         Role::Player => 16,
         Role::Seeder => 512,

@@ -112,11 +112,13 @@ impl Book {
         let spare_seeders = cx.role == Role::Origin && !cx.manifest.terms().open;
         let count = if spare_seeders { ORIGIN_EVICTION_SAMPLE } else { EVICTION_SAMPLE };
         // Or a neighbour could invent addresses until a peer that was cut off had no true one left.
+        // One that has only called us is true as well, though it may take no calls.
         let is_origin = cx.role == Role::Origin;
-        let is_hearsay = |entry: &Entry| !is_origin && !entry.reachable;
+        let doubt =
+            |entry: &Entry| (!is_origin).then_some((!entry.reachable, entry.introducer != cx.id));
         let sample = self.entries.sample(&mut cx.rng, count);
         let worst = sample.max_by_key(|entry| {
-            (spare_seeders && !entry.contact.seeder, is_hearsay(entry), entry.tries)
+            (spare_seeders && !entry.contact.seeder, doubt(entry), entry.tries)
         });
         self.remove(&worst.map(|entry| entry.contact.peer).expect("a full book has entries"));
     }

@@ -4,6 +4,7 @@ mod admission;
 mod bars;
 mod book;
 mod dialling;
+mod guests;
 mod introductions;
 mod returns;
 mod rewiring;
@@ -20,6 +21,7 @@ use self::admission::credentials;
 use self::bars::Bars;
 use self::book::Book;
 use self::dialling::Dialler;
+use self::guests::Line;
 use self::returns::{Place, Returns};
 pub(crate) use self::rewiring::Needs;
 use self::sweep::Sweep;
@@ -38,6 +40,7 @@ pub(crate) struct Mesh {
     returns: Returns,
     dialler: Dialler,
     sweep: Sweep,
+    line: Line,
     ticket: Option<Ticket>,
     /// Links that were let in and have since ended, for the other parts to forget.
     pub(crate) departed: Vec<LinkId>,
@@ -66,6 +69,8 @@ struct Link {
     said_remote: bool,
     /// An origin's relay is its only path.
     relayed: bool,
+    /// It says that no origin answers it.
+    remote: bool,
     /// Goes with each of its blocks, since a proof needs it. Origins have none.
     ticket: Option<Arc<Ticket>>,
     /// Known once its ticket has been accepted.
@@ -106,6 +111,7 @@ impl Mesh {
             returns: Returns::default(),
             dialler: Dialler::new(cx),
             sweep: Sweep::default(),
+            line: Line::default(),
             ticket: settings.ticket.clone(),
             departed: Vec::new(),
             evictions: Allowance::default(),
@@ -197,6 +203,7 @@ impl Mesh {
             chosen: dialled,
             said_remote: self.is_remote(cx),
             relayed: false,
+            remote: false,
             ticket: None,
             role: None,
             whole: false,
@@ -233,6 +240,7 @@ impl Mesh {
         self.update(id, |link| {
             link.ticket = ticket.map(Arc::new);
             link.chosen &= !misnamed;
+            link.remote = hello.remote;
         });
         if !self.settle_duplicate(cx, id) {
             return None;
@@ -241,7 +249,8 @@ impl Mesh {
         let Link { address, dialled, .. } = self.links[&id];
         let place = address.direct.map(Place::of).filter(|_| role != Role::Origin);
         let room = !place.is_some_and(|place| self.is_haunted(cx, place))
-            && self.make_room(cx, id, role, hello.remote);
+            && (self.make_room(cx, id, role, hello.remote)
+                || (hello.remote && self.seat_guest(cx, id)));
         if role != Role::Origin {
             if !dialled && (cx.role == Role::Origin || !room) {
                 self.introduce(cx, id);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::dialling::LINKS_MIN;
+use super::guests::GUESTS_MAX;
 use super::{Link, Mesh};
 use crate::context::Context;
 use crate::transfer::TAKERS;
@@ -11,9 +12,6 @@ use crate::{LinkId, Role};
 
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 const SLACK: Duration = Duration::from_secs(2);
-
-/// Further places for peers that no origin answers. Others can look elsewhere when we are full.
-const GUESTS_MAX: usize = 16;
 
 /// What the node lacks, which decides how hard the mesh looks for new neighbours.
 #[derive(Clone, Copy)]

@@ -1,12 +1,12 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, KeyRelease, PeerId};
+use patchswarm_trust::{Block, ChainId, KeyRelease};
 
 use super::Node;
 use crate::freshness::Upstream;
 use crate::mesh::Neighbour;
 use crate::transfer::Sender;
-use crate::wire::{Hello, LIST_MAX, Message, StampReply, Status};
+use crate::wire::{Hello, Message, StampReply, Status};
 use crate::{Fault, LinkId};
 
 impl Node {
@@ -81,34 +81,9 @@ impl Node {
         }
     }
 
-    fn count_noise(&mut self, link: LinkId, message: &Message) {
-        let is_known = |peer: &&PeerId| self.is_shut_out(peer) || self.suspensions.is_named(peer);
-        let known = |names: &[PeerId]| names.iter().filter(is_known).count();
-        let (useless, repeated) = match message {
-            Message::Peers(_) if !self.mesh.expects_introduction(link) => (LIST_MAX, 0),
-            Message::AskProofs(names) if !names.iter().all(|it| self.ledger.contains(it)) => {
-                (LIST_MAX, 0)
-            }
-            // An origin's loop has no time to look each name up twice.
-            Message::Convicted(_) if self.authority.is_some() => return,
-            // In a mass conviction, true names reach a source faster than it can ask for proofs.
-            Message::Convicted(names)
-                if !self.cx.is_source() && self.ledger.is_swamped_by(link) =>
-            {
-                (names.len(), 0)
-            }
-            Message::Convicted(names) => (0, known(names)),
-            Message::Notice(notice) => (0, known(&notice.culprits)),
-            Message::Holding(signers) => (signers.len(), 0),
-            _ => return,
-        };
-        let known = self.shut_out_count() as usize;
-        self.noise.heard(&mut self.cx, link, useless);
-        self.noise.repeated(&mut self.cx, link, repeated, known);
-    }
-
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
+        self.noise.linked(&self.cx, link, neighbour);
         self.download.linked(&self.cx, link, neighbour);
         self.upload.linked(link, neighbour.peer);
         self.routes.linked(link, neighbour);

@@ -203,7 +203,7 @@ impl Node {
     }
 
     fn forget(&mut self, link: LinkId) {
-        self.noise.unlinked(link);
+        self.noise.unlinked(&self.cx, link);
         self.announcer.unlinked(link);
         self.download.unlinked(link, &mut self.inventory);
         self.upload.unlinked(link);
@@ -241,7 +241,11 @@ impl Machine for Node {
     }
 
     fn poll(&mut self) -> Option<Output> {
-        self.cx.outputs.pop_front()
+        let output = self.cx.outputs.pop_front()?;
+        if let Output::Send(link, message) = &output {
+            self.noise.sent(&self.cx, *link, message);
+        }
+        Some(output)
     }
 
     fn wake_at(&self) -> Time {

@@ -37,6 +37,12 @@ const STALL_MAX: (Duration, u32) = (Duration::from_secs(5), 64);
 /// Whatever a neighbour says and does, its turn comes round.
 const SHARE_MIN: f64 = 1.0 / 256.0;
 
+/// Once a neighbour has asked for so many blocks in vain, we stop counting on its next request.
+const IN_VAIN_MAX: u32 = FULL as u32;
+
+/// Far more peers than leave before their turn comes round.
+const DEPARTED_MAX: usize = 1024;
+
 pub(crate) struct Offers {
     takers: BTreeMap<LinkId, Taker>,
     pub(super) first_copy: FirstCopy,
@@ -50,6 +56,8 @@ pub(crate) struct Offers {
     usual_wait: Option<Duration>,
     /// The turn of the neighbour that was served last.
     turn: f64,
+    /// Turns that peers were waiting for when they left. Calling again is no way to the front.
+    departed: BTreeMap<PeerId, f64>,
 }
 
 struct Taker {
@@ -61,6 +69,8 @@ struct Taker {
     prompt: bool,
     /// The size of its last request.
     appetite: u32,
+    /// Blocks that it has asked for and not had, less those that it has had since.
+    in_vain: u32,
     /// When each block that has not left was asked for, oldest first.
     queued: VecDeque<Time>,
     /// The wait that it expects, and when it said so.
@@ -80,6 +90,7 @@ impl Taker {
             offers: VecDeque::new(),
             prompt: false,
             appetite: 1,
+            in_vain: 0,
             queued: VecDeque::new(),
             claim: None,
             share: 1.0,
@@ -115,15 +126,22 @@ impl Offers {
             accounts: Accounts::default(),
             usual_wait: None,
             turn: 0.0,
+            departed: BTreeMap::new(),
         }
     }
 
     pub(crate) fn linked(&mut self, link: LinkId, peer: PeerId) {
-        self.takers.insert(link, Taker::new(peer, self.turn));
+        let turn = self.departed.remove(&peer).map_or(self.turn, |turn| turn.max(self.turn));
+        self.takers.insert(link, Taker::new(peer, turn));
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
-        self.takers.remove(&link);
+        let Some(mut taker) = self.takers.remove(&link) else { return };
+        taker.served += taker.queued.len() as u32;
+        self.departed.retain(|_, turn| *turn > self.turn);
+        if self.departed.len() < DEPARTED_MAX {
+            self.departed.insert(taker.peer, taker.turn());
+        }
     }
 
     pub(crate) fn set_whole(&mut self, link: LinkId, whole: bool) {
@@ -178,16 +196,23 @@ impl Offers {
             self.accounts.took(cx.now, taker.peer);
         }
         taker.served += 1;
+        taker.in_vain = taker.in_vain.saturating_sub(1);
         if let Some(asked_at) = taker.queued.pop_front() {
             self.outflow.left(cx.now, asked_at);
         }
         self.meter.count(cx.now);
     }
 
+    /// Blocks that were asked for in vain use up a turn as others do. Anyone can ask for blocks that
+    /// cannot be made, and a few who did so for free would hold all our offers for ever.
     pub(super) fn fell_short(&mut self, link: LinkId, blocks: u8) {
-        self.takers.entry(link).and_modify(|taker| {
-            taker.queued.truncate(taker.queued.len().saturating_sub(blocks.into()));
-        });
+        let Some(taker) = self.takers.get_mut(&link) else { return };
+        taker.queued.truncate(taker.queued.len().saturating_sub(blocks.into()));
+        taker.served += u32::from(blocks);
+        taker.in_vain = (taker.in_vain + u32::from(blocks)).min(IN_VAIN_MAX * 2);
+        if taker.in_vain > IN_VAIN_MAX {
+            taker.appetite = taker.appetite.saturating_sub(blocks.into());
+        }
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
-use patchswarm_trust::{Manifest, TagPage};
+use patchswarm_trust::{Manifest, NONCE_STEPS_MAX, TagPage};
 use serde::Serialize;
 
 use super::Message;
@@ -100,6 +100,9 @@ impl Message {
                 list.len() <= LIST_MAX
             }
             Self::Notice(notice) => notice.culprits.len() <= LIST_MAX,
+            // An origin keeps thousands of these waiting for its workers.
+            Self::Proof(_) => self.encoded_len() <= HEADER_MAX,
+            Self::Stamp(reply) => reply.path.steps.len() <= NONCE_STEPS_MAX,
             Self::Warm(generations) => generations.len() <= WARM_MAX,
             Self::Have(ranks) => {
                 ranks.len() <= LIST_MAX

@@ -43,6 +43,13 @@ impl Couriers {
         self.0.entry(link).or_default().accusations.take(cx.now, HEARD_PER_INTERVAL, cx.interval)
     }
 
+    /// Whether [`Self::may_accuse`] would say so.
+    pub(crate) fn has_room(&self, cx: &Context, link: LinkId) -> bool {
+        self.0
+            .get(&link)
+            .is_none_or(|it| it.accusations.has(cx.now, HEARD_PER_INTERVAL, cx.interval))
+    }
+
     /// This neighbour has brought us true evidence.
     pub(crate) fn helped(&mut self, link: LinkId) {
         let courier = self.0.entry(link).or_default();
