@@ -37,8 +37,8 @@ impl Conduct {
         use AttackKind::*;
         match kind {
             Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed => Self::Injects,
-            Frame | Flood | TimeLie | Useless => Self::Pesters,
-            Withhold | Eclipse | TagPollution => Self::Stalls,
+            Frame | Flood | TimeLie | Useless | Nag => Self::Pesters,
+            Withhold | Eclipse | TagPollution | Squat => Self::Stalls,
         }
     }
 

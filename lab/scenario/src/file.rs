@@ -211,11 +211,15 @@ pub enum AttackKind {
     OnOff,
     /// Several attacks at once.
     Mixed,
+    /// Repeats what its neighbours know already.
+    Nag,
+    /// Holds places and offers, and uses none.
+    Squat,
 }
 
 impl AttackKind {
     /// Every attack.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::Corrupt,
         Self::WrongCoefficients,
         Self::StaleKey,
@@ -229,6 +233,8 @@ impl AttackKind {
         Self::TimeLie,
         Self::OnOff,
         Self::Mixed,
+        Self::Nag,
+        Self::Squat,
     ];
 }
 

@@ -6,8 +6,10 @@ mod false_suspect;
 mod flood;
 mod frame;
 mod inject;
+mod nag;
 mod on_off;
 mod spoil;
+mod squat;
 mod stale_key;
 mod tag_pollution;
 mod time_lie;
@@ -92,11 +94,11 @@ impl Tactics {
             kind => vec![(now, kind)],
         };
         let per_s = plot.per_s.map(|per_s| per_s / parts.len() as f64);
-        let crowds = parts.iter().any(|(_, kind)| matches!(kind, Flood | Eclipse));
+        let crowds = parts.iter().any(|(_, kind)| matches!(kind, Flood | Eclipse | Squat));
         Self {
             all: parts.iter().map(|&(at, kind)| (at, build(kind, at, per_s, stage))).collect(),
             // These go on downloading: for blocks to misquote, or to take others' bandwidth.
-            poses_as_seeder: !matches!(plot.kind, Frame | Flood | TimeLie),
+            poses_as_seeder: !matches!(plot.kind, Frame | Flood | TimeLie | Nag | Squat),
             links_max: if crowds { CROWD_LINKS_MAX } else { LINKS_MAX },
         }
     }
@@ -150,6 +152,8 @@ fn build(kind: AttackKind, start: Time, per_s: Option<f64>, stage: &mut Stage) -
         AttackKind::Eclipse => Box::new(eclipse::Eclipse::new(pace)),
         AttackKind::TimeLie => Box::new(time_lie::TimeLie::new(pace)),
         AttackKind::OnOff => Box::new(on_off::OnOff::new(pace, stage)),
+        AttackKind::Nag => Box::new(nag::Nag::new(unclocked)),
+        AttackKind::Squat => Box::new(squat::Squat::new(pace)),
         AttackKind::Mixed => unreachable!("`mixed` is taken apart first"),
     }
 }

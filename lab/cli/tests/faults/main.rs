@@ -36,6 +36,7 @@ macro_rules! scenarios {
 scenarios! {
     injectors: ["/blocks/failed_mac", "/blocks/sent_partial"],
     saboteurs: ["/attacks/flood/faults/flood", "/attacks/frame/faults/false_relay"],
+    pests: ["/attacks/nag/faults/flood"],
     bad_disks: ["/blocks/generations_damaged"],
     bad_origins: ["/blocks/generations_damaged", "/blocks/passed_mac"],
     wrong_clocks: ["/clocks/refusals"],

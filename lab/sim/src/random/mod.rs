@@ -82,7 +82,7 @@ fn rounded(value: f64) -> f64 {
 mod tests {
     use std::collections::BTreeSet;
 
-    use patchswarm_scenario::{AttackKind, Role};
+    use patchswarm_scenario::Role;
 
     use super::*;
 
@@ -106,7 +106,7 @@ mod tests {
             attacks.extend(drawn.groups.iter().filter_map(|group| group.attack));
             depth = depth.max(hops_from_origins(&Plan::draw(&drawn)));
         }
-        assert_eq!((strikes.len(), attacks.len()), (10 * 3, AttackKind::ALL.len()));
+        assert_eq!((strikes.len(), attacks.len()), (10 * 3, swarm::DRAWN_ATTACKS.len()));
         assert!(depth >= 4);
     }
 

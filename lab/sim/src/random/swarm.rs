@@ -6,6 +6,10 @@ use patchswarm_scenario::{
 
 use super::{Dice, HORIZON_S, faults, rounded};
 
+/// Drawing from more attacks would change the launch of every seed, and with it every figure and
+/// every failure that the journal names. Later ones have scenarios of their own.
+pub(super) const DRAWN_ATTACKS: &[AttackKind] = AttackKind::ALL.split_at(13).0;
+
 const SITES: [&str; 3] = ["main", "east", "west"];
 /// Patches this small have blocks of 16 KiB, and so generations of this size.
 const GENERATION_BYTES: usize = 512 << 10;
@@ -152,7 +156,7 @@ impl Swarm<'_> {
     fn arm(&mut self) {
         let dice = &mut self.dice;
         let Some(group) = self.scenario.groups.last_mut() else { return };
-        group.attack = Some(dice.pick(&AttackKind::ALL));
+        group.attack = Some(dice.pick(DRAWN_ATTACKS));
         group.attack_from_s = dice.chance(0.6).then(|| dice.between(0.0..self.busy_s));
         group.attack_per_s = dice.chance(0.5).then(|| dice.skewed(0.1..20.0));
     }
