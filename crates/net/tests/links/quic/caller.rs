@@ -89,8 +89,9 @@ impl Caller {
     fn packets(&mut self) -> Vec<Vec<u8>> {
         let next = || {
             let mut packet = Vec::new();
-            self.connection.poll_transmit(Instant::now(), NonZeroUsize::MIN, &mut packet)?;
-            Some(packet)
+            let sent =
+                self.connection.poll_transmit(Instant::now(), NonZeroUsize::MIN, &mut packet);
+            sent.map(|_| packet)
         };
         std::iter::from_fn(next).collect()
     }
