@@ -66,8 +66,6 @@ struct Timers {
     /// When neighbours last had our status, and when they next get it.
     status_sent: Time,
     status: Time,
-    /// When they last heard what wait we expect.
-    wait_sent: Time,
     /// When we next look for pages to fetch.
     pages: Time,
     /// When a stamp last came, or we started.
@@ -112,14 +110,7 @@ impl Node {
             relay: None,
             started_at: now,
             waited_before: settings.waited,
-            timers: Timers {
-                tick: now,
-                status_sent: now,
-                status: now,
-                wait_sent: now,
-                pages: now,
-                stamped: now,
-            },
+            timers: Timers { tick: now, status_sent: now, status: now, pages: now, stamped: now },
             said_distance: None,
             cx,
         }

@@ -17,10 +17,6 @@ const TICK: Duration = Duration::from_millis(50);
 /// Time for a key's checks to finish, so that the status shares a packet with what they release.
 const STATUS_DELAY: Duration = Duration::from_millis(40);
 
-/// Senders that hear of our wait only once a long interval overshoot. It is repeated after this
-/// long, or after a quarter of a MiB on the uplink if that takes longer, so that it costs little.
-const WAIT_PAUSE: Duration = Duration::from_millis(1200);
-
 impl Node {
     pub(super) fn advance(&mut self) {
         if self.cx.now >= self.timers.tick {
@@ -90,7 +86,7 @@ impl Node {
             self.hasten_status(self.cx.interval / 4);
         }
         self.dial();
-        self.repeat_expected_wait();
+        self.download.expected_wait_ms = self.expected_wait_ms();
         self.cases.announce(&mut self.cx, self.mesh.neighbours());
         self.send_cases();
         self.exchange_notices();
@@ -182,16 +178,6 @@ impl Node {
         self.timers.status = self.timers.status.min(self.timers.status_sent + gap);
     }
 
-    fn repeat_expected_wait(&mut self) {
-        let pause = self.cx.now - self.timers.wait_sent;
-        let is_cheap = self.upload.offers.blocks_in(pause * 4) >= self.cx.blocks_in_mib(1);
-        if self.is_downloading() && pause >= WAIT_PAUSE && is_cheap {
-            self.timers.wait_sent = self.cx.now;
-            let ms = self.expected_wait_ms();
-            self.mesh.neighbours().for_each(|link| self.cx.send(link, Message::ExpectedWait(ms)));
-        }
-    }
-
     fn expected_wait_ms(&self) -> u32 {
         let waited = self.waited_before + (self.cx.now - self.started_at);
         let wait = self.download.expected_wait(&self.cx, waited, &self.inventory);
@@ -199,7 +185,6 @@ impl Node {
     }
 
     fn send_status(&mut self) {
-        self.timers.wait_sent = self.cx.now;
         let status = self.status();
         self.said_distance = status.distance;
         let cx = &mut self.cx;

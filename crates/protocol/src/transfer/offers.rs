@@ -34,6 +34,10 @@ pub(super) const OFFERS_MAX: usize = 4;
 /// many blocks on our uplink, only pins our memory.
 const STALL_MAX: (Duration, u32) = (Duration::from_secs(5), 64);
 
+/// An offer to a neighbour that let its last one stand is counted on for this much. A slow uplink
+/// has only a block or two ahead, and would run dry waiting for an answer that does not come.
+const TARDY_ODDS: f64 = 0.25;
+
 /// Whatever a neighbour says and does, its turn comes round.
 const SHARE_MIN: f64 = 1.0 / 256.0;
 
@@ -65,8 +69,8 @@ struct Taker {
     whole: bool,
     /// The size and time of each offer that it has not taken up, oldest first.
     offers: VecDeque<(u8, Time)>,
-    /// It took up its last offer at once. One whose downlink is full lets offers stand instead.
-    prompt: bool,
+    /// Whether it took up its last offer at once. One whose downlink is full lets offers stand.
+    prompt: Option<bool>,
     /// The size of its last request.
     appetite: u32,
     /// Blocks that it has asked for and not had, less those that it has had since.
@@ -88,7 +92,7 @@ impl Taker {
             peer,
             whole: false,
             offers: VecDeque::new(),
-            prompt: false,
+            prompt: None,
             appetite: 1,
             in_vain: 0,
             queued: VecDeque::new(),
@@ -107,6 +111,12 @@ impl Taker {
 
     fn expected_wait(&self, now: Time) -> Option<Duration> {
         self.claim.map(|(wait, at)| wait + (now - at).mul_f64(lag::DRIFT))
+    }
+
+    /// The blocks that a fresh offer of a `batch` is likely to bring a request for.
+    fn likely_request(&self, batch: u32) -> f64 {
+        let odds = if self.prompt == Some(false) { TARDY_ODDS } else { 1.0 };
+        f64::from(self.appetite.min(batch)) * odds
     }
 
     fn has_waited(&self, now: Time, span: Duration) -> bool {
@@ -180,8 +190,7 @@ impl Offers {
         let Some((_, at)) = taker.offers.pop_front().filter(|&(size, _)| blocks <= size) else {
             return false;
         };
-        taker.prompt = cx.now - at < horizon + BATCH.0;
-        if taker.prompt {
+        if *taker.prompt.insert(cx.now - at < horizon + BATCH.0) {
             self.round_trip = (self.round_trip * 15 + (cx.now - at)) / 16;
         }
         taker.appetite = blocks.into();
@@ -248,13 +257,15 @@ impl Offers {
         let (now, horizon) = (cx.now, self.horizon());
         let is_fresh = |&&(_, at): &&(u8, Time)| now - at < horizon;
         let load = |taker: &Taker| {
-            taker.queued.len() as u32
-                + taker.offers.iter().filter(is_fresh).count() as u32 * taker.appetite.min(batch)
+            let fresh = taker.offers.iter().filter(is_fresh).count();
+            taker.queued.len() as f64 + fresh as f64 * taker.likely_request(batch)
         };
         let due = (BACKLOG + self.round_trip + self.meter.block_time()) * 2;
         let is_moving = |taker: &Taker| !taker.whole && !taker.has_waited(now, due);
         let may_hold_another = |taker: &Taker| match taker.offers.front() {
-            Some(oldest) => taker.prompt && is_fresh(&oldest) && taker.offers.len() < OFFERS_MAX,
+            Some(oldest) => {
+                taker.prompt == Some(true) && is_fresh(&oldest) && taker.offers.len() < OFFERS_MAX
+            }
             None => true,
         };
 
@@ -264,10 +275,10 @@ impl Offers {
         };
         let in_line = self.takers.values().filter(in_line);
         let oldest = in_line.clone().filter_map(|taker| taker.queued.front().copied()).min();
-        let mut promised: u32 = in_line.map(load).sum();
+        let mut promised: f64 = in_line.map(load).sum();
         let backlog = backlog + batch * oldest.map_or(0, |at| self.outflow.trials(now, at, due));
-        while promised < backlog {
-            let order = |taker: &Taker| (taker.offers.len(), load(taker) > batch);
+        while promised < f64::from(backlog) {
+            let order = |taker: &Taker| (taker.offers.len(), load(taker) > f64::from(batch));
             let waiting = self
                 .takers
                 .iter_mut()
@@ -287,7 +298,7 @@ impl Offers {
                 self.turn = self.turn.max(turn(link, taker));
             }
             taker.offers.push_back((batch as u8, now));
-            promised += taker.appetite.min(batch);
+            promised += taker.likely_request(batch);
             if let Some((generation, blocks)) = self.first_copy.next() {
                 cx.send(link, Message::Unsent(generation, blocks));
             }

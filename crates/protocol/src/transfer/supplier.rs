@@ -42,6 +42,8 @@ pub(super) struct Supplier {
     /// Grows with every useless block and unfounded refusal, and wears off with good blocks.
     pub(super) demerits: u32,
     pub(super) rest_until: Time,
+    /// When a request last told it what wait we expect.
+    pub(super) told_at: Option<Time>,
 }
 
 /// Blocks that were asked for and have been neither sent nor refused.
@@ -79,6 +81,7 @@ impl Supplier {
             stalls: 0,
             demerits: 0,
             rest_until: now,
+            told_at: None,
         }
     }
 

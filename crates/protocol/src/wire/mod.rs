@@ -96,7 +96,7 @@ pub enum Message {
     /// The sender has suspects against these signers in hand, and needs no others.
     Holding(Vec<PeerId>),
 
-    /// A newer [`Status::expected_wait_ms`], when statuses are far apart.
+    /// Ahead of a request: a newer [`Status::expected_wait_ms`].
     ExpectedWait(u32),
 }
 

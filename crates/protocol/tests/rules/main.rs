@@ -16,6 +16,7 @@ mod late_uplink;
 mod limits;
 mod loaded_origin;
 mod noise;
+mod offers;
 mod only_proofs_expel;
 mod relays;
 mod rig;

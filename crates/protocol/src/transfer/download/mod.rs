@@ -39,6 +39,8 @@ pub(crate) struct Download {
     /// When a block last came, or we began to need one.
     pub(crate) fed_at: Time,
     cheated_at: Option<Time>,
+    /// What we tell the senders that we ask.
+    pub(crate) expected_wait_ms: u32,
 }
 
 impl Download {
@@ -52,6 +54,7 @@ impl Download {
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,
             cheated_at: None,
+            expected_wait_ms: 0,
         }
     }
 

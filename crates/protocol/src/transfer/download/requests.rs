@@ -17,6 +17,10 @@ const BUDGET_MIB: usize = 32;
 /// While bad blocks are coming, an offer that has stood for this many intervals goes first.
 const NEGLECT_INTERVALS: u32 = 8;
 
+/// Senders that hear of our wait only with each status overshoot, so it goes with a request this
+/// often. There it needs no packet of its own, and reaches just those who are serving us.
+const WAIT_PAUSE: Duration = Duration::from_millis(400);
+
 impl Download {
     /// A neighbour's block has failed its check.
     pub(crate) fn cheated(&mut self, cx: &Context) {
@@ -117,6 +121,10 @@ impl Download {
             recoded,
             abandoned: false,
         });
+        if supplier.told_at.is_none_or(|at| cx.now - at >= WAIT_PAUSE) {
+            supplier.told_at = Some(cx.now);
+            cx.send(link, Message::ExpectedWait(self.expected_wait_ms));
+        }
         cx.send(link, Message::Request(Request { generation, blocks, gaps }));
     }
 }
