@@ -31,6 +31,7 @@ impl Caller {
             down_limit: None,
             frame_max: LANES.map(|lane| lane.frame_max(&stage.manifest)),
             links_max: 8,
+            fills_wide_links: false,
             relays: Vec::new(),
             serve_relay: None,
         })

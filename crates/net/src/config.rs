@@ -21,6 +21,9 @@ pub struct Config {
     /// The most links at once, handshakes included. An eighth is kept for our own dials, so that
     /// strangers cannot take every place.
     pub links_max: usize,
+    /// Whether a link may have 8 MiB unacknowledged, and not 1 MiB, if its other end has room. Any
+    /// neighbour can then pin that much memory, so this is for servers.
+    pub fills_wide_links: bool,
     /// The origins' `HOST:PORT`. [`Address::relay`] is an index into this list.
     pub relays: Vec<String>,
     /// Makes this peer a relay for those behind NAT.

@@ -20,12 +20,9 @@ use crate::{
     wire::{DATAGRAM_MAX, STREAMS},
 };
 
-/// Unread bytes that a neighbour may leave in one lane. It also caps a link's speed, at 84 Mbit/s
-/// for a round trip of 100 ms; a swarm gets more from several links.
-const LANE_WINDOW: u32 = 1 << 20;
-/// Unread bytes in a whole link. The margin keeps a full Bulk lane from blocking Control.
-pub(crate) const LINK_WINDOW: u32 = LANE_WINDOW + (128 << 10);
-/// The same until a link's first whole frame. Anyone can open a hundred links, and each
+/// A link's window is its lanes' and this margin, which keeps a full Bulk lane from blocking Control.
+const CONTROL_MARGIN: u32 = 128 << 10;
+/// Its window until its first whole frame. Anyone can open a hundred links, and each
 /// fills its window while it is being turned away.
 const STRANGER_WINDOW: u32 = 64 << 10;
 /// iroh pings an idle link every 5 s, so this allows for two lost pings.
@@ -38,6 +35,29 @@ pub(crate) const RTT_INITIAL: Duration = Duration::from_millis(150);
 /// After falling back to small packets, how soon to look for the path's real limit.
 const MTU_RETRY: Duration = Duration::from_secs(3);
 
+/// How many unread bytes a neighbour may leave with us, which is also the most that it can send in
+/// a round trip.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Width {
+    /// 84 Mbit/s over 100 ms. A swarm gets more from several links.
+    Usual,
+    /// Eight times that, for a peer that has only a few fast sources, far away.
+    Wide,
+}
+
+impl Width {
+    const fn lane_window(self) -> u32 {
+        match self {
+            Self::Usual => 1 << 20,
+            Self::Wide => 8 << 20,
+        }
+    }
+
+    pub(crate) const fn link_window(self) -> u32 {
+        self.lane_window() + CONTROL_MARGIN
+    }
+}
+
 pub(crate) async fn bind(config: &Config, meter: Arc<Meter>) -> Result<Endpoint, BindError> {
     let failed = |reason: String| BindError::Listen { address: config.listen, reason };
     // One plain request to each relay finds the nearest.
@@ -47,7 +67,7 @@ pub(crate) async fn bind(config: &Config, meter: Arc<Meter>) -> Result<Endpoint,
         .secret_key(SecretKey::from_bytes(&config.secret))
         .crypto_provider(Arc::new(ciphers()))
         .alpns(vec![config.alpn.clone()])
-        .transport_config(transport(config, meter))
+        .transport_config(transport(config, meter, Width::Usual))
         .dns_resolver(DnsResolver::custom(SystemResolver))
         // No relay is joined until one is needed.
         .relay_mode(RelayMode::Custom(RelayMap::empty()))
@@ -75,20 +95,21 @@ fn ciphers() -> CryptoProvider {
     }
 }
 
-fn transport(config: &Config, meter: Arc<Meter>) -> QuicTransportConfig {
+pub(crate) fn transport(config: &Config, meter: Arc<Meter>, width: Width) -> QuicTransportConfig {
     // IPv6 headers are 20 bytes longer.
     let mtu = DATAGRAM_MAX as u16 - if config.listen.is_ipv6() { 20 } else { 0 };
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(mtu).black_hole_cooldown(MTU_RETRY);
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(VarInt::from_u32(PACKETS_PER_ACK - 1));
+    let sent = if config.fills_wide_links { Width::Wide } else { Width::Usual };
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(STREAMS as u32))
         .datagram_receive_buffer_size(None)
-        .stream_receive_window(VarInt::from_u32(LANE_WINDOW))
+        .stream_receive_window(VarInt::from_u32(width.lane_window()))
         .receive_window(VarInt::from_u32(STRANGER_WINDOW))
-        .send_window(LINK_WINDOW.into())
+        .send_window(sent.link_window().into())
         .max_idle_timeout(IDLE_MAX.try_into().ok())
         .initial_rtt(RTT_INITIAL)
         // Searching upwards would cost several full packets a link. Narrower paths fall back.

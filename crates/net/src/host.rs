@@ -17,6 +17,10 @@ use crate::{
 /// slow uplink's buffer, and most would fail.
 const DIALS_AT_ONCE: usize = 3;
 
+/// Links with a [wide](crate::endpoint::Width::Wide) window, each of which can pin 7 MiB more. They
+/// go to the first dials, which are to origins and seeders, and never to a caller.
+const WIDE_LINKS: usize = 3;
+
 /// A dial that falls further behind than this merely goes on.
 const ANSWERS_KEPT: usize = 32;
 
@@ -31,6 +35,8 @@ pub(crate) struct Host {
     pub(crate) places: Arc<Semaphore>,
     /// One permit for each dial that has just begun.
     pub(crate) dialling: Semaphore,
+    /// One permit for each link that we dialled with a wide window.
+    pub(crate) wide_links: Semaphore,
     /// Names each peer that a dial has got through to.
     pub(crate) answered: broadcast::Sender<[u8; 32]>,
     pub(crate) next_link: AtomicU64,
@@ -51,6 +57,7 @@ impl Host {
             endpoint,
             places: Arc::new(Semaphore::new(config.links_max)),
             dialling: Semaphore::new(DIALS_AT_ONCE),
+            wide_links: Semaphore::new(WIDE_LINKS),
             answered: broadcast::Sender::new(ANSWERS_KEPT),
             next_link: AtomicU64::new(0),
             pacer: Mutex::new(Pacer::new(meter.clone(), reporter.clone(), Instant::now())),

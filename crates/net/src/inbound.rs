@@ -15,7 +15,7 @@ use tokio::{
 
 use crate::{
     Event, Lane,
-    endpoint::LINK_WINDOW,
+    endpoint::Width,
     host::Host,
     nap, nat,
     wire::{Header, Reassembly, STREAMS},
@@ -38,12 +38,12 @@ enum End {
 }
 
 /// Returns once the connection is closed and every frame that arrived whole has been reported.
-pub(crate) async fn read_link(host: &Host, link: u64, connection: &Connection) {
+pub(crate) async fn read_link(host: &Host, link: u64, connection: &Connection, width: Width) {
     let taken = [const { AtomicBool::new(false) }; STREAMS];
     let has_spoken = AtomicBool::new(false);
     let read_one = async || {
         if let Err(End::Misuse(reason)) =
-            read_stream(host, link, connection, &taken, &has_spoken).await
+            read_stream(host, link, connection, width, &taken, &has_spoken).await
         {
             tracing::debug!(link, reason, "closing a misused link");
             connection.close(1u32.into(), reason.as_bytes());
@@ -59,6 +59,7 @@ async fn read_stream(
     host: &Host,
     link: u64,
     connection: &Connection,
+    width: Width,
     taken: &[AtomicBool; STREAMS],
     has_spoken: &AtomicBool,
 ) -> Result<(), End> {
@@ -76,7 +77,7 @@ async fn read_stream(
     loop {
         if let Some(frame) = reader.frame().await? {
             if !has_spoken.swap(true, Ordering::Relaxed) {
-                connection.set_receive_window(LINK_WINDOW.into());
+                connection.set_receive_window(width.link_window().into());
             }
             host.reporter.report_frame(link, lane, frame).await;
         }

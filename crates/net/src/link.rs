@@ -12,14 +12,20 @@ use std::{
 use futures_util::StreamExt;
 use iroh::{
     EndpointAddr, PublicKey, TransportAddr,
-    endpoint::{Connection, Incoming},
+    endpoint::{ConnectOptions, Connection, Incoming},
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 
-use crate::{Address, Event, host::Host, inbound, nat, outbox::Outbox};
+use crate::{
+    Address, Event,
+    endpoint::{self, Width},
+    host::Host,
+    inbound, nat,
+    outbox::Outbox,
+};
 
 /// Time for three tries at a handshake. There are always other peers to dial.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
@@ -38,6 +44,8 @@ pub(crate) const FLUSH_MAX: Duration = Duration::from_millis(500);
 const RELAYED_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) async fn dial(host: Arc<Host>, peer: [u8; 32], address: Address) {
+    let wide = host.wide_links.try_acquire();
+    let width = if wide.is_ok() { Width::Wide } else { Width::Usual };
     let connected = async {
         let place = host.places.clone().try_acquire_owned().ok()?;
         let id = PublicKey::from_bytes(&peer).ok()?;
@@ -48,15 +56,14 @@ pub(crate) async fn dial(host: Arc<Host>, peer: [u8; 32], address: Address) {
         timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(&host)).await.ok()?;
         let turn_max =
             (host.pacer().handshake_time() * DIAL_TURN_HANDSHAKES).min(DIAL_WAIT_MAX / 2);
-        let mut connecting =
-            pin!(timeout(HANDSHAKE_MAX, host.endpoint.connect(target, &host.config.alpn)));
+        let mut connecting = pin!(timeout(HANDSHAKE_MAX, connect(&host, target, width)));
         let prompt = timeout(turn_max, &mut connecting).await;
         drop(turn);
         let outcome = match prompt {
             Ok(outcome) => outcome,
             Err(_) => connecting.await,
         };
-        Some((outcome.ok()?.ok()?, place))
+        Some((outcome.ok()??, place))
     };
     // A peer that is cut off dials again and again. When the path returns, all those dials would
     // get through together and fill its uplink with handshakes, so the first ends the rest.
@@ -70,10 +77,16 @@ pub(crate) async fn dial(host: Arc<Host>, peer: [u8; 32], address: Address) {
     match connected {
         Some((connection, place)) => {
             host.answered.send(peer).ok();
-            run(&host, connection, place).await;
+            run(&host, connection, width, place).await;
         }
         None => host.reporter.report(Event::DialFailed { peer }),
     }
+}
+
+async fn connect(host: &Host, target: EndpointAddr, width: Width) -> Option<Connection> {
+    let transport = endpoint::transport(&host.config, host.meter.clone(), width);
+    let options = ConnectOptions::new().with_transport_config(transport);
+    host.endpoint.connect_with_opts(target, &host.config.alpn, options).await.ok()?.await.ok()
 }
 
 async fn room_for_handshake(host: &Host) {
@@ -143,7 +156,7 @@ pub(crate) async fn listen(host: Arc<Host>) {
                 if host.config.serve_relay.is_some() {
                     timeout(FLUSH_MAX, nat::send_sighting(&connection)).await.ok();
                 }
-                run(&host, connection, place).await;
+                run(&host, connection, Width::Usual, place).await;
             }
         });
     }
@@ -163,7 +176,7 @@ async fn handshake(incoming: Incoming) -> Option<Connection> {
     timeout(HANDSHAKE_MAX, incoming.accept().ok()?).await.ok()?.ok()
 }
 
-async fn run(host: &Host, connection: Connection, place: OwnedSemaphorePermit) {
+async fn run(host: &Host, connection: Connection, width: Width, place: OwnedSemaphorePermit) {
     let link = host.next_link.fetch_add(1, Ordering::Relaxed);
     let closing = host.pacer().add(link, Outbox::new(connection.clone()));
     host.reporter.report(Event::Linked {
@@ -173,7 +186,7 @@ async fn run(host: &Host, connection: Connection, place: OwnedSemaphorePermit) {
         dialled: connection.side().is_client(),
     });
     tokio::select! {
-        () = inbound::read_link(host, link, &connection) => host.pacer().close(link),
+        () = inbound::read_link(host, link, &connection, width) => host.pacer().close(link),
         never = report_relaying(host, link, &connection) => match never {},
         Ok(mut outbox) = closing => {
             let header = host.pacer().bare_header(Instant::now());

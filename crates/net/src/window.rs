@@ -12,7 +12,7 @@ use std::{
 use iroh::endpoint::{Controller, ControllerFactory, ControllerMetrics, RttEstimator};
 
 use crate::{
-    endpoint::RTT_INITIAL,
+    endpoint::{RTT_INITIAL, Width},
     meter::Meter,
     wire::{DATAGRAM_MAX, PACKET_HEADERS},
 };
@@ -23,7 +23,7 @@ const PACKET: u64 = DATAGRAM_MAX as u64;
 const WINDOW_INITIAL: u64 = 64 * PACKET;
 const WINDOW_MIN: u64 = 4 * PACKET;
 /// More than flow control ever lets us send.
-const WINDOW_MAX: u64 = 4 << 20;
+const WINDOW_MAX: u64 = 2 * Width::Wide.link_window() as u64;
 /// With this much queue on the round trip, a larger window would only add to it, and a loss is
 /// taken for overflow. It is above what the two ends' pacers and request windows aim for.
 const QUEUE_FULL: Duration = Duration::from_millis(70);

@@ -164,6 +164,7 @@ impl Tools {
             down_limit: None,
             frame_max: self.frame_max,
             links_max: CALLS_PER_KEY,
+            fills_wide_links: false,
             relays: Vec::new(),
             serve_relay: None,
         })

@@ -9,3 +9,4 @@ mod nat;
 mod ordinary;
 mod peer;
 mod quic;
+mod wide;

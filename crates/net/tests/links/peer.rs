@@ -23,6 +23,7 @@ pub(crate) fn config(key: u8) -> Config {
         down_limit: None,
         frame_max: FRAME_MAX,
         links_max: 16,
+        fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
     }

@@ -74,6 +74,7 @@ impl Links {
             down_limit: options.limits.down,
             frame_max: LANES.map(|lane| lane.frame_max(&manifest)),
             links_max: settings.role.links_max() * LINKS_PER_NEIGHBOUR,
+            fills_wide_links: settings.role != Role::Player,
             relays: origins.iter().map(|origin| origin.address.clone()).collect(),
             serve_relay: barred_from_relay
                 .clone()

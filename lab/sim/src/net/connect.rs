@@ -2,7 +2,7 @@
 
 use patchswarm_protocol::wire::Address;
 use patchswarm_protocol::{Input, LinkId};
-use patchswarm_scenario::PeerIndex;
+use patchswarm_scenario::{PeerIndex, Role};
 use patchswarm_trust::PeerId;
 
 use super::link::{Link, State};
@@ -13,6 +13,7 @@ use crate::time::{MILLISECOND, Nanos, SECOND};
 
 pub(super) const HANDSHAKE_MAX: Nanos = 3 * SECOND;
 const DIALS_AT_ONCE: usize = 3;
+const WIDE_LINKS: usize = 3;
 /// An unanswered dial gives up its turn once the uplink could have carried this much.
 const DIAL_TURN_BYTES: usize = 24_000;
 /// After this a dial starts out of turn.
@@ -90,9 +91,11 @@ impl Net {
         let Some((host, relay, detour)) = self.route(&peer, address, now) else {
             return self.agenda.add(now + HANDSHAKE_MAX, Due::DialFailure(peer));
         };
-        let link = Link { relayed: relay.is_some(), ..Link::new(State::Calling, peer, host, now) };
+        let wide = self.links.values().filter(|link| link.wide).count() < WIDE_LINKS;
+        let link =
+            Link { relayed: relay.is_some(), wide, ..Link::new(State::Calling, peer, host, now) };
         self.begin_handshake(id, link, now);
-        let call = Call { caller: self.identity, callee: peer, callers_link: id, relay };
+        let call = Call { caller: self.identity, callee: peer, callers_link: id, relay, wide };
         self.transmit(host, Body::Call(Box::new(call)), CALL_LEN, detour, now);
     }
 
@@ -138,11 +141,14 @@ impl Net {
     }
 
     fn answer(&mut self, from: PeerIndex, call: &Call, now: Nanos) {
-        let link = Link {
+        let mut link = Link {
             remote: call.callers_link,
             relayed: call.relay.is_some(),
             ..Link::new(State::Answering, call.caller, from, now)
         };
+        if call.wide && self.map.plan.peers[self.host].role != Role::Player {
+            link.window.widen();
+        }
         let id = self.new_link_id();
         self.begin_handshake(id, link, now);
         self.signal(id, Signal::Answer(id), ANSWER_LEN, now);

@@ -11,7 +11,7 @@ use super::connect::HANDSHAKE_MAX;
 use super::line::Line;
 use super::link::State;
 use super::packet::{Body, Chunk, Frame, HEADERS_LEN, PACKET_LEN, PAYLOAD_MAX, Packet, Signal};
-use super::{Due, Net, window};
+use super::{Due, Net};
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// An acknowledgement goes after this many packets, or [`ACK_DELAY`] after the first of them.
@@ -117,7 +117,7 @@ impl Net {
                 link.window.on_lost(&chunk, now);
                 link.outgoing[chunk.lane as usize].push_lost(chunk);
             }
-            Signal::Deaf => link.bulk_room = link.bulk_room.or(Some(window::MAX)),
+            Signal::Deaf => link.bulk_room = link.bulk_room.or(Some(link.window.max)),
             Signal::Ping => self.signal(id, Signal::Empty, HEADERS_LEN, now),
             Signal::Reset => self.forget(id),
             Signal::Answer(_) | Signal::Confirm | Signal::Empty => {}

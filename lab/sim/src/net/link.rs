@@ -29,6 +29,8 @@ pub(super) struct Link {
     pub(super) remote: LinkId,
     /// Whether the handshake went through a relay, which hides the addresses.
     pub(super) relayed: bool,
+    /// Whether it has one of our wide windows.
+    pub(super) wide: bool,
     /// When a packet last came, or the handshake began.
     pub(super) heard: Nanos,
     pub(super) outgoing: [Outgoing; 3],
@@ -49,6 +51,7 @@ impl Link {
             host,
             remote: LinkId(0),
             relayed: false,
+            wide: false,
             heard: now,
             outgoing: Default::default(),
             incoming: Default::default(),

@@ -48,6 +48,8 @@ pub(super) struct Call {
     pub(super) callers_link: LinkId,
     /// The origin whose relay carries it, if any.
     pub(super) relay: Option<u8>,
+    /// Whether the caller has a wide window for this link.
+    pub(super) wide: bool,
 }
 
 pub(super) enum Signal {

@@ -169,17 +169,27 @@ fn closing_delivers_the_control_lane_only() {
     assert_eq!((bench.received(1).0, bench.closed()), (vec![7], 2));
 }
 
-#[test]
-fn a_link_that_reads_nothing_takes_a_mebibyte_and_is_closed() {
+/// How many blocks leave the origin for a player that reads none, before the link is closed.
+fn taken_unread(caller: PeerIndex, callee: PeerIndex) -> usize {
     let mut bench = Bench::new(100.0, "");
-    let link = bench.dial(1, 0, None).unwrap();
+    bench.dial(caller, callee, None).unwrap();
+    let link = bench.nets[1].last_link;
     bench.nets[1].stop_reading(link, bench.now);
     bench.run_for(SECOND);
-    bench.send(bench.nets[0].last_link, Lane::Bulk, BLOCK_LEN, 0..40);
-    bench.run_for(20 * SECOND);
-    let left = bench.inputs.iter().filter(|(.., input)| matches!(input, Input::BlockLeft(_)));
-    assert!((15..=16).contains(&left.count()));
+    bench.send(bench.nets[0].last_link, Lane::Bulk, BLOCK_LEN, 0..200);
+    bench.run_for(if caller == 0 { 20 } else { 27 } * SECOND);
     assert_eq!((bench.received(1).0.len(), bench.closed()), (0, 2));
+    bench.inputs.iter().filter(|(.., input)| matches!(input, Input::BlockLeft(_))).count()
+}
+
+#[test]
+fn a_link_that_reads_nothing_takes_a_mebibyte_and_is_closed() {
+    assert!((15..=16).contains(&taken_unread(0, 1)));
+}
+
+#[test]
+fn a_players_first_dial_to_a_source_takes_eight() {
+    assert!((127..=128).contains(&taken_unread(1, 0)));
 }
 
 #[test]

@@ -5,8 +5,8 @@ use crate::time::{MILLISECOND, NEVER, Nanos};
 
 const INITIAL: usize = 64 * PAYLOAD_MAX;
 const MIN: usize = 4 * PAYLOAD_MAX;
-/// The receiver's flow control allows no more.
-pub(super) const MAX: usize = 1 << 20;
+/// The receiver's flow control allows no more: usually, and on a wide link from a source.
+const MAX: (usize, usize) = (1 << 20, 8 << 20);
 /// With this much queue on the round trip the window stops growing, and a loss is an overflow.
 const QUEUE_FULL: Nanos = 70 * MILLISECOND;
 /// Without a queue, losses up to this share are taken for noise.
@@ -16,6 +16,7 @@ const LOSS_MEMORY: f64 = 64.0;
 
 pub(super) struct Window {
     size: usize,
+    pub(super) max: usize,
     /// Below this the window doubles each round trip; above, it grows by a sixteenth.
     threshold: usize,
     in_flight: usize,
@@ -30,13 +31,18 @@ impl Window {
     pub(super) fn new() -> Self {
         Self {
             size: INITIAL,
-            threshold: MAX,
+            max: MAX.0,
+            threshold: usize::MAX,
             in_flight: 0,
             cut_at: 0,
             round_trip_min: NEVER,
             queue: 0,
             loss_share: 0.0,
         }
+    }
+
+    pub(super) fn widen(&mut self) {
+        self.max = MAX.1;
     }
 
     /// How many whole packets may be sent.
@@ -64,7 +70,7 @@ impl Window {
         self.in_flight -= ack.bytes;
         if in_use && self.queue < QUEUE_FULL && ack.echo > self.cut_at {
             let growth = if self.size < self.threshold { ack.bytes } else { ack.bytes / 16 };
-            self.size = (self.size + growth).min(MAX);
+            self.size = (self.size + growth).min(self.max);
         }
     }
 

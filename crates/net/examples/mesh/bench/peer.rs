@@ -55,6 +55,7 @@ async fn swarm(options: &Options, index: usize) -> Result<Outcome> {
         down_limit: limit(peers[index].down_mbit),
         frame_max: [1 << 20; 3],
         links_max: 256,
+        fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
     })
