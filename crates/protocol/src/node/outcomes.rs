@@ -41,7 +41,10 @@ impl Node {
                     self.damage(generation);
                 }
             }
-            Done::Inspected { generation, intact } => inventory.inspected(cx, generation, intact),
+            Done::Inspected { generation, intact, leftovers } => {
+                inventory.inspected(cx, generation, intact);
+                inventory.adopt(cx, generation, leftovers);
+            }
             Done::Judged { source, claim, payload, judgement } => {
                 self.on_judged(source, claim, payload, judgement)
             }

@@ -85,6 +85,7 @@ impl Store {
         let Ok(claim) = block.verify(&self.manifest, signer) else { return Ok(None) };
         if let Some(slot) = slot {
             self.disk.write(self.slot_offset(block.generation, slot), &block.payload)?;
+            self.label(block.generation, slot, &block.coefficients, claim.payload_hash());
         }
         Ok(Some(claim))
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
 use patchswarm_trust::{Block, Claim, Conviction, Grounds, MacKey, Page, PeerId, Proof};
 
-use super::{Finding, Held, Judgement, Mixed, Order, Scratch, Solved, Store, Trial};
+use super::{Finding, Held, Judgement, Leftover, Mixed, Order, Scratch, Solved, Store, Trial};
 use crate::{Arrival, LinkId};
 
 /// Work for a [`Store`].
@@ -28,7 +28,7 @@ pub(crate) enum Task {
     Recall { generation: u32, blocks: Vec<Held> },
     /// Mix, self-check and sign.
     Mix(Order),
-    /// Hash a generation that an earlier run may have left.
+    /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
     /// Compare a signed block with the true generation.
     Judge { source: Source, claim: Claim, payload: Bytes },
@@ -70,6 +70,7 @@ pub(crate) enum Done {
     Inspected {
         generation: u32,
         intact: bool,
+        leftovers: Vec<Leftover>,
     },
     Judged {
         source: Source,
@@ -132,7 +133,10 @@ impl Store {
                 Done::Mixed(order, mixed)
             }
             Task::Inspect { generation } => {
-                Done::Inspected { generation, intact: self.is_intact(generation, scratch)? }
+                let intact = self.is_intact(generation, scratch)?;
+                let leftovers =
+                    if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
+                Done::Inspected { generation, intact, leftovers }
             }
             Task::Judge { source, claim, payload } => {
                 let judgement = self.judge(&claim, &payload, scratch)?;

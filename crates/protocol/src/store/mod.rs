@@ -6,6 +6,7 @@
 
 mod check;
 mod job;
+mod leftovers;
 mod mix;
 mod solve;
 mod source;
@@ -20,6 +21,7 @@ use rand::CryptoRng;
 pub(crate) use check::{Checked, Finding, Held, Place, Trial};
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};
+pub(crate) use leftovers::Leftover;
 pub(crate) use mix::{Inputs, Mixed, Order};
 pub(crate) use solve::Solved;
 pub(crate) use source::Judgement;
@@ -47,6 +49,8 @@ pub struct Store {
     manifest: Arc<Manifest>,
     identity: Identity,
     disk: Arc<dyn Disk>,
+    /// See [`Self::with_labels`].
+    labels: Option<Arc<dyn Disk>>,
     /// Never leaves this process, so what passes under it needs no delay and no stamp.
     private: PrivateMac,
     /// Each generation's tags under `private`, made from a buffer that matched the manifest.
@@ -72,7 +76,7 @@ impl Store {
     ) -> Self {
         let private = PrivateMac::new(&manifest, rng);
         let source_tags = (0..manifest.layout().generations()).map(|_| OnceLock::new()).collect();
-        Self { manifest, identity, disk, private, source_tags }
+        Self { manifest, identity, disk, labels: None, private, source_tags }
     }
 
     fn slot_offset(&self, generation: u32, slot: u8) -> u64 {

@@ -153,6 +153,7 @@ impl Gate {
         partial.locked = false;
         let arrivals: Vec<Arrival> =
             partial.waiting().map(|waiting| waiting.held.arrival).collect();
+        let leftovers: Vec<Arrival> = partial.leftovers().collect();
         match solved {
             Solved::Whole => {
                 if !arrivals.is_empty() {
@@ -169,6 +170,11 @@ impl Gate {
                     self.judge_spare(cx, spare);
                 }
                 self.upshots.push(Upshot::Whole(generation));
+            }
+            // No sender may be blamed while a block that nobody answers for could be the bad one.
+            Solved::Mismatch if !leftovers.is_empty() => {
+                inventory.remove(generation, &leftovers);
+                self.stirred = true;
             }
             // Checked blocks cannot be wrong, so our disk is.
             Solved::Mismatch if arrivals.is_empty() => inventory.damage(cx, generation),

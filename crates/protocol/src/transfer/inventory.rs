@@ -7,7 +7,7 @@ use patchswarm_coding::GENERATION_BLOCKS;
 use super::FULL;
 use super::partial::Partial;
 use crate::context::Context;
-use crate::store::{Checked, Inputs, Task};
+use crate::store::{Checked, Inputs, Leftover, Task};
 use crate::{Arrival, Event, Stored};
 
 /// The declared cap on the quarantine, in generations. Their blocks wait in the output file's own
@@ -191,6 +191,22 @@ impl Inventory {
             self.reopened.insert(generation);
         }
         self.inspect_more(cx);
+    }
+
+    /// Takes on what an earlier run left of a generation that has just been inspected.
+    pub(crate) fn adopt(&mut self, cx: &mut Context, generation: u32, leftovers: Vec<Leftover>) {
+        if self.open.len() < OPEN_MAX && !leftovers.is_empty() {
+            let partial = self.open.entry(generation).or_insert_with(Partial::new);
+            leftovers.into_iter().for_each(|leftover| partial.adopt(cx.next_serial(), leftover));
+            self.solve_if_ripe(cx, generation);
+            self.close_if_empty(generation);
+        }
+    }
+
+    pub(super) fn solve_if_ripe(&mut self, cx: &mut Context, generation: u32) {
+        if self.open.get(&generation).is_some_and(Partial::is_ripe) {
+            self.solve(cx, generation);
+        }
     }
 
     /// Gives up all that we could mix of a generation, because some of it has rotted.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use patchswarm_trust::{Grounds, PageId};
 
+use super::Inventory;
 use super::gate::{Gate, Upshot};
-use super::{FULL, Inventory};
 use crate::context::Context;
 use crate::freshness::{Keyring, Learned, Pages};
 use crate::justice::Charge;
@@ -135,9 +135,7 @@ impl Gate {
                 cx.report(Event::Check { arrivals, gate, verdict });
             }
         }
-        if inventory.rank(generation) == FULL {
-            inventory.solve(cx, generation);
-        }
+        inventory.solve_if_ripe(cx, generation);
     }
 
     fn adjourn(&mut self, generation: u32, arrival: Arrival, inventory: &mut Inventory) {

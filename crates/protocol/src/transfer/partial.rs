@@ -3,7 +3,7 @@
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Span};
 
 use super::FULL;
-use crate::store::{Checked, Held};
+use crate::store::{Checked, Held, Leftover};
 use crate::{Arrival, Time};
 
 pub(super) struct Partial {
@@ -25,6 +25,8 @@ enum Slot {
     Writing(Arrival, Coefficients),
     Waiting(Box<Waiting>),
     Checked(Checked),
+    /// From an earlier run. Nobody answers for it, so only its generation's hash can release it.
+    Left(Arrival, Coefficients),
 }
 
 /// A block in quarantine.
@@ -41,7 +43,9 @@ impl Slot {
     fn block(&self) -> Option<(Arrival, Coefficients)> {
         match self {
             Self::Free => None,
-            Self::Writing(arrival, coefficients) => Some((*arrival, *coefficients)),
+            Self::Writing(arrival, coefficients) | Self::Left(arrival, coefficients) => {
+                Some((*arrival, *coefficients))
+            }
             Self::Waiting(waiting) => {
                 Some((waiting.held.arrival, *waiting.held.claim.coefficients()))
             }
@@ -98,6 +102,24 @@ impl Partial {
         }
         self.slots[at] = Slot::Writing(arrival, coefficients);
         Some(at as u8)
+    }
+
+    pub(super) fn adopt(&mut self, name: Arrival, Leftover { slot, coefficients }: Leftover) {
+        if self.span.insert(&coefficients) {
+            self.slots[usize::from(slot)] = Slot::Left(name, coefficients);
+        }
+    }
+
+    pub(super) fn leftovers(&self) -> impl Iterator<Item = Arrival> {
+        self.slots.iter().filter_map(|slot| match slot {
+            Slot::Left(name, _) => Some(*name),
+            _ => None,
+        })
+    }
+
+    /// Whether every slot is filled, and no key has anything more to say about any.
+    pub(super) fn is_ripe(&self) -> bool {
+        self.slots.iter().all(|slot| matches!(slot, Slot::Checked(_) | Slot::Left(..)))
     }
 
     pub(super) fn written(&mut self, slot: u8, waiting: Waiting) {

@@ -13,6 +13,7 @@ mod false_suspects;
 mod freshness;
 mod hash_gate;
 mod late_uplink;
+mod leftovers;
 mod limits;
 mod loaded_origin;
 mod noise;

@@ -54,7 +54,7 @@ impl Download {
             true => open::output(output, manifest)?,
             false => open::partial(&partial, output, manifest, state.has_claimed(output))?,
         };
-        let patch = Patch::new(file, manifest, identity);
+        let patch = Patch::new(file, open::labels(&state.labels()), manifest, identity);
         let download = Self { patch, output: output.into(), partial, in_place: in_place.into() };
 
         let found = match in_place {

@@ -11,7 +11,7 @@ mod write_back;
 
 use std::sync::Arc;
 
-use patchswarm_protocol::store::Store;
+use patchswarm_protocol::store::{Disk, Store};
 use patchswarm_trust::{Identity, Layout, Manifest};
 
 pub(crate) use download::{Download, Found, Verified};
@@ -49,10 +49,18 @@ pub(crate) enum Custody {
 }
 
 impl Patch {
-    fn new(file: Arc<dyn Storage>, manifest: &Manifest, identity: &Identity) -> Self {
+    fn new(
+        file: Arc<dyn Storage>,
+        labels: Option<Arc<dyn Disk>>,
+        manifest: &Manifest,
+        identity: &Identity,
+    ) -> Self {
         let shared = Arc::new(manifest.clone());
         let disk = Arc::new(WriteBack::new(file.clone()));
-        let store = Store::new(shared, identity.clone(), disk, &mut rand::rng());
+        let mut store = Store::new(shared, identity.clone(), disk, &mut rand::rng());
+        if let Some(labels) = labels {
+            store = store.with_labels(labels);
+        }
         Self { file, store: Arc::new(store), layout: manifest.layout() }
     }
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
+use patchswarm_protocol::store::Disk;
 use patchswarm_trust::Manifest;
 
 use super::file::PatchFile;
@@ -82,4 +83,13 @@ fn locked(file: File, output: &Path) -> Result<File, Error> {
         true => Ok(file),
         false => Err(Error::OutputInUse(output.into())),
     }
+}
+
+/// A download can do without its labels, so this is no reason to stop it.
+pub(super) fn labels(path: &Path) -> Option<Arc<dyn Disk>> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path);
+    let file = file.to("open", path).and_then(|file| PatchFile::writable(file, path));
+    let file =
+        file.inspect_err(|error| tracing::warn!(%error, "a restart will lose unfinished parts"));
+    Some(Arc::new(file.ok()?))
 }

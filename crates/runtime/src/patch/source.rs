@@ -37,7 +37,7 @@ impl Source {
         let file = open::source(path, manifest, repair)?;
         let (found, expected) = (file.version()?, manifest.layout().size());
         let (actual, fits) = (found.len, found.fits(expected));
-        let (patch, state) = (Patch::new(file, manifest, identity), state.clone());
+        let (patch, state) = (Patch::new(file, None, manifest, identity), state.clone());
         let source = Self { patch, path: path.into(), repair, state, truncating: Mutex::new(()) };
 
         // Rot does not make a file longer, so that is another file in the old one's place.

@@ -23,6 +23,7 @@ pub(crate) use resume::Resume;
 const IDENTITY: &str = "identity.key";
 const TICKET: &str = "ticket";
 const CLAIM: &str = "file.json";
+const LABELS: &str = "labels";
 const RESUME: &str = "resume.json";
 const RESUME_SYNCED: &str = "resume-synced.json";
 
@@ -87,6 +88,11 @@ impl State {
 
     pub(crate) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
         self.write(TICKET, format!("{ticket}\n").as_bytes())
+    }
+
+    /// Where a download notes which block is in each slot.
+    pub(crate) fn labels(&self) -> PathBuf {
+        self.folder.join(LABELS)
     }
 
     pub(crate) fn resume(&self) -> Resume {

@@ -36,6 +36,8 @@ pub(crate) struct Host {
     clocks: Clocks,
     identity: Identity,
     file: Arc<File>,
+    /// Not wiped or rolled back with the file, so that peers also meet stale ones.
+    labels: Arc<File>,
     state: State,
     snapshots: BTreeMap<usize, (Nanos, State, Vec<u8>)>,
     process: Option<Box<Process>>,
@@ -73,6 +75,7 @@ impl Host {
             clocks: Clocks::new(peer.clock_offset_us),
             identity: launch.identities[index].clone(),
             file: Arc::new(File::new(bytes)),
+            labels: Arc::new(File::new(Vec::new())),
             state: State::default(),
             snapshots: BTreeMap::new(),
             process: None,

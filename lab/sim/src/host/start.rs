@@ -41,7 +41,8 @@ impl Host {
         let program = self.program(settings);
 
         let (launch, file, rng) = (&self.launch, &self.file, &mut self.rng);
-        let store = Store::new(launch.manifest.clone(), self.identity.clone(), file.clone(), rng);
+        let store = Store::new(launch.manifest.clone(), self.identity.clone(), file.clone(), rng)
+            .with_labels(self.labels.clone());
         let mut workers = Workers::new(store, file.clone(), launch, ChaCha8Rng::from_rng(rng));
         // An output that has rotted is taken back before it is repaired.
         let generations = launch.scale.small.generations();

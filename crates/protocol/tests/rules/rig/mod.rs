@@ -49,6 +49,7 @@ pub(crate) struct Rig {
     pub(crate) chain: Chain,
     pub(crate) next_key: u32,
     settings: Settings,
+    labels: Arc<MemoryDisk>,
     store: Store,
     scratch: Scratch,
     links: BTreeMap<LinkId, Name>,
@@ -82,11 +83,14 @@ impl Rig {
         };
         let bytes = if role == Role::Player { &[][..] } else { &launch.bytes };
         let disk = Arc::new(MemoryDisk::holding(bytes));
+        let labels = Arc::new(MemoryDisk::holding(&[]));
         let mut rig = Self {
             launch: launch.clone(),
             node: Node::new(settings.clone(), START),
-            store: Store::new(launch.manifest.clone(), identity(name), disk.clone(), &mut rng),
+            store: Store::new(launch.manifest.clone(), identity(name), disk.clone(), &mut rng)
+                .with_labels(labels.clone()),
             disk,
+            labels,
             now: START,
             sent: Vec::new(),
             events: Vec::new(),
@@ -110,7 +114,7 @@ impl Rig {
 
     /// Kills the node and starts it again on the same disk.
     pub(crate) fn restart(&mut self) {
-        let Self { settings, disk, rng, .. } = self;
+        let Self { settings, disk, labels, rng, .. } = self;
         if settings.role == Role::Player {
             settings.stored = Stored::Unknown;
         }
@@ -118,7 +122,7 @@ impl Rig {
         settings.contacts = self.node.contacts();
         settings.convicted = self.proofs.keys().copied().collect();
         let (manifest, identity) = (settings.manifest.clone(), settings.identity.clone());
-        self.store = Store::new(manifest, identity, disk.clone(), rng);
+        self.store = Store::new(manifest, identity, disk.clone(), rng).with_labels(labels.clone());
         self.node = Node::new(settings.clone(), self.now);
         (self.links, self.jobs, self.saving) = Default::default();
         self.sent.clear();
