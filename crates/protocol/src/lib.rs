@@ -12,6 +12,7 @@ mod io;
 mod justice;
 mod mesh;
 mod node;
+mod rations;
 mod settings;
 pub mod store;
 mod time;

@@ -16,6 +16,7 @@ use super::outbox::{Need, Outbox};
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
+use crate::rations::History;
 use crate::wire::{LIST_MAX, Message, Tally};
 use crate::{Event, Fault, LinkId, Output, Role, Time};
 
@@ -25,6 +26,9 @@ const CLAIMS_MAX: usize = 8 * LIST_MAX;
 /// The same at an origin. The average link names 1,200 in a full launch's mass conviction, and a
 /// name that is dropped is not heard again until the lists are compared, long after the deadline.
 const ORIGIN_CLAIMS_MAX: usize = 64 * LIST_MAX;
+
+/// Pages of our list that may wait for one neighbour: a whole launch's culprits, twice over.
+const WANTED_PAGES_MAX: usize = 256;
 
 /// Pushing saves a round trip a hop but sends most proofs twice, so in a mass conviction only the
 /// first few of an interval are pushed.
@@ -76,6 +80,8 @@ struct Gossip {
     owed: Vec<(PeerId, Time)>,
     delivered: usize,
     served: usize,
+    /// Where the pages of our list that it waits for begin.
+    wanted_pages: BTreeSet<u32>,
     listings: Allowance,
     announcements: Allowance,
 }
@@ -208,13 +214,26 @@ impl Ledger {
 
     pub(crate) fn list(&mut self, cx: &mut Context, link: LinkId, from: u32) {
         let pages = 2 + (self.log.len() / LIST_MAX) as u32;
-        if self
-            .links
-            .get_mut(&link)
-            .is_some_and(|gossip| gossip.listings.take(cx.now, pages, cx.interval))
+        if let Some(gossip) = self.links.get_mut(&link)
+            && gossip.wanted_pages.len() < WANTED_PAGES_MAX
+            && gossip.listings.take(cx.now, pages, cx.interval)
         {
-            let culprits = self.log.iter().skip(from as usize).take(LIST_MAX).copied().collect();
-            cx.send(link, Message::Convicted(culprits));
+            gossip.wanted_pages.insert(from);
+            self.send_pages(cx);
+        }
+    }
+
+    /// The oldest link goes first, since attackers who keep coming back always ask for everything.
+    fn send_pages(&mut self, cx: &mut Context) {
+        for (&link, gossip) in &mut self.links {
+            while cx.uplink.has(cx.now, History::Names)
+                && let Some(from) = gossip.wanted_pages.pop_last()
+            {
+                let page = self.log.iter().skip(from as usize).take(LIST_MAX);
+                let culprits: Vec<PeerId> = page.copied().collect();
+                cx.uplink.spend(History::Names, size_of_val(&culprits[..]));
+                cx.send(link, Message::Convicted(culprits));
+            }
         }
     }
 
@@ -255,6 +274,7 @@ impl Ledger {
                 cx.blame(link, Fault::Useless);
             }
         }
+        self.send_pages(cx);
         self.asked.retain(|_, &mut (at, _)| cx.now - at < cx.interval * 4);
         self.stirred = true;
     }

@@ -11,10 +11,11 @@ use patchswarm_trust::PeerId;
 
 use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::rations::History;
 use crate::{LinkId, Output, Role};
 
 /// About the size of a proof.
-const PROOF_BYTES: usize = 3000;
+pub(super) const PROOF_BYTES: usize = 3000;
 
 /// Proofs an interval that go even if the uplink is slow or untried.
 const PER_INTERVAL_MIN: u32 = 24;
@@ -90,7 +91,7 @@ impl Outbox {
     /// Sends what fits in half of an uplink that carries so many `blocks` an interval.
     pub(super) fn send(&mut self, cx: &mut Context, blocks: u32) {
         let [upward, unnamed, named] = &mut self.queues;
-        upward.send(cx, &mut self.upward, (UPWARD.0, cx.interval * UPWARD.1));
+        upward.send(cx, &mut self.upward, (UPWARD.0, cx.interval * UPWARD.1), None);
         let fitting = (blocks as usize * cx.block_cost / 2 / PROOF_BYTES) as u32;
         let pace = match cx.role {
             Role::Origin => ORIGIN_PACE,
@@ -98,8 +99,8 @@ impl Outbox {
             Role::Player => (fitting.max(PER_INTERVAL_MIN) / 8, cx.interval / 8),
         };
         // The deadline is running for these, so they may have all of it.
-        unnamed.send(cx, &mut self.onward, (pace.0 * 2, pace.1));
-        named.send(cx, &mut self.onward, pace);
+        unnamed.send(cx, &mut self.onward, (pace.0 * 2, pace.1), None);
+        named.send(cx, &mut self.onward, pace, Some(History::Proofs));
     }
 }
 
@@ -119,12 +120,15 @@ impl Queue {
         cx: &mut Context,
         allowance: &mut Allowance,
         (burst, period): (u32, Duration),
+        ration: Option<History>,
     ) {
         while !self.turns.is_empty()
+            && ration.is_none_or(|kind| cx.uplink.has(cx.now, kind))
             && allowance.take(cx.now, burst, period)
             && let Some(link) = self.turns.pop_front()
             && let Some(waiting) = self.waiting.get_mut(&link)
         {
+            ration.into_iter().for_each(|kind| cx.uplink.spend(kind, PROOF_BYTES));
             cx.outputs.extend(waiting.pop_front().map(|culprit| Output::SendProof(link, culprit)));
             if waiting.is_empty() {
                 self.waiting.remove(&link);

@@ -144,6 +144,8 @@ impl Node {
         for &culprit in culprits {
             self.mesh.expel(&mut self.cx, culprit);
             self.cases.shelve(&self.cx, culprit);
+            self.download.shut_out(&self.cx, &culprit);
+            self.upload.offers.shut_out(&self.cx, &culprit);
         }
         if !culprits.is_empty() {
             self.purge();

@@ -85,7 +85,7 @@ impl Node {
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
         self.noise.linked(&self.cx, link, neighbour);
         self.download.linked(&self.cx, link, neighbour);
-        self.upload.linked(link, neighbour.peer);
+        self.upload.linked(&self.cx, link, neighbour.peer);
         self.routes.linked(link, neighbour);
         self.suspensions.feeds.linked(link);
         self.announcer.greet(&mut self.cx, link, &self.inventory);

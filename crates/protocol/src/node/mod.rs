@@ -186,6 +186,7 @@ impl Node {
     /// Cuts the links that were blamed, and has every part forget those that have ended.
     fn settle_links(&mut self) {
         for (link, fault) in std::mem::take(&mut self.cx.blamed) {
+            self.upload.offers.blamed(&self.cx, link, fault);
             self.mesh.cut(&mut self.cx, link, fault);
         }
         for link in std::mem::take(&mut self.mesh.departed) {

@@ -70,7 +70,7 @@ impl Node {
             self.pages.make_ahead(cx, authority);
         }
         self.download.tick(cx, inventory);
-        self.upload.offers.tick(cx);
+        self.upload.tick(cx, inventory);
         self.ledger.tick(cx);
         // An origin has no stamps of its own to go by, so it mends itself by the hash.
         let keyless = cx.role == Role::Origin || cx.now - self.timers.stamped > cx.interval * 2;

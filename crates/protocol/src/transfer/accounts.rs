@@ -19,6 +19,8 @@ const GRACE_MIN: u32 = 8;
 /// A share falls with this power of the excess, to no less than this, so that nobody starves.
 const PENALTY: (i32, f64) = (4, 1.0 / 64.0);
 
+const OFFENDER_SHARE: f64 = 1.0 / 8.0;
+
 /// Players to be linked to: usually and at most, and for each time that we upload what we got.
 pub(crate) const TAKERS: (usize, usize) = (11, 35);
 const TAKERS_PER_COPY: f64 = 5.0;
@@ -39,12 +41,32 @@ pub(super) struct Accounts {
 struct Account {
     taken: u32,
     given: u32,
+    /// All that it has had from us, even when we needed nothing in return.
+    had: u32,
+    /// It has sent something that no honest peer does.
+    has_offended: bool,
     used_at: Time,
 }
 
 impl Accounts {
     pub(super) fn took(&mut self, now: Time, peer: PeerId) {
         self.book(now, peer, |account| account.taken = account.taken.saturating_add(1));
+    }
+
+    pub(super) fn had(&mut self, now: Time, peer: PeerId) {
+        self.book(now, peer, |account| account.had = account.had.saturating_add(1));
+    }
+
+    pub(super) fn offended(&mut self, now: Time, peer: PeerId) {
+        self.book(now, peer, |account| account.has_offended = true);
+    }
+
+    /// The share of a peer that has offended, or has had more than the patch's `blocks` from us
+    /// alone. It may have lost its disk, but one that wastes them must not keep others waiting.
+    pub(super) fn doubted_share(&self, peer: &PeerId, blocks: u32) -> Option<f64> {
+        let account = self.peers.get(peer).filter(|it| it.has_offended || it.had > blocks)?;
+        let share = if account.has_offended { OFFENDER_SHARE } else { 1.0 };
+        Some(share * (f64::from(blocks) / f64::from(account.had)).min(1.0).powi(PENALTY.0))
     }
 
     pub(super) fn gave(&mut self, now: Time, peer: PeerId) {

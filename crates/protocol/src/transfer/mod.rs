@@ -14,6 +14,7 @@ mod offers;
 mod outflow;
 mod partial;
 mod picker;
+mod siege;
 mod supplier;
 mod upload;
 mod warm;

@@ -14,8 +14,10 @@ use super::first_copy::FirstCopy;
 use super::lag::{self, LAG_MAX};
 use super::meter::Meter;
 use super::outflow::Outflow;
+use super::siege::Siege;
 use super::warm::Warm;
 use crate::context::Context;
+use crate::rations::LATE;
 use crate::wire::Message;
 use crate::{Fault, LinkId, Time};
 
@@ -47,6 +49,9 @@ const IN_VAIN_MAX: u32 = FULL as u32;
 /// Far more peers than leave before their turn comes round.
 const DEPARTED_MAX: usize = 1024;
 
+/// The share of a key that is on probation.
+const PROBATION_SHARE: f64 = 1.0 / 64.0;
+
 pub(crate) struct Offers {
     takers: BTreeMap<LinkId, Taker>,
     pub(super) first_copy: FirstCopy,
@@ -56,6 +61,7 @@ pub(crate) struct Offers {
     /// Smoothed, from an offer to a prompt request.
     round_trip: Duration,
     accounts: Accounts,
+    siege: Siege,
     /// The median of the waits that hungry neighbours expect.
     usual_wait: Option<Duration>,
     /// The turn of the neighbour that was served last.
@@ -77,10 +83,14 @@ struct Taker {
     in_vain: u32,
     /// When each block that has not left was asked for, oldest first.
     queued: VecDeque<Time>,
+    /// When the last one did.
+    left_at: Time,
     /// The wait that it expects, and when it said so.
     claim: Option<(Duration, Time)>,
     /// Of our uplink, where 1 is the usual.
     share: f64,
+    /// It is on probation, has offended, or has had a whole patch from us.
+    is_doubted: bool,
     /// Its turn when it was last made an offer, and the blocks that it has had since.
     last_turn: f64,
     served: u32,
@@ -96,8 +106,10 @@ impl Taker {
             appetite: 1,
             in_vain: 0,
             queued: VecDeque::new(),
+            left_at: Time::ZERO,
             claim: None,
             share: 1.0,
+            is_doubted: false,
             last_turn: turn,
             served: 0,
         }
@@ -134,15 +146,18 @@ impl Offers {
             outflow: Outflow::default(),
             round_trip: Duration::from_millis(50),
             accounts: Accounts::default(),
+            siege: Siege::default(),
             usual_wait: None,
             turn: 0.0,
             departed: BTreeMap::new(),
         }
     }
 
-    pub(crate) fn linked(&mut self, link: LinkId, peer: PeerId) {
+    pub(crate) fn linked(&mut self, cx: &Context, link: LinkId, peer: PeerId) {
+        self.siege.met(cx, peer);
+        let share = if self.siege.distrusts(cx, &peer) { PROBATION_SHARE } else { 1.0 };
         let turn = self.departed.remove(&peer).map_or(self.turn, |turn| turn.max(self.turn));
-        self.takers.insert(link, Taker::new(peer, turn));
+        self.takers.insert(link, Taker { share, ..Taker::new(peer, turn) });
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -151,6 +166,18 @@ impl Offers {
         self.departed.retain(|_, turn| *turn > self.turn);
         if self.departed.len() < DEPARTED_MAX {
             self.departed.insert(taker.peer, taker.turn());
+        }
+    }
+
+    pub(crate) fn shut_out(&mut self, cx: &Context, culprit: &PeerId) {
+        self.siege.shut_out(cx, culprit);
+    }
+
+    pub(crate) fn blamed(&mut self, cx: &Context, link: LinkId, fault: Fault) {
+        if let Some(taker) = self.takers.get(&link)
+            && matches!(fault, Fault::Garbage | Fault::Flood | Fault::FalseRelay)
+        {
+            self.accounts.offended(cx.now, taker.peer);
         }
     }
 
@@ -199,13 +226,17 @@ impl Offers {
     }
 
     /// Only a block that `can_be_repaid` goes on the neighbour's account.
-    pub(super) fn block_left(&mut self, cx: &Context, link: LinkId, can_be_repaid: bool) {
+    pub(super) fn block_left(&mut self, cx: &mut Context, link: LinkId, can_be_repaid: bool) {
         let Some(taker) = self.takers.get_mut(&link) else { return };
         if can_be_repaid {
             self.accounts.took(cx.now, taker.peer);
         }
+        self.accounts.had(cx.now, taker.peer);
+        self.siege.traded(&taker.peer);
+        cx.uplink.block_moved(cx.block_cost);
         taker.served += 1;
         taker.in_vain = taker.in_vain.saturating_sub(1);
+        taker.left_at = cx.now;
         if let Some(asked_at) = taker.queued.pop_front() {
             self.outflow.left(cx.now, asked_at);
         }
@@ -224,29 +255,50 @@ impl Offers {
         }
     }
 
-    pub(crate) fn tick(&mut self, cx: &mut Context) {
+    /// Accounts count only while we `can_be_repaid`.
+    pub(super) fn tick(&mut self, cx: &mut Context, can_be_repaid: bool) {
         let patience = STALL_MAX.0 + self.meter.block_time() * STALL_MAX.1;
+        let mut are_late = false;
         for (&link, taker) in &self.takers {
-            if taker.has_waited(cx.now, patience) {
+            let Some(&asked_at) = taker.queued.front() else { continue };
+            // Unless a later block has left, it may be our own uplink that has stalled.
+            let is_passed = self.outflow.has_passed(asked_at);
+            let is_deaf = is_passed && cx.now - taker.left_at > patience;
+            if taker.has_waited(cx.now, patience * if is_deaf { 1 } else { 3 }) {
                 cx.blame(link, Fault::Stalled);
             }
+            are_late |= !is_passed && taker.has_waited(cx.now, LATE) && !taker.is_doubted;
         }
-        self.set_shares(cx);
+        // Our own requests and acknowledgements wait on the uplink too.
+        cx.uplink.tick(cx.now, cx.interval, are_late || cx.downlink.is_in_force(cx.now));
+        self.set_shares(cx, can_be_repaid);
     }
 
-    fn set_shares(&mut self, cx: &Context) {
-        let hungry = self.takers.values().filter(|taker| !taker.whole);
+    fn set_shares(&mut self, cx: &Context, can_be_repaid: bool) {
+        let patch = cx.generations() * u32::from(FULL);
+        let doubt = |peer: &PeerId| match self.siege.distrusts(cx, peer) {
+            true => Some(PROBATION_SHARE),
+            false => self.accounts.doubted_share(peer, patch),
+        };
+        for taker in self.takers.values_mut() {
+            let share = doubt(&taker.peer);
+            (taker.is_doubted, taker.share) =
+                (share.is_some(), share.unwrap_or(1.0).max(SHARE_MIN));
+        }
+        // What the others say of their waits is not believed.
+        let hungry = self.takers.values().filter(|taker| !taker.whole && !taker.is_doubted);
         let mut waits: Vec<Duration> =
             hungry.filter_map(|taker| taker.expected_wait(cx.now)).collect();
         let middle = waits.len() / 2;
         self.usual_wait = (!waits.is_empty()).then(|| *waits.select_nth_unstable(middle).1);
         // A newcomer has nothing to give until its first key.
         let grace = self.blocks_in(cx.interval / 2);
-        for taker in self.takers.values_mut() {
+        for taker in self.takers.values_mut().filter(|taker| !taker.is_doubted) {
             let waits = taker.expected_wait(cx.now).zip(self.usual_wait);
             let lag = waits.map_or(0.0, |(wait, usual)| wait.div_duration_f64(usual));
-            let share = lag::share_for(lag) * self.accounts.standing(&taker.peer, grace);
-            taker.share = share.max(SHARE_MIN);
+            let standing =
+                if can_be_repaid { self.accounts.standing(&taker.peer, grace) } else { 1.0 };
+            taker.share = (lag::share_for(lag) * standing).max(SHARE_MIN);
         }
     }
 

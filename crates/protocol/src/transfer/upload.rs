@@ -36,8 +36,8 @@ impl Upload {
         Self { offers: Offers::new(cx), queue: VecDeque::new(), outlets: BTreeMap::new() }
     }
 
-    pub(crate) fn linked(&mut self, link: LinkId, peer: PeerId) {
-        self.offers.linked(link, peer);
+    pub(crate) fn linked(&mut self, cx: &Context, link: LinkId, peer: PeerId) {
+        self.offers.linked(cx, link, peer);
         self.outlets.insert(link, Outlet { peer, loaded: 0, sent: 0 });
     }
 
@@ -70,12 +70,16 @@ impl Upload {
         }
     }
 
-    pub(crate) fn block_left(&mut self, cx: &Context, link: LinkId, inventory: &Inventory) {
+    pub(crate) fn block_left(&mut self, cx: &mut Context, link: LinkId, inventory: &Inventory) {
         if let Some(outlet) = self.outlets.get_mut(&link).filter(|outlet| outlet.sent > 0) {
             outlet.loaded -= 1;
             outlet.sent -= 1;
-            self.offers.block_left(cx, link, !cx.is_source() && !inventory.is_complete());
+            self.offers.block_left(cx, link, can_be_repaid(cx, inventory));
         }
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context, inventory: &Inventory) {
+        self.offers.tick(cx, can_be_repaid(cx, inventory));
     }
 
     /// Sends what was mixed, if we are still `serving`. Returns a generation found to have rotted.
@@ -169,6 +173,10 @@ impl Upload {
             cx.send(link, Message::Shortfall { generation, blocks });
         }
     }
+}
+
+fn can_be_repaid(cx: &Context, inventory: &Inventory) -> bool {
+    !cx.is_source() && !inventory.is_complete()
 }
 
 /// Random mixes of the inputs, as many as were asked for or as can be new to the asker.

@@ -63,6 +63,10 @@ impl Window {
         self.reported_at.filter(|&at| now - at < HORIZON).map_or(Duration::ZERO, |_| self.queues[0])
     }
 
+    pub(super) fn is_full(&self, now: Time) -> bool {
+        self.queue(now) > QUEUE_TARGET
+    }
+
     /// Whether the queue is so long that shrinking by degrees would hold up keys and proofs.
     pub(super) fn is_swamped(&self, now: Time) -> bool {
         let is_current = self.reported_at.is_some_and(|at| now - at < QUEUE_MAX);

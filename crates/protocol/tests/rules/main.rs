@@ -10,6 +10,7 @@ mod catching_up;
 mod every_block_is_judged;
 mod evidence_travels;
 mod false_suspects;
+mod finishing;
 mod freshness;
 mod hash_gate;
 mod late_uplink;

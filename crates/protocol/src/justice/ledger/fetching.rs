@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use patchswarm_trust::PeerId;
+
 use super::{CLAIMS_MAX, Ledger};
 use crate::Role;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::Suspensions;
+use crate::justice::outbox::PROOF_BYTES;
+use crate::rations::History;
 use crate::wire::{LIST_MAX, Message};
 
 /// Proofs asked of one neighbour at once: at first, and when it has been delivering them.
@@ -73,6 +77,11 @@ impl Ledger {
                     continue;
                 }
                 at += 1;
+                // On a full downlink a proof is late for being on its way, and asking again is ruin.
+                let is_history = suspensions.holds(&peer) || self.asked.contains_key(&peer);
+                if is_history && !cx.downlink.has(cx.now, History::Proofs) {
+                    continue;
+                }
                 let (first_at, asks) = self.asked.entry(peer).or_insert((cx.now, 0));
                 // Whoever was asked may be holding it back, so after a short wait as many more
                 // are. There is no hurry for a culprit that is already suspended, and its proof
@@ -84,6 +93,7 @@ impl Ledger {
                 let owes =
                     wanted.contains(&peer) || gossip.owed.iter().any(|&(owed, _)| owed == peer);
                 if !owes && cx.now - *first_at >= wait {
+                    cx.downlink.spend(History::Proofs, if is_history { PROOF_BYTES } else { 0 });
                     *asks += 1;
                     wanted.push(peer);
                 }
@@ -120,11 +130,15 @@ impl Ledger {
         let parents = if ahead.is_empty() { Vec::new() } else { routes.suppliers(cx, None) };
         ahead.sort_by_key(|(link, gossip)| (gossip.listed, !parents.contains(link)));
         for (&link, gossip) in ahead {
-            if !self.listings.take(cx.now, LISTINGS.0, cx.interval / LISTINGS.1) {
+            if !cx.downlink.has(cx.now, History::Names)
+                || !self.listings.take(cx.now, LISTINGS.0, cx.interval / LISTINGS.1)
+            {
                 return;
             }
             cx.send(link, Message::AskConvicted(gossip.listed));
-            gossip.listed = gossip.tally.count.min(gossip.listed.saturating_add(LIST_MAX as u32));
+            let names = (gossip.tally.count - gossip.listed).min(LIST_MAX as u32);
+            cx.downlink.spend(History::Names, names as usize * size_of::<PeerId>());
+            gossip.listed += names;
         }
     }
 

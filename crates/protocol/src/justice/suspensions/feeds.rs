@@ -11,6 +11,7 @@ use patchswarm_trust::Notice;
 
 use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::rations::History;
 use crate::wire::Message;
 use crate::{LinkId, Time};
 
@@ -134,7 +135,7 @@ impl Feeds {
         let mut passed_over = false;
         let bytes = (blocks.max(PLAYER_SHARE.1) / PLAYER_SHARE.0) as usize * cx.block_cost;
         let mut fits = |cx: &Context, notice: &Notice| {
-            let share = (NOTICE_OVERHEAD + size_of_val(&notice.culprits[..])) as f64 / bytes as f64;
+            let share = wire_len(notice) as f64 / bytes as f64;
             cx.is_source() || self.uplink.spend(cx.now, cx.interval.mul_f64(share), cx.interval / 4)
         };
         for (&link, feed) in &mut self.links {
@@ -166,8 +167,10 @@ impl Feeds {
             while room > 0
                 && let Some((at, behind)) = feed.missed(&self.kept, ours)
                 && (wants_all || (at < feed.linked_at && behind as usize <= FLOODED.1))
+                && cx.uplink.has(cx.now, History::Names)
                 && fits(cx, &self.kept[at].notice)
             {
+                cx.uplink.spend(History::Names, wire_len(&self.kept[at].notice));
                 cx.send(link, Message::Notice(self.kept[at].notice.clone()));
                 feed.take_missed();
                 room -= 1;
@@ -191,4 +194,8 @@ impl Feeds {
             cx.send(link, Message::AskNotices);
         }
     }
+}
+
+fn wire_len(notice: &Notice) -> usize {
+    NOTICE_OVERHEAD + size_of_val(&notice.culprits[..])
 }

@@ -41,6 +41,8 @@ impl Download {
     }
 
     pub(super) fn may_ask(&self, cx: &Context, supplier: &Supplier) -> bool {
-        supplier.is_ready(cx.now) && (!supplier.relayed || self.needs_relays(cx))
+        supplier.is_ready(cx.now)
+            && (!supplier.relayed || self.needs_relays(cx))
+            && !self.siege.distrusts(cx, &supplier.peer)
     }
 }

@@ -1,0 +1,157 @@
+//! Neither leeches, nor attackers who keep coming back, nor news of them keep a download waiting.
+
+use std::time::Duration;
+
+use patchswarm_protocol::wire::{Message, Request};
+use patchswarm_protocol::{Input, Role};
+
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER, keyed_player};
+
+const CROWD: std::ops::Range<Name> = 10..16;
+const STEP: Duration = Duration::from_millis(100);
+
+impl Rig {
+    /// The takers ask for all that they are offered, and one block leaves at each step. Returns
+    /// who had them.
+    fn serve(&mut self, takers: &[Name], steps: usize) -> Vec<Name> {
+        let (mut waiting, mut served) = (Vec::new(), Vec::new());
+        for step in 0.. {
+            if step < steps {
+                waiting.extend(takers.iter().flat_map(|&name| self.take_offers(name)));
+            } else if waiting.is_empty() {
+                break;
+            }
+            self.wait(STEP);
+            if !waiting.is_empty() {
+                served.push(waiting.remove(0));
+                self.give(Input::BlockLeft(self.link_to(served[served.len() - 1]).unwrap()));
+            }
+        }
+        served
+    }
+
+    fn take_offers(&mut self, name: Name) -> Vec<Name> {
+        let offers = self.take(name, |it| matches!(it, Message::Offer(_)).then_some(name));
+        for _ in &offers {
+            let request = Request { generation: 0, blocks: 1, gaps: Vec::new() };
+            self.say(name, Message::Request(request));
+        }
+        offers
+    }
+
+    fn suspend(&mut self, culprit: Name) {
+        self.referee.guilty.insert(id(culprit));
+        self.say(ORIGIN, Message::Notice(self.notice(vec![id(culprit)])));
+    }
+}
+
+fn seeder(generations: usize) -> Rig {
+    let mut rig =
+        Rig::with_block_cost(&Launch::of_generations(generations), Role::Seeder, 16 << 10);
+    rig.link(ORIGIN);
+    rig.say(ORIGIN, Message::HaveAll);
+    rig
+}
+
+fn link_crowd(rig: &mut Rig) {
+    CROWD.for_each(|name| assert!(rig.link(name)));
+}
+
+/// Its claim would earn it the largest share, and a third of the blocks.
+fn assert_goes_last(rig: &mut Rig, name: Name) {
+    CROWD.for_each(|other| rig.say(other, Message::ExpectedWait(10_000)));
+    rig.say(name, Message::ExpectedWait(11_000));
+    let served = rig.serve(&Vec::from_iter(CROWD.chain([name])), 30);
+    let had = served.iter().filter(|&&taker| taker == name).count();
+    assert!(had <= 3, "{served:?}");
+}
+
+#[test]
+fn one_that_has_had_the_patch_twice_goes_last_whatever_it_claims() {
+    let mut rig = seeder(1);
+    rig.link(ATTACKER);
+    rig.serve(&[ATTACKER], 80);
+    link_crowd(&mut rig);
+    assert_goes_last(&mut rig, ATTACKER);
+}
+
+#[test]
+fn one_that_has_sent_garbage_goes_last_when_it_is_back() {
+    let mut rig = seeder(4);
+    rig.link(ATTACKER);
+    rig.give(Input::Garbage(rig.link_to(ATTACKER).unwrap()));
+    rig.wait(INTERVAL * 3);
+    rig.sent.clear();
+    link_crowd(&mut rig);
+    assert!(rig.link(ATTACKER));
+    assert_goes_last(&mut rig, ATTACKER);
+}
+
+#[test]
+fn a_new_key_goes_last_while_most_blocks_go_to_new_culprits() {
+    let mut rig = seeder(4);
+    link_crowd(&mut rig);
+    for culprit in 100..130 {
+        rig.link(culprit);
+        rig.serve(&[culprit], 4);
+        rig.suspend(culprit);
+    }
+    rig.link(ATTACKER);
+    assert_goes_last(&mut rig, ATTACKER);
+}
+
+#[test]
+fn a_new_key_is_not_asked_while_most_blocks_come_from_new_culprits() {
+    let mut rig = keyed_player(4);
+    rig.link_holder(HONEST);
+    rig.wait(STEP);
+    for culprit in 100..110 {
+        rig.link_holder(culprit);
+        rig.upload(culprit, 4, Flaw::Bit(0));
+        rig.suspend(culprit);
+    }
+    rig.link_holder(TAKER);
+    assert_eq!(rig.upload(TAKER, 4, Flaw::None), 0);
+    assert_eq!(rig.upload(HONEST, 4, Flaw::None), 4);
+    rig.wait(INTERVAL * 5);
+    assert_eq!(rig.upload(TAKER, 4, Flaw::None), 4);
+}
+
+/// Neighbours keep asking for a list of 128 culprits. Says how many come in the last interval.
+fn lists_sent(rig: &mut Rig) -> usize {
+    for culprit in 100..228 {
+        let block = rig.mix(culprit, 0, Flaw::Bit(0));
+        let proof = rig.launch.proof(culprit, &block, 0).unwrap();
+        rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+    }
+    (10..50).for_each(|name| assert!(rig.link(name)));
+    for _ in 0..8 {
+        rig.sent.clear();
+        (10..50).for_each(|name| rig.say(name, Message::AskConvicted(0)));
+        rig.wait(INTERVAL);
+    }
+    rig.sent.iter().filter(|(_, message)| matches!(message, Message::Convicted(_))).count()
+}
+
+#[test]
+fn history_is_rationed_only_while_blocks_are_late() {
+    assert_eq!(lists_sent(&mut seeder(1)), 40);
+
+    let mut rig = seeder(1);
+    rig.link(TAKER);
+    assert!(!rig.take_offers(TAKER).is_empty());
+    assert!((1..=4).contains(&lists_sent(&mut rig)));
+}
+
+#[test]
+fn a_taker_is_not_barred_because_our_own_uplink_stands_still() {
+    let mut rig = seeder(1);
+    rig.link(TAKER);
+    rig.serve(&[TAKER], 20);
+    assert!(!rig.take_offers(TAKER).is_empty());
+    rig.wait(Duration::from_secs(20));
+    assert!(rig.link_to(TAKER).is_some());
+    rig.wait(Duration::from_secs(20));
+    assert!(rig.link_to(TAKER).is_none());
+}
