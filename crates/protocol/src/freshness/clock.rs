@@ -1,13 +1,15 @@
 //! Refusal of wrong clocks. No check rests on a clock, so this is policy, not safety.
 //!
 //! A peer is refused only when it is wrong however the delays fell, so slow or lying relays can
-//! acquit it but never convict it. Likewise an origin's neighbours can only widen its claim.
+//! acquit it but never convict it.
+
+mod poll;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use patchswarm_trust::Stamp;
 
+use self::poll::Poll;
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::{Event, LinkId, Role, Time};
@@ -25,32 +27,21 @@ const DRIFT_DIVISOR: i64 = 1000;
 /// A smaller jump of the wall clock is only the delay between reading the two clocks.
 const STEP_MIN_MS: i64 = 50;
 
-/// An origin's own clock counts as this many neighbours', so that one or two cannot outvote it.
-const OWN_VOTES: usize = 2;
-
-/// A node judges its clock at every tick, so a gap longer than this is never just idleness.
-const STALL_MIN: Duration = Duration::from_millis(200);
-
-/// Time enough to read the messages that queued up during a stall.
-const BACKLOG: Duration = Duration::from_millis(100);
-
 #[derive(Default)]
 pub(crate) struct Clock {
     /// The latest from each origin.
     readings: BTreeMap<u8, Reading>,
-    /// At an origin: each neighbour's wall clock, less our monotonic one.
-    votes: BTreeMap<LinkId, (Role, i64)>,
-    /// At an origin: when we last ran, and until when we read what waited out a stall.
-    ran_at: Time,
-    backlog_until: Time,
-    /// At an origin: whether they outvote us.
-    doubted: bool,
+    /// At an origin, and only there.
+    pub(crate) poll: Poll,
     /// Elsewhere: the furthest that each neighbour's wall clock has been ahead of our monotonic one.
     leads: BTreeMap<LinkId, i64>,
     alarms: Allowance,
+    asked_again_at: Time,
     /// The low end of each origin's last reading, however old, and when one last fell below that.
     last_lows: BTreeMap<u8, i64>,
     set_back_at: Option<Time>,
+    /// The low end of each origin's first reading, and when that came.
+    first_lows: BTreeMap<u8, (i64, Time)>,
     refused: bool,
     /// Our wall clock less our monotonic one, when last looked at.
     own: Option<i64>,
@@ -64,6 +55,8 @@ struct Reading {
     high: i64,
     /// The origin's own neighbours disagree with it.
     doubted: bool,
+    /// The origin has lost time since we first heard it, which nothing at our end can explain.
+    fallen: bool,
     asked_at: Time,
     at: Time,
     /// Another origin's time has leapt ahead since, as it would if our clocks had stood still.
@@ -95,6 +88,19 @@ impl Clock {
                 || (self.refused && current().count() == 1))
     }
 
+    /// Whether to ask again before the next key. A doubt mostly passes in a moment, and until we
+    /// have heard so, the origin's wide claim acquits us.
+    pub(crate) fn wants_new_reading(&mut self, cx: &Context) -> bool {
+        let newest = self.readings.values().max_by_key(|reading| reading.at);
+        let is_due = newest.is_some_and(|reading| {
+            reading.doubted && cx.now - reading.at.max(self.asked_again_at) > cx.interval / 4
+        });
+        if is_due {
+            self.asked_again_at = cx.now;
+        }
+        is_due
+    }
+
     pub(crate) fn is_checked(&self) -> bool {
         !self.readings.is_empty()
     }
@@ -109,35 +115,9 @@ impl Clock {
         leap > 2 * STEP_MIN_MS && self.alarms.take(cx.now, 2, cx.interval)
     }
 
-    pub(crate) fn heard(&mut self, cx: &Context, link: LinkId, role: Role, wall_ms: u64) {
-        if cx.role != Role::Origin {
-            return;
-        }
-        self.notice_stall(cx);
-        // A vote that waited for us looks behind by as much, and would stand if its sender paused.
-        if cx.now >= self.backlog_until || !self.votes.contains_key(&link) {
-            self.votes.insert(link, (role, signed(wall_ms) - cx.now.millis()));
-        }
-    }
-
-    fn notice_stall(&mut self, cx: &Context) {
-        let gap = cx.now - std::mem::replace(&mut self.ran_at, cx.now);
-        if gap > cx.manifest.terms().max_skew.max(STALL_MIN) {
-            self.backlog_until = cx.now + BACKLOG;
-        }
-    }
-
     pub(crate) fn unlinked(&mut self, link: LinkId) {
-        self.votes.remove(&link);
+        self.poll.unlinked(link);
         self.leads.remove(&link);
-    }
-
-    /// At an origin: the span that the true time lies in, if either we are right or the neighbours
-    /// that outvote us are within the allowed skew.
-    pub(super) fn claim(&self, cx: &Context) -> (u64, u64) {
-        let Some(median) = self.outvoted_by(cx) else { return (cx.wall_ms, cx.wall_ms) };
-        let theirs = |margin: i64| (median + cx.now.millis() + margin).max(0) as u64;
-        (cx.wall_ms.min(theirs(-skew_ms(cx))), cx.wall_ms.max(theirs(skew_ms(cx))))
     }
 
     /// The origin signed at some time between `asked_at` and now.
@@ -151,6 +131,7 @@ impl Clock {
             low: earliest - cx.now.millis() - ROUNDING_MS,
             high: latest - asked_at.millis() + ROUNDING_MS,
             doubted: latest - earliest > skew_ms(cx),
+            fallen: false,
             asked_at,
             at: cx.now,
             shaken_at: None,
@@ -172,9 +153,12 @@ impl Clock {
         if latest_before.is_some_and(|low| reading.high + 2 * STEP_MIN_MS < low) {
             self.set_back_at = Some(cx.now);
         }
+        let (first_low, first_at) =
+            *self.first_lows.entry(stamp.chain.origin).or_insert((reading.low, cx.now));
+        reading.fallen = reading.high + 2 * STEP_MIN_MS + drift_ms(cx, first_at) < first_low;
         // A stamp that was held up allows almost any clock, which is no reason to end a refusal.
         for old in self.readings.values().filter(|old| self.refused && !old.doubted) {
-            let drift = ROUNDING_MS + (cx.now - old.at).as_millis() as i64 / DRIFT_DIVISOR;
+            let drift = drift_ms(cx, old.at);
             let (low, high) =
                 (reading.low.max(old.low - drift), reading.high.min(old.high + drift));
             if low <= high && !reading.doubted {
@@ -186,16 +170,10 @@ impl Clock {
 
     /// Says whether the verdict changed.
     pub(crate) fn judge(&mut self, cx: &mut Context) -> bool {
-        let own = signed(cx.wall_ms) - cx.now.millis();
         if cx.role == Role::Origin {
-            self.notice_stall(cx);
-            let error = self.outvoted_by(cx).map(|median| own - median);
-            let changed = std::mem::replace(&mut self.doubted, error.is_some()) != self.doubted;
-            if changed {
-                cx.report(error.map_or(Event::Admitted, |error_ms| Event::Doubted { error_ms }));
-            }
-            return changed;
+            return self.poll.judge(cx);
         }
+        let own = own_ms(cx);
         let error = self.error_by_stamps(cx, own);
         if self.own.replace(own).is_some_and(|before| (own - before).abs() > STEP_MIN_MS) {
             self.stepped_at = Some(cx.now);
@@ -214,24 +192,8 @@ impl Clock {
         changed
     }
 
-    /// The median of all votes, if ours is too far from it and no better witness bears us out.
-    /// Anyone can be a player, so another origin, or most of our seeders, outweigh them all.
-    fn outvoted_by(&self, cx: &Context) -> Option<i64> {
-        let own = signed(cx.wall_ms) - cx.now.millis();
-        let agrees = |vote: i64| (vote - own).abs() <= skew_ms(cx);
-        let of = |wanted| self.votes.values().filter(move |&&(role, _)| role == wanted);
-        let agreeing = |role| of(role).filter(|&&(_, vote)| agrees(vote)).count();
-        if agreeing(Role::Origin) > 0 || 2 * agreeing(Role::Seeder) > of(Role::Seeder).count() {
-            return None;
-        }
-        let votes = self.votes.values().map(|&(_, vote)| vote);
-        let mut votes: Vec<i64> = votes.chain([own; OWN_VOTES]).collect();
-        votes.sort_unstable();
-        let median = own.clamp(votes[(votes.len() - 1) / 2], votes[votes.len() / 2]);
-        (!agrees(median)).then_some(median)
-    }
-
-    /// The least error that any origin's reading allows. Doubted ones count only if all are.
+    /// The least error that any origin's reading allows. Fallen ones count only if no other is
+    /// firm, and doubted ones only if all are.
     fn error_by_stamps(&mut self, cx: &Context, own: i64) -> i64 {
         self.readings.retain(|_, reading| cx.now - reading.at < cx.interval * READING_LIFE);
         // After a freeze, a reading from before it must not acquit us for long.
@@ -240,13 +202,24 @@ impl Clock {
         let newest = self.readings.values().map(|reading| reading.at).max().unwrap_or_default();
         let current =
             self.readings.values().filter(|reading| newest - reading.at < cx.interval * 2);
-        let errors = current.map(|r| (r.doubted, own - own.clamp(r.low, r.high.max(r.low))));
-        errors.min_by_key(|&(doubted, error)| (doubted, error.abs())).map_or(0, |(_, error)| error)
+        let errors =
+            current.map(|r| ((r.doubted, r.fallen), own - own.clamp(r.low, r.high.max(r.low))));
+        errors.min_by_key(|&(rank, error)| (rank, error.abs())).map_or(0, |(_, error)| error)
     }
 }
 
 /// Four clock readings, each cut to whole milliseconds, go into a verdict.
 const ROUNDING_MS: i64 = 2;
+
+/// How far two working clocks can have parted `since` then.
+fn drift_ms(cx: &Context, since: Time) -> i64 {
+    ROUNDING_MS + (cx.now - since).as_millis() as i64 / DRIFT_DIVISOR
+}
+
+/// Our wall clock, less our monotonic one.
+fn own_ms(cx: &Context) -> i64 {
+    signed(cx.wall_ms) - cx.now.millis()
+}
 
 fn skew_ms(cx: &Context) -> i64 {
     cx.manifest.terms().max_skew.as_millis() as i64

@@ -364,7 +364,7 @@ impl Mesh {
         }
     }
 
-    fn close(&mut self, cx: &mut Context, id: LinkId, why: Farewell) {
+    pub(crate) fn close(&mut self, cx: &mut Context, id: LinkId, why: Farewell) {
         turn_away(cx, id, why);
         self.forget(cx, id, None);
     }

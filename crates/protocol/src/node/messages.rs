@@ -7,7 +7,7 @@ use crate::freshness::Upstream;
 use crate::mesh::Neighbour;
 use crate::transfer::Sender;
 use crate::wire::{Hello, Message, StampReply, Status};
-use crate::{Fault, LinkId};
+use crate::{Fault, LinkId, Role};
 
 impl Node {
     pub(super) fn on_message(&mut self, link: LinkId, message: Message) {
@@ -92,12 +92,15 @@ impl Node {
         let status = self.status();
         self.cx.send(link, Message::Status(status));
         self.ledger.linked(&mut self.cx, link, &self.suspensions);
+        if neighbour.role == Role::Origin && self.clock.wants_second_opinion(&self.cx) {
+            self.seals.hurry();
+        }
         self.dial();
     }
 
     fn on_status(&mut self, link: LinkId, neighbour: Neighbour, status: &Status) {
         let cx = &mut self.cx;
-        self.clock.heard(cx, link, neighbour.role, status.wall_ms);
+        self.clock.poll.heard(cx, link, neighbour.role, status.wall_ms);
         self.routes.claimed(link, status.distance);
         let offers_route = status.distance.is_some() && self.said_distance.is_none();
         if self.authority.is_none()

@@ -8,7 +8,7 @@ use super::Node;
 use crate::context::Context;
 use crate::freshness::Upstream;
 use crate::mesh::Needs;
-use crate::wire::{Message, Status};
+use crate::wire::{Farewell, Message, Status};
 use crate::{Output, Role};
 
 /// Timeouts are looked at this often, or twenty times a key interval if that is more often.
@@ -60,6 +60,10 @@ impl Node {
 
     fn tick(&mut self) {
         self.judge_clock();
+        let is_live = |link| self.mesh.live_peer(&self.cx, link).is_some();
+        for link in self.clock.poll.stale_voters(&self.cx, is_live) {
+            self.mesh.close(&mut self.cx, link, Farewell::Rewiring);
+        }
         let needs = self.needs();
         let trading = self.is_trading();
         let Self { cx, inventory, .. } = self;
@@ -137,7 +141,7 @@ impl Node {
             self.gate.stirred = true;
             self.download.fed_at = self.cx.now;
         }
-        if self.clock.just_stepped(&self.cx) {
+        if self.clock.just_stepped(&self.cx) || self.clock.wants_new_reading(&self.cx) {
             self.seals.hurry();
         }
     }

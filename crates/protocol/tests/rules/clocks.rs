@@ -1,0 +1,96 @@
+//! Wrong clocks are noticed in time, though an origin's own has slipped.
+
+use patchswarm_protocol::wire::{Message, StampReply, Status, Tally};
+use patchswarm_protocol::{Event, Role};
+use patchswarm_trust::{Chain, NoncePath, Stamp};
+
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig, identity, rng};
+
+const SECOND_ORIGIN: Name = OWN_ORIGIN;
+const FAR_MS: u64 = 10_000;
+
+impl Rig {
+    fn is_refused(&self) -> bool {
+        self.node.progress().refused
+    }
+
+    /// Answers the seals that went to this origin with a span of time, counted from our own.
+    fn tell_time(&mut self, origin: Name, [from_ms, to_ms]: [u64; 2]) {
+        let manifest = self.launch.manifest.clone();
+        let chain = match origin {
+            ORIGIN => self.chain.id(),
+            _ => Chain::new(&manifest, 1, 8, &mut rng(5)).id(),
+        };
+        let (from_ms, to_ms) = (self.now.wall_ms + from_ms, self.now.wall_ms + to_ms);
+        let seals = self.take(origin, |message| match message {
+            Message::Seal(seal) => Some(*seal),
+            _ => None,
+        });
+        for seal in seals {
+            let (signer, index) = (identity(origin), self.next_key);
+            let stamp = Stamp::issue(&manifest, &signer, chain, index, seal, from_ms, to_ms);
+            let reply = StampReply { seal, path: NoncePath::default(), stamp };
+            self.say(origin, Message::Stamp(Box::new(reply)));
+        }
+    }
+
+    fn tell_time_for(&mut self, twentieths: u32, claims: &[(Name, [u64; 2])]) {
+        for _ in 0..twentieths {
+            self.wait(INTERVAL / 20);
+            claims.iter().for_each(|&(origin, span)| self.tell_time(origin, span));
+        }
+    }
+
+    fn vote(&mut self, name: Name, ahead_ms: u64) {
+        let status = Status {
+            wall_ms: self.now.wall_ms + ahead_ms,
+            distance: None,
+            key: None,
+            convicted: Tally::default(),
+            suspended: 0,
+            expected_wait_ms: 0,
+            serving: true,
+            relay: None,
+        };
+        self.say(name, Message::Status(status));
+    }
+}
+
+#[test]
+fn a_passing_doubt_does_not_acquit_until_the_next_key() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    for _ in 0..3 {
+        rig.tell_time_for(20, &[(ORIGIN, [0, FAR_MS])]);
+        let key = rig.disclose();
+        rig.say(ORIGIN, key);
+    }
+    assert!(!rig.is_refused());
+    rig.tell_time_for(8, &[(ORIGIN, [FAR_MS; 2])]);
+    assert!(rig.is_refused());
+}
+
+#[test]
+fn an_origin_that_loses_time_does_not_acquit_a_peer_that_is_behind_by_as_much() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(20, &[(ORIGIN, [FAR_MS; 2]), (SECOND_ORIGIN, [FAR_MS; 2])]);
+    assert!(rig.is_refused());
+    rig.tell_time_for(40, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [FAR_MS; 2])]);
+    assert!(rig.is_refused());
+}
+
+/// To the origin, its freeze took no time, so the other's last vote still seems to agree.
+#[test]
+fn a_witness_that_went_during_a_freeze_does_not_bear_an_origin_out() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link(ORIGIN);
+    rig.vote(ORIGIN, 0);
+    (10..14).for_each(|player| assert!(rig.link(player)));
+    for _ in 0..3 {
+        (10..14).for_each(|player| rig.vote(player, FAR_MS));
+        rig.idle(INTERVAL / 2);
+    }
+    assert!(rig.events.iter().any(|event| matches!(event, Event::Doubted { .. })));
+}
