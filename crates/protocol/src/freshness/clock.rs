@@ -7,7 +7,7 @@ mod poll;
 
 use std::collections::BTreeMap;
 
-use patchswarm_trust::Stamp;
+use patchswarm_trust::{ChainId, KeyRelease, Stamp};
 
 use self::poll::Poll;
 use crate::allowance::Allowance;
@@ -40,8 +40,10 @@ pub(crate) struct Clock {
     /// The low end of each origin's last reading, however old, and when one last fell below that.
     last_lows: BTreeMap<u8, i64>,
     set_back_at: Option<Time>,
-    /// The low end of each origin's first reading, and when that came.
-    first_lows: BTreeMap<u8, (i64, Time)>,
+    /// Each origin's last reading that another origin's bore out, and when that was.
+    anchors: BTreeMap<u8, (i64, i64, Time)>,
+    /// The least that the time can be, and since when, if keys have shown that we stood still.
+    floor: Option<(i64, Time)>,
     refused: bool,
     /// Our wall clock less our monotonic one, when last looked at.
     own: Option<i64>,
@@ -55,12 +57,21 @@ struct Reading {
     high: i64,
     /// The origin's own neighbours disagree with it.
     doubted: bool,
-    /// The origin has lost time since we first heard it, which nothing at our end can explain.
-    fallen: bool,
+    /// The key that was still secret, and the earliest that the origin can have said so.
+    key: (ChainId, u32),
+    earliest_ms: i64,
     asked_at: Time,
     at: Time,
     /// Another origin's time has leapt ahead since, as it would if our clocks had stood still.
     shaken_at: Option<Time>,
+}
+
+impl Reading {
+    /// Whether the clock that gave these bounds at that time could have given this reading too.
+    fn fits(&self, cx: &Context, (low, high, at): (i64, i64, Time)) -> bool {
+        let margin = 2 * STEP_MIN_MS + drift_ms(cx, at);
+        self.low <= high + margin && low <= self.high + margin
+    }
 }
 
 impl Clock {
@@ -131,7 +142,8 @@ impl Clock {
             low: earliest - cx.now.millis() - ROUNDING_MS,
             high: latest - asked_at.millis() + ROUNDING_MS,
             doubted: latest - earliest > skew_ms(cx),
-            fallen: false,
+            key: (stamp.chain, stamp.index),
+            earliest_ms: earliest,
             asked_at,
             at: cx.now,
             shaken_at: None,
@@ -153,9 +165,6 @@ impl Clock {
         if latest_before.is_some_and(|low| reading.high + 2 * STEP_MIN_MS < low) {
             self.set_back_at = Some(cx.now);
         }
-        let (first_low, first_at) =
-            *self.first_lows.entry(stamp.chain.origin).or_insert((reading.low, cx.now));
-        reading.fallen = reading.high + 2 * STEP_MIN_MS + drift_ms(cx, first_at) < first_low;
         // A stamp that was held up allows almost any clock, which is no reason to end a refusal.
         for old in self.readings.values().filter(|old| self.refused && !old.doubted) {
             let drift = drift_ms(cx, old.at);
@@ -165,7 +174,35 @@ impl Clock {
                 (reading.low, reading.high) = (low, high);
             }
         }
+        self.floor = self.floor.filter(|&(_, since)| asked_at < since);
         self.readings.insert(stamp.chain.origin, reading);
+        self.anchor(cx, stamp.chain.origin);
+    }
+
+    fn anchor(&mut self, cx: &Context, origin: u8) {
+        let new = &self.readings[&origin];
+        for (&other, old) in self.readings.iter().filter(|(other, _)| **other != origin) {
+            if !new.doubted && !old.doubted && new.fits(cx, (old.low, old.high, old.at)) {
+                self.anchors.insert(origin, (new.low, new.high, new.at));
+                self.anchors.insert(other, (old.low, old.high, old.at));
+            }
+        }
+    }
+
+    /// Keys are at least an interval apart, so each one dates itself from a stamp of its chain. A
+    /// peer that thaws finds keys waiting, and need not find its way to an origin to know the time.
+    pub(crate) fn disclosed(&mut self, cx: &Context, key: &KeyRelease) {
+        let Some(reading) = self.readings.get(&key.chain.origin).filter(|r| r.key.0 == key.chain)
+        else {
+            return;
+        };
+        let passed = (cx.interval * key.index.saturating_sub(reading.key.1)).as_millis() as i64;
+        let least = reading.earliest_ms + passed - passed / DRIFT_DIVISOR - cx.now.millis();
+        // One that was refused before it froze stays so, until a stamp says otherwise.
+        if least > reading.high + 2 * STEP_MIN_MS && (!self.refused || self.floor.is_some()) {
+            let (floor, _) = self.floor.get_or_insert((i64::MIN, cx.now));
+            *floor = (least - ROUNDING_MS).max(*floor);
+        }
     }
 
     /// Says whether the verdict changed.
@@ -174,7 +211,9 @@ impl Clock {
             return self.poll.judge(cx);
         }
         let own = own_ms(cx);
-        let error = self.error_by_stamps(cx, own);
+        let by_stamps = self.error_by_stamps(cx, own);
+        self.floor = self.floor.filter(|&(_, since)| cx.now - since < cx.interval * READING_LIFE);
+        let error = self.floor.map_or(by_stamps, |(floor, _)| (own - floor).min(0));
         if self.own.replace(own).is_some_and(|before| (own - before).abs() > STEP_MIN_MS) {
             self.stepped_at = Some(cx.now);
         }
@@ -183,7 +222,7 @@ impl Clock {
             self.stepped_at.filter(|&at| self.readings.values().all(|r| r.asked_at < at));
         self.stepped_at = stepped_at;
         let is_wary = self.set_back_at.is_some_and(|at| cx.now - at < cx.interval / 2);
-        let may_begin = stepped_at.is_none() && !is_wary;
+        let may_begin = self.floor.is_some() || (stepped_at.is_none() && !is_wary);
         let refused = error.abs() > skew_ms(cx) && (self.refused || may_begin);
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
         if changed {
@@ -192,18 +231,19 @@ impl Clock {
         changed
     }
 
-    /// The least error that any origin's reading allows. Fallen ones count only if no other is
-    /// firm, and doubted ones only if all are.
+    /// The least error that any origin's reading allows. Doubted ones count only if all are, and of
+    /// origins that once agreed, one that has strayed since does not count against one that has not.
     fn error_by_stamps(&mut self, cx: &Context, own: i64) -> i64 {
         self.readings.retain(|_, reading| cx.now - reading.at < cx.interval * READING_LIFE);
         // After a freeze, a reading from before it must not acquit us for long.
         let stands = |at| cx.now - at < cx.interval / SHAKEN_LIFE_DIVISOR;
         self.readings.retain(|_, reading| reading.shaken_at.is_none_or(stands));
         let newest = self.readings.values().map(|reading| reading.at).max().unwrap_or_default();
-        let current =
-            self.readings.values().filter(|reading| newest - reading.at < cx.interval * 2);
-        let errors =
-            current.map(|r| ((r.doubted, r.fallen), own - own.clamp(r.low, r.high.max(r.low))));
+        let current = self.readings.iter().filter(|(_, r)| newest - r.at < cx.interval * 2);
+        let errors = current.map(|(origin, r)| {
+            let is_steady = self.anchors.get(origin).is_some_and(|&anchor| r.fits(cx, anchor));
+            ((r.doubted, !is_steady), own - own.clamp(r.low, r.high.max(r.low)))
+        });
         errors.min_by_key(|&(rank, error)| (rank, error.abs())).map_or(0, |(_, error)| error)
     }
 }

@@ -277,7 +277,10 @@ impl Mesh {
     /// keeps trying.
     fn dial_origins(&mut self, cx: &mut Context, needs: Needs) {
         let live = |peer: &PeerId| {
-            let fresh = |link: &super::Link| cx.now - link.heard_at < cx.interval * 3 / 2;
+            // If we paused in the handshake, the origin has given the link up and will never greet us.
+            let halves = |link: &super::Link| if link.role.is_some() { 3 } else { 1 };
+            let fresh =
+                |link: &super::Link| cx.now - link.heard_at < cx.interval * halves(link) / 2;
             self.links.values().any(|link| link.peer == *peer && fresh(link))
         };
         let live: Vec<bool> =
@@ -299,6 +302,8 @@ impl Mesh {
 
         for (origin, live) in self.dialler.origins.iter_mut().zip(live) {
             let rest = match (urgent, origin.full) {
+                // One lost dial is no outage.
+                (true, false) if origin.tries <= 1 => cx.interval / 2,
                 (true, false) => cx.interval / 2 * crowd,
                 (true, true) => cx.interval * 2 * crowd,
                 (false, false) => cx.interval * (1 << origin.tries.min(6)),

@@ -176,8 +176,10 @@ impl Mesh {
             return turn_away(cx, id, Farewell::Rewiring);
         }
         // We dial again while a path is down, and all those dials get through when it returns.
-        let got_through =
-            |link: &Link| link.peer == peer && link.dialled && cx.now - link.heard_at < cx.interval;
+        let got_through = |link: &Link| {
+            let fresh = if link.role.is_some() { cx.interval } else { cx.interval / 2 };
+            link.peer == peer && link.dialled && cx.now - link.heard_at < fresh
+        };
         if dialled && self.links.values().any(got_through) {
             return turn_away(cx, id, Farewell::Rewiring);
         }

@@ -183,7 +183,8 @@ impl Node {
         if self.keyring.offer(&mut self.cx, link, release) {
             self.gate.stirred = true;
             self.timers.pages = self.cx.now;
-            // Our clocks may have stood still, and only a stamp can tell.
+            self.clock.disclosed(&self.cx, release);
+            // Our clocks may have stood still, and only a stamp can tell for how long.
             if self.keyring.missed_seal(release) {
                 self.seals.hurry();
             }

@@ -4,10 +4,11 @@ use patchswarm_protocol::wire::{Message, StampReply, Status, Tally};
 use patchswarm_protocol::{Event, Role};
 use patchswarm_trust::{Chain, NoncePath, Stamp};
 
+use crate::keyed_player;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig, identity, rng};
 
 const SECOND_ORIGIN: Name = OWN_ORIGIN;
-const FAR_MS: u64 = 10_000;
+const FAR_MS: i64 = 10_000;
 
 impl Rig {
     fn is_refused(&self) -> bool {
@@ -15,13 +16,13 @@ impl Rig {
     }
 
     /// Answers the seals that went to this origin with a span of time, counted from our own.
-    fn tell_time(&mut self, origin: Name, [from_ms, to_ms]: [u64; 2]) {
+    fn tell_time(&mut self, origin: Name, span_ms: [i64; 2]) {
         let manifest = self.launch.manifest.clone();
         let chain = match origin {
             ORIGIN => self.chain.id(),
             _ => Chain::new(&manifest, 1, 8, &mut rng(5)).id(),
         };
-        let (from_ms, to_ms) = (self.now.wall_ms + from_ms, self.now.wall_ms + to_ms);
+        let [from_ms, to_ms] = span_ms.map(|ms| self.now.wall_ms.saturating_add_signed(ms));
         let seals = self.take(origin, |message| match message {
             Message::Seal(seal) => Some(*seal),
             _ => None,
@@ -34,16 +35,16 @@ impl Rig {
         }
     }
 
-    fn tell_time_for(&mut self, twentieths: u32, claims: &[(Name, [u64; 2])]) {
+    fn tell_time_for(&mut self, twentieths: u32, claims: &[(Name, [i64; 2])]) {
         for _ in 0..twentieths {
             self.wait(INTERVAL / 20);
             claims.iter().for_each(|&(origin, span)| self.tell_time(origin, span));
         }
     }
 
-    fn vote(&mut self, name: Name, ahead_ms: u64) {
+    fn vote(&mut self, name: Name, ahead_ms: i64) {
         let status = Status {
-            wall_ms: self.now.wall_ms + ahead_ms,
+            wall_ms: self.now.wall_ms.saturating_add_signed(ahead_ms),
             distance: None,
             key: None,
             convicted: Tally::default(),
@@ -79,6 +80,44 @@ fn an_origin_that_loses_time_does_not_acquit_a_peer_that_is_behind_by_as_much() 
     assert!(rig.is_refused());
     rig.tell_time_for(40, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [FAR_MS; 2])]);
     assert!(rig.is_refused());
+}
+
+#[test]
+fn nor_does_one_that_leaps_ahead_acquit_a_peer_that_is_ahead_by_as_much() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(20, &[(ORIGIN, [-FAR_MS; 2]), (SECOND_ORIGIN, [-FAR_MS; 2])]);
+    assert!(rig.is_refused());
+    rig.tell_time_for(40, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [-FAR_MS; 2])]);
+    assert!(rig.is_refused());
+}
+
+/// Three keys come at once, and no stamp.
+fn find_keys_waiting(rig: &mut Rig) {
+    for _ in 0..3 {
+        let key = rig.disclose();
+        rig.say(ORIGIN, key);
+    }
+    rig.wait(INTERVAL / 10);
+}
+
+#[test]
+fn keys_alone_show_a_thawed_peer_that_it_is_behind_until_its_clock_is_put_right() {
+    let mut rig = keyed_player(1);
+    find_keys_waiting(&mut rig);
+    assert!(rig.is_refused());
+    rig.now.wall_ms += 3 * INTERVAL.as_millis() as u64;
+    rig.wait(INTERVAL / 10);
+    assert!(!rig.is_refused());
+}
+
+#[test]
+fn keys_that_waited_out_a_pause_refuse_nobody() {
+    let mut rig = keyed_player(1);
+    rig.pause(INTERVAL * 3);
+    find_keys_waiting(&mut rig);
+    assert!(!rig.events.iter().any(|event| matches!(event, Event::Refused { .. })));
 }
 
 /// To the origin, its freeze took no time, so the other's last vote still seems to agree.
