@@ -1,0 +1,37 @@
+# Noticing a wrong clock
+
+## The problem
+
+In 31 of 10,000 [random launches](what-the-simulator-found.md) (`98d2a0d`) a wrong clock was refused late, and in 3 a right one was
+doubted or refused. We laid each one's faults beside its records, and did the same for 27 more among 10,000 fresh seeds.
+
+About two thirds had nothing to do with clocks: the peer had no link to anyone with a route, mostly because the only bridge was
+a player behind a NAT that could not know of it. The rest:
+
+| cause | seeds | change |
+| --- | --- | --- |
+| An origin doubted itself for a moment, and its wide claim acquitted a peer until the next key | 1217, 3196, 5335 | Such a peer asks again every T/4, and at once when it reaches another origin |
+| An origin froze, or was stepped, by about as much as a peer was wrong | 4095, 1001907 | Of origins that once agreed, one that has jumped does not count against one that has not |
+| A thawed origin went by votes from before its freeze, cast by neighbours that had gone | 2202, 3494, 7144, 7147, 7214, 8892 | While its clock is in dispute, it drops silent neighbours |
+| A thawed peer took over an interval to replace its dead links and get a stamp | 6058, 9089, 9916, 1003057 | Keys tell the time (below) |
+| A pause in a handshake left a link that the origin had given up, and it counted as live for 1.5T | 1003189, 1003794, 1009455 | A link without a hello counts for T/2 |
+| The first dial came 20 ms before the origin, and a peer with many neighbours waits long between dials | 8525 | The second dial does not wait for the crowd |
+
+## Without a round trip
+
+We wanted a peer to notice by itself, and weighed three ways.
+
+| way | verdict |
+| --- | --- |
+| A step of the wall clock against the monotonic one | It is seen at once, and brings a seal. It cannot refuse: it may be the repair of a freeze, which stops both clocks |
+| The neighbours' clocks | All of them may be attackers, who must not be able to get a right clock refused (5f) |
+| **Keys** | An origin leaves at least T between keys. If a stamp says that key *e* was secret at time *t*, then key *e + k* shows that it is *t + kT* or later |
+
+The last is an origin's word that nobody can forge or hasten, and it needs no nonce, since a late key only says less. A thawed peer
+finds two or three keys waiting on its dead links, and more in any neighbour's status. It can show only that a clock is *behind*, which is
+all that a freeze does. It says nothing once the chain has ended, which is rare outside the random launches.
+
+## What remains
+
+Nothing but a route helps a clock that was wrong from the start. Such a peer is still late when its only relay has just arrived and is not
+dialled in time, and when dozens of handshakes fill a slow line in a launch's first second. And an origin that thaws among neighbours who are all silent cannot know that it froze.
