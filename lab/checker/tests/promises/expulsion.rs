@@ -230,3 +230,10 @@ fn it_is_one_if_it_could_have_been_introduced() {
     launch.cut(&[ANN], Some(&[SEEDER]), [0.2, 5.0]);
     launch.breaks(&["4a"]);
 }
+
+#[test]
+fn an_attacker_that_has_not_turned_could_have_introduced_it() {
+    let mut launch = with_ann_out_of_reach(5.0, 6.9);
+    launch.plan.peers[EVE].attack.as_mut().unwrap().from_us = 400_000;
+    launch.breaks(&["4a"]);
+}
