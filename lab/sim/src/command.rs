@@ -69,6 +69,10 @@ pub struct SimArgs {
     /// Print this peer's inputs and outputs on standard error; may be repeated
     #[arg(long, value_name = "PEER")]
     trace: Vec<String>,
+
+    /// Bring `rejoin` attackers back from a new address each time
+    #[arg(long)]
+    roaming: bool,
     /// Where --random writes the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sim-failures")]
     failures: PathBuf,
@@ -111,8 +115,8 @@ impl SimArgs {
 
     fn run_flows(&self, scenario: &Scenario) -> Result<bool> {
         anyhow::ensure!(
-            !self.stress && self.keep.is_none() && self.trace.is_empty(),
-            "the flow model has no messages to stress, keep or trace; add --engine messages"
+            !self.stress && !self.roaming && self.keep.is_none() && self.trace.is_empty(),
+            "the flow model has no messages or addresses to stress, keep, trace or change; add --engine messages"
         );
         let run = self.compare.as_deref().map(|path| read_waits(path, scenario)).transpose()?;
         let plan = Plan::draw(scenario);
@@ -156,7 +160,8 @@ impl SimArgs {
     }
 
     fn watched(&self, options: Options) -> Options {
-        Options { trace: self.trace.clone(), keep: self.keep.clone(), ..options }
+        let (trace, keep) = (self.trace.clone(), self.keep.clone());
+        Options { trace, keep, roaming: self.roaming, ..options }
     }
 
     fn announce(&self, failure: &Failure, scenario: &Scenario) -> Result<()> {

@@ -130,9 +130,12 @@ impl Mesh {
         self.links.get(&link).filter(|link| link.is_live(cx)).map(|link| link.peer)
     }
 
-    /// Whether the link is too young for a key to have tested its blocks.
-    pub(crate) fn is_new(&self, cx: &Context, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|link| cx.now - link.opened_at < cx.interval * 2)
+    /// Whether this link's blocks are worth an early check: it is too young for a key to have
+    /// tested it, and evidence has far to go. Elsewhere the wait for a key does good, since it is
+    /// all that slows down a culprit with tickets to spare.
+    pub(crate) fn is_on_probation(&self, cx: &Context, link: LinkId) -> bool {
+        let is_new = |link: &Link| cx.now - link.opened_at < cx.interval * 2;
+        self.links.get(&link).is_some_and(is_new) && self.is_remote(cx)
     }
 
     pub(crate) fn set_relayed(&mut self, link: LinkId, relayed: bool) {

@@ -147,7 +147,7 @@ impl Node {
         let cx = &mut self.cx;
         let sender = Sender {
             link,
-            is_new: self.mesh.is_new(cx, link),
+            on_probation: self.mesh.is_on_probation(cx, link),
             peer: neighbour.peer,
             ticket: self.mesh.ticket_of(link),
         };

@@ -39,7 +39,7 @@ struct Arriving {
     link: LinkId,
     ticket: Option<Arc<Ticket>>,
     generation: u32,
-    is_new: bool,
+    on_probation: bool,
     slot: Option<u8>,
     at: Time,
     record_us: u64,
@@ -49,9 +49,9 @@ struct Arriving {
 pub(crate) struct Sender {
     pub(crate) link: LinkId,
     pub(crate) peer: PeerId,
-    /// No key has tested it yet. Its blocks are also tried against the last one disclosed, which
-    /// can pass none, but catches at once a polluter that does not forge.
-    pub(crate) is_new: bool,
+    /// Its blocks are also tried against the last key disclosed, which can pass none,
+    /// but catches at once a polluter that does not forge.
+    pub(crate) on_probation: bool,
     /// Stays with the block, whose sender may be gone by the time that a proof needs it.
     pub(crate) ticket: Option<Arc<Ticket>>,
 }
@@ -83,7 +83,7 @@ impl Gate {
     pub(crate) fn arrive(
         &mut self,
         cx: &mut Context,
-        Sender { link, peer: signer, ticket, is_new }: Sender,
+        Sender { link, peer: signer, ticket, on_probation }: Sender,
         block: Block,
         asked: bool,
         inventory: &mut Inventory,
@@ -101,7 +101,7 @@ impl Gate {
             Arriving {
                 link,
                 ticket,
-                is_new,
+                on_probation,
                 generation,
                 slot,
                 at: cx.now,
@@ -121,7 +121,7 @@ impl Gate {
         unwritten: Option<Bytes>,
         inventory: &mut Inventory,
     ) {
-        let Some(Arriving { link, ticket, is_new, generation, slot, at, record_us }) =
+        let Some(Arriving { link, ticket, on_probation, generation, slot, at, record_us }) =
             self.arriving.remove(&arrival)
         else {
             return;
@@ -137,7 +137,7 @@ impl Gate {
         let waiting = Waiting {
             held: Held { arrival, claim, place },
             since: at,
-            tried: if is_new { 0 } else { arrival },
+            tried: if on_probation { 0 } else { arrival },
             on_trial: false,
         };
         match (slot, inventory.open.get_mut(&generation)) {
@@ -145,7 +145,7 @@ impl Gate {
             _ => self.keep_spare(cx, waiting, inventory),
         }
         // A seal or a key may have come while it was being written.
-        self.stirred |= cx.last_freshness > arrival || is_new;
+        self.stirred |= cx.last_freshness > arrival || on_probation;
     }
 
     pub(super) fn keep_spare(&mut self, cx: &mut Context, waiting: Waiting, inventory: &Inventory) {

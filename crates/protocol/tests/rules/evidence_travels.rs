@@ -136,12 +136,15 @@ fn a_suspect_is_not_sent_again_while_the_first_may_be_in_a_queue() {
 }
 
 #[test]
-fn a_new_neighbours_plain_corruption_is_caught_without_waiting_for_a_key() {
-    let mut rig = keyed_player(1);
+fn far_from_the_origins_plain_corruption_is_caught_without_waiting_for_a_key() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(TAKER);
+    tell_status(&mut rig, TAKER, Some(3), 0);
+    rig.key_round(TAKER);
     rig.link_holder(HONEST);
     rig.link_holder(ATTACKER);
     assert_eq!((rig.upload(HONEST, 1, Flaw::None), rig.upload(ATTACKER, 1, Flaw::Bit(0))), (1, 1));
     rig.wait(INTERVAL / 5);
-    rig.serve_pages(ORIGIN);
+    rig.serve_pages(TAKER);
     assert_eq!((rig.mac_verdicts(Verdict::Fail), rig.mac_verdicts(Verdict::Pass)), (1, 0));
 }
