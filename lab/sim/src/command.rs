@@ -168,7 +168,8 @@ impl SimArgs {
         let path = self.failures.join(format!("{}.toml", scenario.name));
         let header = "# Runs as it was drawn under `patchswarm-lab sim THIS_FILE --stress`.";
         write_file(&path, format!("{header}\n{}", toml::to_string(scenario)?))?;
-        println!("{failure}\n  {}\n  scenario: {}", replay(failure.seed), path.display());
+        let replay = replay(failure.seed) + if self.roaming { " --roaming" } else { "" };
+        println!("{failure}\n  {replay}\n  scenario: {}", path.display());
         Ok(())
     }
 
