@@ -13,6 +13,7 @@ Every one was a slow line that was busy to the end with something else.
 | Bad blocks from attackers who came back under new keys. One player took 2,778, and they filled the slots that honest blocks needed | 5330, 1199, 1609 | Probation (`siege.rs`) |
 | News of those attackers. Each new key asked for every old notice and list, and each honest follower for every proof. One relay sent 10,469 notices, 2,732 proofs and 12 blocks in 40 s | 8191, 9266, 700275, 1199, 444 | Rations (`rations.rs`) |
 | Proofs that were asked for again because the first copy was still queued: 1.4 Mbit/s of a 3 Mbit/s downlink | 4783 | A repeated request is rationed too |
+| A cut-off relay kept dialling attackers whom it would only send on, and naming the same contacts to thirteen followers: 30% of its uplink | 444 | It dials no such address, and names a contact once in 8T |
 | Nothing: one relay had to upload seventeen copies | 3265 | See below |
 
 Those relays also barred their honest takers for stalling, when the blocks were in their own queue. A taker is now blamed soon only if

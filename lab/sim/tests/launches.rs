@@ -39,6 +39,15 @@ fn players_that_attackers_once_crowded_out_finish() {
     });
 }
 
+/// A slow relay's line went to leeches, to returning attackers, or to news of those and dials to them.
+#[test]
+fn players_behind_a_relay_that_attackers_once_kept_busy_finish() {
+    [444, 1199, 5330, 8191, 9402].into_par_iter().for_each(|seed| {
+        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+        assert_eq!(report.players_saved, report.players_scored, "seed {seed}");
+    });
+}
+
 /// Large enough for hosts to run side by side, with colluders and faults.
 fn busy_scenario(seed: u64) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/kestrel-1k.toml");

@@ -12,6 +12,9 @@ use crate::{LinkId, Role};
 /// Seeders and players named in one introduction.
 const INTRODUCED: (usize, usize) = (6, 18);
 
+/// For this many intervals a player does not name the same contact again on a link.
+const NAMED_FOR: u32 = 8;
+
 impl Mesh {
     pub(crate) fn asked_for_peers(&mut self, cx: &mut Context, id: LinkId) {
         let Some(link) = self.links.get_mut(&id) else { return };
@@ -37,15 +40,22 @@ impl Mesh {
     /// that newcomers do not all crowd around the few that it stays linked to.
     pub(super) fn introduce(&mut self, cx: &mut Context, to: LinkId) {
         let asker = self.links[&to].peer;
-        let known: Vec<Contact> = match cx.role {
+        let mut known: Vec<Contact> = match cx.role {
             Role::Origin => self.book.sample(cx, 8 * INTRODUCED.1),
             _ => self.links.values().filter_map(Link::contact).collect(),
         };
+        let Some(Link { named, .. }) = self.links.get_mut(&to) else { return };
+        named.retain(|&(_, at)| cx.now - at < cx.interval * NAMED_FOR);
+        known.retain(|contact| named.iter().all(|(old, _)| old != contact));
         let mut pick = |seeder: bool, count: usize| {
             let fitting = known.iter().filter(|c| c.seeder == seeder && c.peer != asker);
             fitting.copied().sample(&mut cx.rng, count)
         };
         let contacts = [pick(true, INTRODUCED.0), pick(false, INTRODUCED.1)].concat();
+        // A peer that no origin answers keeps asking, and a slow relay may have twenty of them.
+        if cx.role == Role::Player {
+            named.extend(contacts.iter().map(|&contact| (contact, cx.now)));
+        }
         cx.send(to, Message::Peers(contacts));
     }
 }

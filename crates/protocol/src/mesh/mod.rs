@@ -84,6 +84,8 @@ struct Link {
     /// Introductions are taken only when asked for, so that nobody can flood the address book.
     may_introduce: bool,
     introductions: Allowance,
+    /// Whom we have lately introduced to it, and when.
+    named: Vec<(Contact, Time)>,
 }
 
 impl Link {
@@ -218,6 +220,7 @@ impl Mesh {
             took_at: cx.now,
             may_introduce: dialled,
             introductions: Allowance::default(),
+            named: Vec::new(),
         };
         self.links.insert(id, link);
         let hello = Hello {

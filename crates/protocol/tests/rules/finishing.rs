@@ -155,3 +155,20 @@ fn a_taker_is_not_barred_because_our_own_uplink_stands_still() {
     rig.wait(Duration::from_secs(20));
     assert!(rig.link_to(TAKER).is_none());
 }
+
+#[test]
+fn a_player_names_each_contact_once_to_a_neighbour_that_keeps_asking() {
+    let mut rig = keyed_player(1);
+    rig.link(TAKER);
+    let mut ask_after_meeting = |name| {
+        rig.link(name);
+        rig.wait(INTERVAL);
+        rig.say(TAKER, Message::AskPeers);
+        let named = rig.take(TAKER, |message| match message {
+            Message::Peers(contacts) => Some(Vec::from_iter(contacts.iter().map(|it| it.peer))),
+            _ => None,
+        });
+        named.concat()
+    };
+    CROWD.for_each(|name| assert_eq!(ask_after_meeting(name), [id(name)]));
+}
