@@ -19,8 +19,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Debug, Default)]
 pub(crate) struct Downlink {
     limit: Option<Bucket>,
-    /// Each link's shortest wait since `since`.
-    waits: BTreeMap<u64, Duration>,
+    /// Each link's shortest wait since `since`, and the bytes that it has brought.
+    waits: BTreeMap<u64, (Duration, usize)>,
     since: Option<Instant>,
 }
 
@@ -45,20 +45,21 @@ impl Downlink {
         [first, bucket.debt()]
     }
 
-    /// Takes the time that a chunk stood in queues. Now and then, if it is bulk data, returns the
-    /// part that all links share: the rest is the senders' own uplinks.
+    /// Takes the time that a chunk stood in queues, and its size. Now and then, if it is bulk
+    /// data, returns the part that all links share: the rest is the senders' own uplinks.
     pub(crate) fn observe(
         &mut self,
         link: u64,
         lane: Lane,
-        wait: Duration,
+        (wait, bytes): (Duration, usize),
         now: Instant,
     ) -> Option<Duration> {
         if self.since.is_none_or(|since| now - since > 4 * REPORT_INTERVAL) {
             self.waits.clear();
             self.since = Some(now);
         }
-        self.waits.entry(link).and_modify(|least| *least = wait.min(*least)).or_insert(wait);
+        let (least, brought) = self.waits.entry(link).or_insert((wait, 0));
+        (*least, *brought) = (wait.min(*least), *brought + bytes);
         if lane != Lane::Bulk || self.since.is_some_and(|since| now - since < REPORT_INTERVAL) {
             return None;
         }
@@ -67,7 +68,12 @@ impl Downlink {
         waits.sort_unstable();
         // The lowest quarter is passed over: a new link knows no base yet, and a liar can show
         // any wait that it likes.
-        waits.get(waits.len() / 4).copied()
+        let by_links = waits.len() / 4;
+        // But links cost a liar nothing, and bytes do. Most of those must have waited as long.
+        let bytes_of = |count| waits[..count].iter().map(|(_, bytes)| bytes).sum::<usize>();
+        let all = bytes_of(waits.len());
+        let by_bytes = (0..by_links).find(|at| bytes_of(at + 1) * 2 > all);
+        waits.get(by_bytes.unwrap_or(by_links)).map(|&(wait, _)| wait)
     }
 }
 
@@ -77,13 +83,17 @@ mod tests {
 
     /// The first report, when links deliver in turn after waits of these many milliseconds.
     fn report(waits: &[u64]) -> Option<u128> {
+        report_by_size(waits, |_| 1400)
+    }
+
+    fn report_by_size(waits: &[u64], bytes: fn(u64) -> usize) -> Option<u128> {
         let (mut downlink, start) = (Downlink::default(), Instant::now());
         let arrivals = (0..100).zip((0..).zip(waits).cycle());
         arrivals
             .into_iter()
             .find_map(|(time, (link, &wait))| {
                 let now = start + Duration::from_millis(time);
-                downlink.observe(link, Lane::Bulk, Duration::from_millis(wait), now)
+                downlink.observe(link, Lane::Bulk, (Duration::from_millis(wait), bytes(link)), now)
             })
             .map(|queue| queue.as_millis())
     }
@@ -92,6 +102,13 @@ mod tests {
     fn only_the_delay_that_links_share_is_reported() {
         assert_eq!(report(&[90, 2, 300]), Some(2));
         assert_eq!(report(&[90, 41, 300]), Some(41));
+    }
+
+    #[test]
+    fn many_links_that_bring_little_cannot_invent_a_queue() {
+        let mut waits = [350; 12];
+        waits[0] = 2;
+        assert_eq!(report_by_size(&waits, |link| if link == 0 { 1400 } else { 64 }), Some(2));
     }
 
     #[test]

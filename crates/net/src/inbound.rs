@@ -132,7 +132,7 @@ impl Reader<'_> {
         let now = Instant::now();
         let [held, mut wait] = self.host.downlink().admit(size, acks, now);
         let excess = self.host.pacer().on_header(self.link, &header, now).unwrap_or_default();
-        let queue = self.host.downlink().observe(self.link, self.lane, excess + held, now);
+        let queue = self.host.downlink().observe(self.link, self.lane, (excess + held, size), now);
         if let Some(queue) = queue {
             self.host.reporter.report(Event::DownlinkQueue(queue));
         }

@@ -141,11 +141,12 @@ impl Pacer {
         }
     }
 
-    /// How long the uplink takes over one handshake, as far as we know.
+    /// See [`Uplink::is_at_limit`].
     pub(crate) fn is_at_limit(&self) -> bool {
         self.uplink.is_at_limit()
     }
 
+    /// How long the uplink takes over one handshake, as far as we know.
     pub(crate) fn handshake_time(&self) -> Duration {
         self.uplink.handshake_time()
     }

@@ -22,6 +22,10 @@ const BATCHES_MAX: usize = 128;
 /// until our followers reject it and blame us.
 const PATH_STEPS_MAX: usize = 96;
 
+/// A longer path has probably been padded, so that it is too long for our followers or theirs. It
+/// serves us, but its sender is a last resort, and a shorter one is passed on as well.
+const PATH_STEPS_USUAL: usize = PATH_STEPS_MAX / 2;
+
 /// One late stamp is only a full queue somewhere.
 const UNANSWERED_MAX: u32 = 2;
 
@@ -59,6 +63,8 @@ struct Batch {
     parents: Vec<LinkId>,
     answers: Vec<(LinkId, ChainId)>,
     overdue: bool,
+    /// Every path that has come is longer than usual.
+    padded: bool,
 }
 
 impl Seals {
@@ -212,13 +218,19 @@ impl Seals {
             let took = (cx.now - batch.sent_at).min(cx.interval * 2);
             self.round_trip = took.max(self.round_trip * 7 / 8 + took / 8);
         }
-        if !batch.answers.iter().any(|&(_, chain)| chain == stamp.chain) {
+        let is_padded = path.steps.len() > PATH_STEPS_USUAL;
+        if is_padded {
+            routes.missed_pages(cx, link);
+        }
+        let is_first = batch.answers.is_empty() || (batch.padded && !is_padded);
+        batch.padded &= is_padded;
+        if is_first || !batch.answers.iter().any(|&(_, chain)| chain == stamp.chain) {
             keyring.stamped(cx, batch.sealed, fresh);
             clock.stamped(cx, stamp, batch.sent_at);
             // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
             let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
             let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
-            if batch.answers.is_empty() || has_room {
+            if is_first || has_room {
                 batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
             }
         }
@@ -257,6 +269,7 @@ impl Seals {
             parents: Vec::new(),
             answers: Vec::new(),
             overdue: false,
+            padded: true,
         }
     }
 }

@@ -34,7 +34,8 @@ impl FirstCopy {
         self.unsent.iter().rev().nth(self.turn).copied()
     }
 
-    pub(super) fn requested(&mut self, generation: u32, blocks: u8) {
+    /// Only blocks that are really made count, or asking in vain would use up the names.
+    pub(super) fn sent(&mut self, generation: u32, blocks: u8) {
         let Some(at) = self.unsent.iter().rposition(|&(unsent, _)| unsent == generation) else {
             return;
         };

@@ -56,7 +56,6 @@ impl Upload {
         {
             return cx.blame(link, Fault::Flood);
         }
-        self.offers.first_copy.requested(request.generation, request.blocks);
         self.queue.push_back((link, request));
     }
 
@@ -160,6 +159,7 @@ impl Upload {
         let weights = useful_weights(cx, request, &inputs);
         let Request { generation, blocks, .. } = *request;
         let found = weights.len() as u8;
+        self.offers.first_copy.sent(generation, found);
         self.fall_short(cx, link, generation, blocks - found);
         if let Some(outlet) = self.outlets.get_mut(&link).filter(|_| found > 0) {
             outlet.loaded += u32::from(found);

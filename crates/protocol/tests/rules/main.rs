@@ -21,6 +21,7 @@ mod loaded_origin;
 mod noise;
 mod offers;
 mod only_proofs_expel;
+mod padded_stamps;
 mod relays;
 mod rig;
 mod scarce_things;

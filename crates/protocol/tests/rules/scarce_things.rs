@@ -43,6 +43,25 @@ fn asking_in_vain_does_not_hold_the_offers() {
     assert!(blocks > 100, "the honest neighbour had {blocks} blocks");
 }
 
+#[test]
+fn nor_does_it_use_up_a_sources_first_copy() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    rig.link(ATTACKER);
+    (0..100).for_each(|_| rig.ask_in_vain(ATTACKER));
+    rig.link(HONEST);
+    assert!(rig.sent.contains(&(HONEST, Message::Unsent(0, 32))));
+}
+
+/// Senders write the times from which the queue is worked out, and may lie.
+#[test]
+fn a_long_queue_holds_requests_back_only_while_blocks_are_on_their_way() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link_holder(HONEST);
+    rig.give(Input::DownlinkQueue(Duration::from_millis(350)));
+    assert_eq!(rig.offer(HONEST, 1).len(), 1);
+    assert_eq!(rig.offer(HONEST, 1).len(), 0);
+}
+
 /// Everyone takes up every offer at once, and the uplink carries ten blocks a second.
 #[test]
 fn calling_again_is_no_way_to_the_front() {

@@ -36,7 +36,9 @@ impl Download {
         for generation in std::mem::take(&mut inventory.reopened) {
             self.reconsider(generation);
         }
-        if self.window.is_swamped(cx.now) {
+        // With nothing on its way the queue is not ours, and may be a lie: waiting would not end it.
+        let is_due = |supplier: &Supplier| supplier.promises.iter().any(|it| !it.abandoned);
+        if self.window.is_swamped(cx.now) && self.suppliers.values().any(is_due) {
             return;
         }
         let budget = cx.blocks_in_mib(BUDGET_MIB);
