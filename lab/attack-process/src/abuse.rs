@@ -1,5 +1,7 @@
 //! The flooder's misuse of the transport, written straight to QUIC streams.
 
+mod false_queue;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use patchswarm_attack::Abuse;
 use patchswarm_net::wire::Header;
-use patchswarm_net::{Address, Config, Connection, Event, Lane, Network};
+use patchswarm_net::{Address, Config, Connection, Event, Events, Lane, Network};
 use patchswarm_protocol::wire::Contact;
 use patchswarm_protocol::{LinkId, wire};
 use patchswarm_runtime::Limits;
@@ -107,6 +109,7 @@ impl Tools {
                 Ok(())
             }
             Abuse::Crowd(victim) => self.crowd(victim, rng.random()).await,
+            Abuse::FalseQueue(victim) => self.show_false_queue(&link, victim, rng.random()).await,
         }
     }
 
@@ -155,8 +158,8 @@ impl Tools {
         callers.join_all().await.into_iter().collect()
     }
 
-    async fn call(self: Arc<Self>, victim: Contact, secret: [u8; 32]) -> Result<()> {
-        let (crowd, mut events) = Network::bind(Config {
+    async fn stranger(&self, secret: [u8; 32]) -> Result<(Network, Events)> {
+        Ok(Network::bind(Config {
             secret,
             alpn: self.alpn.clone(),
             listen: SocketAddr::new(self.network.local_addr().ip(), 0),
@@ -168,7 +171,11 @@ impl Tools {
             relays: Vec::new(),
             serve_relay: None,
         })
-        .await?;
+        .await?)
+    }
+
+    async fn call(self: Arc<Self>, victim: Contact, secret: [u8; 32]) -> Result<()> {
+        let (crowd, mut events) = self.stranger(secret).await?;
         let address = Address { direct: victim.address.direct, relay: None };
         (0..CALLS_PER_KEY).for_each(|_| crowd.dial(victim.peer.0, address));
 

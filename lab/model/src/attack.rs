@@ -38,7 +38,7 @@ impl Conduct {
         match kind {
             Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed => Self::Injects,
             Frame | Flood | TimeLie | Useless | Nag => Self::Pesters,
-            Withhold | Eclipse | TagPollution | Squat => Self::Stalls,
+            Withhold | Eclipse | TagPollution | Squat | Tease | Pad => Self::Stalls,
         }
     }
 

@@ -215,11 +215,15 @@ pub enum AttackKind {
     Nag,
     /// Holds places and offers, and uses none.
     Squat,
+    /// Draws requests, and answers late that it has nothing new.
+    Tease,
+    /// Relays stamps that are of use to its neighbours, but not to theirs.
+    Pad,
 }
 
 impl AttackKind {
     /// Every attack.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 17] = [
         Self::Corrupt,
         Self::WrongCoefficients,
         Self::StaleKey,
@@ -235,6 +239,8 @@ impl AttackKind {
         Self::Mixed,
         Self::Nag,
         Self::Squat,
+        Self::Tease,
+        Self::Pad,
     ];
 }
 

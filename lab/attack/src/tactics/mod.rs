@@ -8,10 +8,12 @@ mod frame;
 mod inject;
 mod nag;
 mod on_off;
+mod pad;
 mod spoil;
 mod squat;
 mod stale_key;
 mod tag_pollution;
+mod tease;
 mod time_lie;
 mod useless;
 mod withhold;
@@ -94,11 +96,11 @@ impl Tactics {
             kind => vec![(now, kind)],
         };
         let per_s = plot.per_s.map(|per_s| per_s / parts.len() as f64);
-        let crowds = parts.iter().any(|(_, kind)| matches!(kind, Flood | Eclipse | Squat));
+        let crowds = parts.iter().any(|(_, kind)| matches!(kind, Flood | Eclipse | Squat | Tease));
         Self {
             all: parts.iter().map(|&(at, kind)| (at, build(kind, at, per_s, stage))).collect(),
             // These go on downloading: for blocks to misquote, or to take others' bandwidth.
-            poses_as_seeder: !matches!(plot.kind, Frame | Flood | TimeLie | Nag | Squat),
+            poses_as_seeder: !matches!(plot.kind, Frame | Flood | TimeLie | Nag | Squat | Tease),
             links_max: if crowds { CROWD_LINKS_MAX } else { LINKS_MAX },
         }
     }
@@ -154,6 +156,8 @@ fn build(kind: AttackKind, start: Time, per_s: Option<f64>, stage: &mut Stage) -
         AttackKind::OnOff => Box::new(on_off::OnOff::new(pace, stage)),
         AttackKind::Nag => Box::new(nag::Nag::new(unclocked)),
         AttackKind::Squat => Box::new(squat::Squat::new(pace)),
+        AttackKind::Tease => Box::new(tease::Tease::new(pace)),
+        AttackKind::Pad => Box::new(pad::Pad::new(pace)),
         AttackKind::Mixed => unreachable!("`mixed` is taken apart first"),
     }
 }

@@ -37,12 +37,14 @@ scenarios! {
     injectors: ["/blocks/failed_mac", "/blocks/sent_partial"],
     saboteurs: ["/attacks/flood/faults/flood", "/attacks/frame/faults/false_relay"],
     pests: ["/attacks/nag/faults/flood"],
+    false_queues: ["/attacks/tease/blocks_delivered"],
     bad_disks: ["/blocks/generations_damaged"],
     bad_origins: ["/blocks/generations_damaged", "/blocks/passed_mac"],
     wrong_clocks: ["/clocks/refusals"],
     cut_off_region: ["/blocks/passed_hash", "/blocks/failed_source"],
     four_hops: ["/blocks/passed_mac", "/blocks/failed_mac"],
     home_routers: ["/blocks/passed_mac"],
+    padded_stamps: ["/blocks/failed_mac"],
     surrounded: ["/attacks/eclipse/links"],
 }
 

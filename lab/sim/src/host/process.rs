@@ -121,7 +121,7 @@ impl Host {
                 }
                 Abuse::StopReading => process.net.stop_reading(link, self.now),
                 // These attack the transport's own buffers, which are not modelled.
-                Abuse::HalfSent | Abuse::EmptyChunks | Abuse::Crowd(_) => {}
+                Abuse::HalfSent | Abuse::EmptyChunks | Abuse::Crowd(_) | Abuse::FalseQueue(_) => {}
             }
         }
         process.net.pump(self.now);

@@ -1,0 +1,78 @@
+//! A peer judges the queue on its downlink by the times that senders write on their chunks, and asks
+//! for nothing while that queue is long. Strangers can write any time.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use patchswarm_net::wire::Header;
+use patchswarm_net::{Address, Connection, Event, Lane};
+use patchswarm_protocol::wire::Contact;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::Tools;
+
+/// As many as a victim lets one key have without a ticket.
+const CALLS: usize = 4;
+
+/// A little less than the victim would take for a clock that has stood still.
+const QUEUE: Duration = Duration::from_millis(350);
+
+/// Often enough to be heard in each of the victim's reports.
+const PAUSE: Duration = Duration::from_millis(15);
+
+/// Enough to outweigh the small messages of honest links, and to last as long as the connection.
+const CHUNK_LEN: u16 = 64;
+
+/// Our times run this far ahead of the transport's own, so that they set the victim's base.
+const LEAD: Duration = Duration::from_secs(10);
+
+impl Tools {
+    /// Goes on for as long as the attacker's own `link` to the victim does.
+    pub(super) async fn show_false_queue(
+        &self,
+        link: &Connection,
+        victim: Contact,
+        secret: [u8; 32],
+    ) -> Result<()> {
+        let epoch = Instant::now();
+        let (stranger, mut events) = self.stranger(secret).await?;
+        let address = Address { direct: victim.address.direct, relay: None };
+        (0..CALLS).for_each(|_| stranger.dial(victim.peer.0, address));
+        let mut liars = JoinSet::new();
+        while let Some(event) = events.recv().await
+            && link.close_reason().is_none()
+        {
+            match event {
+                Event::Linked { link, .. } => {
+                    self.deeds.add("tease: connection that shows a false queue", 1);
+                    let frame_len = self.frame_max[Lane::Bulk as usize];
+                    liars.extend(stranger.connection(link).map(|link| lie(link, epoch, frame_len)));
+                }
+                Event::DialFailed { .. } | Event::Closed { .. } => {
+                    sleep(PAUSE * 10).await;
+                    stranger.dial(victim.peer.0, address);
+                }
+                _ => {}
+            }
+        }
+        stranger.shutdown().await;
+        Ok(())
+    }
+}
+
+async fn lie(link: Connection, epoch: Instant, frame_len: usize) -> Result<()> {
+    let mut stream = link.open_uni().await?;
+    let (mut bytes, mut lead) = (vec![Lane::Bulk as u8], LEAD);
+    let mut frame_len = Some(frame_len as u32);
+    loop {
+        let sent = (epoch.elapsed() + lead).as_micros() as u32;
+        let header =
+            Header { sent, len: CHUNK_LEN, frame_len: frame_len.take(), ..Header::default() };
+        header.encode(&mut bytes);
+        bytes.extend([0; CHUNK_LEN as usize]);
+        stream.write_all(&std::mem::take(&mut bytes)).await?;
+        lead = LEAD - QUEUE;
+        sleep(PAUSE).await;
+    }
+}
