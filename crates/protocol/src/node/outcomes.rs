@@ -50,6 +50,10 @@ impl Node {
             }
             Done::Verified { link, conviction } => {
                 self.verifying -= 1;
+                // We may have asked for it meanwhile, and it will not be sent twice.
+                if let Some(conviction) = &conviction {
+                    self.ledger.delivered(cx, link, conviction.culprit());
+                }
                 self.on_verdict(link, conviction);
             }
             Done::Tagged { generation, pages } if pages.is_empty() => self.damage_whole(generation),

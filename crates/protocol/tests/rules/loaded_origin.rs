@@ -6,8 +6,8 @@ use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_trust::{Digest, PeerId};
 
-use crate::TAKER;
 use crate::rig::{Flaw, INTERVAL, Launch, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER};
 
 impl Rig {
     /// Asks under the next key, and returns the generations whose pages come at once.
@@ -85,4 +85,19 @@ fn no_culprit_is_lost_among_the_many_that_one_relay_names() {
         }
     }
     assert_eq!(rig.proofs.len(), proofs.len());
+}
+
+/// A neighbour does not send a proof twice, so it must not be held to a request that crossed it.
+#[test]
+fn a_proof_that_waits_for_the_workers_is_not_owed_again() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    let proof = rig.proof_against(ATTACKER);
+    rig.link(HONEST);
+    rig.holds_jobs = true;
+    rig.say(HONEST, Message::Proof(Box::new(proof)));
+    rig.say(HONEST, Message::Convicted(vec![id(ATTACKER)]));
+    rig.wait(INTERVAL / 10);
+    rig.finish_jobs();
+    rig.wait(INTERVAL * 8);
+    assert_eq!(rig.fault_of(HONEST), None);
 }

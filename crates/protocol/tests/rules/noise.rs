@@ -12,7 +12,7 @@ use crate::{ATTACKER, HONEST, ORIGIN, keyed_player};
 const CULPRIT: Name = 5;
 
 impl Rig {
-    fn proof_against(&mut self, signer: Name) -> Proof {
+    pub(crate) fn proof_against(&mut self, signer: Name) -> Proof {
         let block = self.mix(signer, 0, Flaw::Bit(0));
         let (manifest, ticket) = (&self.launch.manifest, self.launch.ticket(signer));
         let claim = block.verify(manifest, &id(signer)).unwrap().with_ticket(Arc::new(ticket));
