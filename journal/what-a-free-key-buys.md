@@ -59,6 +59,5 @@ On real processes, ten players all saved while four flooders opened 351 connecti
 
 ## What is left
 
-- A ticketed peer can still fill a neighbour's downlink with messages that are dropped unread, such as suspects
-  against a signer who is already expelled. They go no further.
+- A ticketed peer could still fill a neighbour's downlink with messages that are dropped unread. [That came later](what-a-ticket-buys.md#noise).
 - Handshakes that never finish hold the transport's places for three seconds, before any key is known.
