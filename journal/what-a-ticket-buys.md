@@ -41,7 +41,7 @@ the player has stopped asking they are all. **They need no ticket, and about 50 
 | the report is at most what half of the bytes waited | 4 | 5.5 |
 | **both** | 4 | 2.3 |
 
-On a later build, `faults/false-queues.toml` scored 1.24. Strangers are still heard when nobody else speaks, and shrink the window. Hearing only admitted links would end
+On a later build, `faults/false-queues.toml` scored 1.24 and 2.28. Strangers are still heard when nobody else speaks, and shrink the window. Hearing only admitted links would end
 that, but the transport does not know which those are.
 
 ## Stamps

@@ -92,7 +92,7 @@ impl Victim {
                 self.link = self.endpoint.accept(call, self.now, reply, None).ok();
             }
             (Some(DatagramEvent::NewConnection(call)), Some(_)) if call.may_retry() => {
-                self.endpoint.retry(call, reply).unwrap();
+                _ = self.endpoint.retry(call, reply).unwrap();
             }
             (Some(DatagramEvent::NewConnection(call)), Some(_)) => self.endpoint.ignore(call),
             (Some(DatagramEvent::ConnectionEvent(_, event)), Some((_, connection))) => {
