@@ -99,12 +99,14 @@ impl Clock {
                 || (self.refused && current().count() == 1))
     }
 
-    /// Whether to ask again before the next key. A doubt mostly passes in a moment, and until we
-    /// have heard so, the origin's wide claim acquits us.
+    /// Whether to ask again before the next key. A doubt mostly passes in a moment, and so does the
+    /// queue that held a stamp up, but until we have asked again the wide reading acquits us.
     pub(crate) fn wants_new_reading(&mut self, cx: &Context) -> bool {
         let newest = self.readings.values().max_by_key(|reading| reading.at);
         let is_due = newest.is_some_and(|reading| {
-            reading.doubted && cx.now - reading.at.max(self.asked_again_at) > cx.interval / 4
+            let error = own_ms(cx) - reading.low.midpoint(reading.high);
+            let is_unsure = reading.doubted || (!self.refused && error.abs() > skew_ms(cx));
+            is_unsure && cx.now - reading.at.max(self.asked_again_at) > cx.interval / 4
         });
         if is_due {
             self.asked_again_at = cx.now;
@@ -241,7 +243,9 @@ impl Clock {
         let newest = self.readings.values().map(|reading| reading.at).max().unwrap_or_default();
         let current = self.readings.iter().filter(|(_, r)| newest - r.at < cx.interval * 2);
         let errors = current.map(|(origin, r)| {
-            let is_steady = self.anchors.get(origin).is_some_and(|&anchor| r.fits(cx, anchor));
+            // That never begins a refusal: after a freeze of ours, only the stale readings are steady.
+            let is_steady =
+                self.refused && self.anchors.get(origin).is_some_and(|&anchor| r.fits(cx, anchor));
             ((r.doubted, !is_steady), own - own.clamp(r.low, r.high.max(r.low)))
         });
         errors.min_by_key(|&(rank, error)| (rank, error.abs())).map_or(0, |(_, error)| error)

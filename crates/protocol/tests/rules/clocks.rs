@@ -57,18 +57,21 @@ impl Rig {
     }
 }
 
+/// The second span is no wider than a slow relay makes one.
 #[test]
-fn a_passing_doubt_does_not_acquit_until_the_next_key() {
-    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    rig.link(ORIGIN);
-    for _ in 0..3 {
-        rig.tell_time_for(20, &[(ORIGIN, [0, FAR_MS])]);
-        let key = rig.disclose();
-        rig.say(ORIGIN, key);
+fn a_passing_doubt_or_delay_does_not_acquit_until_the_next_key() {
+    for (wide, exact) in [([0, FAR_MS], FAR_MS), ([400, 800], 700)] {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.link(ORIGIN);
+        for _ in 0..3 {
+            rig.tell_time_for(20, &[(ORIGIN, wide)]);
+            let key = rig.disclose();
+            rig.say(ORIGIN, key);
+        }
+        assert!(!rig.is_refused());
+        rig.tell_time_for(8, &[(ORIGIN, [exact; 2])]);
+        assert!(rig.is_refused());
     }
-    assert!(!rig.is_refused());
-    rig.tell_time_for(8, &[(ORIGIN, [FAR_MS; 2])]);
-    assert!(rig.is_refused());
 }
 
 #[test]
@@ -91,6 +94,19 @@ fn nor_does_one_that_leaps_ahead_acquit_a_peer_that_is_ahead_by_as_much() {
     assert!(rig.is_refused());
     rig.tell_time_for(40, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [-FAR_MS; 2])]);
     assert!(rig.is_refused());
+}
+
+/// After the repair of a freeze, the origin that has not answered yet only seems the steadier.
+#[test]
+fn a_reading_from_before_a_freeze_does_not_outrank_one_from_after() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(20, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [0; 2])]);
+    rig.now.wall_ms += FAR_MS as u64;
+    rig.sent.clear();
+    rig.tell_time_for(10, &[(ORIGIN, [0; 2])]);
+    assert!(!rig.events.iter().any(|event| matches!(event, Event::Refused { .. })));
 }
 
 /// Three keys come at once, and no stamp.
