@@ -54,4 +54,9 @@ Simulated scores on seeds 1 to 3 did not move:
 | `kestrel-100` | 1.339, 1.317, 1.334 | 1.325, 1.313, 1.301 |
 | `kestrel-200` | 1.335, 1.324, 1.319 | 1.348, 1.321, 1.309 |
 
-On 10,000 fresh seeds, from 1,000,000, a player never saved in 2 launches.
+With the changes to the block trade alone, a player never saved in 2 of 10,000 fresh launches (1006538 and 1009440, where 13 attackers
+keep coming back and others flood). Both finish now that culprits' addresses are sent on.
+
+Of seeds 0 to 9,999 only 3265 is left. Seventeen players behind NATs can reach no origin, and so not each other. Once the players beside the
+origin have finished and left, after 7 s, one relay with 1.26 Mbit/s must send each its 3.3 MB. That takes 353 s before any header, and the
+generator allows 224, because the bound lets cone NATs meet. Given the time, the last of them saves after 464 s.

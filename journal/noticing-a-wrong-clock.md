@@ -11,7 +11,8 @@ a player behind a NAT that could not know of it. The rest:
 | cause | seeds | change |
 | --- | --- | --- |
 | An origin doubted itself for a moment, and its wide claim acquitted a peer until the next key | 1217, 3196, 5335 | Such a peer asks again every T/4, and at once when it reaches another origin |
-| An origin froze, or was stepped, by about as much as a peer was wrong | 4095, 1001907 | Of origins that once agreed, one that has jumped does not count against one that has not |
+| An origin froze for about as long as a peer was behind | 4095 | Of origins that once agreed, one that has jumped ends no refusal against one that has not |
+| A stamp took 0.3 s through a relay, and so acquitted a clock that was 0.18 s out of bounds | 2848 | It asks again every T/4 while the middle of the reading is out of bounds |
 | A thawed origin went by votes from before its freeze, cast by neighbours that had gone | 2202, 3494, 7144, 7147, 7214, 8892 | While its clock is in dispute, it drops silent neighbours |
 | A thawed peer took over an interval to replace its dead links and get a stamp | 6058, 9089, 9916, 1003057 | Keys tell the time (below) |
 | A pause in a handshake left a link that the origin had given up, and it counted as live for 1.5T | 1003189, 1003794, 1009455 | A link without a hello counts for T/2 |
@@ -31,7 +32,20 @@ The last is an origin's word that nobody can forge or hasten, and it needs no no
 finds two or three keys waiting on its dead links, and more in any neighbour's status. It can show only that a clock is *behind*, which is
 all that a freeze does. It says nothing once the chain has ended, which is rare outside the random launches.
 
+## A change that made things worse
+
+At first the steadier origin could also *begin* a refusal. But after a peer's own freeze and repair, only the readings from before it are
+steady, and a right clock was refused (seed 8985). Requiring the steady origin to have answered since mended one such moment in that launch
+and not the next. So it now only keeps a refusal, and seed 1001907, where an origin is stepped forward to match a wrong peer, fails again.
+
 ## What remains
 
-Nothing but a route helps a clock that was wrong from the start. Such a peer is still late when its only relay has just arrived and is not
-dialled in time, and when dozens of handshakes fill a slow line in a launch's first second. And an origin that thaws among neighbours who are all silent cannot know that it froze.
+On seeds 0 to 9,999, 11 launches refuse a wrong clock late, for 31, and none refuses a right one. Some of that fall is the checker's, which
+no longer counts paths that nobody could know of.
+
+| cause | seeds |
+| --- | --- |
+| The only route had just appeared, and was dialled or found too late. A peer with many neighbours leaves up to 2T between dials to an origin | 1168, 1481, 4460, 6937, 7408, 7979 |
+| Some forty handshakes filled a slow origin's line in a launch's first seconds | 3570, 4512, 9070 |
+| An origin was already behind by as much as the peer when that first heard both it and a right one. The peer cannot tell which is right | 6224 |
+| An origin thawed with its honest neighbours dead. It cannot know that it froze, though the checker counts their votes against it | 2202 |
