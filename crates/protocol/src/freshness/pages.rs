@@ -134,6 +134,19 @@ impl Pages {
         }
     }
 
+    /// An origin has mended a generation, and makes the pages that it could not while it was rotten.
+    pub(crate) fn make_again(
+        &mut self,
+        cx: &mut Context,
+        generation: u32,
+        authority: &mut Authority,
+    ) {
+        let owed = self.asked.iter().filter(|(id, it)| id.generation == generation && it.of.is_none());
+        for id in owed.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.make(cx, id, authority);
+        }
+    }
+
     fn make(&mut self, cx: &mut Context, id: PageId, authority: &mut Authority) {
         for id in authority.tag(cx, id) {
             self.asked.entry(id).or_default().at = cx.now;

@@ -132,6 +132,9 @@ impl Node {
                 }
                 Upshot::Whole(generation) => {
                     self.download.reconsider(generation);
+                    if let Some(authority) = &mut self.authority {
+                        self.pages.make_again(cx, generation, authority);
+                    }
                     for (accuser, charge) in self.cases.take(generation) {
                         cx.work(charge.into_task(accuser));
                     }

@@ -75,6 +75,26 @@ fn an_origin_tags_no_generation_that_has_rotted() {
     assert!(rig.events.contains(&Event::Damaged { generation: 0 }));
 }
 
+#[test]
+fn pages_that_were_asked_of_a_rotten_generation_come_once_it_is_mended() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link_holder(HONEST);
+    rig.link(TAKER);
+    rig.say(TAKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 10);
+    let stamps = rig.take(TAKER, |message| match message {
+        Message::Stamp(reply) => Some((reply.stamp.chain, reply.stamp.index)),
+        _ => None,
+    });
+    rig.disk.rot(100);
+    let (chain, index) = stamps[0];
+    rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0] });
+
+    rig.upload_all(HONEST, Flaw::None);
+    rig.wait(INTERVAL / 4);
+    assert_eq!(rig.take(TAKER, |it| matches!(it, Message::Pages(_)).then_some(())).len(), 1);
+}
+
 /// The notices that an origin sends a follower once the whole crowd has been convicted there.
 fn notices_of_a_flood() -> (Rig, Vec<Notice>) {
     let mut origin = Rig::new(&Launch::of_generations(1), Role::Origin);
