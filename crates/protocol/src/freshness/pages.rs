@@ -115,6 +115,11 @@ impl Pages {
         if failed.is_some() {
             suppliers.extend(upstream.routes.ranked(cx));
         }
+        // Once each parent has been late, all others rank above them, and mostly ask us in turn.
+        let is_nearer = |link: &LinkId| upstream.routes.is_nearer(cx, *link);
+        if tries % 3 != 2 && suppliers.iter().any(is_nearer) {
+            suppliers.retain(is_nearer);
+        }
         let Some(&link) =
             suppliers.iter().find(|&&link| Some(link) != failed).or(suppliers.first())
         else {
@@ -141,7 +146,8 @@ impl Pages {
         generation: u32,
         authority: &mut Authority,
     ) {
-        let owed = self.asked.iter().filter(|(id, it)| id.generation == generation && it.of.is_none());
+        let owed =
+            self.asked.iter().filter(|(id, it)| id.generation == generation && it.of.is_none());
         for id in owed.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.make(cx, id, authority);
         }

@@ -285,7 +285,11 @@ impl Mesh {
         };
         let live: Vec<bool> =
             self.dialler.origins.iter().map(|origin| live(&origin.peer)).collect();
-        let urgent = cx.role == Role::Origin || needs.route || self.admitted().next().is_none();
+        // Stamps are no reason to rest: colluders may be bringing them, and keeping evidence back.
+        let urgent = cx.role == Role::Origin
+            || needs.route
+            || self.is_remote(cx)
+            || self.admitted().next().is_none();
         // Origins that have room for us show that the swarm is small, and can afford more.
         let is_small =
             live.contains(&true) && !self.dialler.origins.iter().any(|origin| origin.full);

@@ -148,3 +148,18 @@ fn far_from_the_origins_plain_corruption_is_caught_without_waiting_for_a_key() {
     rig.serve_pages(TAKER);
     assert_eq!((rig.mac_verdicts(Verdict::Fail), rig.mac_verdicts(Verdict::Pass)), (1, 0));
 }
+
+#[test]
+fn a_late_page_is_asked_mostly_of_those_nearer_to_an_origin() {
+    let mut rig = keyed_player(1);
+    for sibling in 10..20 {
+        rig.link(sibling);
+        tell_status(&mut rig, sibling, Some(3), 0);
+    }
+    rig.link_holder(HONEST);
+    assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
+    (0..2).for_each(|_| rig.stamp_for_an_interval(ORIGIN));
+    let mut asks = |name| count_sent(&mut rig, name, |it| matches!(it, Message::AskPages { .. }));
+    let (of_origin, of_siblings) = (asks(ORIGIN), (10..20).map(asks).sum::<usize>());
+    assert!(of_origin >= 2 * of_siblings && of_siblings > 0, "{of_origin}, {of_siblings}");
+}
