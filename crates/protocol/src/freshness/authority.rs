@@ -40,7 +40,9 @@ impl Authority {
             chain: Chain::new(&cx.manifest, origin, chain_len, &mut cx.rng),
             previous: None,
             next: 1,
-            disclose_at: cx.now + cx.interval,
+            // No stamp will have covered the first key, so it passes nothing. But it can fail the
+            // blocks that came while we were away, whose deadline runs from now.
+            disclose_at: cx.now,
             expanded: BTreeMap::new(),
             wanted: vec![false; cx.generations() as usize],
             swept: 0,

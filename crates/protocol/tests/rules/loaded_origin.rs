@@ -101,3 +101,17 @@ fn a_proof_that_waits_for_the_workers_is_not_owed_again() {
     rig.wait(INTERVAL * 8);
     assert_eq!(rig.fault_of(HONEST), None);
 }
+
+#[test]
+fn a_new_origin_has_a_key_at_once_and_stamps_only_the_next() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link(TAKER);
+    rig.say(TAKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 100);
+    let indices = rig.take(TAKER, |message| match message {
+        Message::Stamp(reply) => Some(("stamp", reply.stamp.index)),
+        Message::Key(key) => Some(("key", key.index)),
+        _ => None,
+    });
+    assert_eq!(indices, [("stamp", 2), ("key", 1)]);
+}

@@ -87,10 +87,13 @@ impl Cases {
     ) -> Option<LinkId> {
         let holders = kinds[1];
         kinds.rotate_left(case.awaited.len() % 2);
+        // Victims all turn to an origin in the same instant, and then no suspect arrives until
+        // nearly all have.
+        let most_on_the_way = |link| if case.own && routes.is_origin(link) { 1 } else { 2 };
         let has_it = |link: LinkId| {
             [&case.accusers, &case.awaited, &case.tried].iter().any(|links| links.contains(&link))
                 || self.couriers.is_holding(cx, link, case.signer())
-                || self.couriers.is_busy(cx, link, case.signer())
+                || self.couriers.is_busy(cx, link, case.signer(), most_on_the_way(link))
         };
         let doubt = |&link: &LinkId| {
             let is_origin = routes.is_origin(link);
