@@ -183,6 +183,10 @@ impl Node {
     }
 
     fn expected_wait_ms(&self) -> u32 {
+        // An estimate from the first few blocks is so wild that senders would take it for a lie.
+        if self.is_downloading() && !self.inventory.has_stock() {
+            return 0;
+        }
         let waited = self.waited_before + (self.cx.now - self.started_at);
         let wait = self.download.expected_wait(&self.cx, waited, &self.inventory);
         wait.min(self.upload.offers.claim_max()).as_millis().try_into().unwrap_or(u32::MAX)

@@ -92,7 +92,7 @@ impl Inventory {
     }
 
     /// Whether anything can be mixed.
-    pub(super) fn has_stock(&self) -> bool {
+    pub(crate) fn has_stock(&self) -> bool {
         self.whole > 0 || self.open.values().any(|partial| partial.checked().next().is_some())
     }
 

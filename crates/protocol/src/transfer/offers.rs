@@ -295,7 +295,10 @@ impl Offers {
         let grace = self.blocks_in(cx.interval / 2);
         for taker in self.takers.values_mut().filter(|taker| !taker.is_doubted) {
             let waits = taker.expected_wait(cx.now).zip(self.usual_wait);
-            let lag = waits.map_or(0.0, |(wait, usual)| wait.div_duration_f64(usual));
+            // One that names no wait is a newcomer, whose uplink idles until it has blocks. Saying
+            // so falsely earns no more than naming a long wait does.
+            let unknown = if taker.claim.is_none() { LAG_MAX } else { 0.0 };
+            let lag = waits.map_or(unknown, |(wait, usual)| wait.div_duration_f64(usual));
             let standing =
                 if can_be_repaid { self.accounts.standing(&taker.peer, grace) } else { 1.0 };
             taker.share = (lag::share_for(lag) * standing).max(SHARE_MIN);

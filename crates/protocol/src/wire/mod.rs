@@ -139,7 +139,8 @@ pub struct Status {
     pub convicted: Tally,
     /// How many more it shuts out on an origin's word.
     pub suspended: u32,
-    /// The whole wait that it expects, in milliseconds. Those furthest behind are served first.
+    /// The whole wait that it expects, in milliseconds. Those furthest behind are served first,
+    /// and so is a newcomer with nothing to upload yet, which says 0.
     pub expected_wait_ms: u32,
     /// Whether it serves blocks at present.
     pub serving: bool,
