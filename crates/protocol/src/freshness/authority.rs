@@ -118,19 +118,22 @@ impl Authority {
     }
 
     /// Goes round the generations once an interval, and names the pages that those in demand will
-    /// need after the next key.
+    /// need after the next few keys.
     ///
     /// Everyone asks just after a key. Pages that were made only then would be a second late, and
-    /// would take every core at the very time when that key's convictions need them.
+    /// would take every core at the very time when that key's convictions need them. And if a
+    /// generation has rotted, the pages in hand give us time to mend it.
     pub(super) fn upcoming(&mut self, cx: &Context) -> Vec<PageId> {
         let all = u64::from(cx.generations());
         let due = (cx.now.since_start().div_duration_f64(cx.interval) * all as f64) as u64;
         let from = std::mem::replace(&mut self.swept, due).max(due.saturating_sub(all));
-        let (chain, index) = (self.chain.id(), self.next + 1);
+        let (chain, indices) = (self.chain.id(), self.next + 1..=self.next + PAGE_REACH);
         (from..due)
             .map(|turn| (turn % all) as u32)
             .filter(|&generation| std::mem::take(&mut self.wanted[generation as usize]))
-            .map(|generation| PageId { chain, index, generation })
+            .flat_map(|generation| {
+                indices.clone().map(move |index| PageId { chain, index, generation })
+            })
             .collect()
     }
 

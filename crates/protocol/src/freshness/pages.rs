@@ -22,7 +22,7 @@ const PLAYER_PAGES_MAX: usize = 2048;
 const SOURCE_KEYS_CACHED: usize = 6;
 
 /// An origin holds this many keys' more, because it makes pages before they are asked for.
-const ORIGIN_KEYS_AHEAD: usize = 2;
+const ORIGIN_KEYS_AHEAD: usize = 1 + PAGE_REACH as usize;
 
 /// Pages an interval that a player serves to one neighbour even if its uplink is slow or untried.
 const PLAYER_SERVES_MIN: u32 = 96;
