@@ -60,3 +60,12 @@ keep coming back and others flood). Both finish now that culprits' addresses are
 Of seeds 0 to 9,999 only 3265 is left. Seventeen players behind NATs can reach no origin, and so not each other. Once the players beside the
 origin have finished and left, after 7 s, one relay with 1.26 Mbit/s must send each its 3.3 MB. That takes 353 s before any header, and the
 generator allows 224, because the bound lets cone NATs meet. Given the time, the last of them saves after 464 s.
+
+## What fresh seeds made of it
+
+Of 10,000 from seed 3,000,000, on the last build, 3 have a player that never saves. In 3008671 and 3004884 nobody attacks, and relays must again
+upload a copy for each of 21 and 15 players behind NATs. Seed 3005030 is a true miss, as it was before: victims of six returning attackers fill
+the only origin's downlink with 14 Mbit/s of suspects, and its 1.8 Mbit/s uplink never gets one whole copy out.
+
+With `--roaming`, where returning attackers change their address too, 5 of the 13 launches above still leave a player unfinished
+(444, 1199, 4783, 1006538 and 1009440). They were not traced.

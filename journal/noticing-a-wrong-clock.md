@@ -49,3 +49,7 @@ no longer counts paths that nobody could know of.
 | Some forty handshakes filled a slow origin's line in a launch's first seconds | 3570, 4512, 9070 |
 | An origin was already behind by as much as the peer when that first heard both it and a right one. The peer cannot tell which is right | 6224 |
 | An origin thawed with its honest neighbours dead. It cannot know that it froze, though the checker counts their votes against it | 2202 |
+
+Of 10,000 fresh seeds from 3,000,000, 11 refuse a wrong clock late; those were not traced. In one of them right clocks also stay refused, as they
+did before (3003762): wrong neighbours make the right origin doubt itself, and the wrong one is then believed. In one more, an origin doubts itself
+70 ms too long after a freeze (3009001).
