@@ -86,5 +86,5 @@ We had guessed that waiting for the first key was a large loss. It is 0.6 s in `
 - **A leech that claims a plausible wait** still gets four shares of every seeder, which can expect nothing back. Five scored 1.28 and 1.29
   (5ec909b, a claim of 50 s). One that also uploads a block in 32 keeps its share at players too. We did not run that one.
 - `few-fast` is far from its bound, which lets those with slow downlinks wait longer than the rest. We aim at equal waits.
-- A crash loses every unfinished generation. With each player crashing every 12 s, that was 16% of all blocks.
-- A link carries at most 1 MiB a round trip, so one player 80 ms from a lone origin gets 100 Mbit/s of its 400.
+- A crash lost every unfinished generation: 16% of all blocks, with each player crashing every 12 s. And a link carried at most 1 MiB
+  a round trip, so one player 80 ms from a lone origin got 100 Mbit/s of its 400. [Both are mended since](the-last-tenth.md).
