@@ -294,7 +294,7 @@ impl Ledger {
         self.stirred = false;
         self.announce(cx, routes, suspensions);
         self.ask(cx, suspensions, queue);
-        self.compare_lists(cx, routes);
+        self.compare_lists(cx, routes, suspensions);
         !self.is_catching_up(cx) && std::mem::take(&mut self.held_back)
     }
 

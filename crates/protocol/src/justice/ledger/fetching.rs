@@ -111,16 +111,23 @@ impl Ledger {
 
     /// Reads on in the lists of neighbours whose tallies show that they know something we do not.
     /// One with a shorter list is left to catch up first, unless its tally has stopped moving.
-    pub(super) fn compare_lists(&mut self, cx: &mut Context, routes: &Routes) {
+    pub(super) fn compare_lists(
+        &mut self,
+        cx: &mut Context,
+        routes: &Routes,
+        suspensions: &Suspensions,
+    ) {
         for gossip in self.links.values_mut().filter(|gossip| gossip.tally == self.tally) {
             gossip.listed = gossip.tally.count;
         }
         self.glance_at_lists(cx);
-        if self.is_catching_up(cx) {
-            return;
-        }
+        // While proofs are coming, only lists that must name someone whom we still deal with.
+        let least =
+            if self.is_catching_up(cx) { self.tally.count + suspensions.count() + 1 } else { 0 };
         let ahead = self.links.iter_mut().filter(|(_, gossip)| {
-            (gossip.tally.count >= self.tally.count || cx.now - gossip.tallied_at > cx.interval / 2)
+            gossip.tally.count >= least
+                && (gossip.tally.count >= self.tally.count
+                    || cx.now - gossip.tallied_at > cx.interval / 2)
                 && gossip.listed < gossip.tally.count
                 && gossip.claims.len() <= CLAIMS_MAX / 2
         });
