@@ -1,6 +1,8 @@
 //! Whether a plan leaves every scored player a way to finish. Only the plan is looked at, never
 //! how a run of it went.
 
+use std::collections::BTreeSet;
+
 use patchswarm_scenario::{Action, Nat, PeerIndex, Plan, Role};
 
 /// What has become of a peer once the last fault is over.
@@ -14,6 +16,33 @@ struct Fate {
 pub(super) fn promises_apply(plan: &Plan) -> bool {
     let fates = fates(plan);
     plan.scored().next().is_some() && time_is_known(plan, &fates) && all_are_fed(plan, &fates)
+}
+
+/// The least time in which the players that are walled in can be sent their copies.
+///
+/// A player behind a NAT that reaches no origin can link only to peers that can be dialled, so it
+/// costs those a whole copy. The bound misses this twice over: it lets cone NATs meet with no
+/// relay, and it counts on players beside an origin to stay, though they finish and leave.
+pub(super) fn copies_s(plan: &Plan) -> f64 {
+    let fates = fates(plan);
+    let reaches = |a, b: PeerIndex| fates[b].running && plan.uncut(a, b, plan.deadline_us);
+    let sees_origin = |peer| plan.origins().any(|origin| reaches(peer, origin));
+    let is_walled_in = |&it: &PeerIndex| plan.peers[it].nat != Nat::None && !sees_origin(it);
+    // Even attackers, who may choose to help.
+    let may_feed = |it: PeerIndex| {
+        (plan.peers[it].nat == Nat::None && plan.clock_in_bounds(fates[it].clock_error_us))
+            && !(plan.peers[it].linger_us.is_some() && sees_origin(it))
+    };
+    let feeders = |player| -> BTreeSet<PeerIndex> {
+        (0..plan.peers.len()).filter(|&it| may_feed(it) && reaches(player, it)).collect()
+    };
+    let walled_in: Vec<_> = plan.scored().filter(is_walled_in).map(feeders).collect();
+    let time_s = |feeders: &BTreeSet<PeerIndex>| {
+        let copies = walled_in.iter().filter(|theirs| theirs.is_subset(feeders)).count();
+        let up_mbit: f64 = feeders.iter().map(|&feeder| plan.peers[feeder].up_mbit).sum();
+        copies as f64 * plan.patch_bytes as f64 * 8e-6 / up_mbit
+    };
+    walled_in.iter().map(time_s).fold(0.0, f64::max)
 }
 
 fn fates(plan: &Plan) -> Vec<Fate> {

@@ -44,7 +44,10 @@ fn deadline_s(scenario: &Scenario, plan: &Plan) -> f64 {
     let one_copy_s = plan.patch_bytes as f64 * 8e-6 / slowest_mbit;
     let bound_s = Bound::of(plan).largest_s().max(one_copy_s).min(HORIZON_S);
     let keys_s = INTERVALS_ALLOWED * scenario.key_interval_s;
-    (calm_s + BOUNDS_ALLOWED * bound_s + keys_s + RECOVERY_S).ceil()
+    let allowing = |bound_s: f64| (calm_s + BOUNDS_ALLOWED * bound_s + keys_s + RECOVERY_S).ceil();
+    // Only a deadline that the lines themselves rule out is put back.
+    let copies_s = fair::copies_s(plan);
+    allowing(if copies_s > allowing(bound_s) { copies_s } else { bound_s })
 }
 
 /// Draws numbers that read well in a scenario file.
