@@ -237,3 +237,22 @@ fn an_attacker_that_has_not_turned_could_have_introduced_it() {
     launch.plan.peers[EVE].attack.as_mut().unwrap().from_us = 400_000;
     launch.breaks(&["4a"]);
 }
+
+#[test]
+fn so_could_a_peer_that_was_refused() {
+    let mut launch = with_ann_out_of_reach(0.1, 6.9);
+    launch.cut(&[ANN], Some(&[SEEDER]), [0.2, 5.0]);
+    launch.say(SEEDER, 0.0, Event::Refused { error_ms: 900 });
+    assert_eq!(launch.report().expulsion_excuses.strangers_ms, 100);
+}
+
+#[test]
+fn so_could_a_peer_that_was_given_contacts() {
+    let mut launch = with_ann_out_of_reach(5.0, 6.9);
+    launch.cut(&[SEEDER], Some(&[ORIGIN]), [8.0, 9.0]);
+    launch.plan.steps.push(patchswarm_scenario::Step {
+        at_us: 8_000_000,
+        action: patchswarm_scenario::Action::Cut(2),
+    });
+    launch.breaks(&["4a"]);
+}
