@@ -69,10 +69,6 @@ pub struct SimArgs {
     /// Print this peer's inputs and outputs on standard error; may be repeated
     #[arg(long, value_name = "PEER")]
     trace: Vec<String>,
-
-    /// Bring `rejoin` attackers back from a new address each time
-    #[arg(long)]
-    roaming: bool,
     /// Where --random writes the scenarios that fail
     #[arg(long, value_name = "DIR", default_value = "target/sim-failures")]
     failures: PathBuf,
@@ -115,8 +111,8 @@ impl SimArgs {
 
     fn run_flows(&self, scenario: &Scenario) -> Result<bool> {
         anyhow::ensure!(
-            !self.stress && !self.roaming && self.keep.is_none() && self.trace.is_empty(),
-            "the flow model has no messages or addresses to stress, keep, trace or change; add --engine messages"
+            !self.stress && self.keep.is_none() && self.trace.is_empty(),
+            "the flow model has no messages to stress, keep or trace; add --engine messages"
         );
         let run = self.compare.as_deref().map(|path| read_waits(path, scenario)).transpose()?;
         let plan = Plan::draw(scenario);
@@ -160,16 +156,14 @@ impl SimArgs {
     }
 
     fn watched(&self, options: Options) -> Options {
-        let (trace, keep) = (self.trace.clone(), self.keep.clone());
-        Options { trace, keep, roaming: self.roaming, ..options }
+        Options { trace: self.trace.clone(), keep: self.keep.clone(), ..options }
     }
 
     fn announce(&self, failure: &Failure, scenario: &Scenario) -> Result<()> {
         let path = self.failures.join(format!("{}.toml", scenario.name));
         let header = "# Runs as it was drawn under `patchswarm-lab sim THIS_FILE --stress`.";
         write_file(&path, format!("{header}\n{}", toml::to_string(scenario)?))?;
-        let replay = replay(failure.seed) + if self.roaming { " --roaming" } else { "" };
-        println!("{failure}\n  {replay}\n  scenario: {}", path.display());
+        println!("{failure}\n  {}\n  scenario: {}", replay(failure.seed), path.display());
         Ok(())
     }
 

@@ -33,8 +33,6 @@ pub struct Options {
     pub chain_len: u32,
     /// Whether origins hand out tickets.
     pub open: bool,
-    /// Whether `rejoin` attackers come back from a new address each time.
-    pub roaming: bool,
     /// Whether every message is encoded and decoded, and some jobs stall.
     pub stress: bool,
     /// Whether hosts run on several threads. The outcome is the same.
@@ -51,7 +49,6 @@ impl Default for Options {
             block_len: 64,
             chain_len: CHAIN_LEN_MAX,
             open: false,
-            roaming: false,
             stress: false,
             parallel: true,
             trace: Vec::new(),

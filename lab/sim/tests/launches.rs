@@ -31,11 +31,8 @@ fn random_launches_keep_every_promise() {
 #[test]
 fn players_that_attackers_once_crowded_out_finish() {
     [701_582, 700_953, 700_211].into_par_iter().for_each(|seed| {
-        for roaming in [false, true] {
-            let options = Options { roaming, ..Options::stressed(seed) };
-            let report = simulate(&random::scenario(seed), options).unwrap();
-            assert_eq!(report.players_saved, report.players_scored, "seed {seed}");
-        }
+        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+        assert_eq!(report.players_saved, report.players_scored, "seed {seed}");
     });
 }
 

@@ -2,8 +2,7 @@
 
 use patchswarm_trust::{PeerId, Ticket};
 
-use super::returns::Place;
-use super::{Link, Mesh};
+use super::Mesh;
 use crate::context::Context;
 use crate::wire::{Farewell, Hello, Message};
 use crate::{LinkId, Role};
@@ -30,17 +29,6 @@ impl Mesh {
             self.close(cx, oldest, Farewell::Rewiring);
         }
         true
-    }
-
-    /// Whether culprits keep coming back from this place. One where a neighbour has stayed longer
-    /// than an injector can is shared with honest peers, and they must not be kept out.
-    pub(super) fn is_haunted(&self, cx: &Context, place: Place) -> bool {
-        let has_stayed = |(_, link): (_, &Link)| {
-            link.address.direct.map(Place::of) == Some(place)
-                && link.is_live(cx)
-                && cx.now - link.opened_at > cx.interval * 2
-        };
-        self.returns.holds(cx, place) && !self.admitted().any(has_stayed)
     }
 }
 

@@ -6,7 +6,6 @@ mod book;
 mod dialling;
 mod guests;
 mod introductions;
-mod returns;
 mod rewiring;
 mod sweep;
 
@@ -22,7 +21,6 @@ use self::bars::Bars;
 use self::book::Book;
 use self::dialling::Dialler;
 use self::guests::Line;
-use self::returns::{Place, Returns};
 pub(crate) use self::rewiring::Needs;
 use self::sweep::Sweep;
 use crate::allowance::Allowance;
@@ -37,7 +35,6 @@ pub(crate) struct Mesh {
     links: BTreeMap<LinkId, Link>,
     book: Book,
     bars: Bars,
-    returns: Returns,
     dialler: Dialler,
     sweep: Sweep,
     line: Line,
@@ -110,7 +107,6 @@ impl Mesh {
             links: BTreeMap::new(),
             book,
             bars: Bars::default(),
-            returns: Returns::default(),
             dialler: Dialler::new(cx),
             sweep: Sweep::default(),
             line: Line::default(),
@@ -255,10 +251,8 @@ impl Mesh {
         }
 
         let Link { address, dialled, .. } = self.links[&id];
-        let place = address.direct.map(Place::of).filter(|_| role != Role::Origin);
-        let room = !place.is_some_and(|place| self.is_haunted(cx, place))
-            && (self.make_room(cx, id, role, hello.remote)
-                || (hello.remote && self.seat_guest(cx, id)));
+        let room =
+            self.make_room(cx, id, role, hello.remote) || (hello.remote && self.seat_guest(cx, id));
         if role != Role::Origin {
             if !dialled && (cx.role == Role::Origin || !room) {
                 self.introduce(cx, id);
@@ -271,7 +265,6 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.dialler.linked(&peer);
-        place.into_iter().for_each(|place| self.returns.let_in(place, peer));
         if dialled && role != Role::Origin && self.is_remote(cx) {
             cx.send(id, Message::AskPeers);
         }
@@ -363,9 +356,6 @@ impl Mesh {
     }
 
     pub(crate) fn expel(&mut self, cx: &mut Context, culprit: PeerId) {
-        if let Some(address) = self.book.seen_at(&culprit) {
-            self.returns.convicted(cx, Place::of(address), culprit);
-        }
         self.book.remove(&culprit);
         for id in self.links_to(&culprit) {
             self.close(cx, id, Farewell::Expelled);

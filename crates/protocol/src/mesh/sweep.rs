@@ -6,7 +6,6 @@
 
 use patchswarm_trust::PeerId;
 
-use super::returns::Place;
 use super::{Link, Mesh};
 use crate::allowance::Allowance;
 use crate::context::Context;
@@ -48,12 +47,10 @@ impl Mesh {
             link.is_live(cx) || cx.now - link.opened_at < cx.interval * 2
         };
         while self.sweep.pace.has(cx.now, DIALS.0, cx.interval / DIALS.1) {
-            let wanted = |Contact { peer, address, .. }: &Contact, unanswered: bool| {
+            let wanted = |Contact { peer, .. }: &Contact, unanswered: bool| {
                 (unanswered || !is_sated || self.dialler.was_parent(peer))
                     && !expelled(peer)
                     && !self.bars.holds(cx, peer)
-                    // We would only send it on, again and again.
- && !address.direct.is_some_and(|at| self.returns.holds(cx, Place::of(at)))
                     && !self.links.values().any(|link| link.peer == *peer && stands(cx, link))
             };
             // Two turns in three go to those that are known to take calls.

@@ -1,23 +1,11 @@
-//! What a peer remembers of where its neighbours were, and where culprits keep coming from.
+//! What a peer remembers of where its neighbours were, and what it does not hold against them.
 
 use std::net::SocketAddr;
 
 use patchswarm_protocol::wire::Message;
 
-use crate::rig::{Flaw, INTERVAL, Name, ORIGIN, Rig, id};
-use crate::{HONEST, TAKER, keyed_player};
-
-/// Every key has a port of its own.
-fn calls_from(rig: &mut Rig, name: Name, host: u8) -> bool {
-    rig.connect_from(name, Some(([10, 0, 0, host], name).into()), false);
-    rig.greet(name)
-}
-
-fn convict(rig: &mut Rig, name: Name) {
-    rig.mix(name, 0, Flaw::Bit(0));
-    rig.say(ORIGIN, Message::Notice(rig.notice(vec![id(name)])));
-    assert_eq!(rig.link_to(name), None);
-}
+use crate::rig::{Flaw, ORIGIN, id};
+use crate::{HONEST, keyed_player};
 
 #[test]
 fn an_address_is_kept_when_its_peer_next_calls_through_a_relay() {
@@ -32,35 +20,16 @@ fn an_address_is_kept_when_its_peer_next_calls_through_a_relay() {
     assert_eq!(contact.unwrap().address.direct, Some(address));
 }
 
+/// Promise 4 needs the link: see journal/the-last-percent.md.
 #[test]
-fn a_culprit_that_keeps_coming_back_is_sent_on_for_a_while() {
+fn a_peer_that_shares_an_address_with_returning_culprits_is_let_in() {
     let mut rig = keyed_player(1);
-    for name in [20, 21] {
-        assert!(calls_from(&mut rig, name, 1));
-        convict(&mut rig, name);
+    for name in (20..30).chain([HONEST]) {
+        rig.connect_from(name, Some(([10, 0, 0, 1], name).into()), false);
+        assert!(rig.greet(name));
+        if name != HONEST {
+            rig.mix(name, 0, Flaw::Bit(0));
+            rig.say(ORIGIN, Message::Notice(rig.notice(vec![id(name)])));
+        }
     }
-    assert!(!calls_from(&mut rig, 22, 1));
-    assert!(calls_from(&mut rig, HONEST, 2));
-    rig.wait(INTERVAL * 4);
-    assert!(calls_from(&mut rig, TAKER, 1), "the wait never ends");
-}
-
-#[test]
-fn a_crowd_of_culprits_behind_one_router_has_not_come_back() {
-    let mut rig = keyed_player(1);
-    assert!((20..24).all(|name| calls_from(&mut rig, name, 1)));
-    (20..24).for_each(|name| convict(&mut rig, name));
-    assert!(calls_from(&mut rig, HONEST, 1));
-}
-
-#[test]
-fn an_address_that_an_old_neighbour_shares_is_not_kept_out() {
-    let mut rig = keyed_player(1);
-    assert!(calls_from(&mut rig, HONEST, 1));
-    rig.wait(INTERVAL * 3);
-    for name in [20, 21] {
-        assert!(calls_from(&mut rig, name, 1));
-        convict(&mut rig, name);
-    }
-    assert!(calls_from(&mut rig, TAKER, 1));
 }

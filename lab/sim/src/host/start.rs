@@ -28,10 +28,7 @@ impl Host {
     pub(super) fn rejoin(&mut self) {
         self.end_process(true);
         self.identity = Identity::generate(&mut self.rng);
-        match self.launch.options.roaming {
-            true => self.launch.map.register_elsewhere(self.identity.id(), self.index),
-            false => self.launch.map.register(self.identity.id(), self.index),
-        }
+        self.launch.map.register(self.identity.id(), self.index);
         self.state = State::default();
         self.witness(Event::Rejoined { identity: Bytes32(self.identity.id().0) });
         self.spawn();

@@ -33,7 +33,7 @@ pub(crate) struct Map {
     origins: Vec<(PeerIndex, Vec<(Nanos, bool)>)>,
     /// Whom the relays know. A key is entered before any packet can name it, so what a host finds
     /// here does not depend on the order in which hosts run.
-    directory: RwLock<BTreeMap<PeerId, (PeerIndex, SocketAddr)>>,
+    directory: RwLock<BTreeMap<PeerId, PeerIndex>>,
 }
 
 impl Map {
@@ -64,26 +64,12 @@ impl Map {
     }
 
     pub(crate) fn register(&self, peer: PeerId, host: PeerIndex) {
-        self.register_at(peer, host, Self::address(host));
+        self.directory.write().expect("no writer panics").insert(peer, host);
     }
 
-    /// The host has found an address for this key that nobody has seen.
-    pub(crate) fn register_elsewhere(&self, peer: PeerId, host: PeerIndex) {
-        let [.., a, b, c] = peer.0;
-        self.register_at(peer, host, (Ipv4Addr::new(11, a, b, c), PORT).into());
-    }
-
-    fn register_at(&self, peer: PeerId, host: PeerIndex, address: SocketAddr) {
-        self.directory.write().expect("no writer panics").insert(peer, (host, address));
-    }
-
-    /// The host that has, or once had, this key, and its address then.
-    pub(super) fn home_of(&self, peer: &PeerId) -> Option<(PeerIndex, SocketAddr)> {
+    /// The host that has, or once had, this key.
+    pub(super) fn host_of(&self, peer: &PeerId) -> Option<PeerIndex> {
         self.directory.read().expect("no writer panics").get(peer).copied()
-    }
-
-    pub(super) fn address_of(&self, peer: &PeerId) -> Option<SocketAddr> {
-        self.home_of(peer).map(|(_, address)| address)
     }
 
     pub(super) fn path(&self, from: PeerIndex, to: PeerIndex) -> Path {
