@@ -18,6 +18,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [Stamps, keys and tags through neighbours](sealing-through-neighbours.md)
 - [A witness among liars](a-witness-among-liars.md)
 - [Getting evidence through a slow relay](getting-evidence-through.md)
+- [The last percent of the random launches](the-last-percent.md)
 - [Everyone finishes](everyone-finishes.md)
 - [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [What a free key buys](what-a-free-key-buys.md)

@@ -55,11 +55,12 @@ Simulated scores on seeds 1 to 3 did not move:
 | `kestrel-200` | 1.335, 1.324, 1.319 | 1.348, 1.321, 1.309 |
 
 With the changes to the block trade alone, a player never saved in 2 of 10,000 fresh launches (1006538 and 1009440, where 13 attackers
-keep coming back and others flood). Both finish now that culprits' addresses are sent on.
+keep coming back and others flood). Both finished while culprits' addresses were sent on.
 
-Of seeds 0 to 9,999 only 3265 is left. Seventeen players behind NATs can reach no origin, and so not each other. Once the players beside the
+Of seeds 0 to 9,999 only 3265 was then left. Seventeen players behind NATs can reach no origin, and so not each other. Once the players beside the
 origin have finished and left, after 7 s, one relay with 1.26 Mbit/s must send each its 3.3 MB. That takes 353 s before any header, and the
 generator allows 224, because the bound lets cone NATs meet. Given the time, the last of them saves after 464 s.
+The generator now gives no such deadline. An independent review found that this changes 2 of 20,000 launches.
 
 ## What fresh seeds made of it
 
@@ -67,5 +68,6 @@ Of 10,000 from seed 3,000,000, on the last build, 3 have a player that never sav
 upload a copy for each of 21 and 15 players behind NATs. Seed 3005030 is a true miss, as it was before: victims of six returning attackers fill
 the only origin's downlink with 14 Mbit/s of suspects, and its 1.8 Mbit/s uplink never gets one whole copy out.
 
-With `--roaming`, where returning attackers change their address too, 5 of the 13 launches above still leave a player unfinished
+**Those figures are with a wait for returning culprits' addresses, which [has since been removed](the-last-percent.md#two-gains-that-did-harm).**
+When attackers evaded it, 5 of the 13 launches above still left a player unfinished
 (444, 1199, 4783, 1006538 and 1009440). They were not traced.

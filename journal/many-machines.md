@@ -50,9 +50,7 @@ the state machines alone did neither. We then counted each peer's messages, hand
 | the same, to the end (267 s) | with both cures, and others | 88 | 54%, 96% | 2.8 s | 1.70, and the 4c above | 0.42 |
 
 So it took a slow test bed to set the failure off, and two faults of ours to make it that bad. The last two rows differ in load as well as in
-build: **the new build has not been run at 109 peers a machine, nor with 10,000 players.** We asked for 128 machines and then for 112, and neither could be had.
-The 2,375 scored 1.40, and the flow model gives the same for them and 1.39 for the 10,000. But on the later 70619e9 it gives 1.38 for a `kestrel-1k` that
-scored 1.28. Whether the 10,000 would now reach 1.35 is open.
+build: **the new build has not been run at 109 peers a machine.**
 
 **An origin's queue.** In the report, one origin acted 9.2 to 9.5 s after the first proof, time after time. A constant lag is a queue. In the
 third row an origin's loop got 10 to 20% of a core and had 2 to 4 MB of inputs waiting, most of them names of culprits (every link names
@@ -73,5 +71,15 @@ in both runs of the old build, and the origin that was last was not the one that
 
 **Left alone.** Players sit at 21 of their 24 links, so many dials end in `Full`. In the flow model a cap of 32 saves a third of the handshakes but under 1% of the
 score, and introducing newcomers to each other saves half and nothing. All origins' surveys fall in the same second, just after a key.
+
+## The second 10,000
+
+With those cures and [fuller slow uplinks](the-last-tenth.md), on 128 machines again: everyone saved, the score went from 1.48 to 1.31, and honest links cut as stalled from 109,394 to 278.
+The mass conviction took 1.88 intervals at worst, which leaves little slack on so busy a test bed.
+
+**One player broke 4c.** It arrived at 46 s, when there were about 260 culprits. Notices named 222 of them within 2 s, newest first. Nineteen of the oldest it shut out only after
+10 to 14 s, by their proofs. Its record shows no messages, so the cause is inferred: neighbours go back in their notices only twice as far as a peer is behind, and a peer read no list of
+culprits while any proofs were coming, which they were for 17 s. Now it reads the list of any neighbour that has more proofs than it has peers shut out.
+We first guessed that those names had waited behind the others' proofs. A test of that passed without our mend, so we dropped it.
 
 Summaries are 350 KB for 81 peers and 299 injectors, and merging 128 of them takes 9 s.

@@ -48,7 +48,7 @@ no longer counts paths that nobody could know of.
 | The only route had just appeared, and was dialled or found too late. A peer with many neighbours leaves up to 2T between dials to an origin | 1168, 1481, 4460, 6937, 7408, 7979 |
 | Some forty handshakes filled a slow origin's line in a launch's first seconds | 3570, 4512, 9070 |
 | An origin was already behind by as much as the peer when that first heard both it and a right one. The peer cannot tell which is right | 6224 |
-| An origin thawed with its honest neighbours dead. It cannot know that it froze, though the checker counts their votes against it | 2202 |
+| An origin thawed with its honest neighbours dead. It cannot know that it froze, though the checker counts their votes against it. A change to the checker was rejected in review as too loose | 2202 |
 
 Of 10,000 fresh seeds from 3,000,000, 11 refuse a wrong clock late; those were not traced. In one of them right clocks also stay refused, as they
 did before (3003762): wrong neighbours make the right origin doubt itself, and the wrong one is then believed. In one more, an origin doubts itself

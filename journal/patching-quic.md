@@ -34,3 +34,8 @@ its own packets. It found a fourth in under 25 s. Each aborted a real endpoint o
 We first meant to fuzz a real connection by rewriting its packets. A handshake of two bytes with no encryption is far
 quicker, at 1,200 connections a second on each core, and a caller holds its own keys anyway. The price is that TLS, and iroh's
 handling of the library's events, are not covered.
+
+## A fourth abort
+
+A later run of the `quic` target, from a fresh corpus, found another within minutes: a caller abandons the connection's only path, and the next poll expects one.
+So fifteen quiet minutes had meant little, and **there may well be more**. A peer that aborts loses no saved data, but a launcher must be ready to restart it.
