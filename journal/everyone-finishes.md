@@ -68,6 +68,6 @@ Of 10,000 from seed 3,000,000, on the last build, 3 have a player that never sav
 upload a copy for each of 21 and 15 players behind NATs. Seed 3005030 is a true miss, as it was before: victims of six returning attackers fill
 the only origin's downlink with 14 Mbit/s of suspects, and its 1.8 Mbit/s uplink never gets one whole copy out.
 
-**Those figures are with a wait for returning culprits' addresses, which [has since been removed](the-last-percent.md#two-gains-that-did-harm).**
+**Those figures are with a wait for returning culprits' addresses, which [has since been changed](the-last-percent.md#two-gains-that-did-harm).**
 When attackers evaded it, 5 of the 13 launches above still left a player unfinished
 (444, 1199, 4783, 1006538 and 1009440). They were not traced.

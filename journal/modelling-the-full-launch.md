@@ -61,7 +61,7 @@ in notices and lists, came to 2,800 bytes, as much as the proof. We added both (
 | `kestrel-1k-4`, run afterwards | 70619e9 | 105.8, 128.5 | 114.5, 128.7 | +8.3%, +0.1% | 1.28, 1.38 |
 | `kestrel-100-3`, likewise | 70619e9 | 106.0, 130.4 | 113.7, 122.6 | +7.3%, -6.0% | 1.28, 1.35 |
 | `kestrel-1k-turn-3`, likewise | 70619e9 | 104.5, 127.6 | 115.3, 147.5 | **+10.3%, +15.5%** | 1.31, 1.45 |
-| `kestrel-1k-5`, likewise | 17a349f | 104.5, 128.5 | 114.5, 128.7 | +9.6%, +0.1% | 1.27, 1.38 |
+| `kestrel-1k-5`, likewise | 17a349f | 104.5, 128.5 | 114.5, 128.7 | +9.6%, +0.2% | 1.27, 1.38 |
 | `kestrel-10k-2`, likewise | 17a349f | 153.6, 179.5 | 162.7, 175.0 | +5.9%, -2.5% | 1.31, 1.39 |
 
 The model follows 70619e9, so a row of 22db670 compares two protocols as well, and we knew those runs' figures when we added the costs.

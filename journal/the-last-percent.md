@@ -67,8 +67,10 @@ pages there (134 from 143); waiting longer for a proof that a good neighbour owe
 | `kestrel-200` | 1.37, 1.37 | 1.40, 1.39 |
 
 It also saved five random launches in which a player never finishes. But no scenario gives two peers one address. [An independent check](an-independent-check.md) did, and an honest player
-who arrived beside two such attackers had no honest neighbour for 10 to 30 intervals. It is removed, and the second column is what we have.
-Letting such callers in and dropping their blocks unjudged might keep both. It would bend rule 7, and was not built.
+who arrived beside two such attackers had no honest neighbour for 10 to 30 intervals. So we removed it (f99e290), and those five launches failed again.
+
+Now such callers are let in and served, but asked for no block, and what they push unasked is dropped. That bends rule 7: judging such a block is what
+lets the attacker make us pay for a proof. All five launches finish again. An attacker with fresh addresses gets the second column, and those five launches back.
 
 ## The checker asked for one impossible thing
 

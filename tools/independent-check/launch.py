@@ -35,7 +35,7 @@ class Peer:
             # Only a run's last line may be torn.
             self.unreadable += max(0, torn - (line["event"] == "up"))
             torn = 0
-            self.lines.append(line)
+            self.lines.append(line | {"number": len(self.lines)})
 
     def said(self, *events):
         return [line for line in self.lines if line["event"] in events]

@@ -43,7 +43,9 @@ class World:
 
     def flag(self, peer, raised, lowered):
         """True from each raising line to the next lowering one, or to the end of that process."""
-        changes = [(line["t_us"], True) for line in raised] + [(line["t_us"], False) for line in lowered]
+        # Lines of one turn share a time, so their order in the record decides.
+        marked = [(line, True) for line in raised] + [(line, False) for line in lowered]
+        changes = [(line["t_us"], value) for line, value in sorted(marked, key=lambda it: it[0].get("number", 0))]
         return self.follow(False, changes + [(e["at_us"], False) for e in peer.saw("up", "down")])
 
     def _wires(self, cuts, running):

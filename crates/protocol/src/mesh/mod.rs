@@ -6,6 +6,7 @@ mod book;
 mod dialling;
 mod guests;
 mod introductions;
+mod returns;
 mod rewiring;
 mod sweep;
 
@@ -21,6 +22,7 @@ use self::bars::Bars;
 use self::book::Book;
 use self::dialling::Dialler;
 use self::guests::Line;
+use self::returns::{Place, Returns};
 pub(crate) use self::rewiring::Needs;
 use self::sweep::Sweep;
 use crate::allowance::Allowance;
@@ -35,6 +37,7 @@ pub(crate) struct Mesh {
     links: BTreeMap<LinkId, Link>,
     book: Book,
     bars: Bars,
+    returns: Returns,
     dialler: Dialler,
     sweep: Sweep,
     line: Line,
@@ -107,6 +110,7 @@ impl Mesh {
             links: BTreeMap::new(),
             book,
             bars: Bars::default(),
+            returns: Returns::default(),
             dialler: Dialler::new(cx),
             sweep: Sweep::default(),
             line: Line::default(),
@@ -265,6 +269,7 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.dialler.linked(&peer);
+        address.direct.into_iter().for_each(|at| self.returns.let_in(Place::of(at), peer));
         if dialled && role != Role::Origin && self.is_remote(cx) {
             cx.send(id, Message::AskPeers);
         }
@@ -356,6 +361,9 @@ impl Mesh {
     }
 
     pub(crate) fn expel(&mut self, cx: &mut Context, culprit: PeerId) {
+        if let Some(address) = self.book.seen_at(&culprit) {
+            self.returns.convicted(cx, Place::of(address), culprit);
+        }
         self.book.remove(&culprit);
         for id in self.links_to(&culprit) {
             self.close(cx, id, Farewell::Expelled);

@@ -116,7 +116,7 @@ impl Node {
             .feeds
             .counted(link, status.convicted.count.saturating_add(status.suspended));
         self.upload.offers.set_expected_wait(cx, link, status.expected_wait_ms);
-        self.download.set_serving(link, status.serving);
+        self.download.set_serving(link, status.serving && !self.mesh.is_muted(cx, link));
         self.mesh.set_relay(cx, link, status.relay);
         if let Some(release) = &status.key {
             self.on_key(link, release);
@@ -142,12 +142,14 @@ impl Node {
         self.mesh.set_whole(link, ranks.is_none());
     }
 
-    /// Even a block that nobody asked for is judged: its signature may be all that convicts.
+    /// Even a block that nobody asked for is judged, unless its link is muted: its signature may be
+    /// all that convicts.
     fn on_block(&mut self, link: LinkId, neighbour: Neighbour, block: Block) {
         let cx = &mut self.cx;
         let sender = Sender {
             link,
             on_probation: self.mesh.is_on_probation(cx, link),
+            is_muted: self.mesh.is_muted(cx, link),
             peer: neighbour.peer,
             ticket: self.mesh.ticket_of(link),
         };

@@ -40,6 +40,7 @@ struct Arriving {
     ticket: Option<Arc<Ticket>>,
     generation: u32,
     on_probation: bool,
+    over_quota: bool,
     slot: Option<u8>,
     at: Time,
     record_us: u64,
@@ -52,6 +53,9 @@ pub(crate) struct Sender {
     /// Its blocks are also tried against the last key disclosed, which can pass none,
     /// but catches at once a polluter that does not forge.
     pub(crate) on_probation: bool,
+    /// We ask it for nothing, and judge nothing that it sends unasked: each proof that it can make
+    /// us build costs the swarm more than the block costs it.
+    pub(crate) is_muted: bool,
     /// Stays with the block, whose sender may be gone by the time that a proof needs it.
     pub(crate) ticket: Option<Arc<Ticket>>,
 }
@@ -83,7 +87,7 @@ impl Gate {
     pub(crate) fn arrive(
         &mut self,
         cx: &mut Context,
-        Sender { link, peer: signer, ticket, on_probation }: Sender,
+        Sender { link, peer: signer, ticket, on_probation, is_muted }: Sender,
         block: Block,
         asked: bool,
         inventory: &mut Inventory,
@@ -102,6 +106,7 @@ impl Gate {
                 link,
                 ticket,
                 on_probation,
+                over_quota: is_muted && !asked,
                 generation,
                 slot,
                 at: cx.now,
@@ -121,8 +126,16 @@ impl Gate {
         unwritten: Option<Bytes>,
         inventory: &mut Inventory,
     ) {
-        let Some(Arriving { link, ticket, on_probation, generation, slot, at, record_us }) =
-            self.arriving.remove(&arrival)
+        let Some(Arriving {
+            link,
+            ticket,
+            on_probation,
+            over_quota,
+            generation,
+            slot,
+            at,
+            record_us,
+        }) = self.arriving.remove(&arrival)
         else {
             return;
         };
@@ -133,6 +146,9 @@ impl Gate {
         let age_us = cx.record_us.saturating_sub(record_us);
         cx.report(Event::Recv { from: claim.signer(), arrival, age_us, block: (&claim).into() });
 
+        if over_quota {
+            return cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
+        }
         let place = unwritten.map_or(Place::Slot(slot.unwrap_or_default()), Place::Spare);
         let waiting = Waiting {
             held: Held { arrival, claim, place },
