@@ -215,3 +215,19 @@ None passed on a bad block or expelled an honest peer. The fixes were made for t
 | 4 and 5 | Open. |
 
 The commit changes no checker, scenario or seed. It adds no test either, and the three seeds are outside the default 400, so nothing guards these fixes.
+
+## After the leftovers, the first key and the clocks
+
+The check was made again on `d9b6dca` and `9f25856`, on real processes, with new cases for what had changed.
+
+| case | result |
+| --- | --- |
+| 380 restarts, most with the labels file forged, stale, swapped or cut short (`meddle.py`), among polluters | No bad block was sent, and every player saved the right file |
+| The only origin killed every 7 s, among stale-key forgers | No block passed under a public key |
+| Freezes, clock steps, liars and clocks 0.49 s off | No right clock was refused |
+| An honest player at the address of returning attackers | **4a and 4c broken, by up to 30 intervals.** [The rule was changed](the-last-percent.md#two-gains-that-did-harm) |
+
+It accepted every change to a test but one, which was not landed: the checker would have excused any vote after an origin's freeze, however short.
+
+After the last fix (`5ea43b8`) we reran its scripts ourselves. `repeat` held, and so did three launches with a shared address, expelling in at most 1.05 intervals.
+Nobody independent has read that fix, and the lab's scenarios still give no two peers one address.

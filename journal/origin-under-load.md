@@ -13,6 +13,8 @@ ulimit -n 20000
 PATCHSWARM_KERNEL=avx2 TMPDIR=/dev/shm taskset -c 8-31 target/release/load-origin --threads 8 --state .
 ```
 
+One later run, on 5ea43b8, which makes pages three keys ahead, also met the target: stamps' p99 was 8 to 20 ms from the steady phase on, and culprits were listed in 1.9 s.
+
 ## The load
 
 The origin is the shipped command. Every caller has its own key, ticket and socket, on loopback. `bench/origin/src/load.rs` has the figures.

@@ -1,6 +1,6 @@
 # What the random launches found
 
-The generator (`lab/sim/src/random`) was written before the first run and has not been changed since. Seeds replay
+The generator (`lab/sim/src/random`) was written before the first run. Its one change since is [a deadline that no uplink could meet](everyone-finishes.md). Seeds replay
 only on the commit that they were run on.
 
 | commit | launches | failed | broke promise 1, 2 or 3 |
@@ -11,15 +11,18 @@ only on the commit that they were run on.
 | `f02a642`, with a stricter checker | 10,000 | 234 | 5 under 3b: a true culprit stayed suspended for over 16 intervals before its proof was fetched |
 | `70619e9`, after [the work on evidence](getting-evidence-through.md) | 10,000 | 117 | 7 under 3b |
 | `d0abf4b` | 10,000 | 121 | 5 under 3b |
+| `5ea43b8`, fresh seeds from 5,000,000, and [one impossible path excused](the-last-percent.md#the-checker-asked-for-one-impossible-thing) | 10,000 | 87 | 3 under 3b |
 
 The first 10,000 took 156 minutes of processor time. Each attack was in about 1,100 of them and each fault in at least
 2,500. Honest peers received 323,193 bad blocks and passed none on, and none was expelled. Of 142,877 scored players,
 142,788 saved. In the second, 415,675 bad blocks were received and none passed on, nobody honest was expelled, and 142,826 saved.
 Launches there broke 4a (129), 4c (115), 5e (56), 5a (8), 4b (6), 3b (5), 5f (3) and 5g (2).
 
-In the last, 429,875 bad blocks were received and none passed on, nobody honest was expelled, and 142,813 saved. Launches broke 4a (57), 4c (53),
-5e (31), 5a (11), 3b (5), 5f (3) and 4b (2). We had worked on seeds below 3,000; of the other 7,000, 96 failed, or 1.4%.
-**So late expulsions have halved, launches in which a player never saves have not fallen, and the aim of no failures has not been met.**
+On `d0abf4b`, launches broke 4a (57), 4c (53), 5e (31), 5a (11), 3b (5), 5f (3) and 4b (2). We had worked on seeds below 3,000; of the other 7,000, 1.4% failed.
+
+In the last, on seeds that nobody had run, 290,704 bad blocks were received and none passed on, nobody honest was expelled, and 143,132 of 143,144 saved. Launches broke 4a (45), 4c (36),
+5e (13), 3b (3), 4b (2), 5a, 5f and 5g (one each). **So 0.9% fail, part of that fall is the checker's, and the aim of no failures has not been met.**
+The attacks `nag`, `squat`, `tease` and `pad` came later than the generator, and are not drawn.
 
 ## Mended in the protocol
 
@@ -72,16 +75,14 @@ deadlines only within stated conditions: 5% attackers, scarce tickets, and 2 s k
 
 ## What remains
 
-Sorted by the first of these that the scenario has, 44 of the 121 have rejoining attackers, 55 have tiers cut off from the origins, 12 have
-more than 5% attackers, and 10 have none of these. They were not all traced. Those that were, on this build or an earlier one, come to:
+Of the last 87, 59 have tiers cut off from the origins. Of the other 28, all but 3 have rejoining attackers or more than 5% of them. Only two of the 87 were looked at.
+Some fifty misses on the builds just before were traced, and what is left of them comes to:
 
-- **A path that nobody can know of.** The only peer that reaches both an origin and a cut-off tier is behind a NAT, and has never been told of
-  that tier (seed 2263). The checker counts a path that could be dialled, and no protocol can meet that here. Either a launcher must give such
-  peers contacts too, or "linked" in promise 4 must mean less. We have not changed the checker.
-- **More evidence than the link carries.** Seven colluders rejoin every interval, and their blocks must cross a 1.8 Mbit/s relay (seed 798).
-  The proofs then leave little for the patch, which is how the players of seed 444 never save.
-- **No tags.** If the only running origin has rot in a generation, its blocks cannot be checked until that is mended (seed 1271).
-- **Two wrong clocks that agree.** A frozen origin acquits a peer that is behind by as much (seed 4095).
-- **An origin's clock that was wrong for a moment.** Its wide reading acquits a wrong peer until that peer's next seal (seed 1217).
-- **A deadline that is too short.** The bound lets cone NATs feed each other where no relay can introduce them, so one
-  slow relay had to upload some seventeen copies (seed 3265). That is the generator's mistake.
+- **More than the link carries in two intervals.** This is most of them. Keys are 0.5 to 1 s apart, a third or more of the peers collude, and their blocks,
+  the proofs and everyone's handshakes cross one slow relay or origin (seeds 798, 373, 20089). [No one cost is the cause](the-last-percent.md#would-smaller-messages-do-it).
+- **A path that nobody can know of,** in forms that the checker still counts: the only relay that is up is not among a peer's contacts (23400, 30555),
+  or two NATs are joined only through a peer that neither can call (35848).
+- **No tags.** If the only running origin has much rot, blocks cannot be checked until it is mended (34787).
+- **A proof out of reach.** The only origin that had it dies or is cut off, and the suspension lapses, as designed (5001450).
+- **A relay that must upload a dozen copies** for players behind NATs who cannot meet. They are slow, not stuck: in 5007684 they had 85% at the deadline.
+- **[Clocks](noticing-a-wrong-clock.md)** are refused late when the first route is found late.
