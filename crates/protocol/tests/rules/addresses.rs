@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use patchswarm_protocol::wire::{Message, Status, Tally};
+use patchswarm_protocol::wire::Message;
 
 use crate::rig::{Flaw, INTERVAL, Name, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, keyed_player};
@@ -26,18 +26,8 @@ fn come_back_twice(rig: &mut Rig, host: u8) {
 }
 
 fn is_asked_for_blocks(rig: &mut Rig, name: Name) -> bool {
-    let status = Status {
-        wall_ms: rig.now.wall_ms,
-        distance: None,
-        key: None,
-        convicted: Tally::default(),
-        suspended: 0,
-        expected_wait_ms: 0,
-        serving: true,
-        relay: None,
-    };
     rig.say(name, Message::HaveAll);
-    rig.say(name, Message::Status(status));
+    rig.say(name, Message::Status(rig.plain_status()));
     !rig.offer(name, 1).is_empty()
 }
 

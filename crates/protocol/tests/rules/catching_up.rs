@@ -29,16 +29,7 @@ fn link_with_proofs(rig: &mut Rig, name: Name, count: u32) {
 
 fn tell_tally(rig: &mut Rig, name: Name, count: u32) {
     rig.link(name);
-    let status = Status {
-        wall_ms: rig.now.wall_ms,
-        distance: None,
-        key: None,
-        convicted: Tally { count, sum: [0; 16] },
-        suspended: 0,
-        expected_wait_ms: 0,
-        serving: true,
-        relay: None,
-    };
+    let status = Status { convicted: Tally { count, sum: [0; 16] }, ..rig.plain_status() };
     rig.say(name, Message::Status(status));
 }
 

@@ -1,6 +1,6 @@
 //! Wrong clocks are noticed in time, though an origin's own has slipped.
 
-use patchswarm_protocol::wire::{Message, StampReply, Status, Tally};
+use patchswarm_protocol::wire::{Message, StampReply, Status};
 use patchswarm_protocol::{Event, Role};
 use patchswarm_trust::{Chain, NoncePath, Stamp};
 
@@ -43,16 +43,8 @@ impl Rig {
     }
 
     fn vote(&mut self, name: Name, ahead_ms: i64) {
-        let status = Status {
-            wall_ms: self.now.wall_ms.saturating_add_signed(ahead_ms),
-            distance: None,
-            key: None,
-            convicted: Tally::default(),
-            suspended: 0,
-            expected_wait_ms: 0,
-            serving: true,
-            relay: None,
-        };
+        let wall_ms = self.now.wall_ms.saturating_add_signed(ahead_ms);
+        let status = Status { wall_ms, ..self.plain_status() };
         self.say(name, Message::Status(status));
     }
 }

@@ -1,6 +1,6 @@
 //! Evidence gets past colluders, and neither it nor seals fill a slow uplink on the way.
 
-use patchswarm_protocol::wire::{Hello, Message, Status, Tally};
+use patchswarm_protocol::wire::{Hello, Message, Status};
 use patchswarm_protocol::{Role, Verdict};
 use patchswarm_trust::Digest;
 
@@ -8,16 +8,7 @@ use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 fn tell_status(rig: &mut Rig, name: Name, distance: Option<u8>, suspended: u32) {
-    let status = Status {
-        wall_ms: rig.now.wall_ms,
-        distance,
-        key: None,
-        convicted: Tally::default(),
-        suspended,
-        expected_wait_ms: 0,
-        serving: true,
-        relay: None,
-    };
+    let status = Status { distance, suspended, ..rig.plain_status() };
     rig.say(name, Message::Status(status));
 }
 

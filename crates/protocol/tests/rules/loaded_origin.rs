@@ -12,13 +12,7 @@ use crate::{ATTACKER, HONEST, TAKER};
 impl Rig {
     /// Asks under the next key, and returns the generations whose pages come at once.
     fn pages_for(&mut self, generations: Vec<u32>) -> Vec<u32> {
-        self.say(TAKER, Message::Seal(Digest([1; 32])));
-        self.wait(INTERVAL / 100);
-        let mut stamps = self.take(TAKER, |message| match message {
-            Message::Stamp(reply) => Some((reply.stamp.chain, reply.stamp.index)),
-            _ => None,
-        });
-        let (chain, index) = stamps.pop().unwrap();
+        let (chain, index) = self.stamped_key(TAKER, INTERVAL / 100);
         self.sent.clear();
         self.holds_jobs = true;
         self.say(TAKER, Message::AskPages { chain, index, generations });

@@ -53,17 +53,11 @@ fn a_proof_made_from_a_good_block_costs_its_bearer_the_link() {
 fn an_origin_tags_no_generation_that_has_rotted() {
     let mut rig = Rig::new(&Launch::of_generations(3), Role::Origin);
     rig.link(TAKER);
-    rig.say(TAKER, Message::Seal(Digest([1; 32])));
-    rig.wait(INTERVAL / 10);
-    let stamps = rig.take(TAKER, |message| match message {
-        Message::Stamp(reply) => Some((reply.stamp.chain, reply.stamp.index)),
-        _ => None,
-    });
+    let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 10);
     // It has hashed this generation once already, to serve it.
     assert_eq!(rig.download(TAKER, 0).unwrap().len(), 1);
     rig.disk.rot(100);
 
-    let (chain, index) = stamps[0];
     rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0, 1] });
     rig.wait(INTERVAL / 2);
     let pages = rig.take(TAKER, |message| match message {
@@ -80,14 +74,8 @@ fn pages_that_were_asked_of_a_rotten_generation_come_once_it_is_mended() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     rig.link_holder(HONEST);
     rig.link(TAKER);
-    rig.say(TAKER, Message::Seal(Digest([1; 32])));
-    rig.wait(INTERVAL / 10);
-    let stamps = rig.take(TAKER, |message| match message {
-        Message::Stamp(reply) => Some((reply.stamp.chain, reply.stamp.index)),
-        _ => None,
-    });
+    let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 10);
     rig.disk.rot(100);
-    let (chain, index) = stamps[0];
     rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0] });
 
     rig.upload_all(HONEST, Flaw::None);

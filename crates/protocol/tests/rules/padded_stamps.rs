@@ -1,7 +1,7 @@
 //! A parent can make a stamp's path just as long as we accept, and so too long for our followers.
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Message, Status, Tally};
+use patchswarm_protocol::wire::{Message, Status};
 use patchswarm_trust::{Digest, NoncePath, NonceStep};
 
 use crate::rig::{INTERVAL, Launch, Name, Rig};
@@ -12,16 +12,7 @@ const STEPS_MAX: usize = 96;
 
 fn link_parent(rig: &mut Rig, name: Name) {
     rig.link(name);
-    let status = Status {
-        wall_ms: rig.now.wall_ms,
-        distance: Some(3),
-        key: None,
-        convicted: Tally::default(),
-        suspended: 0,
-        expected_wait_ms: 0,
-        serving: true,
-        relay: None,
-    };
+    let status = Status { distance: Some(3), ..rig.plain_status() };
     rig.say(name, Message::Status(status));
 }
 

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use patchswarm_coding::Coefficients;
-use patchswarm_protocol::wire::{Hello, Message, Request};
+use patchswarm_protocol::wire::{Hello, Message, Request, Status, Tally};
 use patchswarm_protocol::{Input, LinkId};
 use patchswarm_trust::Block;
+use patchswarm_trust::{ChainId, Digest};
 
 use super::{Flaw, INTERVAL, Name, Rig, id};
 
@@ -58,6 +59,31 @@ impl Rig {
         if let Some(link) = self.link_to(name) {
             self.give(Input::Message(link, message));
         }
+    }
+
+    /// That of a neighbour with a right clock, no route and no culprits.
+    pub(crate) fn plain_status(&self) -> Status {
+        Status {
+            wall_ms: self.now.wall_ms,
+            distance: None,
+            key: None,
+            convicted: Tally::default(),
+            suspended: 0,
+            expected_wait_ms: 0,
+            serving: true,
+            relay: None,
+        }
+    }
+
+    /// Seals with the node, an origin, and returns the secret key that its stamp names `within`.
+    pub(crate) fn stamped_key(&mut self, name: Name, within: Duration) -> (ChainId, u32) {
+        self.say(name, Message::Seal(Digest([1; 32])));
+        self.wait(within);
+        let mut stamps = self.take(name, |message| match message {
+            Message::Stamp(reply) => Some((reply.stamp.chain, reply.stamp.index)),
+            _ => None,
+        });
+        stamps.pop().expect("no stamp came")
     }
 
     /// Takes what was sent to this neighbour and is of a kind that `pick` knows.
