@@ -72,6 +72,10 @@ who arrived beside two such attackers had no honest neighbour for 10 to 30 inter
 Now such callers are let in and served, but asked for no block, and what they push unasked is dropped. That bends rule 7: judging such a block is what
 lets the attacker make us pay for a proof. All five launches finish again. An attacker with fresh addresses gets the second column, and those five launches back.
 
+**Open:** with this last version, `launch-100` scores 1.19 and 1.19, and `kestrel-200` 1.38 and 1.38, but **`kestrel-200` breaks 4a on both seeds**. Late in each launch one
+identity took 2.4 or 2.6 intervals, with 2 to 4 s from the failed check to the proof. The version that sent callers on held there. The cause is not known. To see it,
+change `corrupt` to `rejoin` in that scenario's `attack`, and simulate seeds 1 and 2.
+
 ## The checker asked for one impossible thing
 
 It counted a path through a peer behind a NAT, with no contacts, to peers that never reach an origin. Nobody can call the first, and it has no address to call.
