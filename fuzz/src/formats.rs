@@ -77,6 +77,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Pages(vec![LAUNCH.page(&rig.mac_key(1), 0, &LAUNCH.generation(0))]),
         Message::Notice(rig.notice(vec![id(2)])),
         Message::Suspect(Box::new(LAUNCH.suspect(2, block.clone(), false))),
+        LAUNCH.inquiry(2, &block),
+        LAUNCH.excerpt(2, &block, 0),
         Message::Block(block),
         Message::Survey(survey()),
         Message::Answer(Box::new(answer)),

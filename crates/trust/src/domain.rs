@@ -72,6 +72,7 @@ pub(crate) enum Derive {
     MaskKey,
     NonceNode,
     SurveyDraw,
+    PrintKey,
 }
 
 impl Derive {
@@ -84,6 +85,7 @@ impl Derive {
             Self::MaskKey => "patchswarm 1 mask key",
             Self::NonceNode => "patchswarm 1 nonce node",
             Self::SurveyDraw => "patchswarm 1 survey draw",
+            Self::PrintKey => "patchswarm 1 print key",
         }
     }
 

@@ -8,7 +8,7 @@ use patchswarm_coding::GENERATION_BLOCKS;
 const ROW_LEN: usize = 64;
 
 /// A generation is then 32 MiB, the most that we ask a peer to decode at once.
-const BLOCK_LEN_MAX: usize = 1 << 20;
+pub(crate) const BLOCK_LEN_MAX: usize = 1 << 20;
 
 /// Keeps a manifest under 32 MiB, and still allows 8 TiB in blocks of 256 KiB.
 const GENERATIONS_MAX: u64 = 1 << 20;

@@ -17,6 +17,7 @@ mod block;
 mod chain;
 mod domain;
 mod error;
+mod excerpt;
 #[cfg(test)]
 mod fixture;
 mod grounds;
@@ -39,6 +40,7 @@ mod tree;
 pub use block::{Block, Claim};
 pub use chain::{CHAIN_LEN_MAX, Chain, ChainId, Key, KeyRelease};
 pub use error::{ParseError, VerifyError};
+pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};
 pub use grounds::Grounds;
 pub use identity::Identity;
 pub use ids::{Digest, PatchId, PeerId, Signature};

@@ -12,7 +12,7 @@ use crate::tree::Subtree;
 use crate::{Claim, Manifest, Opening, PeerId, Signature, Ticket, block};
 
 /// Bytes that each source block takes from one chunk of the file.
-const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
+pub(crate) const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
 
 /// Starts an evidence file.
 const FILE_LABEL: &[u8] = b"patchswarm proof 1\n";
@@ -109,7 +109,7 @@ impl Proof {
             signature: claim.signature(),
             column,
             payload: place.payload.open(payload, place.in_payload),
-            file: place.in_file.map(|at| place.file.open(file, at)).unwrap_or_default(),
+            file: place.open_file(file),
         })
     }
 
@@ -179,7 +179,7 @@ impl Conviction {
 }
 
 /// Where a column lies in the two hash trees, worked out from the manifest alone.
-struct Place {
+pub(crate) struct Place {
     payload: Subtree,
     in_payload: usize,
     file: Subtree,
@@ -188,7 +188,7 @@ struct Place {
 }
 
 impl Place {
-    fn new(manifest: &Manifest, generation: u32, column: u32) -> Option<Self> {
+    pub(crate) fn new(manifest: &Manifest, generation: u32, column: u32) -> Option<Self> {
         let (layout, column) = (manifest.layout(), column as usize);
         // A generation past the end has blocks of no length, and so no columns.
         let block_len = layout.block_len_of(generation);
@@ -199,9 +199,14 @@ impl Place {
             in_file: Some(column * CHUNK_LEN).filter(|&at| at < layout.file_len(generation)),
         })
     }
+
+    /// `file` is the generation's part of the file, without padding.
+    pub(crate) fn open_file(&self, file: &[u8]) -> Opening {
+        self.in_file.map(|at| self.file.open(file, at)).unwrap_or_default()
+    }
 }
 
-fn mix(generation: &[u8], coefficients: &Coefficients) -> Vec<u8> {
+pub(crate) fn mix(generation: &[u8], coefficients: &Coefficients) -> Vec<u8> {
     let mut payload = vec![0; generation.len() / GENERATION_BLOCKS];
     encode(generation, std::slice::from_ref(coefficients), &mut [&mut payload]);
     payload

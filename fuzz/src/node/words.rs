@@ -77,6 +77,10 @@ pub(super) enum Words {
     AskNotices,
     ExpectedWait(u32),
     Holding(Vec<Who>),
+    Inquiry(Who, Mix),
+    /// Of the last sketch that the node sent.
+    WrongChunk(u8),
+    Excerpt(Who, Mix),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -190,6 +194,22 @@ impl Words {
                 Message::Proof(Box::new(rig.launch.proof(signer.name(), &block, column.into())?))
             }
             Self::ExpectedWait(ms) => Message::ExpectedWait(ms),
+            Self::Inquiry(signer, mix) => {
+                let block = mix.signed_by(signer, rig);
+                rig.launch.inquiry(signer.name(), &block)
+            }
+            Self::WrongChunk(chunk) => rig.sent.iter().rev().find_map(|(_, sent)| match sent {
+                Message::Inquiry { signer, sketch } => Some(Message::WrongChunk {
+                    signer: *signer,
+                    salt: sketch.salt,
+                    chunk: chunk.into(),
+                }),
+                _ => None,
+            })?,
+            Self::Excerpt(signer, mix) => {
+                let block = mix.signed_by(signer, rig);
+                rig.launch.excerpt(signer.name(), &block, 0)
+            }
             Self::AskNotices => Message::AskNotices,
             Self::Holding(names) => Message::Holding(ids(names)),
             Self::Notice => {

@@ -51,6 +51,12 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
         }
         Message::Goodbye(Farewell::Expelled) => stage.convicted = true,
         Message::Suspect(suspect) if stage.is_colluder(&suspect.signer) => return None,
+        // Naming a chunk wastes the accuser's uplink, and lets it think that it has been heard.
+        Message::Inquiry { signer, sketch } if stage.is_colluder(signer) => {
+            stage.send(id, Message::WrongChunk { signer: *signer, salt: sketch.salt, chunk: 0 });
+            return None;
+        }
+        Message::Excerpt(excerpt) if stage.is_colluder(&excerpt.signer) => return None,
         Message::Proof(proof) if stage.is_colluder(&proof.accused()) => {
             stage.convicted |= proof.accused() == me;
             stage.coven.share(Note::Proof(proof.clone()));

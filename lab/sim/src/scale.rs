@@ -1,7 +1,7 @@
 //! Small blocks that stand for large ones.
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_trust::{Block, Layout, LayoutError, Proof};
+use patchswarm_trust::{Block, Layout, LayoutError, Print};
 
 /// BLAKE3 hashes this many bytes to a leaf, and a proof quotes whole leaves.
 const LEAF_LEN: usize = 1024;
@@ -33,7 +33,19 @@ impl Scale {
             + match message {
                 Message::Block(block) => self.missing_from_block(block),
                 Message::Suspect(suspect) => self.missing_from_block(&suspect.block),
-                Message::Proof(proof) => self.missing_from_proof(proof),
+                Message::Proof(proof) => self.missing(proof.generation, |layout, generation| {
+                    opening_len(layout.block_len_of(generation))
+                        + opening_len(layout.file_len(generation))
+                }),
+                Message::Excerpt(excerpt) => self
+                    .missing(excerpt.generation, |layout, generation| {
+                        opening_len(layout.block_len_of(generation))
+                    }),
+                Message::Inquiry { sketch, .. } => {
+                    self.missing(sketch.generation, |layout, generation| {
+                        layout.block_len_of(generation).div_ceil(LEAF_LEN) * size_of::<Print>()
+                    })
+                }
                 _ => 0,
             }
     }
@@ -47,17 +59,16 @@ impl Scale {
         (block.payload.len() * real / small).saturating_sub(block.payload.len())
     }
 
-    fn missing_from_proof(&self, proof: &Proof) -> usize {
-        let opening = |len: usize| {
-            let depth = len.div_ceil(LEAF_LEN).next_power_of_two().ilog2() as usize;
-            len.min(LEAF_LEN) + depth * DIGEST_LEN
-        };
-        let openings = |layout: Layout| {
-            opening(layout.block_len_of(proof.generation))
-                + opening(layout.file_len(proof.generation))
-        };
-        openings(self.real).saturating_sub(openings(self.small))
+    /// What is missing from a part of a message that has this `len`.
+    fn missing(&self, generation: u32, len: impl Fn(Layout, u32) -> usize) -> usize {
+        len(self.real, generation).saturating_sub(len(self.small, generation))
     }
+}
+
+/// One leaf of so many bytes, with its path.
+fn opening_len(len: usize) -> usize {
+    let depth = len.div_ceil(LEAF_LEN).next_power_of_two().ilog2() as usize;
+    len.min(LEAF_LEN) + depth * DIGEST_LEN
 }
 
 #[cfg(test)]
@@ -65,7 +76,9 @@ mod tests {
     use std::sync::Arc;
 
     use patchswarm_coding::Coefficients;
-    use patchswarm_trust::{Digest, Identity, Manifest, Origin, Terms, Ticket};
+    use patchswarm_trust::{
+        Digest, Excerpt, Identity, Manifest, Origin, Proof, Sketch, Terms, Ticket,
+    };
 
     use super::*;
 
@@ -79,8 +92,8 @@ mod tests {
         }
     }
 
-    /// A bad block of this generation, and the proof against it.
-    fn bad_block_and_proof(layout: Layout, generation: u32) -> [Message; 2] {
+    /// A bad block of this generation, and the evidence against it.
+    fn bad_block_and_evidence(layout: Layout, generation: u32) -> [Message; 4] {
         let key = Identity::from_bytes(&Digest::of(b"key").0);
         let terms = Terms {
             origins: vec![Origin { key: key.id(), address: "origin:1".into() }],
@@ -98,15 +111,21 @@ mod tests {
         let claim = claim.with_ticket(Arc::new(Ticket::issue(&manifest, &signer.id(), &key)));
         let source = &patch[layout.offset(generation) as usize..];
         let conviction = Proof::build(&manifest, &claim, &block.payload, source).unwrap();
-        [Message::Block(block), Message::Proof(Box::new(conviction.proof().clone()))]
+        let sketch = Box::new(Sketch::new(&claim, &block.payload, [0; 8]));
+        [
+            Message::Inquiry { signer: signer.id(), sketch },
+            Message::Excerpt(Box::new(Excerpt::new(&claim, &block.payload, 0).unwrap())),
+            Message::Block(block),
+            Message::Proof(Box::new(conviction.proof().clone())),
+        ]
     }
 
     #[test]
     fn small_messages_cost_what_real_ones_do() {
         let scale = Scale::new(600_000, 64).unwrap();
         for generation in [0, 1] {
-            let real = bad_block_and_proof(scale.real, generation);
-            for (real, small) in real.iter().zip(bad_block_and_proof(scale.small, generation)) {
+            let real = bad_block_and_evidence(scale.real, generation);
+            for (real, small) in real.iter().zip(bad_block_and_evidence(scale.small, generation)) {
                 // Longer lengths take a byte or two more to write down.
                 assert!(scale.frame_len(&small).abs_diff(real.encoded_len()) <= 2);
             }

@@ -4,13 +4,15 @@
 //! there is one case for each signer, however many neighbours bring blocks against it.
 
 mod couriers;
+mod inquiries;
 mod rounds;
 
 use std::time::Duration;
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, Sketch};
 
 use self::couriers::Couriers;
+use self::inquiries::Inquiry;
 use self::rounds::ROUNDS_QUICK;
 use super::Charge;
 use crate::allowance::Allowance;
@@ -40,6 +42,7 @@ pub(crate) struct Cases {
     uplink: Allowance,
     /// What one suspect takes from that.
     suspect_time: Duration,
+    inquiries: Allowance,
 }
 
 struct Case {
@@ -51,6 +54,11 @@ struct Case {
     hops_left: u8,
     opened_at: Time,
     rests_until: Time,
+    /// Made for the first holder that is asked, and those who have been, oldest first.
+    sketch: Option<Sketch>,
+    inquiries: Vec<Inquiry>,
+    /// A holder that we trust has been asked, so the block itself need not travel yet.
+    blocks_rest_until: Time,
     rounds: u32,
     round_ends_at: Time,
     /// Those who have had it in this round, and in earlier ones.
@@ -67,6 +75,9 @@ impl Case {
             hops_left: 0,
             opened_at: cx.now,
             rests_until: cx.now,
+            sketch: None,
+            inquiries: Vec::new(),
+            blocks_rest_until: cx.now,
             rounds: 0,
             round_ends_at: cx.now,
             awaited: Vec::new(),
@@ -127,6 +138,7 @@ impl Cases {
             for links in [&mut case.accusers, &mut case.awaited, &mut case.tried] {
                 links.retain(|&other| other != link);
             }
+            case.inquiries.retain(|inquiry| inquiry.link != link);
         }
     }
 
@@ -149,6 +161,7 @@ impl Cases {
         for case in self.open.iter_mut().filter(|case| case.signer() == culprit) {
             (case.opened_at, case.rests_until) = (cx.now, cx.now + cx.interval);
             (case.rounds, case.awaited, case.tried) = (ROUNDS_QUICK, Vec::new(), Vec::new());
+            case.inquiries.clear();
         }
     }
 

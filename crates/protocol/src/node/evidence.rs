@@ -1,6 +1,6 @@
 //! A node's part in an expulsion: suspects, proofs and notices.
 
-use patchswarm_trust::{Conviction, Notice, PeerId, Proof};
+use patchswarm_trust::{Conviction, Excerpt, Notice, PeerId, Proof, Sketch};
 
 use super::Node;
 use crate::context::Context;
@@ -44,6 +44,28 @@ impl Node {
         } else {
             self.cases.relay(cx, link, charge, hops_left);
             self.send_cases();
+        }
+    }
+
+    pub(super) fn on_inquiry(&mut self, link: LinkId, parties: (PeerId, PeerId), sketch: Sketch) {
+        let (_, signer) = parties;
+        if self.ledger.contains(&signer) {
+            self.serve_proofs(link, &[signer]);
+        } else if self.inventory.is_whole(sketch.generation)
+            && self.cases.couriers.may_accuse(&self.cx, link)
+            && self.hearings.open(&self.cx, parties, |peer| self.ledger.contains(peer))
+        {
+            self.cx.work(Task::Compare { link, signer, sketch });
+        }
+    }
+
+    pub(super) fn on_excerpt(&mut self, link: LinkId, accuser: PeerId, excerpt: Excerpt) {
+        if self.ledger.contains(&excerpt.signer) {
+            self.serve_proofs(link, &[excerpt.signer]);
+        } else if self.inventory.is_whole(excerpt.generation)
+            && self.hearings.take_excerpt((accuser, excerpt.signer))
+        {
+            self.cx.work(Task::Convict { link, excerpt });
         }
     }
 

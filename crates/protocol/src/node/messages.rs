@@ -60,6 +60,13 @@ impl Node {
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
 
             Message::Suspect(suspect) => self.on_suspect(link, *suspect),
+            Message::Inquiry { signer, sketch } => {
+                self.on_inquiry(link, (neighbour.peer, signer), *sketch)
+            }
+            Message::WrongChunk { signer, salt, chunk } => {
+                self.cases.send_excerpt(cx, link, (signer, salt), chunk)
+            }
+            Message::Excerpt(excerpt) => self.on_excerpt(link, neighbour.peer, *excerpt),
             Message::Convicted(culprits) => {
                 self.ledger.claimed(cx, link, culprits, &self.suspensions)
             }

@@ -15,7 +15,7 @@ use self::noise::Noise;
 use crate::census::Surveys;
 use crate::context::Context;
 use crate::freshness::{Authority, Clock, Keyring, Pages, Routes, Seals};
-use crate::justice::{Cases, Ledger, Suspensions};
+use crate::justice::{Cases, Hearings, Ledger, Suspensions};
 use crate::mesh::{Mesh, turn_away};
 use crate::transfer::{Announcer, Download, Gate, Inventory, Upload};
 use crate::wire::{Contact, Farewell};
@@ -43,6 +43,7 @@ pub struct Node {
     ledger: Ledger,
     suspensions: Suspensions,
     cases: Cases,
+    hearings: Hearings,
     /// Proofs that are with the workers.
     verifying: u32,
 
@@ -102,6 +103,7 @@ impl Node {
             ledger: Ledger::new(&settings.convicted),
             suspensions: Suspensions::new(&cx, &settings.convicted),
             cases: Cases::default(),
+            hearings: Hearings::default(),
             verifying: 0,
             surveys: Surveys::default(),
             may_download: true,

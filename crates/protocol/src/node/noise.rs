@@ -51,7 +51,8 @@ impl Noise {
         let (wanted, count) = match message {
             Message::AskPages { generations, .. } => (Wanted::Pages, generations.len()),
             Message::AskProofs(names) => (Wanted::Proofs, names.len()),
-            Message::Suspect(_) => (Wanted::Proofs, 1),
+            Message::Suspect(_) | Message::Inquiry { .. } => (Wanted::Proofs, 1),
+            Message::WrongChunk { .. } => (Wanted::Excerpts, 1),
             // An origin may be on its second chain.
             Message::Seal(_) => (Wanted::Stamps, 2 * cx.manifest.terms().origins.len()),
             Message::Survey(_) => (Wanted::Answers, crate::census::answers_max(Role::Seeder)),
@@ -78,6 +79,7 @@ impl Node {
             Message::Pages(pages) if account.settle(Wanted::Pages, pages.len()) => true,
             Message::Stamp(_) if account.settle(Wanted::Stamps, 1) => true,
             Message::Answer(_) if account.settle(Wanted::Answers, 1) => true,
+            Message::Excerpt(_) if account.settle(Wanted::Excerpts, 1) => true,
             // One against someone new is either news or false.
             Message::Proof(proof) => {
                 account.settle(Wanted::Proofs, 1)
@@ -130,6 +132,9 @@ impl Node {
             | Message::Key(_)
             | Message::AskConvicted(_)
             | Message::AskNotices
+            | Message::Inquiry { .. }
+            | Message::WrongChunk { .. }
+            | Message::Excerpt(_)
             | Message::Survey(_) => account.chatter(cx, message),
         };
         if !is_within {

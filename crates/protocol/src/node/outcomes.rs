@@ -8,6 +8,7 @@ use super::evidence::Provenance;
 use crate::justice::Charge;
 use crate::store::{Done, Held, Judgement, Place, Source};
 use crate::transfer::Upshot;
+use crate::wire::Message;
 use crate::{Fault, Output, Verdict};
 
 impl Node {
@@ -48,6 +49,19 @@ impl Node {
             Done::Judged { source, claim, payload, judgement } => {
                 self.on_judged(source, claim, payload, judgement)
             }
+            Done::Compared { link, signer, salt, chunk } => {
+                if let Some(chunk) = chunk.filter(|_| !self.ledger.contains(&signer)) {
+                    cx.send(link, Message::WrongChunk { signer, salt, chunk });
+                } else {
+                    self.serve_proofs(link, &[signer]);
+                }
+            }
+            Done::Convicted { link, conviction: None } => cx.blame(link, Fault::FalseRelay),
+            Done::Convicted { link, conviction: Some(conviction) } => {
+                self.cases.couriers.helped(link);
+                self.expel(conviction, Provenance::Built { accuser: Some(link) });
+            }
+            Done::Damaged { generation } => self.damage_whole(generation),
             Done::Verified { link, conviction } => {
                 self.verifying -= 1;
                 // We may have asked for it meanwhile, and it will not be sent twice.

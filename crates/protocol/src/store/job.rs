@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
-use patchswarm_trust::{Block, Claim, Conviction, Grounds, MacKey, Page, PeerId, Proof};
+use patchswarm_trust::{
+    Block, Claim, Conviction, Excerpt, Grounds, MacKey, Page, PeerId, Proof, Sketch,
+};
 
 use super::{Finding, Held, Judgement, Leftover, Mixed, Order, Scratch, Solved, Store, Trial};
 use crate::{Arrival, LinkId};
@@ -32,6 +34,10 @@ pub(crate) enum Task {
     Inspect { generation: u32 },
     /// Compare a signed block with the true generation.
     Judge { source: Source, claim: Claim, payload: Bytes },
+    /// Find the wrong chunk of a block that a neighbour has sketched.
+    Compare { link: LinkId, signer: PeerId, sketch: Sketch },
+    /// Make a proof of a neighbour's excerpt.
+    Convict { link: LinkId, excerpt: Excerpt },
     /// Verify a proof that came on this link.
     Verify { link: LinkId, proof: Proof },
     /// Issue a generation's tag pages, several keys to one read.
@@ -78,6 +84,22 @@ pub(crate) enum Done {
         payload: Bytes,
         judgement: Judgement,
     },
+    /// The chunk is `None` if none is wrong.
+    Compared {
+        link: LinkId,
+        signer: PeerId,
+        salt: [u8; 8],
+        chunk: Option<u32>,
+    },
+    /// No conviction means that the excerpt was false, or good.
+    Convicted {
+        link: LinkId,
+        conviction: Option<Conviction>,
+    },
+    /// The generation that a sketch or an excerpt is of has rotted.
+    Damaged {
+        generation: u32,
+    },
     /// No conviction means that the proof was false.
     Verified {
         link: LinkId,
@@ -95,8 +117,11 @@ impl Job {
     /// before decoding, since an idle uplink is never made up for.
     pub fn priority(&self) -> u8 {
         match *self.0 {
-            Task::Judge { .. } | Task::Verify { .. } | Task::Receive { .. } => 0,
-            Task::Check { .. } => 1,
+            Task::Judge { .. }
+            | Task::Convict { .. }
+            | Task::Verify { .. }
+            | Task::Receive { .. } => 0,
+            Task::Check { .. } | Task::Compare { .. } => 1,
             Task::Tag { .. } | Task::Mix(_) => 2,
             Task::Solve { .. } | Task::Recall { .. } => 3,
             Task::Inspect { .. } => 4,
@@ -142,6 +167,21 @@ impl Store {
                 let judgement = self.judge(&claim, &payload, scratch)?;
                 Done::Judged { source, claim, payload, judgement }
             }
+            Task::Compare { link, signer, sketch } => {
+                match self.load(sketch.generation, scratch)? {
+                    Some(bytes) => {
+                        let chunk = sketch.wrong_chunk(&self.manifest, bytes);
+                        Done::Compared { link, signer, salt: sketch.salt, chunk }
+                    }
+                    None => Done::Damaged { generation: sketch.generation },
+                }
+            }
+            Task::Convict { link, excerpt } => match self.load(excerpt.generation, scratch)? {
+                Some(bytes) => {
+                    Done::Convicted { link, conviction: excerpt.convict(&self.manifest, bytes) }
+                }
+                None => Done::Damaged { generation: excerpt.generation },
+            },
             Task::Verify { link, proof } => {
                 Done::Verified { link, conviction: proof.verify(&self.manifest).ok() }
             }

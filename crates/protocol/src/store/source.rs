@@ -110,7 +110,11 @@ impl Store {
     }
 
     /// The padded generation, if it matches the manifest.
-    fn load<'a>(&self, generation: u32, scratch: &'a mut Scratch) -> io::Result<Option<&'a [u8]>> {
+    pub(super) fn load<'a>(
+        &self,
+        generation: u32,
+        scratch: &'a mut Scratch,
+    ) -> io::Result<Option<&'a [u8]>> {
         let bytes = sized(&mut scratch.generation, self.manifest.layout().padded_len(generation));
         self.fetch(generation);
         self.read_source(generation, 0, bytes)?;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
-use patchswarm_trust::{Manifest, NONCE_STEPS_MAX, TagPage};
+use patchswarm_trust::{Manifest, NONCE_STEPS_MAX, PRINTS_MAX, TagPage};
 use serde::Serialize;
 
 use super::Message;
@@ -60,7 +60,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Block(_) => Lane::Bulk,
-            Self::Suspect(_) | Self::Proof(_) | Self::Pages(_) => Lane::Evidence,
+            Self::Suspect(_) | Self::Excerpt(_) | Self::Proof(_) | Self::Pages(_) => Lane::Evidence,
             _ => Lane::Control,
         }
     }
@@ -101,7 +101,8 @@ impl Message {
             }
             Self::Notice(notice) => notice.culprits.len() <= LIST_MAX,
             // An origin keeps thousands of these waiting for its workers.
-            Self::Proof(_) => self.encoded_len() <= HEADER_MAX,
+            Self::Proof(_) | Self::Excerpt(_) => self.encoded_len() <= HEADER_MAX,
+            Self::Inquiry { sketch, .. } => sketch.prints.len() <= PRINTS_MAX,
             Self::Stamp(reply) => reply.path.steps.len() <= NONCE_STEPS_MAX,
             Self::Warm(generations) => generations.len() <= WARM_MAX,
             Self::Have(ranks) => {

@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
-    Answer, Block, ChainId, Digest, Grounds, KeyRelease, NoncePath, Notice, PeerId, Proof, Stamp,
-    Survey, TagPage, Ticket,
+    Answer, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, NoncePath, Notice, PeerId, Proof,
+    Sketch, Stamp, Survey, TagPage, Ticket,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,24 @@ pub enum Message {
 
     /// Ahead of a request: a newer [`Status::expected_wait_ms`].
     ExpectedWait(u32),
+    /// In place of a [`Message::Suspect`], for a holder of the generation: which chunk is wrong?
+    Inquiry {
+        /// Who signed the block.
+        signer: PeerId,
+        /// What the block was like.
+        sketch: Box<Sketch>,
+    },
+    /// Answers an inquiry, and asks for a [`Message::Excerpt`].
+    WrongChunk {
+        /// Who signed the block.
+        signer: PeerId,
+        /// The sketch's.
+        salt: [u8; 8],
+        /// The first chunk that is wrong.
+        chunk: u32,
+    },
+    /// That chunk, from which the holder builds the proof.
+    Excerpt(Box<Excerpt>),
 }
 
 /// See [`Message::Hello`].

@@ -44,8 +44,10 @@ fn a_neighbour_that_has_a_case_is_not_sent_another() {
     let mut rig = keyed_player(1);
     rig.link_holder(ATTACKER);
     assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
-    rig.link_holder(HONEST);
-    rig.link_holder(TAKER);
+    for name in [HONEST, TAKER] {
+        rig.link(name);
+        tell_status(&mut rig, name, Some(3), 0);
+    }
     rig.stamp_for_an_interval(ORIGIN);
     rig.say(HONEST, Message::Holding(vec![id(ATTACKER)]));
     let key = rig.disclose();

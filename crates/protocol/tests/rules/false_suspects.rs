@@ -62,7 +62,7 @@ fn neighbours_that_claim_to_judge_and_never_do_cannot_keep_a_suspect_from_the_re
     rig.key_round(ORIGIN);
     rig.wait(INTERVAL * 9 / 10);
     for holder in 10..22 {
-        let suspects = rig.take(holder, |it| matches!(it, Message::Suspect(_)).then_some(()));
-        assert!(!suspects.is_empty(), "{holder} was not asked");
+        let asked = rig.take(holder, |it| matches!(it, Message::Inquiry { .. }).then_some(()));
+        assert!(!asked.is_empty(), "{holder} was not asked");
     }
 }

@@ -14,6 +14,7 @@ mod false_suspects;
 mod finishing;
 mod freshness;
 mod hash_gate;
+mod inquiries;
 mod late_uplink;
 mod leftovers;
 mod limits;

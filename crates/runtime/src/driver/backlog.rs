@@ -36,9 +36,14 @@ impl Backlog {
     /// Hands back an input that should not wait.
     pub(super) fn push(&mut self, input: Input, frame_len: usize) -> Option<Input> {
         match input {
-            Input::Message(link, Message::Seal(_) | Message::Suspect(_) | Message::Notice(_))
-                if !self.greeting.contains(&link) =>
-            {
+            Input::Message(
+                link,
+                Message::Seal(_)
+                | Message::Suspect(_)
+                | Message::Inquiry { .. }
+                | Message::Excerpt(_)
+                | Message::Notice(_),
+            ) if !self.greeting.contains(&link) => {
                 return Some(input);
             }
             Input::Message(link, Message::Hello(_)) => _ = self.greeting.insert(link),

@@ -6,18 +6,19 @@ use patchswarm_trust::{Notice, PeerId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::Tactic;
 use super::false_proof::{self, Method};
 use super::false_suspect::{self, Pretext};
+use super::{Tactic, false_inquiry};
 use crate::pace::Pace;
 use crate::stage::{Deed, Stage};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Charge {
     Proof,
-    /// Honest peers listed as convicted. Proofs that are then asked for never come.
+    /// Honest peers listed as convicted. Proofs that are then asked for never come, and nor do
+    /// the excerpts for the sketches that go with the list.
     BareList,
-    /// The same, but false proofs do come.
+    /// The same, but false proofs and excerpts do come.
     BackedList,
     /// A sum of culprits that no list will match.
     Tally,
@@ -56,7 +57,10 @@ impl Tactic for Frame {
             (Message::AskProofs(accused), Charge::BackedList) => {
                 accused.first().and_then(|&accused| proof(stage, id, accused))
             }
-            (Message::AskProofs(_), _) => None,
+            (&Message::WrongChunk { signer, chunk, .. }, Charge::BackedList) => {
+                false_inquiry::excerpt(stage, signer, chunk)
+            }
+            (Message::AskProofs(_) | Message::WrongChunk { .. }, _) => None,
             (Message::AskConvicted(_), _) => Some(list(stage)),
             _ => return Some(message),
         };
@@ -89,7 +93,10 @@ impl Tactic for Frame {
                 Charge::Notice => Some(notice(stage, accused)),
                 Charge::GoodSuspect => suspect(stage, id, false),
                 Charge::AlteredSuspect => suspect(stage, id, true),
-                Charge::BareList | Charge::BackedList | Charge::Tally => None,
+                Charge::BareList | Charge::BackedList | Charge::Tally => {
+                    false_inquiry::inquiry(stage).into_iter().for_each(|it| stage.commit(id, it));
+                    None
+                }
             };
             let accusation = accusation.unwrap_or_else(|| list(stage));
             stage.commit(id, accusation);

@@ -1,6 +1,7 @@
 //! The attacks. Each is one or more tactics, which see only links to honest peers.
 
 mod eclipse;
+mod false_inquiry;
 mod false_proof;
 mod false_suspect;
 mod flood;

@@ -58,6 +58,11 @@ impl Couriers {
         self.0.get(&link).is_some_and(|courier| courier.helped)
     }
 
+    /// Whether it has helped, and has not let us down since.
+    pub(super) fn is_sure(&self, link: LinkId) -> bool {
+        self.has_helped(link) && self.count_swallowed(link) == 0
+    }
+
     pub(super) fn swallowed(&mut self, link: LinkId) {
         self.0.entry(link).or_default().swallowed += 1;
     }

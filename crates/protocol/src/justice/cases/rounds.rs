@@ -18,7 +18,8 @@ pub(super) const ROUNDS_QUICK: u32 = 4;
 const PER_INTERVAL_MIN: u32 = 6;
 
 impl Cases {
-    /// Sends suspects in half of our uplink, which carries so many `blocks` an interval. Any
+    /// Asks holders, and sends others suspects in half of our uplink, which carries so many `blocks`
+    /// an interval. Any
     /// that waited in the transport could not be called back, and would hold up the proofs.
     /// `holders` lists the best first.
     pub(crate) fn send(
@@ -40,11 +41,13 @@ impl Cases {
         };
         let (parents, pace) = (living(cx, routes.ranked(cx)), (blocks / 2).max(PER_INTERVAL_MIN));
         self.suspect_time = cx.interval / pace;
+        let holders = self.open.iter().map(|case| holders(case.charge.claim.generation()));
+        let holders: Vec<_> = holders.map(|holders| living(cx, holders)).collect();
+        self.inquire(cx, &holders, routes, blocks);
         loop {
-            let due = self.open.iter().enumerate().filter(|(_, case)| case.is_due(cx, routes));
+            let due = self.open.iter().enumerate().filter(|(_, case)| case.is_due(cx));
             let choices = due.filter_map(|(at, case)| {
-                let holders = living(cx, holders(case.charge.claim.generation()));
-                let link = self.choose(cx, case, [&parents, &holders], routes)?;
+                let link = self.choose(cx, case, &parents, &holders[at], routes)?;
                 Some((case.tried.len() + case.awaited.len(), at, link))
             });
             // No case's second try goes ahead of another's first.
@@ -75,49 +78,45 @@ impl Cases {
         }
     }
 
-    /// A holder that has always helped, so that a crowd of victims does not swamp one origin. Then
-    /// origins, then others who have helped. Followers come last: they would only send it back.
-    /// Among equals, a parent and a holder by turns.
+    /// Someone who lacks the generation, and may pass the block on. Those who have helped come
+    /// first, and followers last: they would only send it back.
     fn choose(
         &self,
         cx: &Context,
         case: &Case,
-        mut kinds: [&[LinkId]; 2],
+        parents: &[LinkId],
+        holders: &[LinkId],
         routes: &Routes,
     ) -> Option<LinkId> {
-        let holders = kinds[1];
-        kinds.rotate_left(case.awaited.len() % 2);
-        // Victims all turn to an origin in the same instant, and then no suspect arrives until
-        // nearly all have.
-        let most_on_the_way = |link| if case.own && routes.is_origin(link) { 1 } else { 2 };
-        let has_it = |link: LinkId| {
-            [&case.accusers, &case.awaited, &case.tried].iter().any(|links| links.contains(&link))
-                || self.couriers.is_holding(cx, link, case.signer())
-                || self.couriers.is_busy(cx, link, case.signer(), most_on_the_way(link))
+        // One that is no nearer to an origin is unlikely to do better than our own holders.
+        let may_go_sideways =
+            case.inquiries.is_empty() || cx.now - case.opened_at > cx.interval / 2;
+        // Holders may have stopped reading our sketches, but a block is always checked.
+        let is_old = cx.now - case.opened_at > cx.interval * 2;
+        let is_fit = |&link: &LinkId| {
+            let had_it = [&case.accusers, &case.awaited, &case.tried];
+            (is_old || !holders.contains(&link))
+                && (may_go_sideways || routes.is_nearer(cx, link))
+                && !had_it.iter().any(|links| links.contains(&link))
+                && !self.couriers.is_holding(cx, link, case.signer())
+                && !self.couriers.is_busy(cx, link, case.signer(), 2)
         };
-        let doubt = |&link: &LinkId| {
-            let is_origin = routes.is_origin(link);
-            let is_untested = !is_origin && !self.couriers.has_helped(link);
-            let swallowed = self.couriers.count_swallowed(link);
-            let is_sure = !is_origin && !is_untested && swallowed == 0 && holders.contains(&link);
-            let is_below = routes.is_follower(cx, link) && !holders.contains(&link);
-            (!(is_sure && case.rounds == 0), !is_origin, is_below, is_untested, swallowed)
-        };
-        kinds.into_iter().flatten().copied().filter(|&link| !has_it(link)).min_by_key(doubt)
+        parents.iter().copied().filter(is_fit).min_by_key(|&link| {
+            let is_untested = !self.couriers.has_helped(link);
+            (routes.is_follower(cx, link), is_untested, self.couriers.count_swallowed(link))
+        })
     }
 }
 
 impl Case {
-    /// A peer among many liars must soon try them all to reach its honest neighbours. An origin
-    /// never colludes, so the first round ends with one.
-    fn is_due(&self, cx: &Context, routes: &Routes) -> bool {
+    /// A peer among many liars must soon try them all to reach its honest neighbours.
+    fn is_due(&self, cx: &Context) -> bool {
         let breadth = match (self.rounds, self.own) {
-            (0, _) if self.awaited.iter().any(|&link| routes.is_origin(link)) => 1,
             (..ROUNDS_QUICK, true) => 2 << self.rounds,
             (..ROUNDS_QUICK, false) | (_, true) => 2,
             (_, false) => 0,
         };
-        self.awaited.len() < breadth && cx.now >= self.rests_until
+        self.awaited.len() < breadth && cx.now >= self.rests_until.max(self.blocks_rest_until)
     }
 
     fn send(&mut self, cx: &mut Context, link: LinkId) {

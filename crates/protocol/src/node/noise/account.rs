@@ -40,6 +40,7 @@ pub(super) enum Wanted {
     Proofs,
     Stamps,
     Answers,
+    Excerpts,
 }
 
 #[derive(Default)]
@@ -47,7 +48,7 @@ pub(super) struct Account {
     names: Allowance,
     chatter: Allowance,
     /// By [`Wanted`]: how many we have asked for and not had.
-    owed: [usize; 4],
+    owed: [usize; 5],
     repeated: usize,
     claimed: usize,
     /// Late proofs and suspects that have not been made up for, and the culprits known by then.

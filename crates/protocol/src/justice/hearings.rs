@@ -1,0 +1,63 @@
+//! A holder's side of an inquiry: whose sketches it looks at, and whose excerpts it then takes.
+//!
+//! Each costs a reading of the generation, and a sketch cannot be checked for less. So a neighbour
+//! may have only a few that have convicted nobody, and hanging up does not clear them.
+
+use std::collections::BTreeMap;
+
+use patchswarm_trust::PeerId;
+
+use crate::Time;
+use crate::context::Context;
+
+/// Inquiries of one neighbour's that have convicted nobody yet, and for how many intervals they count.
+pub(super) const OPEN_MAX: (usize, u32) = (8, 8);
+
+/// Neighbours with inquiries open: twice an origin's links.
+const ACCUSERS_MAX: usize = 8192;
+
+#[derive(Default)]
+pub(crate) struct Hearings(BTreeMap<PeerId, Vec<Hearing>>);
+
+struct Hearing {
+    signer: PeerId,
+    at: Time,
+    has_excerpt: bool,
+}
+
+impl Hearings {
+    /// Whether to look at this accuser's sketch.
+    pub(crate) fn open(
+        &mut self,
+        cx: &Context,
+        (accuser, signer): (PeerId, PeerId),
+        is_convicted: impl Fn(&PeerId) -> bool,
+    ) -> bool {
+        let counts = |it: &Hearing| is_open(cx, it.at) && !is_convicted(&it.signer);
+        if self.0.len() >= ACCUSERS_MAX && !self.0.contains_key(&accuser) {
+            self.0.retain(|_, hearings| hearings.iter().any(counts));
+            if self.0.len() >= ACCUSERS_MAX {
+                self.0.pop_first();
+            }
+        }
+        let hearings = self.0.entry(accuser).or_default();
+        hearings.retain(counts);
+        // An accuser that has had no answer yet asks again.
+        let is_repeat =
+            hearings.iter().any(|it| it.signer == signer && cx.now - it.at < cx.interval);
+        let may = !is_repeat && hearings.len() < OPEN_MAX.0;
+        hearings.extend(may.then_some(Hearing { signer, at: cx.now, has_excerpt: false }));
+        may
+    }
+
+    /// Whether to look at its excerpt. Each sketch pays for one.
+    pub(crate) fn take_excerpt(&mut self, (accuser, signer): (PeerId, PeerId)) -> bool {
+        let mut hearings = self.0.get_mut(&accuser).into_iter().flatten();
+        let hearing = hearings.find(|it| it.signer == signer && !it.has_excerpt);
+        hearing.map(|it| it.has_excerpt = true).is_some()
+    }
+}
+
+pub(super) fn is_open(cx: &Context, at: Time) -> bool {
+    cx.now - at < cx.interval * OPEN_MAX.1
+}
