@@ -72,6 +72,8 @@ pub struct Group {
     /// The home router in front of each.
     #[serde(default)]
     pub nat: Nat,
+    /// Peers whose groups give the same name here have one IP address, and a port each.
+    pub address: Option<String>,
     /// What they do wrong; by default, nothing.
     pub attack: Option<AttackKind>,
     /// They behave honestly until then.

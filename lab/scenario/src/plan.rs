@@ -54,6 +54,9 @@ pub struct Peer {
     pub site: String,
     /// The home router in front of it.
     pub nat: Nat,
+    /// Names the IP address that it shares with others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
     /// When it first starts.
     pub arrive_us: u64,
     /// How long it stays after saving; `None` is to the end.
@@ -154,6 +157,7 @@ impl Peer {
             down_mbit: group.down_mbit,
             site: group.site.clone(),
             nat: group.nat,
+            address: group.address.clone(),
             arrive_us: micros(first + share * (last - first)),
             linger_us: group.linger_s.map(micros),
             clock_offset_us: signed_micros(group.clock_offset_s),

@@ -90,6 +90,10 @@ impl Scenario {
             "only players save the patch, so only they can have linger_s",
         )?;
         require(
+            group.role != Role::Origin || group.address.is_none(),
+            "an origin shares its address with nobody",
+        )?;
+        require(
             group.role != Role::Origin || (group.attack.is_none() && group.nat == Nat::None),
             "origins are the studio's public servers, so they can have no attack and no nat",
         )

@@ -11,7 +11,7 @@ use patchswarm_scenario::{Plan, Scenario};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::random::{self, Failure, Summary};
+use crate::random::{Failure, Summary, Variant};
 use crate::{Options, simulate};
 
 /// Every simulated peer verifies real signatures, so larger swarms would take hours.
@@ -45,6 +45,8 @@ pub struct SimArgs {
     /// Instead, draw this many small scenarios with faults and attacks, one from each seed
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..))]
     random: Option<u64>,
+    #[command(flatten)]
+    variant: Variant,
     /// Where to write the report as JSON; an HTML one goes beside it
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -131,13 +133,13 @@ impl SimArgs {
             count == 1 || (self.keep.is_none() && self.trace.is_empty()),
             "--keep and --trace follow one launch; give --random 1 and its --seed"
         );
-        name_seed_on_panic();
+        name_seed_on_panic(self.variant.clone());
         let first = self.seed.unwrap_or(0);
         let launch = |seed| {
             SEED.set(Some(seed));
-            let scenario = random::scenario(seed);
+            let scenario = self.variant.scenario(seed);
             let report = simulate(&scenario, self.watched(Options::stressed(seed)))
-                .with_context(|| replay(seed))?;
+                .with_context(|| self.variant.replay(seed))?;
             if count == 1 {
                 println!("{report}");
             }
@@ -163,7 +165,8 @@ impl SimArgs {
         let path = self.failures.join(format!("{}.toml", scenario.name));
         let header = "# Runs as it was drawn under `patchswarm-lab sim THIS_FILE --stress`.";
         write_file(&path, format!("{header}\n{}", toml::to_string(scenario)?))?;
-        println!("{failure}\n  {}\n  scenario: {}", replay(failure.seed), path.display());
+        let replay = self.variant.replay(failure.seed);
+        println!("{failure}\n  {replay}\n  scenario: {}", path.display());
         Ok(())
     }
 
@@ -190,18 +193,14 @@ fn read_waits(path: &Path, scenario: &Scenario) -> Result<Waits> {
     Ok(waits)
 }
 
-fn replay(seed: u64) -> String {
-    format!("replay: patchswarm-lab sim --random 1 --seed {seed}")
-}
-
-/// A panic ends a release build at once, so its hook is the only place to say which launch it was.
-fn name_seed_on_panic() {
+/// A panic ends the lab at once, so its hook is the only place to say which launch it was.
+fn name_seed_on_panic(variant: Variant) {
     let usual = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |info| {
-        usual(info);
         if let Some(seed) = SEED.get() {
-            eprintln!("seed {seed} panicked\n  {}", replay(seed));
+            eprintln!("seed {seed} panicked\n  {}", variant.replay(seed));
         }
+        usual(info);
     }));
 }
 

@@ -47,9 +47,10 @@ impl Launch {
         let mut key = || Identity::generate(&mut rng);
         let (publisher, admission) = (key(), key());
         let identities: Vec<_> = plan.peers.iter().map(|_| key()).collect();
+        let map = Arc::new(Map::new(plan.clone()));
         let origin = |host: PeerIndex| Origin {
             key: identities[host].id(),
-            address: Map::address(host).to_string(),
+            address: map.address(host).to_string(),
         };
         let terms = Terms {
             origins: plan.origins().map(origin).collect(),
@@ -60,7 +61,6 @@ impl Launch {
         };
         let manifest = Arc::new(Manifest::publish(&patch[..], scale.small, terms, &publisher)?);
 
-        let map = Arc::new(Map::new(plan.clone()));
         for (host, identity) in identities.iter().enumerate() {
             map.register(identity.id(), host);
         }
@@ -89,7 +89,7 @@ impl Launch {
         };
         let contact = |&other: &PeerIndex| Contact {
             peer: self.identities[other].id(),
-            address: Address { direct: Some(Map::address(other)), relay: None },
+            address: Address { direct: Some(self.map.address(other)), relay: None },
             seeder: peers[other].role == Role::Seeder,
         };
         let others: Vec<_> = (0..peers.len()).filter(can_be_dialled).collect();

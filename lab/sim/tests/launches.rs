@@ -45,10 +45,24 @@ fn players_behind_a_relay_that_attackers_once_kept_busy_finish() {
     });
 }
 
+/// Promise 3e. Whatever is held against the attackers' address must not stop those who share it.
+#[test]
+fn players_who_share_an_address_with_returning_attackers_finish() {
+    let scenario = load("shared-address.toml");
+    (1..=4).into_par_iter().for_each(|seed| {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, Options::default()).unwrap();
+        assert!(report.held() && report.injectors_expelled > 10, "seed {seed}: {report}");
+    });
+}
+
+fn load(file: &str) -> Scenario {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    Scenario::load(&folder.join(file)).unwrap()
+}
+
 /// Large enough for hosts to run side by side, with colluders and faults.
 fn busy_scenario(seed: u64) -> Scenario {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/kestrel-1k.toml");
-    let mut scenario = Scenario { seed, patch_mib: 1.3, ..Scenario::load(&path).unwrap() };
+    let mut scenario = Scenario { seed, patch_mib: 1.3, ..load("kestrel-1k.toml") };
     for group in &mut scenario.groups {
         group.count = group.count.div_ceil(10).max(2);
         group.arrive_s[1] /= 20.0;

@@ -8,7 +8,7 @@ use patchswarm_scenario::timeline::{Ending, Moment};
 use super::Host;
 use super::program::Program;
 use super::workers::Workers;
-use crate::net::{Frame, Map, Net};
+use crate::net::{Frame, Net};
 use crate::time::{MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND};
 
 /// The runtime's timers are no finer than this.
@@ -136,7 +136,8 @@ impl Host {
             Output::DialOrigin(index) => {
                 let index = usize::from(index);
                 let key = self.launch.manifest.terms().origins[index].key;
-                let direct = self.launch.plan.origins().nth(index).map(Map::address);
+                let direct =
+                    self.launch.plan.origins().nth(index).map(|host| self.launch.map.address(host));
                 process.net.dial(key, Address { direct, relay: None }, now);
             }
             Output::Send(link, message) => self.send(process, link, message),

@@ -8,7 +8,7 @@ use patchswarm_trust::PeerId;
 use super::link::{Link, State};
 use super::packet::{ANSWER_LEN, Body, CALL_LEN, CONFIRM_LEN, Call, HEADERS_LEN, Signal};
 use super::uplink::CONTROL_OVERDRAFT;
-use super::{Due, Map, Net};
+use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
 pub(super) const HANDSHAKE_MAX: Nanos = 3 * SECOND;
@@ -107,7 +107,7 @@ impl Net {
         now: Nanos,
     ) -> Option<(PeerIndex, Option<u8>, Nanos)> {
         let host = self.map.host_of(peer).filter(|&host| host != self.host)?;
-        if address.direct == Some(Map::address(host)) && self.map.is_public(host) {
+        if address.direct == Some(self.map.address(host)) && self.map.is_public(host) {
             return Some((host, None, 0));
         }
         let relay = self.map.relay(address.relay?, self.host, now)?;
@@ -120,7 +120,7 @@ impl Net {
         let gets_through = call.relay.is_none_or(|origin| {
             self.home_relay == Some(origin) && self.map.relay(origin, self.host, now).is_some()
         });
-        let shunned = self.shunned.get(&Map::address(from)).is_some_and(|&until| now < until);
+        let shunned = self.shunned.get(&self.map.address(from)).is_some_and(|&until| now < until);
         if call.callee != self.identity || !gets_through || (shunned && call.relay.is_none()) {
             return;
         }
@@ -170,7 +170,7 @@ impl Net {
         let (dialled, peer) = (link.state == State::Calling, link.peer);
         link.state = State::Open;
         link.window.on_round_trip(now - link.heard);
-        let seen_at = (!link.relayed).then(|| Map::address(link.host));
+        let seen_at = (!link.relayed).then(|| self.map.address(link.host));
         self.inputs.push_back(Input::Linked { link: id, peer: link.peer, seen_at, dialled });
         if let Signal::Answer(remote) = *signal {
             link.remote = remote;

@@ -26,6 +26,7 @@ pub(super) struct Path {
 
 pub(crate) struct Map {
     pub(super) plan: Arc<Plan>,
+    addresses: Vec<SocketAddr>,
     /// Each host's place in `paths`.
     sites: Vec<usize>,
     paths: Vec<Vec<Path>>,
@@ -56,11 +57,12 @@ impl Map {
         let paths_from = |&a: &PeerIndex| residents.iter().map(|&b| path(a, b)).collect();
         let paths = residents.iter().map(paths_from).collect();
         let origins = plan.origins().map(|host| (host, running_times(&plan, host))).collect();
-        Self { plan, sites, paths, origins, directory: RwLock::default() }
+        let addresses = (0..plan.peers.len()).map(|host| address(&plan, host)).collect();
+        Self { plan, addresses, sites, paths, origins, directory: RwLock::default() }
     }
 
-    pub(crate) fn address(host: PeerIndex) -> SocketAddr {
-        (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + host as u32), PORT).into()
+    pub(crate) fn address(&self, host: PeerIndex) -> SocketAddr {
+        self.addresses[host]
     }
 
     pub(crate) fn register(&self, peer: PeerId, host: PeerIndex) {
@@ -106,6 +108,15 @@ impl Map {
             |origin| Some((self.path(client, self.relay(origin, client, at)?).delay, origin));
         (0..self.origins.len() as u8).filter_map(delay_to).min().map(|(_, origin)| origin)
     }
+}
+
+/// Hosts that share an address have the first one's, and differ by port.
+fn address(plan: &Plan, host: PeerIndex) -> SocketAddr {
+    let name = &plan.peers[host].address;
+    let shares = |&other: &PeerIndex| name.is_some() && plan.peers[other].address == *name;
+    let first = (0..host).find(shares).unwrap_or(host);
+    let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + first as u32);
+    (ip, PORT.wrapping_add((host - first) as u16)).into()
 }
 
 fn running_times(plan: &Plan, host: PeerIndex) -> Vec<(Nanos, bool)> {

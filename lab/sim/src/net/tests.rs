@@ -58,7 +58,8 @@ impl Bench {
     /// The caller's link, if the dial succeeds.
     fn dial(&mut self, from: PeerIndex, to: PeerIndex, relay: Option<u8>) -> Option<LinkId> {
         self.inputs.clear();
-        self.nets[from].dial(key(to), Address { direct: Some(Map::address(to)), relay }, self.now);
+        let direct = Some(self.nets[from].map.address(to));
+        self.nets[from].dial(key(to), Address { direct, relay }, self.now);
         self.run_for(4 * SECOND);
         let mut answers = self.inputs.iter().filter_map(|(_, host, input)| match input {
             Input::Linked { link, .. } if *host == from => Some(Some(*link)),
@@ -200,7 +201,8 @@ fn dials_to_nobody_hold_up_the_next_and_fail() {
         for stranger in 10..10 + strangers {
             bench.nets[1].dial(key(stranger), Address { direct: None, relay: None }, 0);
         }
-        bench.nets[1].dial(key(0), Address { direct: Some(Map::address(0)), relay: None }, 0);
+        let direct = Some(bench.nets[1].map.address(0));
+        bench.nets[1].dial(key(0), Address { direct, relay: None }, 0);
         bench.run_for(4 * SECOND);
         let times = |wanted: fn(&Input) -> bool| {
             let inputs = bench.inputs.iter().filter(|(_, host, input)| *host == 1 && wanted(input));
@@ -229,4 +231,13 @@ fn a_nat_is_dialled_only_through_a_running_relay() {
     let mut bench = Bench::new(10.0, "nat = 'symmetric'");
     assert!(bench.dial(1, 0, None).is_some());
     assert!(bench.dial(1, 2, Some(0)).is_none());
+}
+
+#[test]
+fn hosts_that_share_an_address_differ_by_port() {
+    let mut bench = Bench::new(10.0, "address = 'carrier'");
+    let [origin, first, second] = [0, 1, 2].map(|host| bench.nets[0].map.address(host));
+    assert!(first.ip() == second.ip() && first != second && first.ip() != origin.ip());
+    bench.nets[0].shun(first, 0);
+    assert!(bench.dial(1, 0, None).is_none() && bench.dial(2, 0, None).is_some());
 }

@@ -7,7 +7,7 @@ mod swarm;
 
 use std::ops::Range;
 
-use patchswarm_scenario::{Bound, Plan, Scenario};
+use patchswarm_scenario::{AttackKind, Bound, Plan, Role, Scenario};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -23,17 +23,53 @@ const INTERVALS_ALLOWED: f64 = 30.0;
 /// ...and this long for dead links to time out and shut-out neighbours to be tried again.
 const RECOVERY_S: f64 = 90.0;
 
+/// Departures from the usual draw, which must stay as it is for the seeds' sake.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Variant {
+    /// With --random, draw from these attacks only
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', conflicts_with = "scenario")]
+    attacks: Vec<AttackKind>,
+    /// With --random, give one IP address to all attackers and to half of the other groups
+    #[arg(long, conflicts_with = "scenario")]
+    shared_address: bool,
+}
+
 /// The scenario that belongs to `seed`.
 pub fn scenario(seed: u64) -> Scenario {
-    let mut dice = Dice(crate::launch::rng(seed, "scenario"));
-    loop {
-        let (mut scenario, busy_s) = swarm::draw(&mut dice, seed);
-        faults::add(&mut dice, &mut scenario, busy_s);
-        let plan = Plan::draw(&scenario);
-        if fair::promises_apply(&plan) {
-            scenario.deadline_s = deadline_s(&scenario, &plan);
-            return scenario;
+    Variant::default().scenario(seed)
+}
+
+impl Variant {
+    /// The scenario that belongs to `seed` in this variant.
+    pub fn scenario(&self, seed: u64) -> Scenario {
+        let attacks = if self.attacks.is_empty() { swarm::DRAWN_ATTACKS } else { &self.attacks };
+        let mut dice = Dice(crate::launch::rng(seed, "scenario"));
+        loop {
+            let (mut scenario, busy_s) = swarm::draw(&mut dice, seed, attacks);
+            faults::add(&mut dice, &mut scenario, busy_s);
+            let plan = Plan::draw(&scenario);
+            if fair::promises_apply(&plan) {
+                scenario.deadline_s = deadline_s(&scenario, &plan);
+                if self.shared_address {
+                    share_address(&mut dice, &mut scenario);
+                }
+                return scenario;
+            }
         }
+    }
+
+    /// The command that runs one seed again.
+    pub(crate) fn replay(&self, seed: u64) -> String {
+        let mut line = format!("replay: patchswarm-lab sim --random 1 --seed {seed}");
+        line.extend(self.attacks.iter().map(|attack| format!(" --attacks {attack}")));
+        line.extend(self.shared_address.then_some(" --shared-address"));
+        line
+    }
+}
+
+fn share_address(dice: &mut Dice, scenario: &mut Scenario) {
+    for group in scenario.groups.iter_mut().filter(|group| group.role != Role::Origin) {
+        group.address = (group.attack.is_some() || dice.chance(0.5)).then(|| "carrier".into());
     }
 }
 
@@ -85,8 +121,6 @@ fn rounded(value: f64) -> f64 {
 mod tests {
     use std::collections::BTreeSet;
 
-    use patchswarm_scenario::Role;
-
     use super::*;
 
     #[test]
@@ -111,6 +145,14 @@ mod tests {
         }
         assert_eq!((strikes.len(), attacks.len()), (10 * 3, swarm::DRAWN_ATTACKS.len()));
         assert!(depth >= 4);
+    }
+
+    #[test]
+    fn a_variant_draws_its_own_attacks_and_shares_their_address() {
+        let variant = Variant { attacks: vec![AttackKind::Pad], shared_address: true };
+        let groups = (0..20).flat_map(|seed| variant.scenario(seed).groups);
+        let kinds: BTreeSet<_> = groups.map(|it| (it.attack, it.address.is_some())).collect();
+        assert_eq!(kinds, [(None, false), (None, true), (Some(AttackKind::Pad), true)].into());
     }
 
     fn hops_from_origins(plan: &Plan) -> usize {

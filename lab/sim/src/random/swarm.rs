@@ -7,7 +7,7 @@ use patchswarm_scenario::{
 use super::{Dice, HORIZON_S, faults, rounded};
 
 /// Drawing from more attacks would change the launch of every seed, and with it every figure and
-/// every failure that the journal names. Later ones have scenarios of their own.
+/// every failure that the journal names. Later ones are drawn only on request.
 pub(super) const DRAWN_ATTACKS: &[AttackKind] = AttackKind::ALL.split_at(13).0;
 
 const SITES: [&str; 3] = ["main", "east", "west"];
@@ -25,6 +25,7 @@ const HOPS_MAX: usize = 4;
 
 struct Swarm<'a> {
     dice: &'a mut Dice,
+    attacks: &'a [AttackKind],
     scenario: Scenario,
     /// About how long the launch takes undisturbed.
     busy_s: f64,
@@ -36,7 +37,7 @@ struct Swarm<'a> {
 }
 
 /// A launch with no faults but a lasting topology, and about how long it is busy.
-pub(super) fn draw(dice: &mut Dice, seed: u64) -> (Scenario, f64) {
+pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scenario, f64) {
     let key_interval_s = dice.skewed(0.5..5.0);
     let patch_bytes = patch_bytes(dice);
     let transfer_s = dice.between(6.0..30.0);
@@ -57,7 +58,8 @@ pub(super) fn draw(dice: &mut Dice, seed: u64) -> (Scenario, f64) {
     };
     let busy_s = patch_bytes as f64 * 8e-6 / up_mbit_min / 2.0 + 3.0 * key_interval_s;
     let sites = &SITES[..dice.count(1, SITES.len())];
-    let mut swarm = Swarm { dice, scenario, busy_s, up_mbit_min, sites, tiers: Vec::new() };
+    let mut swarm =
+        Swarm { dice, attacks, scenario, busy_s, up_mbit_min, sites, tiers: Vec::new() };
     swarm.populate();
     swarm.join_sites();
     swarm.unlink_far_tiers();
@@ -133,6 +135,7 @@ impl Swarm<'_> {
             linger_s: None,
             clock_offset_s: 0.0,
             nat: Nat::None,
+            address: None,
             attack: None,
             attack_from_s: None,
             attack_per_s: None,
@@ -156,7 +159,7 @@ impl Swarm<'_> {
     fn arm(&mut self) {
         let dice = &mut self.dice;
         let Some(group) = self.scenario.groups.last_mut() else { return };
-        group.attack = Some(dice.pick(DRAWN_ATTACKS));
+        group.attack = Some(dice.pick(self.attacks));
         group.attack_from_s = dice.chance(0.6).then(|| dice.between(0.0..self.busy_s));
         group.attack_per_s = dice.chance(0.5).then(|| dice.skewed(0.1..20.0));
     }

@@ -44,6 +44,10 @@ impl KernelNet {
             sites.len() <= SITES_MAX && plan.peers.len() <= PEERS_MAX,
             "one machine takes at most {PEERS_MAX} peers at {SITES_MAX} sites; use `sim`"
         );
+        ensure!(
+            plan.peers.iter().all(|peer| peer.address.is_none()),
+            "real processes cannot share an address; use `sim`"
+        );
         let subnet = |site: &str| Ipv4Addr::new(10, 1 + sites.range(..site).count() as u8, 0, 0);
         sys::raise_open_file_limit()?;
         become_root()?;
