@@ -10,7 +10,7 @@ within a second. The caller needs no ticket, so it could keep every origin down.
 | a newer release | there is none |
 | one path to a link | iroh ignores a limit below nine, and needs several to get through NATs |
 | close a link that opens many paths | a race that the caller wins, and the goodbye itself acknowledges every path |
-| catch the panic | it poisons a lock that noq's destructors unwrap, and a panic there aborts |
+| catch the panic | it poisons a lock that noq's destructors unwrap, and a panic there aborts; but [see below](#making-the-next-one-cheap) |
 | **carry a patched copy** | 60,000 lines in `vendor/` for about 40 of ours, and releases must be merged by hand |
 
 An acknowledgement that does not fit is dropped as if the network had lost it; the next one covers the same
@@ -38,4 +38,27 @@ handling of the library's events, are not covered.
 ## A fourth abort
 
 A later run of the `quic` target, from a fresh corpus, found another within minutes: a caller abandons the connection's only path, and the next poll expects one.
-So fifteen quiet minutes had meant little, and **there may well be more**. A peer that aborts loses no saved data, but a launcher must be ready to restart it.
+So fifteen quiet minutes had meant little, and **there may well be more**.
+
+## Making the next one cheap
+
+Mending panics one by one never ends, and each was a way to keep every origin down. We had ruled out catching them, but had only
+thought of catching them from outside.
+
+| option | verdict |
+| --- | --- |
+| a supervisor restarts the process | every link is lost, and the caller does it again |
+| catch it in the task, and start a new endpoint | the same loss; and the lock is poisoned, so the destructors abort anyway |
+| copy `noq` too, and ignore the poison | 8,000 more lines, and every handle goes on using a half-changed connection |
+| **catch it inside the state machine**, under the lock | about 130 lines in the copy that we have; nothing is poisoned |
+
+The calls that take a packet, a timer or a change of path now catch a panic, throw the streams away, and mark the connection
+drained. That is what an idle timeout does, so the layers above already know it. A drained connection runs none of those calls again. The
+other end learns from a stateless reset. The library has no lock of its own for a panic to poison.
+
+Releases therefore unwind, where they used to abort. That would let tokio swallow a panic in our own tasks, and leave a peer with no
+pacer, so our programs install a hook that aborts unless the library is about to catch it.
+
+**Not covered:** reading and writing streams, and `noq` and iroh themselves. None of the five bugs was there. Nor does this stop a hang, or
+a heap that grows, so the fuzzer still treats every panic as a finding. It now also plants panics of its own in the keys,
+and checks what `noq` assumes of a connection that ends.

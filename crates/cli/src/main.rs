@@ -3,5 +3,6 @@
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
+    patchswarm_runtime::abort_on_fatal_panics();
     patchswarm_cli::Cli::read().run()
 }

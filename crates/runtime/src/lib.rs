@@ -59,6 +59,7 @@ mod workers;
 pub use controls::Controls;
 pub use error::Error;
 pub use options::{Limits, Options, Part};
+pub use patchswarm_net::abort_on_fatal_panics;
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use peer::{Ending, Peer};
 pub use report::{Report, Status};

@@ -31,9 +31,23 @@ pub(super) struct Clear {
     /// The attacker's transport parameters.
     pub(super) parameters: Vec<u8>,
     pub(super) sealed: Arc<Mutex<Vec<Sealed>>>,
+    /// Set when a bug is planted: the uses of a key that are left before it strikes.
+    pub(super) fuse: Arc<Mutex<Option<u8>>>,
 }
 
 impl Clear {
+    /// Keys are used deep inside most of the library's work. This unwinds as a panic there would,
+    /// but past the hook that reports findings.
+    fn used(&self) {
+        let left = self.fuse.lock().unwrap().as_mut().map(|left| {
+            *left = left.wrapping_sub(1);
+            *left
+        });
+        if left == Some(0) {
+            std::panic::resume_unwind(Box::new(()));
+        }
+    }
+
     fn packet_keys(&self) -> KeyPair<Box<dyn PacketKey>> {
         KeyPair { local: Box::new(self.clone()), remote: Box::new(self.clone()) }
     }
@@ -51,16 +65,19 @@ impl Clear {
 
 impl PacketKey for Clear {
     fn encrypt(&self, path: PathId, number: u64, packet: &mut [u8], header_len: usize) {
+        self.used();
         let payload = packet[header_len..packet.len() - TAG_LEN].to_vec();
         self.sealed.lock().unwrap().push(Sealed { first_byte: packet[0], path, number, payload });
     }
 
     fn decrypt(&self, _: PathId, _: u64, _: &[u8], body: &mut BytesMut) -> Result<(), CryptoError> {
+        self.used();
         let len = body.len().checked_sub(TAG_LEN).filter(|&len| body[len] == 0);
         len.map(|len| body.truncate(len)).ok_or(CryptoError)
     }
 
     fn tag_len(&self) -> usize {
+        self.used();
         TAG_LEN
     }
 

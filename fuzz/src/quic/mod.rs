@@ -1,5 +1,5 @@
 //! A stranger who writes its own QUIC packets, against the library under `crates/net`. It needs no
-//! ticket to get this far, and a panic here would abort the peer.
+//! ticket to get this far. A panic here costs only the link, but an honest peer could meet it too.
 
 mod crypto;
 mod frames;
@@ -53,6 +53,7 @@ enum Step {
     Send(Envelope, Vec<Frame>),
     /// The same packet again and again, before the victim has its turn or in between.
     Repeat(Envelope, Vec<Frame>, u8, bool),
+    /// One byte alone is no packet. It plants a bug, which must cost only the connection.
     Raw(Vec<u8>),
     Wait(u8),
     Owner(Act),
@@ -166,7 +167,10 @@ impl Attacker {
             Step::Repeat(envelope, ref frames, count, waits) => {
                 self.repeat(envelope, frames, count % 80, waits);
             }
-            Step::Raw(ref datagram) => self.victim.receive(0, 0, datagram),
+            Step::Raw(ref datagram) => match datagram[..] {
+                [uses] if self.victim.is_linked() => *self.clear.fuse.lock().unwrap() = Some(uses),
+                _ => self.victim.receive(0, 0, datagram),
+            },
             Step::Wait(span) => self.victim.wait(Duration::from_millis(u64::from(span).pow(2) / 8)),
             Step::Owner(ref act) => self.victim.act(act),
         }

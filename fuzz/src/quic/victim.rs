@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use arbitrary::Arbitrary;
 use noq_proto::{
     AckFrequencyConfig, ClientConfig, Connection, ConnectionHandle, ConnectionId,
-    ConnectionIdGenerator, DatagramEvent, Dir, EcnCodepoint, Endpoint, EndpointConfig, FourTuple,
-    MtuDiscoveryConfig, PathId, PathStatus, ServerConfig, StreamId, TransportConfig,
+    ConnectionIdGenerator, DatagramEvent, Dir, EcnCodepoint, Endpoint, EndpointConfig, Event,
+    FourTuple, MtuDiscoveryConfig, PathId, PathStatus, ServerConfig, StreamId, TransportConfig,
 };
 
 use super::crypto::Clear;
@@ -66,6 +66,16 @@ pub(super) struct Victim {
     now: Instant,
     outgoing: Vec<StreamId>,
     incoming: Vec<StreamId>,
+    told: Told,
+}
+
+/// What the connection has told its runtime, which counts on hearing each once and in this order.
+#[derive(Default)]
+struct Told {
+    /// Also set when we close it.
+    lost: bool,
+    draining: bool,
+    drained: bool,
 }
 
 impl Victim {
@@ -81,7 +91,12 @@ impl Victim {
         client.transport_config(transport);
         client.initial_dst_cid_provider(Arc::new(|| ConnectionId::new(&FIRST_ID)));
         let link = dials.then(|| endpoint.connect(now, client, address(0), "attacker").unwrap());
-        Self { endpoint, link, now, outgoing: Vec::new(), incoming: Vec::new() }
+        let (outgoing, incoming, told) = Default::default();
+        Self { endpoint, link, now, outgoing, incoming, told }
+    }
+
+    pub(super) fn is_linked(&self) -> bool {
+        self.link.is_some()
     }
 
     pub(super) fn receive(&mut self, host: u8, ecn: u8, datagram: &[u8]) {
@@ -113,7 +128,9 @@ impl Victim {
     }
 
     pub(super) fn run(&mut self) {
-        let Some((handle, connection)) = &mut self.link else { return };
+        let Some((handle, connection)) = self.link.as_mut().filter(|_| !self.told.drained) else {
+            return;
+        };
         let (batch, mut buffer) = (NonZeroUsize::new(10).unwrap(), Vec::new());
         let mut sent = 0;
         while connection.poll_transmit(self.now, batch, &mut buffer).is_some() {
@@ -125,19 +142,30 @@ impl Victim {
             connection.handle_timeout(self.now);
         }
         while let Some(event) = connection.poll_endpoint_events() {
+            assert!(!self.told.drained, "it speaks to an endpoint that has forgotten it");
+            assert!(!(event.is_draining() && self.told.draining), "it is counted out twice");
+            self.told.draining |= event.is_draining();
+            self.told.drained |= event.is_drained();
             if let Some(reply) = self.endpoint.handle_event(*handle, event) {
                 connection.handle_event(reply);
             }
         }
-        while connection.poll().is_some() {}
+        while let Some(event) = connection.poll() {
+            self.told.lost |= matches!(event, Event::ConnectionLost { .. });
+        }
+        assert!(self.told.lost || !connection.is_drained(), "it ended without a reason");
         connection.stats();
+        connection.paths().into_iter().for_each(|path| _ = connection.path_stats(path));
     }
 
     pub(super) fn act(&mut self, act: &Act) {
         let Some((_, connection)) = &mut self.link else { return };
         let (now, path) = (self.now, |path: u8| PathId::from(path % 16));
         match *act {
-            Act::Close => connection.close(now, 1u32.into(), "frame left half sent".into()),
+            Act::Close => {
+                connection.close(now, 1u32.into(), "frame left half sent".into());
+                self.told.lost = true;
+            }
             _ if connection.is_handshaking() || connection.is_closed() => {}
             Act::Write { lane, len } => {
                 if self.outgoing.len() < 4 {

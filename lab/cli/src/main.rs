@@ -79,6 +79,7 @@ struct ReportArgs {
 }
 
 fn main() -> ExitCode {
+    patchswarm_runtime::abort_on_fatal_panics();
     let held = match Cli::parse() {
         Cli::Attacker(args) => args.run().map(|()| true),
         Cli::Run(args) => run(&args),

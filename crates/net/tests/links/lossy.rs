@@ -6,7 +6,7 @@ use patchswarm_net::{Address, Config, Event, Lane};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{net::UdpSocket, task::JoinSet, time::sleep};
 
-use crate::peer::{Peer, config, pattern};
+use crate::peer::{Peer, config, panics, pattern};
 
 /// Passes packets between `server` and one caller, losing a quarter and holding the rest a while.
 async fn mangle(socket: UdpSocket, server: SocketAddr, seed: u64) -> std::io::Result<()> {
@@ -31,6 +31,7 @@ async fn mangle(socket: UdpSocket, server: SocketAddr, seed: u64) -> std::io::Re
 #[tokio::test]
 async fn troubled_handshakes_harm_neither_end() {
     const CALLERS: u8 = 200;
+    let before = panics();
     let server = Peer::start(Config { links_max: 2_000, ..config(0) }).await;
     let (id, address) = (server.network.id(), server.network.local_addr());
     let mut callers = JoinSet::new();
@@ -46,7 +47,6 @@ async fn troubled_handshakes_harm_neither_end() {
                 caller.network.send(link, Lane::Control, pattern(1));
                 sleep(Duration::from_millis(20)).await;
             }
-            // A panic inside a connection poisons its lock, and shows here.
             caller.network.shutdown().await;
             true
         });
@@ -60,4 +60,5 @@ async fn troubled_handshakes_harm_neither_end() {
     });
     assert!(callers.join_all().await.contains(&true));
     server.network.shutdown().await;
+    assert_eq!(panics(), before);
 }

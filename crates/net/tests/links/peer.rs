@@ -1,6 +1,10 @@
 //! A network with helpers for waiting on its events.
 
-use std::{sync::RwLock, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{Once, RwLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use patchswarm_net::{Address, Config, Event, Events, Lane, Network};
@@ -31,6 +35,21 @@ pub(crate) fn config(key: u8) -> Config {
 
 pub(crate) fn pattern(len: usize) -> Bytes {
     (0..len).map(|index| (index % 251 + len) as u8).collect()
+}
+
+/// Panics on this thread since the first call. One in QUIC costs only a link, so a test would not
+/// otherwise notice it.
+pub(crate) fn panics() -> u32 {
+    thread_local!(static COUNT: Cell<u32> = const { Cell::new(0) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            COUNT.set(COUNT.get() + 1);
+            usual(panic);
+        }));
+    });
+    COUNT.get()
 }
 
 pub(crate) struct Peer {

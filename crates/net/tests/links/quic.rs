@@ -1,13 +1,18 @@
 //! Callers who need no ticket, each of whom once aborted its victim: see `vendor/README.md`.
 
 mod caller;
+mod contained;
+#[path = "../../../../fuzz/src/quic/mod.rs"]
+#[allow(unreachable_pub, reason = "the fuzz target exports it")]
+mod fuzzed;
 
 use std::time::Duration;
 
+use arbitrary::{Arbitrary, Unstructured};
 use patchswarm_net::Connection;
 
 use self::caller::{Caller, PATHS};
-use crate::peer::{Peer, config};
+use crate::peer::{Peer, config, panics};
 
 /// The most ranges that noq acknowledges on one path.
 const GAPS: u64 = 64;
@@ -16,6 +21,7 @@ const GAP_PACKETS: u64 = 70;
 
 /// Returns the victim's end of the attacker's link.
 async fn survive(parameters: &'static [u8], attack: fn(Caller)) -> Connection {
+    let before = panics();
     let mut victim = Peer::start(config(1)).await;
     let address = victim.network.local_addr();
     let attack = tokio::task::spawn_blocking(move || attack(Caller::dial(address, parameters)));
@@ -24,9 +30,22 @@ async fn survive(parameters: &'static [u8], attack: fn(Caller)) -> Connection {
     attack.await.unwrap();
 
     Peer::start(config(2)).await.link(&mut victim).await;
-    // A goodbye acknowledges every path. A panic poisons the connection's lock, and shows here.
+    // A goodbye acknowledges every path.
     victim.network.shutdown().await;
+    assert_eq!(panics(), before);
     connection
+}
+
+#[test]
+fn what_the_fuzzer_found_harms_nobody() {
+    let before = panics();
+    let found = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fuzz/found/quic");
+    for file in std::fs::read_dir(found).unwrap().map(|file| file.unwrap().path()) {
+        println!("{}", file.display());
+        let input = std::fs::read(file).unwrap();
+        fuzzed::run(Arbitrary::arbitrary_take_rest(Unstructured::new(&input)).unwrap());
+        assert_eq!(panics(), before);
+    }
 }
 
 /// The caller is owed more acknowledgements than a packet holds.
