@@ -38,6 +38,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [Where held blocks wait](where-held-blocks-wait.md)
 - [Congestion control](congestion-control.md)
 - [Patching the QUIC library](patching-quic.md)
+- [What it costs to open a link](opening-a-link.md)
 - [The mesh on slow uplinks](slow-uplinks.md)
 - [Players behind NAT](nat.md)
 - [Why real launches were slower than simulated ones](one-disk-for-a-hundred.md)

@@ -37,7 +37,7 @@ Before building a compact suspect, we shrank each kind of message on the simulat
 
 **So no one cost is the cause.** A real compact suspect needs two more trips, and relays could not check it, so it would gain well under that third. We did not build it.
 An origin could also suspend on a signed header alone, in one trip. But if the witness then died there would be no proof, and the suspension would lapse.
-A real handshake is 10 KB, of which 6 are iroh's path probes and spare connection ids. Cutting those means a deeper fork of its QUIC.
+We took a real handshake for 10 KB, mostly iroh's path probes and spare connection ids. It was more, and [has since been cut](opening-a-link.md).
 
 ## What we tried
 

@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    net::Ipv4Addr,
     process::Command,
     sync::atomic::{AtomicU32, Ordering},
 };
@@ -10,7 +11,10 @@ use nix::sched::{CloneFlags, setns};
 use patchswarm_net::{Config, Network};
 use tokio::sync::oneshot;
 
-use crate::peer::{CHILDREN, Peer};
+use crate::{
+    peer::{CHILDREN, Peer},
+    router::Router,
+};
 
 pub(crate) const PORT: u16 = 7000;
 
@@ -27,19 +31,29 @@ pub(crate) enum Nat {
 pub(crate) struct Internet {
     prefix: String,
     namespaces: Vec<String>,
+    /// Takes the bridge's place.
+    router: Option<Router>,
 }
 
 /// Dropping this kills the peer that came with it, as a crash does.
 pub(crate) type Power = oneshot::Sender<()>;
+
+fn open(namespace: &str) -> File {
+    File::open(format!("/run/netns/{namespace}")).unwrap()
+}
 
 fn shell(script: &str) -> bool {
     let _child = CHILDREN.read();
     Command::new("sh").args(["-ec", script]).status().is_ok_and(|status| status.success())
 }
 
+pub(crate) fn ip(number: u8) -> Ipv4Addr {
+    Ipv4Addr::new(10, 79, 0, number)
+}
+
 /// Host `number`'s public address.
 pub(crate) fn public(number: u8) -> String {
-    format!("10.79.0.{number}:{PORT}")
+    format!("{}:{PORT}", ip(number))
 }
 
 impl Internet {
@@ -47,7 +61,7 @@ impl Internet {
     pub(crate) fn new() -> Option<Self> {
         static COUNT: AtomicU32 = AtomicU32::new(0);
         let prefix = format!("nat{}-{}", std::process::id(), COUNT.fetch_add(1, Ordering::Relaxed));
-        let mut internet = Self { prefix, namespaces: Vec::new() };
+        let mut internet = Self { prefix, namespaces: Vec::new(), router: None };
         let core = internet.name("core");
         let made = shell(&format!(
             "ip netns add {core}
@@ -60,6 +74,12 @@ impl Internet {
         made.then_some(internet)
     }
 
+    pub(crate) fn routed(router: Router) -> Option<Self> {
+        let mut internet = Self::new()?;
+        internet.router = Some(router);
+        Some(internet)
+    }
+
     fn name(&mut self, part: &str) -> String {
         self.namespaces.push(format!("{}-{part}", self.prefix));
         format!("{}-{part}", self.prefix)
@@ -67,7 +87,7 @@ impl Internet {
 
     /// Adds host `number`, and starts a peer there on a thread of its own.
     pub(crate) async fn start(&mut self, number: u8, nat: Nat, config: Config) -> (Peer, Power) {
-        let namespace = File::open(format!("/run/netns/{}", self.add(number, nat))).unwrap();
+        let namespace = open(&self.add(number, nat));
         let config = Config { listen: ([0, 0, 0, 0], PORT).into(), ..config };
         let (started, peer) = oneshot::channel();
         let (power, cut) = oneshot::channel();
@@ -84,11 +104,17 @@ impl Internet {
 
     fn add(&mut self, number: u8, nat: Nat) -> String {
         let (core, edge) = (format!("{}-core", self.prefix), self.name(&format!("edge{number}")));
+        let address = ip(number);
+        assert!(shell(&format!("ip netns add {edge}")));
+        match &self.router {
+            Some(router) => router.plug_in(open(&edge), number, address),
+            None => assert!(shell(&format!(
+                "ip -n {edge} link add wan up type veth peer port{number} netns {core}
+                 ip -n {core} link set port{number} master bridge up"
+            ))),
+        }
         assert!(shell(&format!(
-            "ip netns add {edge}
-             ip -n {edge} link add wan up type veth peer port{number} netns {core}
-             ip -n {core} link set port{number} master bridge up
-             ip -n {edge} addr add 10.79.0.{number}/24 dev wan
+            "ip -n {edge} addr add {address}/24 dev wan
              ip -n {edge} route add default dev wan"
         )));
         if nat == Nat::None {
@@ -113,6 +139,16 @@ impl Internet {
              }}'"
         )));
         home
+    }
+
+    /// Makes a home router forget its mappings, as it does when its line drops.
+    pub(crate) fn drop_line(&self, number: u8) {
+        let edge = format!("{}-edge{number}", self.prefix);
+        assert!(shell(&format!(
+            "ip -n {edge} link set wan down
+             ip -n {edge} link set wan up
+             ip -n {edge} route add default dev wan"
+        )));
     }
 
     /// Established TCP connections at a host without NAT.

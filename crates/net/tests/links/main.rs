@@ -6,7 +6,11 @@ mod internet;
 mod lossy;
 #[cfg(target_os = "linux")]
 mod nat;
+#[cfg(target_os = "linux")]
+mod opening;
 mod ordinary;
 mod peer;
 mod quic;
+#[cfg(target_os = "linux")]
+mod router;
 mod wide;

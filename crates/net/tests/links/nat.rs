@@ -20,13 +20,13 @@ fn member(number: u8) -> Config {
     Config { relays: vec![public(1), public(2)], ..config(number) }
 }
 
-async fn origin(internet: &mut Internet, number: u8, allows: bool) -> (Peer, Power) {
+pub(crate) async fn origin(internet: &mut Internet, number: u8, allows: bool) -> (Peer, Power) {
     let service = RelayService { client_limit: RELAY_LIMIT, allow: Arc::new(move |_| allows) };
     internet.start(number, Nat::None, Config { serve_relay: Some(service), ..member(number) }).await
 }
 
 /// Starts a player, which dials host 1 as players do. Returns where others find it too.
-async fn player(
+pub(crate) async fn player(
     internet: &mut Internet,
     number: u8,
     nat: Nat,
@@ -42,7 +42,7 @@ async fn player(
     (peer, Address { direct: seen.await, relay: None }, power)
 }
 
-async fn home_relay(peer: &mut Peer) -> Option<u8> {
+pub(crate) async fn home_relay(peer: &mut Peer) -> Option<u8> {
     peer.wait(
         |event| if let Event::HomeRelay(Some(home)) = event { Some(Some(home)) } else { None },
     )
@@ -59,7 +59,7 @@ async fn transfer(from: &Peer, link: u64, to: &mut Peer) -> Duration {
     start.elapsed()
 }
 
-fn is_direct(peer: &Peer, link: u64) -> bool {
+pub(crate) fn is_direct(peer: &Peer, link: u64) -> bool {
     let connection = peer.network.connection(link).unwrap();
     connection.paths().iter().any(|path| path.is_selected() && path.is_ip())
 }
@@ -118,6 +118,28 @@ async fn a_symmetric_nat_and_a_public_peer_link_directly() {
 async fn the_relay_carries_what_cannot_be_punched() {
     exchange(Nat::Symmetric, Nat::Symmetric, false).await;
     exchange(Nat::Cone, Nat::Symmetric, false).await;
+}
+
+/// Each move uses up the one spare connection id.
+#[tokio::test]
+async fn a_direct_link_follows_its_caller_from_port_to_port() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut a, _, _a_power) = player(&mut internet, 3, Nat::Symmetric, &mut origin).await;
+    let (mut b, address, _b_power) = player(&mut internet, 4, Nat::None, &mut origin).await;
+    a.network.dial(b.network.id(), address);
+    let (ours, theirs) = (a.linked().await, b.linked().await);
+    transfer(&a, ours, &mut b).await;
+    let challenges =
+        |b: &Peer| b.network.connection(theirs).unwrap().stats().frame_tx.path_challenge;
+    assert_eq!(challenges(&b), 0);
+    for _ in 0..4 {
+        let before = challenges(&b);
+        internet.drop_line(3);
+        transfer(&a, ours, &mut b).await;
+        transfer(&b, theirs, &mut a).await;
+        assert!(challenges(&b) > before, "the new address was not validated");
+    }
 }
 
 #[tokio::test]
