@@ -4,12 +4,14 @@
 //! acquit it but never convict it.
 
 mod poll;
+mod reading;
 
 use std::collections::BTreeMap;
 
-use patchswarm_trust::{ChainId, KeyRelease, Stamp};
+use patchswarm_trust::{KeyRelease, Stamp};
 
 use self::poll::Poll;
+use self::reading::Reading;
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::{Event, LinkId, Role, Time};
@@ -40,8 +42,10 @@ pub(crate) struct Clock {
     /// The low end of each origin's last reading, however old, and when one last fell below that.
     last_lows: BTreeMap<u8, i64>,
     set_back_at: Option<Time>,
-    /// Each origin's last reading that another origin's bore out, and when that was.
-    anchors: BTreeMap<u8, (i64, i64, Time)>,
+    /// Each origin's last reading that another origin's bore out.
+    anchors: BTreeMap<u8, Reading>,
+    /// The least that the time was by both a stamp and our own clock, when they last agreed.
+    agreed: Option<(i64, Time)>,
     /// The least that the time can be, and since when, if keys have shown that we stood still.
     floor: Option<(i64, Time)>,
     refused: bool,
@@ -49,29 +53,6 @@ pub(crate) struct Clock {
     own: Option<i64>,
     /// When that jumped, until a stamp that was asked for since has come.
     stepped_at: Option<Time>,
-}
-
-/// Bounds on the true time, less our monotonic clock, so that a step in our wall clock shows at once.
-struct Reading {
-    low: i64,
-    high: i64,
-    /// The origin's own neighbours disagree with it.
-    doubted: bool,
-    /// The key that was still secret, and the earliest that the origin can have said so.
-    key: (ChainId, u32),
-    earliest_ms: i64,
-    asked_at: Time,
-    at: Time,
-    /// Another origin's time has leapt ahead since, as it would if our clocks had stood still.
-    shaken_at: Option<Time>,
-}
-
-impl Reading {
-    /// Whether the clock that gave these bounds at that time could have given this reading too.
-    fn fits(&self, cx: &Context, (low, high, at): (i64, i64, Time)) -> bool {
-        let margin = 2 * STEP_MIN_MS + drift_ms(cx, at);
-        self.low <= high + margin && low <= self.high + margin
-    }
 }
 
 impl Clock {
@@ -104,8 +85,7 @@ impl Clock {
     pub(crate) fn wants_new_reading(&mut self, cx: &Context) -> bool {
         let newest = self.readings.values().max_by_key(|reading| reading.at);
         let is_due = newest.is_some_and(|reading| {
-            let error = own_ms(cx) - reading.low.midpoint(reading.high);
-            let is_unsure = reading.doubted || (!self.refused && error.abs() > skew_ms(cx));
+            let is_unsure = reading.doubted || (!self.refused && reading.suggests_wrong(cx));
             is_unsure && cx.now - reading.at.max(self.asked_again_at) > cx.interval / 4
         });
         if is_due {
@@ -139,17 +119,7 @@ impl Clock {
         if self.readings.values().any(|reading| reading.asked_at > asked_at) {
             return;
         }
-        let (earliest, latest) = (signed(stamp.earliest_ms), signed(stamp.latest_ms));
-        let mut reading = Reading {
-            low: earliest - cx.now.millis() - ROUNDING_MS,
-            high: latest - asked_at.millis() + ROUNDING_MS,
-            doubted: latest - earliest > skew_ms(cx),
-            key: (stamp.chain, stamp.index),
-            earliest_ms: earliest,
-            asked_at,
-            at: cx.now,
-            shaken_at: None,
-        };
+        let mut reading = Reading::new(cx, stamp, asked_at);
         // An origin that was itself frozen jumps back, and one stepped forward is doubted.
         let leaps_from = |old: &Reading| reading.low > old.high && !reading.doubted;
         let leapt = match self.readings.get(&stamp.chain.origin) {
@@ -177,6 +147,10 @@ impl Clock {
             }
         }
         self.floor = self.floor.filter(|&(_, since)| asked_at < since);
+        self.agreed = self.agreed.filter(|&(least, _)| least <= reading.high);
+        if !reading.doubted && reading.error(cx).abs() <= skew_ms(cx) {
+            self.agreed = Some((reading.low.min(own_ms(cx)), cx.now));
+        }
         self.readings.insert(stamp.chain.origin, reading);
         self.anchor(cx, stamp.chain.origin);
     }
@@ -184,9 +158,8 @@ impl Clock {
     fn anchor(&mut self, cx: &Context, origin: u8) {
         let new = &self.readings[&origin];
         for (&other, old) in self.readings.iter().filter(|(other, _)| **other != origin) {
-            if !new.doubted && !old.doubted && new.fits(cx, (old.low, old.high, old.at)) {
-                self.anchors.insert(origin, (new.low, new.high, new.at));
-                self.anchors.insert(other, (old.low, old.high, old.at));
+            if !new.doubted && !old.doubted && new.fits(cx, old) {
+                self.anchors.extend([(origin, *new), (other, *old)]);
             }
         }
     }
@@ -213,7 +186,8 @@ impl Clock {
             return self.poll.judge(cx);
         }
         let own = own_ms(cx);
-        let by_stamps = self.error_by_stamps(cx, own);
+        self.forget_old_readings(cx);
+        let by_stamps = self.error_by_stamps(cx);
         self.floor = self.floor.filter(|&(_, since)| cx.now - since < cx.interval * READING_LIFE);
         let error = self.floor.map_or(by_stamps, |(floor, _)| (own - floor).min(0));
         if self.own.replace(own).is_some_and(|before| (own - before).abs() > STEP_MIN_MS) {
@@ -225,6 +199,10 @@ impl Clock {
         self.stepped_at = stepped_at;
         let is_wary = self.set_back_at.is_some_and(|at| cx.now - at < cx.interval / 2);
         let may_begin = self.floor.is_some() || (stepped_at.is_none() && !is_wary);
+        // A freeze only loses time, so a clock that goes back needs no stamp, however long ago the last.
+        let behind = self.agreed.map_or(0, |(least, at)| own - least + drift_ms(cx, at));
+        let (error, may_begin) =
+            if behind < -skew_ms(cx) { (behind, true) } else { (error, may_begin) };
         let refused = error.abs() > skew_ms(cx) && (self.refused || may_begin);
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
         if changed {
@@ -233,20 +211,39 @@ impl Clock {
         changed
     }
 
-    /// The least error that any origin's reading allows. Doubted ones count only if all are, and of
-    /// origins that once agreed, one that has strayed since does not count against one that has not.
-    fn error_by_stamps(&mut self, cx: &Context, own: i64) -> i64 {
-        self.readings.retain(|_, reading| cx.now - reading.at < cx.interval * READING_LIFE);
+    /// Readings lapse together, or a wrong origin's might outlast the one that acquits us.
+    fn forget_old_readings(&mut self, cx: &Context) {
+        let (newest, life) = (self.newest_at(), cx.interval * READING_LIFE);
+        self.readings.retain(|_, reading| cx.now - newest < life && newest - reading.at < life);
         // After a freeze, a reading from before it must not acquit us for long.
         let stands = |at| cx.now - at < cx.interval / SHAKEN_LIFE_DIVISOR;
         self.readings.retain(|_, reading| reading.shaken_at.is_none_or(stands));
-        let newest = self.readings.values().map(|reading| reading.at).max().unwrap_or_default();
-        let current = self.readings.iter().filter(|(_, r)| newest - r.at < cx.interval * 2);
-        let errors = current.map(|(origin, r)| {
+    }
+
+    fn newest_at(&self) -> Time {
+        self.readings.values().map(|reading| reading.at).max().unwrap_or_default()
+    }
+
+    /// The least error that any origin's reading allows. Doubted ones count only if all are, and of
+    /// origins that once agreed, one that has strayed since does not count against one that has not.
+    fn error_by_stamps(&self, cx: &Context) -> i64 {
+        let newest = self.newest_at();
+        // A vague one has us ask twice in that time, so its origin is no longer among those we hear.
+        let life = |r: &Reading| if r.is_vague(cx) { cx.interval / 2 } else { cx.interval * 2 };
+        let current = self.readings.iter().filter(|(_, r)| newest - r.at < life(r));
+        let current = current.map(|(origin, reading)| (reading, self.anchors.get(origin)));
+        // Wrong neighbours can make a right origin doubt itself, and bear a wrong one out.
+        let is_wronged = current.clone().any(|(reading, anchor)| {
+            reading.doubted && anchor.is_some_and(|anchor| reading.an_end_fits(cx, anchor))
+        });
+        let errors = current.map(|(reading, anchor)| {
+            let fits = anchor.map(|anchor| reading.fits(cx, anchor));
+            let is_doubted = reading.doubted || (is_wronged && fits == Some(false));
             // That never begins a refusal: after a freeze of ours, only the stale readings are steady.
-            let is_steady =
-                self.refused && self.anchors.get(origin).is_some_and(|&anchor| r.fits(cx, anchor));
-            ((r.doubted, !is_steady), own - own.clamp(r.low, r.high.max(r.low)))
+            let is_steady = self.refused && fits == Some(true);
+            // Liars choose one end of a doubted span, so its middle may only keep a refusal.
+            let error = if self.refused { reading.error_by_ends(cx) } else { reading.error(cx) };
+            ((is_doubted, !is_steady), error)
         });
         errors.min_by_key(|&(rank, error)| (rank, error.abs())).map_or(0, |(_, error)| error)
     }

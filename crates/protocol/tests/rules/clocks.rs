@@ -91,14 +91,11 @@ fn nor_does_one_that_leaps_ahead_acquit_a_peer_that_is_ahead_by_as_much() {
 /// After the repair of a freeze, the origin that has not answered yet only seems the steadier.
 #[test]
 fn a_reading_from_before_a_freeze_does_not_outrank_one_from_after() {
-    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    rig.link(ORIGIN);
-    rig.link(SECOND_ORIGIN);
-    rig.tell_time_for(20, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [0; 2])]);
+    let mut rig = player_with_two_origins();
     rig.now.wall_ms += FAR_MS as u64;
     rig.sent.clear();
     rig.tell_time_for(10, &[(ORIGIN, [0; 2])]);
-    assert!(!rig.events.iter().any(|event| matches!(event, Event::Refused { .. })));
+    assert!(!was_ever_refused(&rig));
 }
 
 /// Three keys come at once, and no stamp.
@@ -125,7 +122,7 @@ fn keys_that_waited_out_a_pause_refuse_nobody() {
     let mut rig = keyed_player(1);
     rig.pause(INTERVAL * 3);
     find_keys_waiting(&mut rig);
-    assert!(!rig.events.iter().any(|event| matches!(event, Event::Refused { .. })));
+    assert!(!was_ever_refused(&rig));
 }
 
 /// To the origin, its freeze took no time, so the other's last vote still seems to agree.
@@ -140,4 +137,69 @@ fn a_witness_that_went_during_a_freeze_does_not_bear_an_origin_out() {
         rig.idle(INTERVAL / 2);
     }
     assert!(rig.events.iter().any(|event| matches!(event, Event::Doubted { .. })));
+}
+
+/// A player with a right clock, on which both origins have agreed.
+fn player_with_two_origins() -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(20, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [0; 2])]);
+    rig
+}
+
+fn was_ever_refused(rig: &Rig) -> bool {
+    rig.events.iter().any(|event| matches!(event, Event::Refused { .. }))
+}
+
+#[test]
+fn a_wrong_origin_that_was_heard_last_does_not_refuse_when_the_right_ones_word_lapses() {
+    let mut rig = player_with_two_origins();
+    rig.tell_time_for(20, &[(ORIGIN, [0; 2]), (SECOND_ORIGIN, [-FAR_MS; 2])]);
+    rig.hang_up(ORIGIN);
+    rig.tell_time_for(10, &[(SECOND_ORIGIN, [-FAR_MS; 2])]);
+    rig.wait(INTERVAL * 10);
+    assert!(!was_ever_refused(&rig));
+}
+
+#[test]
+fn one_stamp_that_was_held_up_does_not_outweigh_another_origins_for_long() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.tell_time_for(4, &[(ORIGIN, [400, 800])]);
+    rig.hang_up(ORIGIN);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(16, &[(SECOND_ORIGIN, [700; 2])]);
+    assert!(rig.is_refused());
+}
+
+/// A step forward may be the repair of a freeze.
+#[test]
+fn a_step_back_is_refused_with_no_origin_in_reach_until_it_is_undone() {
+    let mut rig = keyed_player(1);
+    rig.hang_up(ORIGIN);
+    for (step_ms, is_refused) in [(-FAR_MS, true), (FAR_MS, false), (FAR_MS, false)] {
+        rig.wait(INTERVAL * 10);
+        rig.now.wall_ms = rig.now.wall_ms.saturating_add_signed(step_ms);
+        rig.wait(INTERVAL / 10);
+        assert_eq!(rig.is_refused(), is_refused);
+    }
+}
+
+#[test]
+fn an_origin_that_jumps_is_not_believed_over_a_steady_one_that_has_been_outvoted() {
+    let mut rig = player_with_two_origins();
+    rig.tell_time_for(60, &[(ORIGIN, [-FAR_MS, 0]), (SECOND_ORIGIN, [-FAR_MS; 2])]);
+    assert!(!was_ever_refused(&rig));
+}
+
+#[test]
+fn a_doubted_span_ends_a_refusal_only_if_our_clock_is_near_one_of_its_ends() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.tell_time_for(20, &[(ORIGIN, [-FAR_MS; 2])]);
+    rig.tell_time_for(20, &[(ORIGIN, [-FAR_MS, FAR_MS])]);
+    assert!(rig.is_refused());
+    rig.tell_time_for(20, &[(ORIGIN, [-FAR_MS, 500])]);
+    assert!(!rig.is_refused());
 }
