@@ -1,11 +1,11 @@
 //! Rule 11: misconduct that leaves no proof costs the link for a while, and never more.
 
 use patchswarm_coding::Coefficients;
-use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Fault, Input};
+use patchswarm_protocol::wire::{Message, Status};
+use patchswarm_protocol::{Fault, Input, Role};
 use patchswarm_trust::KeyRelease;
 
-use crate::rig::{Flaw, INTERVAL, ORIGIN, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, keyed_player};
 
 /// The longest bar that docs/protocol.md allows.
@@ -75,4 +75,21 @@ fn relaying_a_false_key() {
         let key = KeyRelease { chain: rig.chain.id(), index: rig.next_key, secret: [1; 32] };
         rig.say(ATTACKER, Message::Key(key));
     });
+}
+
+/// Keys and proofs would not reach us meanwhile, and its disk may only have rotted.
+#[test]
+fn our_only_way_to_an_origin_loses_its_link_for_useless_blocks_but_is_not_barred() {
+    let mut rig = Rig::new(&Launch::of_generations(3), Role::Player);
+    rig.link_holder(HONEST);
+    rig.say(HONEST, Message::Status(Status { distance: Some(3), ..rig.plain_status() }));
+    rig.key_round(HONEST);
+    for _ in 0..40 {
+        for request in rig.offer(HONEST, 1) {
+            let block = rig.sign(HONEST, request.generation, Coefficients([0; 32]), Flaw::None);
+            rig.say(HONEST, Message::Block(block));
+        }
+    }
+    assert_eq!(rig.link_to(HONEST), None, "the link was not cut");
+    assert!(rig.link(HONEST));
 }
