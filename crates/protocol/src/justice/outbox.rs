@@ -43,7 +43,7 @@ const REMEMBERED: usize = 16;
 pub(super) enum Need {
     /// It is on its way to an origin, so everyone does.
     Upward,
-    /// A neighbour that still deals with the culprit.
+    /// A neighbour that still deals with the culprit, or the first to have it from an origin.
     Unnamed,
     /// One that has probably had a notice.
     Named,

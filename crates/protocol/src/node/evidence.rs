@@ -100,6 +100,8 @@ impl Node {
         let cx = &mut self.cx;
         let culprit = conviction.culprit();
         let mut accusers = self.cases.close(culprit);
+        let is_from_origin =
+            matches!(provenance, Provenance::Neighbour(link) if self.routes.is_origin(link));
         let (goes_up, is_relayed) = match provenance {
             Provenance::Built { accuser } => {
                 accusers.extend(accuser);
@@ -116,6 +118,10 @@ impl Node {
         // A notice is quicker, and those who have had one can ask in their own time.
         if self.authority.is_some() || self.suspensions.is_named(&culprit) {
             (accusers, push_to) = Default::default();
+        }
+        // But an origin may be wiped or cut off with the only copy, and its notice would then lapse.
+        if self.authority.is_some() && !is_from_origin && !self.suspensions.is_named(&culprit) {
+            push_to = self.routes.origins();
         }
         push_to.retain(|&link| {
             self.mesh.neighbour(link).is_some_and(|neighbour| neighbour.peer != culprit)

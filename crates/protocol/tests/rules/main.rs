@@ -23,6 +23,7 @@ mod noise;
 mod offers;
 mod only_proofs_expel;
 mod padded_stamps;
+mod proofs_follow_notices;
 mod relays;
 mod rig;
 mod scarce_things;
