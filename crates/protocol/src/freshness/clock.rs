@@ -116,7 +116,9 @@ impl Clock {
     /// The origin signed at some time between `asked_at` and now.
     pub(super) fn stamped(&mut self, cx: &Context, stamp: &Stamp, asked_at: Time) {
         // The answer to an older seal has been held up, perhaps across a freeze.
-        if self.readings.values().any(|reading| reading.asked_at > asked_at) {
+        // And one that waited out a pause may be from an origin that has since learnt better.
+        let is_overtaken = self.readings.values().any(|reading| reading.asked_at > asked_at);
+        if is_overtaken || cx.now - asked_at > cx.interval * 2 {
             return;
         }
         let mut reading = Reading::new(cx, stamp, asked_at);
@@ -231,16 +233,12 @@ impl Clock {
         // A vague one has us ask twice in that time, so its origin is no longer among those we hear.
         let life = |r: &Reading| if r.is_vague(cx) { cx.interval / 2 } else { cx.interval * 2 };
         let current = self.readings.iter().filter(|(_, r)| newest - r.at < life(r));
-        let current = current.map(|(origin, reading)| (reading, self.anchors.get(origin)));
-        // Wrong neighbours can make a right origin doubt itself, and bear a wrong one out.
-        let is_wronged = current.clone().any(|(reading, anchor)| {
-            reading.doubted && anchor.is_some_and(|anchor| reading.an_end_fits(cx, anchor))
-        });
-        let errors = current.map(|(reading, anchor)| {
-            let fits = anchor.map(|anchor| reading.fits(cx, anchor));
-            let is_doubted = reading.doubted || (is_wronged && fits == Some(false));
+        let errors = current.map(|(origin, reading)| {
+            let anchor = self.anchors.get(origin);
+            // Wrong neighbours may bear such an origin out, and make a right one doubt itself.
+            let is_doubted = reading.doubted || anchor.is_some_and(|it| reading.is_behind(cx, it));
             // That never begins a refusal: after a freeze of ours, only the stale readings are steady.
-            let is_steady = self.refused && fits == Some(true);
+            let is_steady = self.refused && anchor.is_some_and(|it| reading.fits(cx, it));
             // Liars choose one end of a doubted span, so its middle may only keep a refusal.
             let error = if self.refused { reading.error_by_ends(cx) } else { reading.error(cx) };
             ((is_doubted, !is_steady), error)

@@ -187,7 +187,7 @@ fn a_step_back_is_refused_with_no_origin_in_reach_until_it_is_undone() {
 }
 
 #[test]
-fn an_origin_that_jumps_is_not_believed_over_a_steady_one_that_has_been_outvoted() {
+fn an_origin_that_loses_time_is_not_believed_over_a_steady_one_that_has_been_outvoted() {
     let mut rig = player_with_two_origins();
     rig.tell_time_for(60, &[(ORIGIN, [-FAR_MS, 0]), (SECOND_ORIGIN, [-FAR_MS; 2])]);
     assert!(!was_ever_refused(&rig));
@@ -202,4 +202,14 @@ fn a_doubted_span_ends_a_refusal_only_if_our_clock_is_near_one_of_its_ends() {
     assert!(rig.is_refused());
     rig.tell_time_for(20, &[(ORIGIN, [-FAR_MS, 500])]);
     assert!(!rig.is_refused());
+}
+
+#[test]
+fn a_stamp_that_waited_out_a_pause_refuses_nobody() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.wait(INTERVAL / 5);
+    rig.pause(INTERVAL * 5);
+    rig.tell_time(ORIGIN, [FAR_MS; 2]);
+    assert!(!was_ever_refused(&rig));
 }

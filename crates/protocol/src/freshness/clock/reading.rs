@@ -65,14 +65,15 @@ impl Reading {
 
     /// Whether the clock that gave the `earlier` reading could have given this one too.
     pub(super) fn fits(&self, cx: &Context, earlier: &Self) -> bool {
-        let margin = 2 * STEP_MIN_MS + drift_ms(cx, earlier.at);
-        self.low <= earlier.high + margin && earlier.low <= self.high + margin
+        self.low <= earlier.high + margin_ms(cx, earlier) && !self.is_behind(cx, earlier)
     }
 
-    /// The same for one end of a doubted span, since one of them is the origin's own clock.
-    pub(super) fn an_end_fits(&self, cx: &Context, earlier: &Self) -> bool {
-        let took = (self.at - self.asked_at).as_millis() as i64;
-        let ends = [(self.low, self.low + took), (self.high - took, self.high)];
-        ends.into_iter().any(|(low, high)| Self { low, high, ..*self }.fits(cx, earlier))
+    /// Whether that clock has lost time since. Nothing that befalls our own can make it seem so.
+    pub(super) fn is_behind(&self, cx: &Context, earlier: &Self) -> bool {
+        self.high + margin_ms(cx, earlier) < earlier.low
     }
+}
+
+fn margin_ms(cx: &Context, earlier: &Reading) -> i64 {
+    2 * STEP_MIN_MS + drift_ms(cx, earlier.at)
 }
