@@ -42,8 +42,6 @@ struct Entry {
     unwilling: bool,
     /// A dial has got through to it, or the launcher says that one would.
     reachable: bool,
-    /// Where its packets have come from.
-    seen_at: Option<std::net::SocketAddr>,
 }
 
 impl Entry {
@@ -63,11 +61,6 @@ impl Book {
 
     pub(super) fn get(&self, peer: &PeerId) -> Option<&Contact> {
         self.positions.get(peer).map(|&at| &self.entries[at].contact)
-    }
-
-    /// Where we have met this peer. Anyone could name an honest peer's address for a culprit.
-    pub(super) fn seen_at(&self, peer: &PeerId) -> Option<std::net::SocketAddr> {
-        self.entries[*self.positions.get(peer)?].seen_at
     }
 
     pub(super) fn contacts(&self) -> impl Iterator<Item = Contact> {
@@ -101,7 +94,6 @@ impl Book {
             tried_at: None,
             unwilling: false,
             reachable: introducer == cx.id,
-            seen_at: None,
         });
     }
 
@@ -125,7 +117,6 @@ impl Book {
 
     /// First-hand knowledge.
     pub(super) fn met(&mut self, cx: &mut Context, mut contact: Contact, dialled: bool) {
-        let seen_at = contact.address.direct.or(self.seen_at(&contact.peer));
         // A link through a relay shows no address, and the one that we had outlives that relay.
         let known = self.get(&contact.peer).and_then(|known| known.address.direct);
         contact.address.direct = contact.address.direct.or(known);
@@ -140,7 +131,6 @@ impl Book {
                 tried_at: Some(cx.now),
                 unwilling: false,
                 reachable,
-                seen_at,
             };
         }
     }

@@ -22,7 +22,7 @@ use self::bars::Bars;
 use self::book::Book;
 use self::dialling::Dialler;
 use self::guests::Line;
-use self::returns::{Place, Returns};
+use self::returns::Returns;
 pub(crate) use self::rewiring::Needs;
 use self::sweep::Sweep;
 use crate::allowance::Allowance;
@@ -77,6 +77,8 @@ struct Link {
     role: Option<Role>,
     whole: bool,
     opened_at: Time,
+    /// See [`returns`].
+    muted_until: Time,
     heard_at: Time,
     /// When it last gave us a block or a stamp, and when it last took a block.
     gave_at: Time,
@@ -138,6 +140,11 @@ impl Mesh {
     pub(crate) fn is_on_probation(&self, cx: &Context, link: LinkId) -> bool {
         let is_new = |link: &Link| cx.now - link.opened_at < cx.interval * 2;
         self.links.get(&link).is_some_and(is_new) && self.is_remote(cx)
+    }
+
+    /// Whether we take no blocks on this link yet.
+    pub(crate) fn is_muted(&self, cx: &Context, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| cx.now < link.muted_until)
     }
 
     pub(crate) fn set_relayed(&mut self, link: LinkId, relayed: bool) {
@@ -215,6 +222,7 @@ impl Mesh {
             role: None,
             whole: false,
             opened_at: cx.now,
+            muted_until: cx.now,
             heard_at: cx.now,
             gave_at: cx.now,
             took_at: cx.now,
@@ -269,7 +277,9 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.dialler.linked(&peer);
-        address.direct.into_iter().for_each(|at| self.returns.let_in(Place::of(at), peer));
+        if role != Role::Origin {
+            self.links.get_mut(&id)?.muted_until = self.returns.let_in(cx, peer, address.direct);
+        }
         if dialled && role != Role::Origin && self.is_remote(cx) {
             cx.send(id, Message::AskPeers);
         }
@@ -361,9 +371,7 @@ impl Mesh {
     }
 
     pub(crate) fn expel(&mut self, cx: &mut Context, culprit: PeerId) {
-        if let Some(address) = self.book.seen_at(&culprit) {
-            self.returns.convicted(cx, Place::of(address), culprit);
-        }
+        self.returns.convicted(cx, &culprit);
         self.book.remove(&culprit);
         for id in self.links_to(&culprit) {
             self.close(cx, id, Farewell::Expelled);

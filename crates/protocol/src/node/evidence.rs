@@ -163,7 +163,7 @@ impl Node {
             routes.is_follower(cx, link) || (cx.role == Role::Origin && routes.is_origin(link))
         };
         let blocks = self.upload.offers.blocks_in(cx.interval);
-        if self.suspensions.feeds.spread(cx, (ours, blocks), is_follower) {
+        if self.suspensions.feeds.spread(cx, (ours, blocks), is_follower, |link| routes.is_beside_origin(link)) {
             self.hasten_status(self.cx.interval / 2);
         }
     }

@@ -92,6 +92,7 @@ impl Node {
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
         self.noise.linked(&self.cx, link, neighbour);
         self.download.linked(&self.cx, link, neighbour);
+        self.download.set_serving(link, !self.mesh.is_muted(&self.cx, link));
         self.upload.linked(&self.cx, link, neighbour.peer);
         self.routes.linked(link, neighbour);
         self.suspensions.feeds.linked(link);

@@ -130,6 +130,7 @@ impl Feeds {
         cx: &mut Context,
         (ours, blocks): (u32, u32),
         is_follower: impl Fn(&Context, LinkId) -> bool,
+        is_beside_origin: impl Fn(LinkId) -> bool,
     ) -> bool {
         let burst = (BURST.1 / self.links.len().max(1)).clamp(1, BURST.0);
         let mut passed_over = false;
@@ -155,7 +156,7 @@ impl Feeds {
                 }
                 // While we catch up, what is news to us is none to a neighbour far ahead.
                 let is_ahead = feed.has > ours.saturating_add(FLOODED.1 as u32);
-                if wants_all || (kept.flooded && !is_ahead) {
+                if wants_all || (kept.flooded && !is_ahead && !(crate::x("BO",0) == 1 && !cx.is_source() && is_beside_origin(link))) {
                     cx.send(link, Message::Notice(kept.notice.clone()));
                     feed.has = feed.has.saturating_add(kept.notice.culprits.len() as u32);
                     room -= 1;
