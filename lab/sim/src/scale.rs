@@ -32,7 +32,7 @@ impl Scale {
         message.encoded_len()
             + match message {
                 Message::Block(block) => self.missing_from_block(block),
-                Message::Suspect(suspect) => self.missing_from_block(&suspect.block) / patchswarm_protocol::x("OS",1) as usize,
+                Message::Suspect(suspect) => self.missing_from_block(&suspect.block),
                 Message::Proof(proof) => self.missing(proof.generation, |layout, generation| {
                     opening_len(layout.block_len_of(generation))
                         + opening_len(layout.file_len(generation))

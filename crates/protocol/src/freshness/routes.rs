@@ -100,7 +100,7 @@ impl Routes {
         if cx.role == Role::Origin {
             return Some(0);
         }
-        let proven = self.0.values().filter(|route| route.is_proven(cx) || route.supplies.0.iter().any(|&(_, at)| cx.now - at < cx.interval * crate::x("HY",0) / 100));
+        let proven = self.0.values().filter(|route| route.is_proven(cx));
         Some(proven.filter_map(|route| route.distance).min()? + hop(cx.role))
     }
 
@@ -160,7 +160,9 @@ impl Routes {
 
     /// Whether this neighbour says that it has its stamps straight from an origin.
     pub(crate) fn is_beside_origin(&self, link: LinkId) -> bool {
-        self.0.get(&link).is_some_and(|route| route.role != Role::Origin && route.distance == Some(hop(route.role)))
+        self.0.get(&link).is_some_and(|route| {
+            route.role != Role::Origin && route.distance == Some(hop(route.role))
+        })
     }
 
     /// Whether this neighbour follows us, or has only a longer route than ours.

@@ -121,7 +121,6 @@ impl Seals {
             Role::Player => cx.interval / 16,
         };
         let Some(sent_at) = self.sent_at else { return Some(cx.now) };
-        let gap = if cx.role == Role::Player && crate::x("RG",0) > 0 { (self.round_trip / 2).max(gap * (1 << self.unanswered.min(2))).min(cx.interval / crate::x("RG",0)) } else { gap };
         if !self.waiting.is_empty() || self.retry {
             return Some(sent_at + gap);
         }

@@ -148,10 +148,6 @@ impl Cases {
         self.open.iter().any(|case| case.own && cx.now - case.opened_at > cx.interval / 3)
     }
 
-    pub(crate) fn is_pressing(&self, cx: &Context) -> bool {
-        self.open.iter().any(|case| cx.now >= case.rests_until && cx.now - case.opened_at < cx.interval * 3 / 2)
-    }
-
     /// Closes the case against the culprit, and names the neighbours that wait for the proof.
     pub(crate) fn close(&mut self, culprit: PeerId) -> Vec<LinkId> {
         let closed = self.open.extract_if(.., |case| case.signer() == culprit);

@@ -277,8 +277,8 @@ impl Ledger {
     }
 
     /// Our uplink carries so many `blocks` an interval.
-    pub(crate) fn send_proofs(&mut self, cx: &mut Context, blocks: u32, pressed: bool) {
-        self.outbox.send(cx, blocks, pressed);
+    pub(crate) fn send_proofs(&mut self, cx: &mut Context, blocks: u32) {
+        self.outbox.send(cx, blocks);
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context) {

@@ -55,7 +55,6 @@ pub(super) struct Outbox {
     queues: [Queue; 3],
     upward: Allowance,
     onward: Allowance,
- trickle: Allowance,
     /// The last proofs that went on each link. Requests and suspects may have crossed them.
     last_sent: BTreeMap<LinkId, VecDeque<PeerId>>,
 }
@@ -90,7 +89,7 @@ impl Outbox {
     }
 
     /// Sends what fits in half of an uplink that carries so many `blocks` an interval.
-    pub(super) fn send(&mut self, cx: &mut Context, blocks: u32, pressed: bool) {
+    pub(super) fn send(&mut self, cx: &mut Context, blocks: u32) {
         let [upward, unnamed, named] = &mut self.queues;
         upward.send(cx, &mut self.upward, (UPWARD.0, cx.interval * UPWARD.1), None);
         let fitting = (blocks as usize * cx.block_cost / 2 / PROOF_BYTES) as u32;
@@ -101,8 +100,7 @@ impl Outbox {
         };
         // The deadline is running for these, so they may have all of it.
         unnamed.send(cx, &mut self.onward, (pace.0 * 2, pace.1), None);
-        if !pressed || crate::x("HP",0) == 0 || (named.turns.len() > 0 && self.trickle.take(cx.now, 1, cx.interval / 4)) {
-        named.send(cx, &mut self.onward, pace, Some(History::Proofs)); }
+        named.send(cx, &mut self.onward, pace, Some(History::Proofs));
     }
 }
 

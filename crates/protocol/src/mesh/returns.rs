@@ -12,8 +12,8 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use patchswarm_trust::PeerId;
 
-use crate::Time;
 use crate::context::Context;
+use crate::{Role, Time};
 
 /// Addresses, and keys, that we remember. Past this the oldest is forgotten.
 const REMEMBERED_MAX: usize = 1024;
@@ -88,12 +88,14 @@ impl Returns {
         let is_on_record = |place: &Place| {
             self.places.get(place).is_some_and(|it| cx.now - it.convicted_at < cx.interval * MEMORY)
         };
-        let surety = address.into_iter().chain([Place::Strangers]).find(is_on_record);
+        // Everyone calls an origin first, so a crowd of culprits may well come there in a row.
+        let strangers = (cx.role != Role::Origin).then_some(Place::Strangers);
+        let surety = address.into_iter().chain(strangers).find(is_on_record);
         let mut heard_from = cx.now;
         if let Some(place) = surety
             && let Some(Record { debt, .. }) = self.places.get_mut(&place)
         {
-            if *debt > 0 && (crate::x("STR",1) == 1 || place != Place::Strangers) {
+            if *debt > 0 {
                 heard_from = cx.now + cx.interval * WAITS[((*debt - 1) / CULPRIT_COST) as usize];
             }
             *debt = (*debt - 1).max(place.least_debt());

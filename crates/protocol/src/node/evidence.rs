@@ -163,7 +163,11 @@ impl Node {
             routes.is_follower(cx, link) || (cx.role == Role::Origin && routes.is_origin(link))
         };
         let blocks = self.upload.offers.blocks_in(cx.interval);
-        if self.suspensions.feeds.spread(cx, (ours, blocks), is_follower, |link| routes.is_beside_origin(link)) {
+        if self
+            .suspensions
+            .feeds
+            .spread(cx, (ours, blocks), is_follower, |link| routes.is_beside_origin(link))
+        {
             self.hasten_status(self.cx.interval / 2);
         }
     }
@@ -172,7 +176,6 @@ impl Node {
         for &culprit in culprits {
             self.mesh.expel(&mut self.cx, culprit);
             self.cases.shelve(&self.cx, culprit);
-            self.download.shut_out(&self.cx, &culprit);
             self.upload.offers.shut_out(&self.cx, &culprit);
         }
         if !culprits.is_empty() {

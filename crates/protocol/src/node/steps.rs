@@ -40,8 +40,7 @@ impl Node {
             self.download.request(cx, inventory, gate);
         }
         self.upload.advance(cx, serving, inventory);
-        let pressed = self.cases.is_pressing(cx);
- self.ledger.send_proofs(cx, self.upload.offers.blocks_in(cx.interval), pressed);
+        self.ledger.send_proofs(cx, self.upload.offers.blocks_in(cx.interval));
         let queue = self.download.downlink_wait(cx);
         if self.ledger.advance(cx, &self.routes, &self.suspensions, queue) {
             self.hasten_status(self.cx.interval / 2);

@@ -1,8 +1,9 @@
-//! Attackers who keep coming back under new keys.
+//! Attackers who keep coming back under new keys, to take our uplink. Whether we take their blocks
+//! is for the mesh to say.
 //!
 //! Each key is soon convicted, but the next one starts with a clean record, so together they can
-//! have most of a link for good. What they cannot show is age. While much of a peer's trade turns
-//! out to have been with short-lived culprits, the keys that it meets are put on probation.
+//! have most of a link for good. What they cannot show is age. While much of a peer's upload turns
+//! out to have gone to short-lived culprits, the keys that it meets are put on probation.
 
 use std::collections::BTreeMap;
 
@@ -27,7 +28,6 @@ const YOUTH: u32 = 16;
 
 const NEWCOMERS_MAX: usize = 1024;
 
-/// One direction of a peer's trade.
 #[derive(Default)]
 pub(super) struct Siege {
     newcomers: BTreeMap<PeerId, Newcomer>,

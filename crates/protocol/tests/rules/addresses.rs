@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use patchswarm_protocol::wire::Message;
 
-use crate::rig::{Flaw, INTERVAL, Name, ORIGIN, Rig, id};
-use crate::{HONEST, TAKER, keyed_player};
+use crate::rig::{Flaw, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 /// Every key has a port of its own.
 fn call_from(rig: &mut Rig, name: Name, host: u8) {
@@ -68,11 +68,72 @@ fn a_crowd_of_culprits_behind_one_router_has_not_come_back() {
 }
 
 #[test]
-fn an_address_that_an_older_neighbour_shares_is_not_held_against_anyone() {
+fn an_address_whose_newcomers_are_mostly_honest_is_soon_clear_again() {
     let mut rig = keyed_player(1);
-    call_from(&mut rig, TAKER, 1);
-    rig.wait(INTERVAL);
     come_back_twice(&mut rig, 1);
+    (30..34).for_each(|name| call_from(&mut rig, name, 1));
     call_from(&mut rig, HONEST, 1);
     assert!(is_asked_for_blocks(&mut rig, HONEST));
+}
+
+/// It may be our only way to the patch.
+#[test]
+fn no_number_of_culprits_lengthens_a_wait_that_has_begun_and_nor_does_a_new_link() {
+    let mut rig = keyed_player(1);
+    come_back_twice(&mut rig, 1);
+    call_from(&mut rig, HONEST, 1);
+    for name in 30..34 {
+        call_from(&mut rig, name, 1);
+        convict(&mut rig, name);
+        rig.key_round(ORIGIN);
+    }
+    rig.hang_up(HONEST);
+    call_from(&mut rig, HONEST, 1);
+    assert!(is_asked_for_blocks(&mut rig, HONEST));
+}
+
+#[test]
+fn sending_no_status_is_no_way_round_the_wait() {
+    let mut rig = keyed_player(1);
+    come_back_twice(&mut rig, 1);
+    call_from(&mut rig, ATTACKER, 1);
+    rig.say(ATTACKER, Message::HaveAll);
+    assert!(rig.offer(ATTACKER, 1).is_empty());
+}
+
+#[test]
+fn new_keys_wait_while_most_are_culprits_even_from_new_addresses_or_through_a_relay() {
+    for is_relayed in [false, true] {
+        let mut rig = keyed_player(4);
+        let call = |rig: &mut Rig, name: Name| {
+            let address = (!is_relayed).then(|| ([10, 0, 0, name as u8], name).into());
+            rig.connect_from(name, address, false);
+            assert!(rig.greet(name));
+        };
+        call(&mut rig, HONEST);
+        for culprit in 100..110 {
+            call(&mut rig, culprit);
+            convict(&mut rig, culprit);
+        }
+        call(&mut rig, TAKER);
+        assert!(!is_asked_for_blocks(&mut rig, TAKER));
+        assert!(is_asked_for_blocks(&mut rig, HONEST));
+        rig.hang_up(HONEST);
+        (0..32).for_each(|_| rig.key_round(ORIGIN));
+        call(&mut rig, TAKER);
+        assert!(is_asked_for_blocks(&mut rig, TAKER));
+    }
+}
+
+#[test]
+fn a_launchs_usual_share_of_culprits_makes_nobody_wait() {
+    let mut rig = keyed_player(1);
+    for name in 10..210 {
+        call_from(&mut rig, name, name as u8);
+        match name % 5 {
+            0 => convict(&mut rig, name),
+            _ => assert!(is_asked_for_blocks(&mut rig, name), "{name}"),
+        }
+        rig.hang_up(name);
+    }
 }

@@ -6,7 +6,7 @@ use patchswarm_protocol::wire::{Message, Request};
 use patchswarm_protocol::{Input, Role};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
-use crate::{ATTACKER, HONEST, TAKER, keyed_player};
+use crate::{ATTACKER, TAKER, keyed_player};
 
 const CROWD: std::ops::Range<Name> = 10..16;
 const STEP: Duration = Duration::from_millis(100);
@@ -99,23 +99,6 @@ fn a_new_key_goes_last_while_most_blocks_go_to_new_culprits() {
     }
     rig.link(ATTACKER);
     assert_goes_last(&mut rig, ATTACKER);
-}
-
-#[test]
-fn a_new_key_is_not_asked_while_most_blocks_come_from_new_culprits() {
-    let mut rig = keyed_player(4);
-    rig.link_holder(HONEST);
-    rig.wait(STEP);
-    for culprit in 100..110 {
-        rig.link_holder(culprit);
-        rig.upload(culprit, 4, Flaw::Bit(0));
-        rig.suspend(culprit);
-    }
-    rig.link_holder(TAKER);
-    assert_eq!(rig.upload(TAKER, 4, Flaw::None), 0);
-    assert_eq!(rig.upload(HONEST, 4, Flaw::None), 4);
-    rig.wait(INTERVAL * 5);
-    assert_eq!(rig.upload(TAKER, 4, Flaw::None), 4);
 }
 
 /// Neighbours keep asking for a list of 128 culprits. Says how many come in the last interval.

@@ -151,7 +151,7 @@ impl Net {
         }
         let id = self.new_link_id();
         self.begin_handshake(id, link, now);
-        self.signal(id, Signal::Answer(id), ANSWER_LEN / patchswarm_protocol::x("HS",1) as usize, now);
+        self.signal(id, Signal::Answer(id), ANSWER_LEN, now);
     }
 
     fn new_link_id(&mut self) -> LinkId {
@@ -174,7 +174,7 @@ impl Net {
         self.inputs.push_back(Input::Linked { link: id, peer: link.peer, seen_at, dialled });
         if let Signal::Answer(remote) = *signal {
             link.remote = remote;
-            self.signal(id, Signal::Confirm, CONFIRM_LEN / patchswarm_protocol::x("HS",1) as usize, now);
+            self.signal(id, Signal::Confirm, CONFIRM_LEN, now);
             self.end_dial_turn(id, now);
             self.end_other_dials(peer, now);
         }

@@ -127,10 +127,6 @@ impl Net {
                 self.uplink.turn_bytes = 0;
             }
         }
-        if lane == Lane::Evidence && patchswarm_protocol::x("F",0) == 1 && chunk.frames.is_empty() && link.may_send(lane) {
-            link.outgoing[lane as usize].has_turn = true;
-            self.uplink.turns[lane as usize].push_front(id);
-        }
         let wire_len = with_headers(chunk.len);
         self.signal(id, Signal::Chunk(chunk), wire_len, now);
         self.give_turns(id);

@@ -97,10 +97,9 @@ impl Cases {
             let had_it = [&case.accusers, &case.awaited, &case.tried];
             (is_old || !holders.contains(&link))
                 && (may_go_sideways || routes.is_nearer(cx, link))
-                && (crate::x("NF",0) == 0 || routes.is_nearer(cx, link) || cx.now - case.opened_at > cx.interval * crate::x("NF",0) / 100 || routes.distance(cx).is_none())
                 && !had_it.iter().any(|links| links.contains(&link))
                 && !self.couriers.is_holding(cx, link, case.signer())
-                && !self.couriers.is_busy(cx, link, case.signer(), if case.own { crate::x("OW",2) as usize } else { 2 })
+                && !self.couriers.is_busy(cx, link, case.signer(), 2)
         };
         parents.iter().copied().filter(is_fit).min_by_key(|&link| {
             let is_untested = !self.couriers.has_helped(link);

@@ -122,7 +122,8 @@ impl Ledger {
         }
         self.glance_at_lists(cx);
         // While proofs are coming, only lists that must name someone whom we still deal with.
-        let least = if self.is_catching_up(cx) || (crate::x("LS",0) == 1 && self.asked.values().any(|&(at, _)| cx.now - at < cx.interval)) { self.tally.count + suspensions.count() + 1 } else { 0 };
+        let least =
+            if self.is_catching_up(cx) { self.tally.count + suspensions.count() + 1 } else { 0 };
         let ahead = self.links.iter_mut().filter(|(_, gossip)| {
             gossip.tally.count >= least
                 && (gossip.tally.count >= self.tally.count

@@ -156,7 +156,9 @@ impl Feeds {
                 }
                 // While we catch up, what is news to us is none to a neighbour far ahead.
                 let is_ahead = feed.has > ours.saturating_add(FLOODED.1 as u32);
-                if wants_all || (kept.flooded && !is_ahead && !(crate::x("BO",0) == 1 && !cx.is_source() && is_beside_origin(link))) {
+                // A player's uplink is too dear for those that an origin tells itself.
+                let has_it = is_ahead || (!cx.is_source() && is_beside_origin(link));
+                if wants_all || (kept.flooded && !has_it) {
                     cx.send(link, Message::Notice(kept.notice.clone()));
                     feed.has = feed.has.saturating_add(kept.notice.culprits.len() as u32);
                     room -= 1;

@@ -10,10 +10,7 @@ mod requests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::PeerId;
-
 use super::offers::OFFERS_MAX;
-use super::siege::Siege;
 use super::supplier::{Promise, Supplier, TRUST_START};
 use super::warm::Hint;
 use super::window::Window;
@@ -44,7 +41,6 @@ pub(crate) struct Download {
     cheated_at: Option<Time>,
     /// What we tell the senders that we ask.
     pub(crate) expected_wait_ms: u32,
-    siege: Siege,
 }
 
 impl Download {
@@ -59,17 +55,11 @@ impl Download {
             fed_at: cx.now,
             cheated_at: None,
             expected_wait_ms: 0,
-            siege: Siege::default(),
         }
     }
 
     pub(crate) fn linked(&mut self, cx: &Context, link: LinkId, neighbour: Neighbour) {
-        self.siege.met(cx, neighbour.peer);
         self.suppliers.insert(link, Supplier::new(neighbour, cx.now));
-    }
-
-    pub(crate) fn shut_out(&mut self, cx: &Context, culprit: &PeerId) {
-        self.siege.shut_out(cx, culprit);
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId, inventory: &mut Inventory) {
@@ -175,7 +165,6 @@ impl Download {
         let Some(supplier) = self.suppliers.get_mut(&link) else { return false };
         let before = supplier.promises.len();
         let Some(promise) = supplier.settle(generation, 1) else { return false };
-        self.siege.traded(&supplier.peer);
         let kept = supplier.promises.len() < before;
         if kept {
             let took = cx.now - promise.asked_at;

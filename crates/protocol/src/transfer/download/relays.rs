@@ -41,8 +41,6 @@ impl Download {
     }
 
     pub(super) fn may_ask(&self, cx: &Context, supplier: &Supplier) -> bool {
-        supplier.is_ready(cx.now)
-            && (!supplier.relayed || self.needs_relays(cx))
-            && !(crate::x("SG",1) == 1) | !self.siege.distrusts(cx, &supplier.peer)
+        supplier.is_ready(cx.now) && (!supplier.relayed || self.needs_relays(cx))
     }
 }
