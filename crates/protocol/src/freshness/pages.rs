@@ -48,7 +48,7 @@ struct Reply {
 struct Asked {
     at: Time,
     /// Nobody, if we are making the page ourselves.
-    of: Option<LinkId>,
+    of: Vec<LinkId>,
     tries: usize,
     waiters: Vec<LinkId>,
 }
@@ -79,7 +79,7 @@ impl Pages {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.allowances.remove(&link);
-        for asked in self.asked.values_mut().filter(|asked| asked.of == Some(link)) {
+        for asked in self.asked.values_mut().filter(|asked| asked.of == [link]) {
             asked.at = Time::ZERO;
         }
     }
@@ -95,7 +95,7 @@ impl Pages {
         let is_late = upstream.keyring.next_index(id.chain).is_some_and(|next| id.index < next);
         let patience =
             if is_late && cx.role == Role::Player { cx.interval / 6 } else { upstream.patience };
-        let expected = |asked: &Asked| asked.of.is_none() || cx.now - asked.at < patience;
+        let expected = |asked: &Asked| asked.of.is_empty() || cx.now - asked.at < patience;
         if self.cache.get(&id).is_some() || before.is_some_and(expected) {
             return;
         }
@@ -103,31 +103,23 @@ impl Pages {
             return self.make(cx, id, authority);
         }
 
-        let tries = before.map_or(0, |asked| asked.tries);
-        let failed = before.and_then(|asked| asked.of);
+        let asked = self.asked.remove(&id).unwrap_or_default();
         // An origin is given a second chance. After that it is mending the generation, and our
         // next seal should find another.
-        if let Some(link) = failed.filter(|&link| tries > 1 || !upstream.routes.is_origin(link)) {
-            upstream.routes.missed_pages(cx, link);
+        for &link in &asked.of {
+            if asked.tries > 1 || !upstream.routes.is_origin(link) {
+                upstream.routes.missed_pages(cx, link);
+            }
         }
-        let mut suppliers = upstream.routes.suppliers(cx, Some(id.chain));
-        // Our only supplier may bring stamps and hold pages back. Anyone with a route can help.
-        if failed.is_some() {
-            suppliers.extend(upstream.routes.ranked(cx));
+        let of = choose(cx, upstream.routes, id.chain, &asked, is_late);
+        for &link in &of {
+            self.asks.entry((link, id.chain, id.index)).or_default().push(id.generation);
         }
-        // Once each parent has been late, all others rank above them, and mostly ask us in turn.
-        let is_nearer = |link: &LinkId| upstream.routes.is_nearer(cx, *link);
-        if tries % 3 != 2 && suppliers.iter().any(is_nearer) {
-            suppliers.retain(is_nearer);
+        if !of.is_empty() {
+            self.asked.insert(id, Asked { at: cx.now, of, tries: asked.tries + 1, ..asked });
+        } else if asked.tries > 0 {
+            self.asked.insert(id, asked);
         }
-        let Some(&link) =
-            suppliers.iter().find(|&&link| Some(link) != failed).or(suppliers.first())
-        else {
-            return;
-        };
-        let asked = self.asked.entry(id).or_default();
-        (asked.at, asked.of, asked.tries) = (cx.now, Some(link), tries + 1);
-        self.asks.entry((link, id.chain, id.index)).or_default().push(id.generation);
     }
 
     /// An origin makes the pages that will be asked for after its next key, a few at each tick.
@@ -147,7 +139,7 @@ impl Pages {
         authority: &mut Authority,
     ) {
         let owed =
-            self.asked.iter().filter(|(id, it)| id.generation == generation && it.of.is_none());
+            self.asked.iter().filter(|(id, it)| id.generation == generation && it.of.is_empty());
         for id in owed.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.make(cx, id, authority);
         }
@@ -277,6 +269,36 @@ impl Pages {
         reply.due_at = reply.due_at.min(due_at);
         reply.pages.push(page);
     }
+}
+
+/// Whom to ask for a page next. Colluders bring stamps and hold pages back, so once one has failed
+/// us anyone with a route is tried, and several at once if the key is out already.
+fn choose(
+    cx: &Context,
+    routes: &Routes,
+    chain: ChainId,
+    asked: &Asked,
+    is_late: bool,
+) -> Vec<LinkId> {
+    let mut links = routes.suppliers(cx, Some(chain));
+    if asked.tries > 0 {
+        let others: Vec<_> =
+            routes.ranked(cx).into_iter().filter(|it| !links.contains(it)).collect();
+        links.extend(others);
+    }
+    let has_origin = links.iter().any(|&link| routes.is_origin(link));
+    // Once each parent has been late, all others rank above them, and mostly ask us in turn.
+    let is_nearer = |link: &LinkId| routes.is_nearer(cx, *link);
+    if asked.tries % 3 != 2 && links.iter().any(is_nearer) {
+        links.retain(is_nearer);
+    }
+    if !has_origin {
+        links.sort_by_key(|&link| routes.missed_pages_at(cx, link));
+    }
+    links.sort_by_key(|link| asked.of.contains(link));
+    let is_urgent = is_late && !has_origin && !cx.is_source();
+    links.truncate(if is_urgent { 1 << asked.tries.min(2) } else { 1 });
+    links
 }
 
 /// The pace at which a seeder batches seals.

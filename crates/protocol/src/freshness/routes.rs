@@ -201,6 +201,11 @@ impl Routes {
         }
     }
 
+    /// When it last kept a page from us, if that was lately.
+    pub(super) fn missed_pages_at(&self, cx: &Context, link: LinkId) -> Option<Time> {
+        self.0.get(&link)?.missed_pages.filter(|&at| cx.now - at < cx.interval * 2)
+    }
+
     fn having(
         &self,
         cx: &Context,

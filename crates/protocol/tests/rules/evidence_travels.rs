@@ -156,3 +156,25 @@ fn a_late_page_is_asked_mostly_of_those_nearer_to_an_origin() {
     let (of_origin, of_siblings) = (asks(ORIGIN), (10..20).map(asks).sum::<usize>());
     assert!(of_origin >= 2 * of_siblings && of_siblings > 0, "{of_origin}, {of_siblings}");
 }
+
+#[test]
+fn two_parents_that_hold_pages_back_cannot_keep_a_player_from_asking_the_rest() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    for parent in [10, 11] {
+        rig.link(parent);
+        tell_status(&mut rig, parent, Some(3), 0);
+    }
+    rig.key_round(10);
+    rig.key_round(11);
+    for other in 12..18 {
+        rig.link(other);
+        tell_status(&mut rig, other, Some(3), 0);
+    }
+    rig.link_holder(HONEST);
+    assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
+    rig.wait(INTERVAL);
+    for other in 12..18 {
+        let asks = count_sent(&mut rig, other, |it| matches!(it, Message::AskPages { .. }));
+        assert!(asks > 0, "{other} was not asked");
+    }
+}
