@@ -8,7 +8,7 @@ We believed that a real one took 10 KB. **That was so only with no delay. At a r
 
 As root, `cargo test -p patchswarm-net --test links costs -- --ignored --nocapture` prints the figures after each arrow, and every packet.
 For those before, put back `vendor/` as it was before this page was written. The figures are bytes in the first 4.5 s, with Ethernet headers. Each end also sends a frame of one byte.
-One run is shown. In two more, no direct figure now passed 2,610, and the others moved by up to a sixth.
+One run is shown. In three more, no direct figure now passed 2,678, and the others moved by up to a fifth.
 
 | link | round trip, ms | caller | callee | relay | then idle, caller's bytes a second |
 | --- | --- | --- | --- | --- | --- |
@@ -28,6 +28,7 @@ One run is shown. In two more, no direct figure now passed 2,610, and the others
 
 A capture of the real programs under `--net kernel`, at 100 ms, agrees: a player sent its origin ten padded packets and got five or six, and now each sends one.
 `home-routers` keeps every promise and scores as before: 1.57, 1.58 and 1.53 on seeds 1 to 3, from 1.54, 1.59 and 1.55.
+With 24 players on uplinks of 0.5 and 1.25 Mbit/s, 18 of them arriving at once, and 14 attackers, two seeds went from 1.49 and 1.46 to 1.43 and 1.42.
 
 ## Where the bytes went
 
@@ -44,6 +45,28 @@ None of it can be configured: iroh refuses fewer than nine paths or eight addres
 **What we gave up.** A link that was dialled directly no longer looks for a better direct path, as between two machines of one network that met by their public addresses.
 And RFC 9000 wants an answer padded once the address is proven. We pad only if the challenge was, since only then is the sender testing the path's size.
 To an unproven address, the old answer was sixteen times the probe, where the RFC allows three.
+
+## In the simulator
+
+It charged every caller 7,570 bytes and every callee 4,542. That was **too little for nearly every link with any delay**, before this work, and still is for one through a relay.
+Now it charges no less than the most that the command above gave in four runs (`lab/sim/src/net/flights.rs`), where *t* is the round trip in ms:
+
+| link | caller | callee |
+| --- | --- | --- |
+| direct | 2,542 | 2,700 |
+| through a relay, from behind a NAT | 8,900 + 26 *t* | 6,600 + 21 *t* |
+| through a relay, from a public address | 9,500 + 64 *t* | the same |
+
+It still charges nothing to the relay, which really sends 7 to 22 KB, and nothing for repeating a first packet that is lost or challenged.
+The pacer's allowance for a handshake fell from 8,000 bytes to 2,700. An unanswered dial costs what it did, so it keeps its turn as long as before.
+
+| `sim --random 3000 --seed 5000000` on 50a9bb9, signatures faked | failures |
+| --- | --- |
+| the old charges | 17 |
+| the new ones, before we raised two of them by 50 and 100 bytes | 15 |
+| the new for direct links, and the old through a relay | 19 |
+
+**These differences are noise.** We had hoped for a third fewer. But the simulator never charged most of the bytes that we removed, so the gain is on real networks.
 
 ## What went wrong, and what we left
 

@@ -13,8 +13,8 @@ use crate::{
     shunned::Shunned,
 };
 
-/// A handshake sends about 7 KB that the pacer cannot hold back. Twenty at once would overflow a
-/// slow uplink's buffer, and most would fail.
+/// A handshake sends 2.5 KB, or 10 through a relay, that the pacer cannot hold back. Twenty at once
+/// would overflow a slow uplink's buffer, and most would fail.
 const DIALS_AT_ONCE: usize = 3;
 
 /// Links with a [wide](crate::endpoint::Width::Wide) window, each of which can pin 7 MiB more. They

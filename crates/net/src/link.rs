@@ -30,7 +30,8 @@ use crate::{
 /// Time for three tries at a handshake. There are always other peers to dial.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
 /// An unanswered dial gives up its turn once the uplink could have carried this many handshakes.
-const DIAL_TURN_HANDSHAKES: u32 = 3;
+/// Its packet is repeated, and one through a relay costs three of them at least.
+const DIAL_TURN_HANDSHAKES: u32 = 9;
 /// After this a dial starts out of turn, so that dials to the dead never hold up one to the living.
 const DIAL_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A handshake that the uplink has had no room for in this long is given up.

@@ -1,6 +1,6 @@
 //! Addresses whose calls are ignored for a while.
 //!
-//! A caller's key is known only after a handshake, which costs a slow uplink a tenth of a second.
+//! A caller's key is known only after a handshake, which costs a slow uplink a twentieth of a second.
 //! A culprit that keeps calling would take a good part of it.
 
 use std::collections::VecDeque;

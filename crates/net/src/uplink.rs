@@ -24,7 +24,8 @@ const CONTROL_OVERDRAFT: Duration = Duration::from_millis(80);
 /// seeder's first hundred handshakes nor a fast download's acknowledgements may silence Control.
 const UNPACED_DEBT_MAX: Duration = Duration::from_millis(50);
 /// Both allowances grow by these bytes, so that a slow uplink can make room for a handshake.
-const HANDSHAKE_BYTES: f64 = 8_000.0;
+/// Each end of a direct link sends a little less. Through a relay, the meter finds the rest.
+const HANDSHAKE_BYTES: f64 = 2_700.0;
 
 pub(crate) struct Uplink {
     estimator: Estimator,
@@ -109,7 +110,7 @@ impl Uplink {
         if !wait.is_zero() {
             return Err(wait);
         }
-        // Half in advance: a dial to the dead costs no more, and the meter finds the rest.
+        // Half in advance, which is the first packet. The meter finds the rest.
         self.pay(HANDSHAKE_BYTES as usize / 2);
         Ok(())
     }

@@ -5,8 +5,9 @@ use patchswarm_protocol::{Input, LinkId};
 use patchswarm_scenario::{PeerIndex, Role};
 use patchswarm_trust::PeerId;
 
+use super::flights::Flights;
 use super::link::{Link, State};
-use super::packet::{ANSWER_LEN, Body, CALL_LEN, CONFIRM_LEN, Call, HEADERS_LEN, Signal};
+use super::packet::{Body, Call, HEADERS_LEN, Signal};
 use super::uplink::CONTROL_OVERDRAFT;
 use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
@@ -96,7 +97,15 @@ impl Net {
             Link { relayed: relay.is_some(), wide, ..Link::new(State::Calling, peer, host, now) };
         self.begin_handshake(id, link, now);
         let call = Call { caller: self.identity, callee: peer, callers_link: id, relay, wide };
-        self.transmit(host, Body::Call(Box::new(call)), CALL_LEN, detour, now);
+        let len = self.flights(self.host, host, relay.is_some()).call;
+        self.transmit(host, Body::Call(Box::new(call)), len, detour, now);
+    }
+
+    fn flights(&self, caller: PeerIndex, callee: PeerIndex, relayed: bool) -> Flights {
+        if !relayed {
+            return Flights::DIRECT;
+        }
+        Flights::relayed(2 * self.map.path(caller, callee).delay, self.map.is_public(caller))
     }
 
     /// The host that a dial reaches, the relay that it needs, and the time that this adds.
@@ -151,7 +160,8 @@ impl Net {
         }
         let id = self.new_link_id();
         self.begin_handshake(id, link, now);
-        self.signal(id, Signal::Answer(id), ANSWER_LEN, now);
+        let len = self.flights(from, self.host, call.relay.is_some()).answer;
+        self.signal(id, Signal::Answer(id), len, now);
     }
 
     fn new_link_id(&mut self) -> LinkId {
@@ -174,7 +184,9 @@ impl Net {
         self.inputs.push_back(Input::Linked { link: id, peer: link.peer, seen_at, dialled });
         if let Signal::Answer(remote) = *signal {
             link.remote = remote;
-            self.signal(id, Signal::Confirm, CONFIRM_LEN, now);
+            let (callee, relayed) = (link.host, link.relayed);
+            let len = self.flights(self.host, callee, relayed).confirm;
+            self.signal(id, Signal::Confirm, len, now);
             self.end_dial_turn(id, now);
             self.end_other_dials(peer, now);
         }

@@ -4,6 +4,7 @@
 
 mod connect;
 mod downlink;
+mod flights;
 mod lane;
 mod line;
 mod link;

@@ -12,10 +12,6 @@ pub(super) const PACKET_LEN: usize = 1514;
 /// Ethernet, IP, UDP and QUIC; also the size of a packet that only acknowledges.
 pub(super) const HEADERS_LEN: usize = 80;
 pub(super) const PAYLOAD_MAX: usize = PACKET_LEN - HEADERS_LEN;
-/// A handshake's three flights. With padding and path probes, the caller sends about 7 KB.
-pub(super) const CALL_LEN: usize = PACKET_LEN;
-pub(super) const ANSWER_LEN: usize = 3 * PACKET_LEN;
-pub(super) const CONFIRM_LEN: usize = 4 * PACKET_LEN;
 
 /// The bytes that `len` bytes of a lane take on the wire.
 pub(super) fn with_headers(len: usize) -> usize {
