@@ -35,6 +35,7 @@ pub(super) struct Uplink {
     turns: [VecDeque<LinkId>; 3],
     /// What the link at the head of the bulk lane has sent in this turn.
     turn_bytes: usize,
+ owed: usize,
     pub(super) pump_is_due: bool,
 }
 
@@ -45,7 +46,7 @@ impl Uplink {
             chunk_packets: (line.bytes_in(CHUNK_TIME) / PACKET_LEN).clamp(1, CHUNK_PACKETS_MAX),
             standing_queue: STANDING_QUEUE.max(line.time_for(2 * PACKET_LEN)),
             turns: Default::default(),
-            turn_bytes: 0,
+            turn_bytes: 0, owed: 0,
             pump_is_due: false,
             line,
         }
@@ -89,6 +90,10 @@ impl Net {
                     }
                     return;
                 }
+                if lane == Lane::Control && patchswarm_protocol::x("W",0) > 0 && self.uplink.owed > 1500 && let Some(id) = self.uplink.turns[1].pop_front() {
+                    self.take_turn(id, Lane::Evidence, now);
+                    continue;
+                }
                 self.uplink.turns[lane as usize].pop_front();
                 self.take_turn(id, lane, now);
             }
@@ -128,6 +133,7 @@ impl Net {
             }
         }
         let wire_len = with_headers(chunk.len);
+        self.uplink.owed = match lane { Lane::Control if !self.uplink.turns[1].is_empty() => self.uplink.owed + wire_len * patchswarm_protocol::x("W",0) as usize / 100, Lane::Control => 0, Lane::Evidence => self.uplink.owed.saturating_sub(wire_len), Lane::Bulk => 0 };
         self.signal(id, Signal::Chunk(chunk), wire_len, now);
         self.give_turns(id);
     }

@@ -100,7 +100,7 @@ impl Cases {
             let open = self.open.iter().filter(|it| it.inquiries.iter().any(|it| it.link == link));
             !case.accusers.contains(&link)
                 && standing().all(|it| it.link != link)
-                && open.filter(|other| other.signer() != case.signer()).count() < OPEN_MAX.0
+                && open.filter(|other| other.signer() != case.signer()).count() < if routes.is_origin(link) || self.couriers.has_helped(link) { OPEN_MAX.0 } else { crate::x("UT",8) as usize }
         };
         holders.iter().copied().filter(is_free).min_by_key(|&link| {
             (
