@@ -18,7 +18,7 @@ use crate::{
     outbox::{Outbox, Readiness},
     rate::Sample,
     uplink::Uplink,
-    wire::{Header, PACKET_PAYLOAD},
+    wire::{self, Header, PACKET_PAYLOAD},
 };
 
 /// A link keeps its turn for this many bytes. Packets that arrive together share one
@@ -41,6 +41,9 @@ pub(crate) struct Pacer {
     turns: [VecDeque<u64>; 3],
     /// Bytes sent in each lane's current turn.
     turn_bytes: [usize; 3],
+    /// What Control has sent while Evidence waited, which may then send as much on Control's terms.
+    /// A crowd of new neighbours can keep a slow uplink's Control busy for seconds.
+    owed_to_evidence: usize,
     /// Control frames that wait until the uplink has nothing more urgent, and their bytes.
     deferred: VecDeque<(u64, Bytes)>,
     deferred_bytes: usize,
@@ -66,6 +69,7 @@ impl Pacer {
             links: BTreeMap::new(),
             turns: Default::default(),
             turn_bytes: [0; 3],
+            owed_to_evidence: 0,
             deferred: VecDeque::new(),
             deferred_bytes: 0,
             uplink: Uplink::new(now),
@@ -251,6 +255,9 @@ impl Pacer {
             if !wait.is_zero() {
                 return Some(wait.max(SLEEP_MIN));
             }
+            if lane == Lane::Control && self.repay_evidence(now, cx) {
+                continue;
+            }
             let link = self.turns[lane as usize].pop_front()?;
             let Some(outgoing) = self.links.get_mut(&link) else { continue };
             match outgoing.outbox.readiness(lane, now, cx) {
@@ -274,6 +281,25 @@ impl Pacer {
         })
     }
 
+    /// Says whether Evidence was owed a chunk, and took it.
+    fn repay_evidence(&mut self, now: Instant, cx: &mut Context) -> bool {
+        let (lane, links) = (Lane::Evidence, &mut self.links);
+        if self.owed_to_evidence < PACKET_PAYLOAD {
+            return false;
+        }
+        let turns = &mut self.turns[lane as usize];
+        let ready = turns.iter().position(|link| {
+            links
+                .get_mut(link)
+                .is_some_and(|it| it.outbox.readiness(lane, now, cx) == Readiness::Ready)
+        });
+        match ready.and_then(|at| turns.remove(at)) {
+            Some(link) => self.send_chunk(link, lane, now, cx),
+            None => self.owed_to_evidence = 0,
+        }
+        ready.is_some()
+    }
+
     fn send_chunk(&mut self, link: u64, lane: Lane, now: Instant, cx: &mut Context) {
         let Some(Outgoing { outbox, feedback, has_turn, .. }) = self.links.get_mut(&link) else {
             return;
@@ -286,6 +312,15 @@ impl Pacer {
             feedback.on_sent(cut.stream_bytes);
             self.uplink.pay(cut.stream_bytes);
             *turn_bytes += cut.stream_bytes;
+            let (owed, cost) = (self.owed_to_evidence, wire::size_on_link(cut.stream_bytes));
+            // Deferred frames are an origin's notices, which do the work of a hundred proofs.
+            let is_kept_back =
+                !self.turns[Lane::Evidence as usize].is_empty() && self.deferred.is_empty();
+            self.owed_to_evidence = match lane {
+                Lane::Control if is_kept_back => owed + cost,
+                Lane::Evidence => owed.saturating_sub(cost),
+                _ => 0,
+            };
             if cut.ends_frame && lane == Lane::Bulk {
                 self.reporter.report(Event::Sent { link });
             }

@@ -26,5 +26,3 @@ pub use node::Node;
 pub use settings::{Role, Settings, Stored};
 pub use time::{Now, Time};
 pub use transfer::lag;
-
-#[doc(hidden)] pub fn x(name: &'static str, default: u32) -> u32 { static V: std::sync::OnceLock<std::collections::HashMap<String,u32>> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var("X").unwrap_or_default().split(',').filter_map(|p| p.split_once('=')).map(|(k,v)| (k.to_string(), v.parse().unwrap())).collect()).get(name).unwrap_or(&default) }

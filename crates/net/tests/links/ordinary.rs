@@ -55,6 +55,20 @@ async fn urgent_lanes_overtake_bulk() {
 }
 
 #[tokio::test]
+async fn a_backlog_of_control_does_not_stop_evidence() {
+    let mut a = Peer::start(Config { up_limit: Some(1_000_000), ..config(1) }).await;
+    let mut b = Peer::start(config(2)).await;
+    let (link, _) = a.link(&mut b).await;
+    (0..40).for_each(|_| a.network.send(link, Lane::Control, pattern(4_000)));
+    a.network.send(link, Lane::Evidence, pattern(3_000));
+    let mut ahead = 0;
+    while b.frame().await.0 == Lane::Control {
+        ahead += 1;
+    }
+    assert!(ahead < 20, "{ahead}");
+}
+
+#[tokio::test]
 async fn a_deferred_frame_follows_control_and_leads_evidence() {
     let mut a = Peer::start(Config { up_limit: Some(1_000_000), ..config(1) }).await;
     let mut b = Peer::start(config(2)).await;

@@ -35,7 +35,6 @@ pub(crate) struct Pages {
     allowances: BTreeMap<LinkId, Allowance>,
     asks: BTreeMap<(LinkId, ChainId, u32), Vec<u32>>,
     asks_at: Time,
- served: BTreeMap<LinkId, Vec<(PageId, Time)>>,
     replies: BTreeMap<LinkId, Reply>,
 }
 
@@ -73,7 +72,7 @@ impl Pages {
             asked: BTreeMap::new(),
             allowances: BTreeMap::new(),
             asks: BTreeMap::new(),
-            asks_at: cx.now, served: BTreeMap::new(),
+            asks_at: cx.now,
             replies: BTreeMap::new(),
         }
     }
@@ -174,8 +173,6 @@ impl Pages {
             authority.note_wanted(&generations);
         }
 
-        let served = self.served.entry(link).or_default();
-        if crate::x("DD",0) == 1 { served.retain(|&(_, at)| cx.now - at < cx.interval); generations.retain(|&generation| !served.iter().any(|it| it.0 == PageId { chain, index, generation })); }
         let cached = self.cache.under(chain, index);
         let (mut found, mut missing) = (Vec::with_capacity(generations.len()), Vec::new());
         for generation in generations {
@@ -184,7 +181,6 @@ impl Pages {
                 None => missing.push(PageId { chain, index, generation }),
             }
         }
-        served.extend(found.iter().map(|page| (page.id, cx.now)));
         if !found.is_empty() {
             cx.send(link, Message::Pages(found));
         }
@@ -258,7 +254,6 @@ impl Pages {
         let now = cx.now;
         for (link, reply) in self.replies.extract_if(.., |_, reply| reply.due_at <= now) {
             if self.allowances.contains_key(&link) {
- self.served.entry(link).or_default().extend(reply.pages.iter().map(|page| (page.id, now)));
                 let parts = reply.pages.chunks(LIST_MAX);
                 parts.for_each(|part| cx.send(link, Message::Pages(part.to_vec())));
             }

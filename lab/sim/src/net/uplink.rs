@@ -35,7 +35,8 @@ pub(super) struct Uplink {
     turns: [VecDeque<LinkId>; 3],
     /// What the link at the head of the bulk lane has sent in this turn.
     turn_bytes: usize,
- owed: usize,
+    /// What the control lane has sent while evidence waited. That may then send as much.
+    owed_to_evidence: usize,
     pub(super) pump_is_due: bool,
 }
 
@@ -46,7 +47,8 @@ impl Uplink {
             chunk_packets: (line.bytes_in(CHUNK_TIME) / PACKET_LEN).clamp(1, CHUNK_PACKETS_MAX),
             standing_queue: STANDING_QUEUE.max(line.time_for(2 * PACKET_LEN)),
             turns: Default::default(),
-            turn_bytes: 0, owed: 0,
+            turn_bytes: 0,
+            owed_to_evidence: 0,
             pump_is_due: false,
             line,
         }
@@ -90,12 +92,14 @@ impl Net {
                     }
                     return;
                 }
-                if lane == Lane::Control && patchswarm_protocol::x("W",0) > 0 && self.uplink.owed > 1500 && let Some(id) = self.uplink.turns[1].pop_front() {
+                let is_owed = lane == Lane::Control && self.uplink.owed_to_evidence >= PACKET_LEN;
+                let evidence = &mut self.uplink.turns[Lane::Evidence as usize];
+                if let Some(id) = evidence.pop_front_if(|_| is_owed) {
                     self.take_turn(id, Lane::Evidence, now);
-                    continue;
+                } else {
+                    self.uplink.turns[lane as usize].pop_front();
+                    self.take_turn(id, lane, now);
                 }
-                self.uplink.turns[lane as usize].pop_front();
-                self.take_turn(id, lane, now);
             }
         }
     }
@@ -133,7 +137,12 @@ impl Net {
             }
         }
         let wire_len = with_headers(chunk.len);
-        self.uplink.owed = match lane { Lane::Control if !self.uplink.turns[1].is_empty() => self.uplink.owed + wire_len * patchswarm_protocol::x("W",0) as usize / 100, Lane::Control => 0, Lane::Evidence => self.uplink.owed.saturating_sub(wire_len), Lane::Bulk => 0 };
+        let Uplink { turns, owed_to_evidence: owed, .. } = &mut self.uplink;
+        *owed = match lane {
+            Lane::Control if !turns[Lane::Evidence as usize].is_empty() => *owed + wire_len,
+            Lane::Evidence => owed.saturating_sub(wire_len),
+            _ => 0,
+        };
         self.signal(id, Signal::Chunk(chunk), wire_len, now);
         self.give_turns(id);
     }

@@ -19,6 +19,9 @@ const INQUIRY_BYTES: usize = 2000;
 /// Inquiries an interval that go even if the uplink is slow or untried.
 const PER_INTERVAL_MIN: u32 = 24;
 
+/// Cases that a neighbour is asked about before it has helped with one. Colluders take every excerpt.
+const UNTESTED_MAX: usize = 2;
+
 pub(super) struct Inquiry {
     pub(super) link: LinkId,
     at: Time,
@@ -98,9 +101,11 @@ impl Cases {
         }
         let is_free = |&link: &LinkId| {
             let open = self.open.iter().filter(|it| it.inquiries.iter().any(|it| it.link == link));
+            let is_tested = routes.is_origin(link) || self.couriers.has_helped(link);
+            let most = if is_tested { OPEN_MAX.0 } else { UNTESTED_MAX };
             !case.accusers.contains(&link)
                 && standing().all(|it| it.link != link)
-                && open.filter(|other| other.signer() != case.signer()).count() < if routes.is_origin(link) || self.couriers.has_helped(link) { OPEN_MAX.0 } else { crate::x("UT",8) as usize }
+                && open.filter(|other| other.signer() != case.signer()).count() < most
         };
         holders.iter().copied().filter(is_free).min_by_key(|&link| {
             (
