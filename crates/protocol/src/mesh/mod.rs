@@ -37,6 +37,8 @@ pub(crate) struct Mesh {
     links: BTreeMap<LinkId, Link>,
     book: Book,
     bars: Bars,
+    /// Those who would be barred, but may be needed for keys and proofs.
+    mutes: Bars,
     returns: Returns,
     dialler: Dialler,
     sweep: Sweep,
@@ -112,6 +114,7 @@ impl Mesh {
             links: BTreeMap::new(),
             book,
             bars: Bars::default(),
+            mutes: Bars::default(),
             returns: Returns::default(),
             dialler: Dialler::new(cx),
             sweep: Sweep::default(),
@@ -142,9 +145,11 @@ impl Mesh {
         self.links.get(&link).is_some_and(is_new) && self.is_remote(cx)
     }
 
-    /// Whether we take no blocks on this link yet.
+    /// Whether we take no blocks on this link for now.
     pub(crate) fn is_muted(&self, cx: &Context, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|link| cx.now < link.muted_until)
+        self.links
+            .get(&link)
+            .is_some_and(|link| cx.now < link.muted_until || self.mutes.holds(cx, &link.peer))
     }
 
     pub(crate) fn set_relayed(&mut self, link: LinkId, relayed: bool) {
@@ -354,6 +359,13 @@ impl Mesh {
     pub(crate) fn cut(&mut self, cx: &mut Context, id: LinkId, fault: Fault) {
         // One that says nothing at all has crashed or is cut off, and may be needed when it is back.
         if fault == Fault::Stalled && self.links.get(&id).is_some_and(|link| !link.is_live(cx)) {
+            return self.close(cx, id, Farewell::Rewiring);
+        }
+        // Rot or a full line looks the same, and a bar could leave one of us with no keys or proofs.
+        if matches!(fault, Fault::Useless | Fault::Stalled)
+            && let Some(link) = self.links.get(&id).filter(|link| self.is_scarce(cx, link))
+        {
+            self.mutes.add(cx, link.peer);
             return self.close(cx, id, Farewell::Rewiring);
         }
         if self.links.contains_key(&id) {

@@ -38,6 +38,12 @@ impl Mesh {
         self.admitted().count() >= cx.role.links_max() * 3 / 4
     }
 
+    /// Whether this link may be the only way to an origin, for us or for the neighbour.
+    pub(super) fn is_scarce(&self, cx: &Context, link: &Link) -> bool {
+        link.role == Some(Role::Origin)
+            || ((link.remote || self.is_remote(cx)) && !self.is_crowded(cx))
+    }
+
     /// Says whether the book had enough to try.
     pub(super) fn sweep(&mut self, cx: &mut Context, expelled: impl Fn(&PeerId) -> bool) -> bool {
         let chosen = self.admitted().filter(|(_, link)| link.chosen).count();

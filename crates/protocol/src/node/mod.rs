@@ -189,13 +189,7 @@ impl Node {
     fn settle_links(&mut self) {
         for (link, fault) in std::mem::take(&mut self.cx.blamed) {
             self.upload.offers.blamed(&self.cx, link, fault);
-            // Rot or a full line looks the same, and a bar would leave us with no keys or proofs.
-            let is_spared = matches!(fault, Fault::Useless | Fault::Stalled)
-                && self.routes.suppliers(&self.cx, None) == [link];
-            match is_spared {
-                true => self.mesh.close(&mut self.cx, link, Farewell::Rewiring),
-                false => self.mesh.cut(&mut self.cx, link, fault),
-            }
+            self.mesh.cut(&mut self.cx, link, fault);
         }
         for link in std::mem::take(&mut self.mesh.departed) {
             self.forget(link);

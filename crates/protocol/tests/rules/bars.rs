@@ -1,7 +1,7 @@
 //! Rule 11: misconduct that leaves no proof costs the link for a while, and never more.
 
 use patchswarm_coding::Coefficients;
-use patchswarm_protocol::wire::{Message, Status};
+use patchswarm_protocol::wire::{Hello, Message, Status};
 use patchswarm_protocol::{Fault, Input, Role};
 use patchswarm_trust::KeyRelease;
 
@@ -84,6 +84,24 @@ fn our_only_way_to_an_origin_loses_its_link_for_useless_blocks_but_is_not_barred
     rig.link_holder(HONEST);
     rig.say(HONEST, Message::Status(Status { distance: Some(3), ..rig.plain_status() }));
     rig.key_round(HONEST);
+    upload_useless_blocks(&mut rig);
+    assert!(rig.link(HONEST));
+    rig.say(HONEST, Message::HaveAll);
+    assert!(rig.offer(HONEST, 1).is_empty(), "it was asked for blocks again at once");
+}
+
+#[test]
+fn nor_is_a_neighbour_whose_only_way_we_may_be() {
+    let mut rig = keyed_player(3);
+    rig.connect(HONEST, false);
+    let hello = Hello { ticket: Some(rig.launch.ticket(HONEST)), seeder: false, remote: true };
+    rig.say(HONEST, Message::Hello(hello));
+    rig.say(HONEST, Message::HaveAll);
+    upload_useless_blocks(&mut rig);
+    assert!(rig.link(HONEST));
+}
+
+fn upload_useless_blocks(rig: &mut Rig) {
     for _ in 0..40 {
         for request in rig.offer(HONEST, 1) {
             let block = rig.sign(HONEST, request.generation, Coefficients([0; 32]), Flaw::None);
@@ -91,5 +109,4 @@ fn our_only_way_to_an_origin_loses_its_link_for_useless_blocks_but_is_not_barred
         }
     }
     assert_eq!(rig.link_to(HONEST), None, "the link was not cut");
-    assert!(rig.link(HONEST));
 }
