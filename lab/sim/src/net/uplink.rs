@@ -94,7 +94,7 @@ impl Net {
                 }
                 let is_owed = lane == Lane::Control && self.uplink.owed_to_evidence >= PACKET_LEN;
                 let evidence = &mut self.uplink.turns[Lane::Evidence as usize];
-                if let Some(id) = evidence.pop_front_if(|_| is_owed) {
+                if is_owed && let Some(id) = evidence.pop_front() {
                     self.take_turn(id, Lane::Evidence, now);
                 } else {
                     self.uplink.turns[lane as usize].pop_front();
