@@ -188,9 +188,9 @@ impl Ledger {
         }
     }
 
-    /// Whether this neighbour has named all the culprits that we have room for, and proved none.
+    /// Whether this neighbour has named many culprits, and proved none.
     pub(crate) fn is_swamped_by(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|it| it.claims.len() == CLAIMS_MAX && it.delivered == 0)
+        self.links.get(&link).is_some_and(|it| it.claims.len() >= 2 * LIST_MAX && it.delivered == 0)
     }
 
     /// The newest of those that we do not shut out yet are asked for first.

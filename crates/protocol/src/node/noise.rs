@@ -52,6 +52,7 @@ impl Noise {
             Message::AskPages { generations, .. } => (Wanted::Pages, generations.len()),
             Message::AskProofs(names) => (Wanted::Proofs, names.len()),
             Message::Suspect(_) | Message::Inquiry { .. } => (Wanted::Proofs, 1),
+            Message::AskConvicted(_) => (Wanted::Lists, 1),
             Message::WrongChunk { .. } => (Wanted::Excerpts, 1),
             // An origin may be on its second chain.
             Message::Seal(_) => (Wanted::Stamps, 2 * cx.manifest.terms().origins.len()),
@@ -64,9 +65,9 @@ impl Noise {
 
 impl Node {
     pub(super) fn count_noise(&mut self, link: LinkId, message: &Message) {
+        let known = self.shut_out_count() as usize;
         let Self { cx, noise, ledger, suspensions, mesh, .. } = self;
         let Some((_, account)) = noise.open.get_mut(&link) else { return };
-        let known = (ledger.tally().count + suspensions.count()) as usize;
         let is_known =
             |peer: &&PeerId| suspensions.shuts_out(ledger, peer) || suspensions.is_named(peer);
         let repeats = |names: &[PeerId]| names.iter().filter(is_known).count();
@@ -104,16 +105,11 @@ impl Node {
                 true => account.repeats(cx, names.len(), known),
                 false => account.names(cx, LIST_MAX),
             },
-            // In a mass conviction, true names reach a source faster than it can ask for proofs.
-            Message::Convicted(names) if !cx.is_source() && ledger.is_swamped_by(link) => {
-                account.names(cx, names.len())
-            }
-            // An origin's loop has no time to look each name up twice.
             Message::Convicted(names) => {
+                // An origin's loop has no time to look each name up twice.
                 let repeated = if cx.role == Role::Origin { 0 } else { repeats(names) };
-                account.repeats(cx, repeated, known) && account.claims(cx, names.len(), known)
+                account.list(cx, (names.len(), repeated), known, ledger.is_swamped_by(link))
             }
-
             // Our neighbour relays these for others, who could otherwise get it cut.
             Message::AskPages { .. } => account.bytes(cx, message.encoded_len()),
             Message::Pages(_)

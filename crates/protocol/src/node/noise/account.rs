@@ -41,14 +41,16 @@ pub(super) enum Wanted {
     Stamps,
     Answers,
     Excerpts,
+    Lists,
 }
 
 #[derive(Default)]
 pub(super) struct Account {
     names: Allowance,
+    unproven: Allowance,
     chatter: Allowance,
     /// By [`Wanted`]: how many we have asked for and not had.
-    owed: [usize; 5],
+    owed: [usize; 6],
     repeated: usize,
     claimed: usize,
     /// Late proofs and suspects that have not been made up for, and the culprits known by then.
@@ -89,6 +91,33 @@ impl Account {
         self.names.spend(cx.now, span, cx.interval)
     }
 
+    /// It says that it has proofs against so many `names`, of whom we knew the `repeated`.
+    pub(super) fn list(
+        &mut self,
+        cx: &Context,
+        (names, repeated): (usize, usize),
+        known: usize,
+        has_shown_none: bool,
+    ) -> bool {
+        // In a mass conviction, true names reach a source faster than it can ask for proofs. A
+        // player gets long lists only by asking, or from a follower that has proofs to show.
+        if !cx.is_source() && !self.settle(Wanted::Lists, 1) && has_shown_none {
+            return self.names(cx, names) && self.unproven(cx, names - repeated);
+        }
+        self.repeats(cx, repeated, known) && self.claims(cx, names, known)
+    }
+
+    /// It named so many new culprits, after many for whom it has shown no proof. Those take so
+    /// long to be made up for that they cannot fill a slow downlink.
+    fn unproven(&mut self, cx: &Context, names: usize) -> bool {
+        let period = cx.interval * MEMORY_INTERVALS;
+        self.unproven.spend(
+            cx.now,
+            period.mul_f64(names as f64 / NAMES_PER_INTERVAL as f64),
+            period,
+        )
+    }
+
     /// It named so many culprits that we knew of, out of the `known`.
     pub(super) fn repeats(&mut self, cx: &Context, names: usize, known: usize) -> bool {
         self.repeated += names;
@@ -96,7 +125,7 @@ impl Account {
     }
 
     /// It says that it has proofs against so many, whether we know of them or not.
-    pub(super) fn claims(&mut self, cx: &Context, names: usize, known: usize) -> bool {
+    fn claims(&mut self, cx: &Context, names: usize, known: usize) -> bool {
         self.claimed += names;
         self.claimed <= known * REPEATS + CLAIMS_AHEAD || self.names(cx, names)
     }
@@ -116,14 +145,15 @@ impl Account {
 
     /// What the peer's next link starts with, if that is anything. Lists are then read afresh.
     pub(super) fn close(self, cx: &Context) -> Option<Self> {
-        let Self { names, chatter, stale, known, .. } = self;
-        let debts = Self { names, chatter, stale, known, closed_at: cx.now, ..Self::default() };
+        let Self { names, unproven, chatter, stale, known, .. } = self;
+        let debts =
+            Self { names, unproven, chatter, stale, known, closed_at: cx.now, ..Self::default() };
         debts.is_worth_keeping(cx).then_some(debts)
     }
 
     pub(super) fn is_worth_keeping(&self, cx: &Context) -> bool {
         let owes = |allowance: &Allowance| !allowance.has(cx.now, 2, cx.interval.min(CHATTER.2));
-        (owes(&self.names) || owes(&self.chatter) || self.stale != [0; 2])
+        ([&self.names, &self.unproven, &self.chatter].into_iter().any(owes) || self.stale != [0; 2])
             && cx.now - self.closed_at < cx.interval * MEMORY_INTERVALS
     }
 }
