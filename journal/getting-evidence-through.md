@@ -75,5 +75,5 @@ Ordinary launches did not pay for it. Simulated scores on seeds 1 to 3, just bef
 - **Passing on a given seed meant little.** Any change reshuffles a launch, and a few of the first 400 sat on the edge. So we also ran those
   400 with other random streams for the peers, and worked on every seed that failed under any. Seed 373 still failed under about one in four, and 183 and 372 under one in twelve.
 
-Not built: a suspect that is a few hundred bytes of chunk fingerprints, for which a holder sends back the true column. It would help where
+[Built later](a-sketch-and-one-chunk.md), in another form: a suspect that is a few hundred bytes of chunk fingerprints, for which a holder sends back the true column. It would help where
 seven colluders' blocks must cross one slow link, but takes two more trips, and relays could no longer check a suspect before passing it on.

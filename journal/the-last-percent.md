@@ -35,7 +35,7 @@ Before building a compact suspect, we shrank each kind of message on the simulat
 | all of those | 26 |
 | handshakes of 300 bytes (a later build, and two runs of each) | 96, from 143 |
 
-**So no one cost is the cause.** A real compact suspect needs two more trips, and relays could not check it, so it would gain well under that third. We did not build it.
+**So no one cost is the cause.** A real compact suspect needs two more trips, and relays could not check it, so it would gain well under that third. We did not build it then, [and were wrong](a-sketch-and-one-chunk.md).
 An origin could also suspend on a signed header alone, in one trip. But if the witness then died there would be no proof, and the suspension would lapse.
 We took a real handshake for 10 KB, mostly iroh's path probes and spare connection ids. It was more, and [has since been cut](opening-a-link.md).
 
@@ -72,9 +72,7 @@ who arrived beside two such attackers had no honest neighbour for 10 to 30 inter
 Now such callers are let in and served, but asked for no block, and what they push unasked is dropped. That bends rule 7: judging such a block is what
 lets the attacker make us pay for a proof. All five launches finish again. An attacker with fresh addresses gets the second column, and those five launches back.
 
-**Open:** with this last version, `launch-100` scores 1.19 and 1.19, and `kestrel-200` 1.38 and 1.38, but **`kestrel-200` breaks 4a on both seeds**. Late in each launch one
-identity took 2.4 or 2.6 intervals, with 2 to 4 s from the failed check to the proof. The version that sent callers on held there. The cause is not known. To see it,
-change `corrupt` to `rejoin` in that scenario's `attack`, and simulate seeds 1 and 2.
+With that version `kestrel-200` broke 4a on both seeds. The cause was [the size of a suspect](a-sketch-and-one-chunk.md), and the rule itself [has since been replaced](returning-keys.md).
 
 ## The checker asked for one impossible thing
 
