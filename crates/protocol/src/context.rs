@@ -65,6 +65,11 @@ impl Context {
         self.serial
     }
 
+    /// Whether no block, seal or key has come after this one.
+    pub(crate) fn is_latest_serial(&self, serial: u64) -> bool {
+        self.serial == serial
+    }
+
     /// The serial for a seal or a key.
     pub(crate) fn next_freshness(&mut self) -> u64 {
         self.last_freshness = self.next_serial();

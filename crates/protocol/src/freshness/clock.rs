@@ -108,6 +108,12 @@ impl Clock {
         leap > 2 * STEP_MIN_MS && self.alarms.take(cx.now, 2, cx.interval)
     }
 
+    /// Whether we go on trading, though a quarter of our neighbours tell another time.
+    pub(crate) fn is_disputed(&self, cx: &Context) -> bool {
+        let differs = |lead: &&i64| (**lead - own_ms(cx)).abs() > skew_ms(cx);
+        !self.refused && 4 * self.leads.values().filter(differs).count() >= self.leads.len().max(1)
+    }
+
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.poll.unlinked(link);
         self.leads.remove(&link);

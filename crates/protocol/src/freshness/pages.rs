@@ -1,6 +1,7 @@
 //! Tag pages: fetched ahead of their key for ourselves, and cached and relayed for followers.
 
 mod cache;
+mod sent;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 
 use self::cache::Cache;
+use self::sent::Sent;
 use super::authority::PAGE_REACH;
 use super::{Authority, Keyring, Routes};
 use crate::allowance::Allowance;
@@ -36,6 +38,7 @@ pub(crate) struct Pages {
     asks: BTreeMap<(LinkId, ChainId, u32), Vec<u32>>,
     asks_at: Time,
     replies: BTreeMap<LinkId, Reply>,
+    sent: Sent,
 }
 
 /// Pages that go to one follower together.
@@ -74,6 +77,7 @@ impl Pages {
             asks: BTreeMap::new(),
             asks_at: cx.now,
             replies: BTreeMap::new(),
+            sent: Sent::default(),
         }
     }
 
@@ -177,7 +181,8 @@ impl Pages {
         let (mut found, mut missing) = (Vec::with_capacity(generations.len()), Vec::new());
         for generation in generations {
             match cached.and_then(|pages| pages.get(&generation)) {
-                Some(page) => found.push(page.signed().clone()),
+                Some(page) if self.sent.is_first(cx, link, page.id()) || !crate::x('p') => found.push(page.signed().clone()),
+                Some(_) => {}
                 None => missing.push(PageId { chain, index, generation }),
             }
         }
@@ -226,7 +231,9 @@ impl Pages {
         let more_to_come = cx.role == Role::Origin && self.asked.len() > LIST_MAX;
         let due_at = if more_to_come { cx.now + batch_gap(cx) } else { cx.now };
         for link in self.asked.remove(&id).map(|asked| asked.waiters).unwrap_or_default() {
-            self.reply(link, page.signed().clone(), due_at);
+            if self.sent.is_first(cx, link, id) || !crate::x('p') {
+                self.reply(link, page.signed().clone(), due_at);
+            }
         }
         self.cache.insert(page);
     }
@@ -262,6 +269,7 @@ impl Pages {
 
     pub(crate) fn tick(&mut self, cx: &Context) {
         self.asked.retain(|_, asked| cx.now - asked.at < cx.interval * 2);
+        self.sent.tick(cx);
     }
 
     fn reply(&mut self, link: LinkId, page: TagPage, due_at: Time) {

@@ -129,7 +129,12 @@ impl Seals {
         }
         // As late as is safe: blocks that arrive after the seal wait a whole interval more.
         let lead = (self.round_trip * 5 / 4 + MARGIN).min(cx.interval);
-        let Some(key_at) = keyring.next_key_at(cx) else { return Some(sent_at + cx.interval / 6) };
+        let Some(key_at) = keyring.next_key_at(cx) else {
+            // With nothing new to seal, a crowd of newcomers would only fill a slow line with stamps.
+            let is_done = |it: &Batch| !it.answers.is_empty() && cx.is_latest_serial(it.sealed);
+            let is_idle = !self.stranded && self.batches.back().is_some_and(is_done) && crate::x('s');
+            return Some(sent_at + if is_idle { cx.interval } else { cx.interval / 6 });
+        };
         let seal_at = Time::ZERO + key_at.since_start().saturating_sub(lead);
         Some(match () {
             () if sent_at + lead / 4 < seal_at => seal_at,

@@ -34,10 +34,6 @@ const WANTED_PAGES_MAX: usize = 256;
 /// first few of an interval are pushed.
 const PUSHES_PER_INTERVAL: u32 = 6;
 
-/// Copies of each proof that an origin sends ahead of the rest, for its neighbours to pass on. They
-/// all ask for the same proofs in the same order, and a slow uplink would never get to the next.
-const FIRST_COPIES: u8 = 2;
-
 /// So many proofs on their way to us, while we relay one, are a backlog.
 const RUSH_MIN: usize = 4;
 
@@ -63,8 +59,6 @@ pub(crate) struct Ledger {
     rushed_at: Option<Time>,
     pushes: Allowance,
     outbox: Outbox,
-    /// At an origin: how many of each proof's first copies have yet to go.
-    scarce: BTreeMap<PeerId, u8>,
     /// Some neighbour was not told of a culprit, so it should soon see our tally.
     held_back: bool,
     /// Something changed that may let us ask or announce.
@@ -108,7 +102,6 @@ impl Ledger {
             rushed_at: None,
             pushes: Allowance::default(),
             outbox: Outbox::default(),
-            scarce: BTreeMap::new(),
             held_back: false,
             stirred: false,
             rest_until: Time::ZERO,
@@ -159,9 +152,6 @@ impl Ledger {
                     self.outbox.push(link, culprit, Need::Upward);
                 }
             }
-        }
-        if cx.role == Role::Origin {
-            self.scarce.insert(culprit, FIRST_COPIES);
         }
         let has_rested = self.rushed_at.is_none_or(|at| cx.now - at > cx.interval * RUSH_REST);
         if is_relayed && !push_to.is_empty() && self.asked.len() >= RUSH_MIN && has_rested {
@@ -258,10 +248,7 @@ impl Ledger {
         let Some(gossip) = self.links.get_mut(&link) else { return };
         if self.culprits.contains(&culprit) && gossip.served < 2 * self.log.len() {
             gossip.served += 1;
-            let left = self.scarce.remove(&culprit);
-            self.scarce.extend(left.filter(|&left| left > 1).map(|left| (culprit, left - 1)));
             let need = match suspensions.is_named(&culprit) {
-                true if left.is_some() => Need::Unnamed,
                 true => Need::Named,
                 // Origins tell each other, so one of them is enough.
                 false

@@ -43,7 +43,7 @@ const REMEMBERED: usize = 16;
 pub(super) enum Need {
     /// It is on its way to an origin, so everyone does.
     Upward,
-    /// A neighbour that still deals with the culprit, or the first to have it from an origin.
+    /// A neighbour that still deals with the culprit.
     Unnamed,
     /// One that has probably had a notice.
     Named,
@@ -64,6 +64,9 @@ struct Queue {
     waiting: BTreeMap<LinkId, VecDeque<PeerId>>,
     /// The links in `waiting`, in the order of their turns.
     turns: VecDeque<LinkId>,
+    /// At an origin: how often each proof has gone. Its neighbours all ask for the same ones in the
+    /// same order, and can pass them on, so the rarest goes first.
+    copies: BTreeMap<PeerId, u32>,
 }
 
 impl Outbox {
@@ -129,7 +132,13 @@ impl Queue {
             && let Some(waiting) = self.waiting.get_mut(&link)
         {
             ration.into_iter().for_each(|kind| cx.uplink.spend(kind, PROOF_BYTES));
-            cx.outputs.extend(waiting.pop_front().map(|culprit| Output::SendProof(link, culprit)));
+            let rarest = (0..waiting.len()).min_by_key(|&at| self.copies.get(&waiting[at]));
+            if let Some(culprit) = rarest.and_then(|at| waiting.remove(at)) {
+                if cx.role == Role::Origin {
+                    *self.copies.entry(culprit).or_default() += 1;
+                }
+                cx.outputs.push_back(Output::SendProof(link, culprit));
+            }
             if waiting.is_empty() {
                 self.waiting.remove(&link);
             } else {

@@ -38,6 +38,8 @@ struct Entry {
     /// Dials since it last let us in.
     tries: u32,
     tried_at: Option<Time>,
+    /// The last dial got through.
+    answered: bool,
     /// It answered the last dial, and would not have us.
     unwilling: bool,
     /// A dial has got through to it, or the launcher says that one would.
@@ -47,7 +49,7 @@ struct Entry {
 impl Entry {
     fn dial(&mut self, cx: &Context) -> Contact {
         self.tries += 1;
-        self.unwilling = false;
+        (self.answered, self.unwilling) = (false, false);
         self.tried_at = Some(cx.now);
         self.contact
     }
@@ -92,6 +94,7 @@ impl Book {
             introducer,
             tries: 0,
             tried_at: None,
+            answered: false,
             unwilling: false,
             reachable: introducer == cx.id,
         });
@@ -129,6 +132,7 @@ impl Book {
                 introducer: cx.id,
                 tries: 0,
                 tried_at: Some(cx.now),
+                answered: dialled,
                 unwilling: false,
                 reachable,
             };
@@ -153,21 +157,31 @@ impl Book {
     pub(super) fn next_in_round(
         &mut self,
         cx: &Context,
-        reachable: bool,
+        (reachable, haste): (bool, u32),
         wanted: impl Fn(&Contact, bool) -> bool,
     ) -> Option<Contact> {
         let is_ready = |entry: &&mut Entry| {
             let rest = match **entry {
                 Entry { unwilling: true, .. } => cx.interval * 2,
                 Entry { reachable: true, tries: 0, .. } => cx.interval / 4,
-                Entry { reachable: true, .. } => cx.interval / 2,
+                Entry { reachable: true, .. } => cx.interval / 2 / haste,
                 Entry { tries, .. } => cx.interval / 2 * (1 << tries.min(3)),
             };
             entry.tried_at.is_none_or(|at| cx.now - at >= rest)
                 && wanted(&entry.contact, entry.tries > 0 && !entry.unwilling)
         };
         let ready = self.entries.iter_mut().filter(is_ready);
-        Some(ready.min_by_key(|entry| (entry.reachable != reachable, entry.tried_at))?.dial(cx))
+        let turn = |entry: &&mut Entry| (entry.reachable != reachable, !(entry.answered && !entry.unwilling && crate::x('a')), entry.tried_at);
+        Some(ready.min_by_key(turn)?.dial(cx))
+    }
+
+    /// Draws one that should take calls and did not answer the last, if it has rested.
+    pub(super) fn next_missing(&mut self, cx: &Context, wanted: impl Fn(&PeerId) -> bool) -> Option<Contact> {
+        let missing = self.entries.iter_mut().filter(|entry| {
+            let has_rested = entry.tried_at.is_some_and(|at| cx.now - at >= cx.interval / 2);
+            entry.reachable && entry.tries > 0 && !entry.answered && has_rested && wanted(&entry.contact.peer)
+        });
+        Some(missing.min_by_key(|entry| entry.tried_at)?.dial(cx))
     }
 
     pub(super) fn remove(&mut self, peer: &PeerId) {

@@ -28,6 +28,8 @@ pub(crate) struct Needs {
     pub(crate) route: bool,
     /// None of them even claims a route, or their claims have long been empty.
     pub(crate) stranded: bool,
+    /// It has no route, and only an origin can say whether its clock is wrong or its neighbours'.
+    pub(crate) time: bool,
 }
 
 impl Role {

@@ -167,6 +167,7 @@ impl Node {
             blocks,
             takers: self.upload.offers.takers_wanted(),
             starved: blocks && cx.now - self.download.fed_at > cx.interval * 2,
+            time: (unstamped || self.seals.is_failing()) && self.clock.is_disputed(cx),
             relays: self.download.needs_relays(cx),
             stranded: self.seals.is_stranded() || cx.now - self.timers.stamped > cx.interval * 3,
             route: cx.role != Role::Origin
