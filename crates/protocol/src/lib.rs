@@ -26,4 +26,3 @@ pub use node::Node;
 pub use settings::{Role, Settings, Stored};
 pub use time::{Now, Time};
 pub use transfer::lag;
-pub(crate) fn x(c: char) -> bool { static X: std::sync::OnceLock<String> = std::sync::OnceLock::new(); X.get_or_init(|| std::env::var("X").unwrap_or_default()).contains(c) }

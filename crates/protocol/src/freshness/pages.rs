@@ -181,7 +181,9 @@ impl Pages {
         let (mut found, mut missing) = (Vec::with_capacity(generations.len()), Vec::new());
         for generation in generations {
             match cached.and_then(|pages| pages.get(&generation)) {
-                Some(page) if self.sent.is_first(cx, link, page.id()) || !crate::x('p') => found.push(page.signed().clone()),
+                Some(page) if self.sent.is_first(cx, link, page.id()) => {
+                    found.push(page.signed().clone())
+                }
                 Some(_) => {}
                 None => missing.push(PageId { chain, index, generation }),
             }
@@ -231,7 +233,7 @@ impl Pages {
         let more_to_come = cx.role == Role::Origin && self.asked.len() > LIST_MAX;
         let due_at = if more_to_come { cx.now + batch_gap(cx) } else { cx.now };
         for link in self.asked.remove(&id).map(|asked| asked.waiters).unwrap_or_default() {
-            if self.sent.is_first(cx, link, id) || !crate::x('p') {
+            if self.sent.is_first(cx, link, id) {
                 self.reply(link, page.signed().clone(), due_at);
             }
         }

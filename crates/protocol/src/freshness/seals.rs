@@ -132,7 +132,7 @@ impl Seals {
         let Some(key_at) = keyring.next_key_at(cx) else {
             // With nothing new to seal, a crowd of newcomers would only fill a slow line with stamps.
             let is_done = |it: &Batch| !it.answers.is_empty() && cx.is_latest_serial(it.sealed);
-            let is_idle = !self.stranded && self.batches.back().is_some_and(is_done) && crate::x('s');
+            let is_idle = !self.stranded && self.batches.back().is_some_and(is_done);
             return Some(sent_at + if is_idle { cx.interval } else { cx.interval / 6 });
         };
         let seal_at = Time::ZERO + key_at.since_start().saturating_sub(lead);

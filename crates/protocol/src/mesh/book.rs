@@ -157,29 +157,36 @@ impl Book {
     pub(super) fn next_in_round(
         &mut self,
         cx: &Context,
-        (reachable, haste): (bool, u32),
+        reachable: bool,
         wanted: impl Fn(&Contact, bool) -> bool,
     ) -> Option<Contact> {
         let is_ready = |entry: &&mut Entry| {
             let rest = match **entry {
                 Entry { unwilling: true, .. } => cx.interval * 2,
                 Entry { reachable: true, tries: 0, .. } => cx.interval / 4,
-                Entry { reachable: true, .. } => cx.interval / 2 / haste,
+                Entry { reachable: true, .. } => cx.interval / 2,
                 Entry { tries, .. } => cx.interval / 2 * (1 << tries.min(3)),
             };
             entry.tried_at.is_none_or(|at| cx.now - at >= rest)
                 && wanted(&entry.contact, entry.tries > 0 && !entry.unwilling)
         };
         let ready = self.entries.iter_mut().filter(is_ready);
-        let turn = |entry: &&mut Entry| (entry.reachable != reachable, !(entry.answered && !entry.unwilling && crate::x('a')), entry.tried_at);
-        Some(ready.min_by_key(turn)?.dial(cx))
+        Some(ready.min_by_key(|entry| (entry.reachable != reachable, entry.tried_at))?.dial(cx))
     }
 
     /// Draws one that should take calls and did not answer the last, if it has rested.
-    pub(super) fn next_missing(&mut self, cx: &Context, wanted: impl Fn(&PeerId) -> bool) -> Option<Contact> {
+    pub(super) fn next_missing(
+        &mut self,
+        cx: &Context,
+        wanted: impl Fn(&PeerId) -> bool,
+    ) -> Option<Contact> {
         let missing = self.entries.iter_mut().filter(|entry| {
             let has_rested = entry.tried_at.is_some_and(|at| cx.now - at >= cx.interval / 2);
-            entry.reachable && entry.tries > 0 && !entry.answered && has_rested && wanted(&entry.contact.peer)
+            entry.reachable
+                && entry.tries > 0
+                && !entry.answered
+                && has_rested
+                && wanted(&entry.contact.peer)
         });
         Some(missing.min_by_key(|entry| entry.tried_at)?.dial(cx))
     }

@@ -231,11 +231,11 @@ impl Mesh {
                 .all(|_| self.dial_contact(cx, needs.route && needs.stranded && !remote, fits));
         }
         short |= match remote {
-            true => !self.sweep(cx, needs, &expelled),
+            true => !self.sweep(cx, &expelled),
             false => !self.search(cx, needs, short, &expelled),
         };
         let is_small = cx.role != Role::Origin && !self.dialler.origins.iter().any(|it| it.full);
-        if short && players > 0 && is_small && !remote && crate::x('b') {
+        if short && players > 0 && is_small && !remote {
             self.call_the_missing(cx, &expelled);
         }
         if short || needs.starved || remote {
@@ -304,7 +304,8 @@ impl Mesh {
         };
         let mut have =
             live.iter().filter(|&&live| live).count() + self.dialler.hopeful(cx, Role::Origin);
-        let crowd = if needs.time && crate::x('c') { 1 } else { self.crowd(cx) };
+        // Few peers' clocks are in dispute, and they have only an interval to find out.
+        let crowd = if needs.time { 1 } else { self.crowd(cx) };
         // Dials to the dead are made again and again, and must not keep us from a living origin.
         let first_choices_failed = urgent && cx.now - self.dialler.started_at > cx.interval / 4;
 

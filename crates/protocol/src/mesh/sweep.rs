@@ -46,11 +46,16 @@ impl Mesh {
 
     /// The other end of the same search. Those who are far cannot call a peer behind a NAT, and may
     /// not know of one that is not, so a lonely peer beside an origin keeps calling them.
-    pub(super) fn call_the_missing(&mut self, cx: &mut Context, expelled: impl Fn(&PeerId) -> bool) {
+    pub(super) fn call_the_missing(
+        &mut self,
+        cx: &mut Context,
+        expelled: impl Fn(&PeerId) -> bool,
+    ) {
         let period = cx.interval / DIALS.1;
         while self.sweep.pace.has(cx.now, DIALS.0, period) {
             let is_linked = |peer: &PeerId| self.links.values().any(|link| link.peer == *peer);
-            let wanted = |peer: &PeerId| !expelled(peer) && !self.bars.holds(cx, peer) && !is_linked(peer);
+            let wanted =
+                |peer: &PeerId| !expelled(peer) && !self.bars.holds(cx, peer) && !is_linked(peer);
             let Some(contact) = self.book.next_missing(cx, wanted) else { return };
             self.sweep.pace.take(cx.now, DIALS.0, period);
             cx.outputs.push_back(Output::Dial(contact.peer, contact.address));
@@ -58,16 +63,14 @@ impl Mesh {
     }
 
     /// Says whether the book had enough to try.
-    pub(super) fn sweep(&mut self, cx: &mut Context, needs: super::Needs, expelled: impl Fn(&PeerId) -> bool) -> bool {
-        let haste = if (needs.time && crate::x('d')) || (needs.stranded && crate::x('e')) { 2 } else { 1 };
-        let period = cx.interval / DIALS.1 / haste;
+    pub(super) fn sweep(&mut self, cx: &mut Context, expelled: impl Fn(&PeerId) -> bool) -> bool {
         let chosen = self.admitted().filter(|(_, link)| link.chosen).count();
         let is_sated = self.is_crowded(cx) && chosen >= CHOSEN_ENOUGH;
         // A silent neighbour may have restarted. Or it is swamped with callers like us.
         let stands = |cx: &Context, link: &Link| {
             link.is_live(cx) || cx.now - link.opened_at < cx.interval * 2
         };
-        while self.sweep.pace.has(cx.now, DIALS.0, period) {
+        while self.sweep.pace.has(cx.now, DIALS.0, cx.interval / DIALS.1) {
             let wanted = |Contact { peer, .. }: &Contact, unanswered: bool| {
                 (unanswered || !is_sated || self.dialler.was_parent(peer))
                     && !expelled(peer)
@@ -76,10 +79,10 @@ impl Mesh {
             };
             // Two turns in three go to those that are known to take calls.
             let reachable_first = self.sweep.dials % 3 != 2;
-            let Some(contact) = self.book.next_in_round(cx, (reachable_first, haste), wanted) else {
+            let Some(contact) = self.book.next_in_round(cx, reachable_first, wanted) else {
                 return false;
             };
-            self.sweep.pace.take(cx.now, DIALS.0, period);
+            self.sweep.pace.take(cx.now, DIALS.0, cx.interval / DIALS.1);
             self.sweep.dials = self.sweep.dials.wrapping_add(1);
             cx.outputs.push_back(Output::Dial(contact.peer, contact.address));
         }

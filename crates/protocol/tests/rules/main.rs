@@ -12,6 +12,7 @@ mod every_block_is_judged;
 mod evidence_travels;
 mod false_suspects;
 mod finishing;
+mod first_route;
 mod freshness;
 mod hash_gate;
 mod inquiries;

@@ -38,6 +38,8 @@ pub(crate) struct Rig {
     /// What the node has sent and the script has not taken.
     pub(crate) sent: Vec<(Name, Message)>,
     pub(crate) events: Vec<Event>,
+    /// How often it has dialled each peer.
+    pub(crate) dials: BTreeMap<PeerId, u32>,
     pub(crate) proofs: BTreeMap<PeerId, Proof>,
     /// Jobs finish at once, unless they are held.
     pub(crate) holds_jobs: bool,
@@ -94,6 +96,7 @@ impl Rig {
             now: START,
             sent: Vec::new(),
             events: Vec::new(),
+            dials: BTreeMap::new(),
             proofs: BTreeMap::new(),
             holds_jobs: false,
             jobs: Vec::new(),
@@ -200,10 +203,9 @@ impl Rig {
                     self.referee.sees_event(&self.launch, &event);
                     self.events.push(event);
                 }
-                Output::Dial(..)
-                | Output::DialOrigin(_)
-                | Output::Shun(_)
-                | Output::KeepTicket(_) => {}
+                Output::Dial(peer, _) => *self.dials.entry(peer).or_default() += 1,
+                Output::DialOrigin(index) => *self.dials.entry(id(index.into())).or_default() += 1,
+                Output::Shun(_) | Output::KeepTicket(_) => {}
             }
         }
     }

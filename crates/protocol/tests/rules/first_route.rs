@@ -1,0 +1,59 @@
+//! A peer's first stamp comes soon, and nothing that is said twice stands in its way.
+
+use patchswarm_protocol::Role;
+use patchswarm_protocol::wire::{Message, Status};
+
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
+use crate::{HONEST, TAKER, keyed_player};
+
+/// It may be behind a NAT, and the only way to the origin for the peer that it calls.
+#[test]
+fn a_lonely_peer_beside_an_origin_keeps_calling_a_contact_that_is_not_up_yet() {
+    let mut rig = keyed_player(1);
+    rig.link(HONEST);
+    rig.restart();
+    rig.link(ORIGIN);
+    (0..4).for_each(|_| rig.key_round(ORIGIN));
+    assert!(rig.dials[&id(HONEST)] >= 7, "{:?}", rig.dials);
+}
+
+#[test]
+fn a_peer_whose_clock_is_disputed_does_not_leave_the_origins_to_its_many_neighbours() {
+    let dials = |ahead_ms: u64| {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+        for name in 10..34 {
+            rig.link(name);
+            let wall_ms = rig.now.wall_ms + ahead_ms;
+            rig.say(name, Message::Status(Status { wall_ms, ..rig.plain_status() }));
+        }
+        rig.wait(INTERVAL * 8);
+        rig.dials[&id(ORIGIN)]
+    };
+    assert!(dials(0) <= 6 && dials(10_000) >= 12, "{} and {}", dials(0), dials(10_000));
+}
+
+#[test]
+fn a_newcomer_that_has_its_stamp_seals_again_only_when_a_block_has_come() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.link_holder(HONEST);
+    rig.wait(INTERVAL / 6);
+    rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+    rig.wait(INTERVAL / 2);
+    assert!(rig.stamp_seals(ORIGIN).is_empty());
+    assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
+    assert_eq!(rig.stamp_seals(ORIGIN).len(), 1);
+}
+
+#[test]
+fn a_page_that_is_asked_for_again_is_not_sent_again_while_it_may_be_in_our_queue() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link(TAKER);
+    let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 10);
+    for expected in [1, 0, 1] {
+        rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0] });
+        rig.wait(INTERVAL * 5 / 4);
+        let pages = rig.take(TAKER, |it| matches!(it, Message::Pages(_)).then_some(()));
+        assert_eq!(pages.len(), expected);
+    }
+}
