@@ -80,6 +80,12 @@ impl Clock {
                 || (self.refused && current().count() == 1))
     }
 
+    /// Whether the origins that we hear tell different times.
+    pub(super) fn origins_disagree(&self, cx: &Context) -> bool {
+        let current = self.readings.values().filter(|r| cx.now - r.at < cx.interval * 2);
+        current.clone().any(|a| current.clone().any(|b| a.doubted != b.doubted || !a.fits(cx, b)))
+    }
+
     /// Whether to ask again before the next key. A doubt mostly passes in a moment, and so does the
     /// queue that held a stamp up, but until we have asked again the wide reading acquits us.
     pub(crate) fn wants_new_reading(&mut self, cx: &Context) -> bool {

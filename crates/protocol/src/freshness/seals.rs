@@ -235,7 +235,8 @@ impl Seals {
             // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
             let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
             let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
-            if is_first || has_room {
+            // Unless the first may have been a wrong origin's, which would refuse our followers.
+            if is_first || has_room || clock.origins_disagree(cx) {
                 batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
             }
         }

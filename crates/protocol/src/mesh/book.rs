@@ -163,7 +163,9 @@ impl Book {
         let is_ready = |entry: &&mut Entry| {
             let rest = match **entry {
                 Entry { unwilling: true, .. } => cx.interval * 2,
-                Entry { reachable: true, tries: 0, .. } => cx.interval / 4,
+                Entry { answered: true, .. } | Entry { reachable: true, tries: 0, .. } => {
+                    cx.interval / 4
+                }
                 Entry { reachable: true, .. } => cx.interval / 2,
                 Entry { tries, .. } => cx.interval / 2 * (1 << tries.min(3)),
             };
@@ -171,7 +173,11 @@ impl Book {
                 && wanted(&entry.contact, entry.tries > 0 && !entry.unwilling)
         };
         let ready = self.entries.iter_mut().filter(is_ready);
-        Some(ready.min_by_key(|entry| (entry.reachable != reachable, entry.tried_at))?.dial(cx))
+        // One that had no room before we knew that we were remote is the likeliest way in.
+        let turn = |it: &&mut Entry| {
+            (it.reachable != reachable, !it.answered || it.unwilling, it.tried_at)
+        };
+        Some(ready.min_by_key(turn)?.dial(cx))
     }
 
     /// Draws one that should take calls and did not answer the last, if it has rested.

@@ -2,7 +2,7 @@
 
 use patchswarm_protocol::wire::{Message, StampReply, Status};
 use patchswarm_protocol::{Event, Role};
-use patchswarm_trust::{Chain, NoncePath, Stamp};
+use patchswarm_trust::{Chain, Digest, NoncePath, Stamp};
 
 use crate::keyed_player;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig, identity, rng};
@@ -212,4 +212,20 @@ fn a_stamp_that_waited_out_a_pause_refuses_nobody() {
     rig.pause(INTERVAL * 5);
     rig.tell_time(ORIGIN, [FAR_MS; 2]);
     assert!(!was_ever_refused(&rig));
+}
+
+#[test]
+fn a_busy_relay_passes_on_both_stamps_only_while_the_origins_disagree() {
+    let stamps_passed_on = |first_ms: i64| {
+        let mut rig = player_with_two_origins();
+        (10..30).for_each(|name| assert!(rig.link(name)));
+        let mut passed_on = 0;
+        for round in 0..10 {
+            (10..30).for_each(|name| rig.say(name, Message::Seal(Digest([round; 32]))));
+            rig.tell_time_for(2, &[(SECOND_ORIGIN, [first_ms; 2]), (ORIGIN, [0; 2])]);
+            passed_on = rig.take(10, |it| matches!(it, Message::Stamp(_)).then_some(())).len();
+        }
+        passed_on
+    };
+    assert_eq!((stamps_passed_on(0), stamps_passed_on(-FAR_MS)), (1, 2));
 }

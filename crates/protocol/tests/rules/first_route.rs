@@ -1,7 +1,7 @@
 //! A peer's first stamp comes soon, and nothing that is said twice stands in its way.
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Message, Status};
+use patchswarm_protocol::wire::{Farewell, Message, Status};
 
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, keyed_player};
@@ -56,4 +56,20 @@ fn a_page_that_is_asked_for_again_is_not_sent_again_while_it_may_be_in_our_queue
         let pages = rig.take(TAKER, |it| matches!(it, Message::Pages(_)).then_some(()));
         assert_eq!(pages.len(), expected);
     }
+}
+
+#[test]
+fn one_that_was_full_before_we_knew_that_we_were_remote_is_called_again_before_the_silent() {
+    let mut rig = keyed_player(1);
+    for name in (10..40).chain([HONEST]) {
+        rig.link(name);
+        rig.hang_up(name);
+    }
+    rig.restart();
+    rig.connect(HONEST, true);
+    rig.greet(HONEST);
+    rig.say(HONEST, Message::Goodbye(Farewell::Full));
+    rig.dials.clear();
+    rig.wait(INTERVAL / 2);
+    assert!(rig.dials.contains_key(&id(HONEST)));
 }
