@@ -55,6 +55,31 @@ fn players_who_share_an_address_with_returning_attackers_finish() {
     });
 }
 
+/// The teasers answer sooner than the only honest holder, and never with a last block.
+const QUICK_TEASERS: &str = r#"
+    name = "quick-teasers"
+    seed = 1
+    patch_mib = 2
+    key_interval_s = 0.5
+    max_skew_s = 0.5
+    deadline_s = 60
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 4, down_mbit = 20, site = "far" },
+        { name = "teaser", role = "player", count = 6, up_mbit = 20, down_mbit = 20, attack = "tease" },
+        { name = "home", role = "player", count = 3, up_mbit = 2, down_mbit = 10, arrive_s = [1, 30], linger_s = 0 },
+    ]
+    link = [{ sites = ["main", "far"], rtt_ms = 50 }]
+"#;
+
+#[test]
+fn teasers_cannot_pass_the_last_blocks_round_for_ever() {
+    (1..=6).into_par_iter().for_each(|seed| {
+        let scenario = Scenario { seed, ..QUICK_TEASERS.parse().unwrap() };
+        let report = simulate(&scenario, Options::default()).unwrap();
+        assert!(report.held(), "seed {seed}: {report}");
+    });
+}
+
 fn load(file: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     Scenario::load(&folder.join(file)).unwrap()

@@ -24,6 +24,9 @@ use relays::DirectSupply;
 /// is asked for less. Otherwise a few slow senders could hold the whole downlink.
 const TRICKLE: Duration = Duration::from_secs(1);
 
+/// A partial holder that has nothing new this often in a row is asked less.
+const MISSES_BY_CHANCE: u32 = 4;
+
 /// A good block wears off one demerit, and the link is cut at [`DEMERITS_MAX`].
 const USELESS: u32 = 12;
 const DEMERITS_MAX: u32 = 48;
@@ -220,7 +223,7 @@ impl Download {
                 // whole one has no excuse.
                 supplier.misses += 1;
                 supplier.demerits += if promise.recoded { 0 } else { USELESS };
-                let misses = if promise.recoded { supplier.misses / 4 } else { u32::MAX };
+                let misses = if promise.recoded { supplier.misses / MISSES_BY_CHANCE } else { u32::MAX };
                 supplier.rest_until = cx.now + cx.interval / 8 * misses.min(4);
             }
             self.release(&promise, inventory);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Download, TRICKLE};
+use super::{Download, MISSES_BY_CHANCE, TRICKLE};
 use crate::LinkId;
 use crate::context::Context;
 use crate::transfer::partial::Partial;
@@ -81,7 +81,11 @@ impl Download {
             // Attackers who keep coming back under new keys are always quick and have no record.
             let is_neglected =
                 cx.now - s.offers[0].1.max(s.moved_at) > cx.interval * NEGLECT_INTERVALS;
-            (!(is_neglected && self.is_cheated(cx)), s.stalls > 0, slowness, s.offers[0].1)
+            // Or quick neighbours that never have anything new could pass the last blocks to each
+            // other for ever.
+            let doubt =
+                s.stalls.min(1) + if ending { s.misses } else { s.misses / MISSES_BY_CHANCE };
+            (!(is_neglected && self.is_cheated(cx)), doubt, slowness, s.offers[0].1)
         };
         usable.min_by_key(|(_, supplier)| order(supplier)).map(|(&link, _)| link)
     }
