@@ -57,6 +57,7 @@ pub(crate) struct Pacer {
 struct Outgoing {
     outbox: Outbox,
     feedback: Feedback,
+    opened_at: Instant,
     /// Whether the link is in each lane's `turns`.
     has_turn: [bool; 3],
     /// Gives the outbox back to the link's task, which closes the link.
@@ -93,7 +94,13 @@ impl Pacer {
         let (hand_back, handed_back) = oneshot::channel();
         self.links.insert(
             link,
-            Outgoing { outbox, feedback: Feedback::default(), has_turn: [false; 3], hand_back },
+            Outgoing {
+                outbox,
+                feedback: Feedback::default(),
+                opened_at: Instant::now(),
+                has_turn: [false; 3],
+                hand_back,
+            },
         );
         // The neighbour should see a base delay before any bulk data queues.
         self.probe_link(link, false);
@@ -180,13 +187,14 @@ impl Pacer {
         now: Instant,
     ) -> Option<Duration> {
         let links = self.links.len();
-        let Outgoing { outbox, feedback, .. } = self.links.get_mut(&link)?;
+        let Outgoing { outbox, feedback, opened_at, .. } = self.links.get_mut(&link)?;
         let excess = feedback.incoming.observe(header.sent, self.uplink.wire_time(now), now);
         let answers = header.wants_echo && feedback.on_asked(now);
         if let Some(sample) = header.echo.and_then(|echo| self.uplink.sample(link, echo, now)) {
             let (stats, seconds) = (outbox.connection().stats(), self.uplink.seconds(now));
             let lossy = feedback.is_lossy(seconds, stats.udp_tx.datagrams, stats.lost_packets);
-            let sample = Sample { asked: feedback.on_echo(), lossy, ..sample };
+            let link_age = (now - *opened_at).as_secs_f64();
+            let sample = Sample { asked: feedback.on_echo(), lossy, link_age, ..sample };
             if self.uplink.on_sample(sample, links, now) {
                 self.probe(WITNESSES, true);
             }

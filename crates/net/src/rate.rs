@@ -133,6 +133,14 @@ impl Estimator {
             // A short buffer overflows before its delay shows.
             sample.queue = sample.queue.max(2.5 * self.target());
         }
+        // A link that opened behind a full queue takes that for the path's own delay, and reports
+        // none. As the lowest witness it would keep the queue overflowing. Our first links open on
+        // an idle uplink.
+        let is_new = sample.link_age < DRAIN_PERIOD.min(now - DRAIN_PERIOD);
+        if is_new && sample.queue < self.calm() && self.loss.overflow() > 0.0
+        {
+            return;
+        }
         if sample.queue < self.foreign {
             self.foreign = sample.queue;
             self.readings.clear();
@@ -141,8 +149,9 @@ impl Estimator {
             return;
         }
         self.witnesses.hear(now, sample);
-        let calm = self.foreign + 1.5 * self.target();
-        let Some(verdict) = self.witnesses.verdict(now, self.round(), calm, links) else { return };
+        let Some(verdict) = self.witnesses.verdict(now, self.round(), self.calm(), links) else {
+            return;
+        };
         if let Some(totals) = self.ledger.at(verdict.sent) {
             self.on_reading(Reading { queue: verdict.queue, lossy: verdict.lossy, totals });
         }
@@ -254,7 +263,7 @@ impl Estimator {
         let is_covered = self.readings.front().is_some_and(|first| first.totals.time <= start);
         let is_ours =
             self.readings.iter().any(|reading| reading.lossy) || self.loss.overflow() > 0.0;
-        if is_covered && !is_ours && lowest > self.foreign + 1.5 * self.target() {
+        if is_covered && !is_ours && lowest > self.calm() {
             self.foreign = lowest;
         }
     }
@@ -274,6 +283,11 @@ impl Estimator {
 
     fn target(&self) -> f64 {
         QUEUE_TARGET + self.packet_time()
+    }
+
+    /// A queue under this is no reason to slow down.
+    fn calm(&self) -> f64 {
+        self.foreign + 1.5 * self.target()
     }
 
     /// Less than this is jitter, or a full packet's own time on the link.

@@ -147,6 +147,7 @@ impl Uplink {
             queue: f64::from(echo.excess) / 1e6,
             asked: false,
             lossy: false,
+            link_age: 0.0,
         })
     }
 

@@ -19,6 +19,9 @@ struct Model {
     standing: f64,
     /// What a link reports, given the true queue.
     report: fn(u64, f64) -> f64,
+    /// A new link opens four times a second. The latest, and the shortest queue that it has met.
+    has_newcomers: bool,
+    newcomer_base: (u64, f64),
     paused_until: f64,
     echoes: VecDeque<Sample>,
     steps: u64,
@@ -43,6 +46,8 @@ impl Model {
             queue: 0.0,
             standing: 0.0,
             report: |_, queue| queue,
+            has_newcomers: false,
+            newcomer_base: (0, 0.0),
             paused_until: 0.0,
             echoes: VecDeque::new(),
             steps: 0,
@@ -74,7 +79,16 @@ impl Model {
             let link = self.steps / 7 % LINKS as u64;
             let queue = (self.report)(link, self.queue);
             let lossy = self.estimator.loss.overflow() > 0.0;
-            self.echoes.push_back(Sample { link, sent: self.now, queue, asked: true, lossy });
+            let echo =
+                Sample { link, sent: self.now, queue, asked: true, lossy, link_age: self.now };
+            self.echoes.push_back(echo);
+            if self.has_newcomers {
+                let (link, link_age) = (100 + (self.now * 4.0) as u64, self.now % 0.25);
+                let base = &mut self.newcomer_base;
+                *base = if link == base.0 { (link, base.1.min(queue)) } else { (link, queue) };
+                let queue = queue - base.1;
+                self.echoes.push_back(Sample { link, queue, lossy: false, link_age, ..echo });
+            }
         }
         let due = self.now - self.round_trip - self.queue;
         while let Some(&echo) = self.echoes.front().filter(|echo| echo.sent <= due) {
@@ -127,12 +141,22 @@ fn two_liars_cannot_slow_us() {
 }
 
 #[test]
+fn links_that_open_behind_a_full_queue_do_not_keep_it_overflowing() {
+    let mut model = Model { has_newcomers: true, ..Model::new(0.5, 0.04) };
+    model.run(3.0);
+    let outcome = model.run(20.0);
+    assert!((0.9..1.1).contains(&outcome.load), "{outcome:?}");
+}
+
+#[test]
 fn reports_that_we_did_not_ask_for_make_no_quorum() {
     let mut witnesses = Witnesses::default();
     for step in 0..100 {
         let now = f64::from(step) * 0.1;
         let link = step as u64 % 5;
-        witnesses.hear(now, Sample { link, sent: now, queue: 1.0, asked: false, lossy: false });
+        let sample =
+            Sample { link, sent: now, queue: 1.0, asked: false, lossy: false, link_age: now };
+        witnesses.hear(now, sample);
         assert!(witnesses.verdict(now, ROUND, QUEUE_TARGET, LINKS).is_none());
     }
 }

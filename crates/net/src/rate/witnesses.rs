@@ -29,6 +29,8 @@ pub(crate) struct Sample {
     pub(crate) asked: bool,
     /// Whether the link loses more packets than noise explains.
     pub(crate) lossy: bool,
+    /// Seconds since the link opened.
+    pub(crate) link_age: f64,
 }
 
 #[derive(Debug, Default)]

@@ -223,7 +223,8 @@ impl Download {
                 // whole one has no excuse.
                 supplier.misses += 1;
                 supplier.demerits += if promise.recoded { 0 } else { USELESS };
-                let misses = if promise.recoded { supplier.misses / MISSES_BY_CHANCE } else { u32::MAX };
+                let misses =
+                    if promise.recoded { supplier.misses / MISSES_BY_CHANCE } else { u32::MAX };
                 supplier.rest_until = cx.now + cx.interval / 8 * misses.min(4);
             }
             self.release(&promise, inventory);
