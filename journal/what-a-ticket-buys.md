@@ -25,8 +25,14 @@ The second seemed to cost honest peers a little (`launch-100` 1.158 against 1.15
 in vain. `launch-100` then scores 1.147 to 1.170, against 1.143 to 1.153 before, and 1.17 with the five squatters. One that hangs
 up still gets a leech's share.
 
-The mirror image is harmless. `tease` draws requests and answers each with a late `Shortfall`; the rests that this earns were
+The mirror image looked harmless. `tease` draws requests and answers each with a late `Shortfall`; the rests that this earns were
 enough against 24 of them around 12 players (1.16 and 1.19, against 1.16).
+
+**That was wrong.** Of 1,500 launches of `sim --random 1500 --seed 100000 --attacks nag,squat,tease,pad`, one never finished. The last blocks are asked of
+the quickest neighbour, and two quick teasers passed them to each other for 145 s, each while the other rested. They need only be
+nearer than the honest holders: with six of them and an origin 50 ms away, three launches of six had a player who never finished. Now whoever has
+had nothing new goes behind whoever has not, and those players wait 6.4 s at most. Of 1,200 usual random launches, seven failed before and six after.
+One other of the 1,500 failed, on a clock (5e, seed 100891 at the time), with two origins of three away. We did not trace it.
 
 ## The downlink's queue
 

@@ -22,7 +22,7 @@ On `d0abf4b`, launches broke 4a (57), 4c (53), 5e (31), 5a (11), 3b (5), 5f (3) 
 
 In the last, on seeds that nobody had run, 290,704 bad blocks were received and none passed on, nobody honest was expelled, and 143,132 of 143,144 saved. Launches broke 4a (45), 4c (36),
 5e (13), 3b (3), 4b (2), 5a, 5f and 5g (one each). **So 0.9% fail, part of that fall is the checker's, and the aim of no failures has not been met.**
-The attacks `nag`, `squat`, `tease` and `pad` came later than the generator, and are not drawn.
+The attacks `nag`, `squat`, `tease` and `pad` came later than the generator, and are drawn only with `--attacks`.
 
 ## Mended in the protocol
 
