@@ -137,8 +137,7 @@ impl Estimator {
         // none. As the lowest witness it would keep the queue overflowing. Our first links open on
         // an idle uplink.
         let is_new = sample.link_age < DRAIN_PERIOD.min(now - DRAIN_PERIOD);
-        if is_new && sample.queue < self.calm() && self.loss.overflow() > 0.0
-        {
+        if is_new && sample.queue < self.calm() && self.loss.overflow() > 0.0 {
             return;
         }
         if sample.queue < self.foreign {

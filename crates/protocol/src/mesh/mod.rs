@@ -140,7 +140,7 @@ impl Mesh {
     /// Whether this link's blocks are worth an early check: it is too young for a key to have
     /// tested it, and evidence has far to go. Elsewhere the wait for a key does good, since it is
     /// all that slows down a culprit with tickets to spare.
-    pub(crate) fn is_on_probation(&self, cx: &Context, link: LinkId) -> bool {
+    pub(crate) fn needs_early_check(&self, cx: &Context, link: LinkId) -> bool {
         let is_new = |link: &Link| cx.now - link.opened_at < cx.interval * 2;
         self.links.get(&link).is_some_and(is_new) && self.is_remote(cx)
     }

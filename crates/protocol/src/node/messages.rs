@@ -156,7 +156,7 @@ impl Node {
         let cx = &mut self.cx;
         let sender = Sender {
             link,
-            on_probation: self.mesh.is_on_probation(cx, link),
+            checks_early: self.mesh.needs_early_check(cx, link),
             is_muted: self.mesh.is_muted(cx, link),
             peer: neighbour.peer,
             ticket: self.mesh.ticket_of(link),

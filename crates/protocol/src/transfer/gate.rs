@@ -39,7 +39,7 @@ struct Arriving {
     link: LinkId,
     ticket: Option<Arc<Ticket>>,
     generation: u32,
-    on_probation: bool,
+    checks_early: bool,
     over_quota: bool,
     slot: Option<u8>,
     at: Time,
@@ -52,7 +52,7 @@ pub(crate) struct Sender {
     pub(crate) peer: PeerId,
     /// Its blocks are also tried against the last key disclosed, which can pass none,
     /// but catches at once a polluter that does not forge.
-    pub(crate) on_probation: bool,
+    pub(crate) checks_early: bool,
     /// We ask it for nothing, and judge nothing that it sends unasked: each proof that it can make
     /// us build costs the swarm more than the block costs it.
     pub(crate) is_muted: bool,
@@ -87,7 +87,7 @@ impl Gate {
     pub(crate) fn arrive(
         &mut self,
         cx: &mut Context,
-        Sender { link, peer: signer, ticket, on_probation, is_muted }: Sender,
+        Sender { link, peer: signer, ticket, checks_early, is_muted }: Sender,
         block: Block,
         asked: bool,
         inventory: &mut Inventory,
@@ -105,7 +105,7 @@ impl Gate {
             Arriving {
                 link,
                 ticket,
-                on_probation,
+                checks_early,
                 over_quota: is_muted && !asked,
                 generation,
                 slot,
@@ -129,7 +129,7 @@ impl Gate {
         let Some(Arriving {
             link,
             ticket,
-            on_probation,
+            checks_early,
             over_quota,
             generation,
             slot,
@@ -153,7 +153,7 @@ impl Gate {
         let waiting = Waiting {
             held: Held { arrival, claim, place },
             since: at,
-            tried: if on_probation { 0 } else { arrival },
+            tried: if checks_early { 0 } else { arrival },
             on_trial: false,
         };
         match (slot, inventory.open.get_mut(&generation)) {
@@ -161,7 +161,7 @@ impl Gate {
             _ => self.keep_spare(cx, waiting, inventory),
         }
         // A seal or a key may have come while it was being written.
-        self.stirred |= cx.last_freshness > arrival || on_probation;
+        self.stirred |= cx.last_freshness > arrival || checks_early;
     }
 
     pub(super) fn keep_spare(&mut self, cx: &mut Context, waiting: Waiting, inventory: &Inventory) {
