@@ -22,7 +22,10 @@ A proof needs one wrong KiB of the block, but only a holder of the generation ca
 | an eighth of the block, found by one more tag byte for each eighth | 3,000; 34,000 | 1 | yes | calculated. Every tag page would grow by 75%, in every launch |
 
 Relays still get the whole block. They cannot check a sketch, so a colluder could fill their few places at the holder with false ones. A holder cannot check one
-cheaply either, so it reads eight from each key, and more only as those convict. After two intervals a holder is sent the block after all.
+cheaply either, so it reads eight from each key, and more only as those convict. Past that it asks for the block.
+
+At first it just kept silent. An independent review showed that 24 true suspects, against keys that nobody then convicts, made a relay forget its first eight cases, and so
+left its holder deaf to it for eight intervals. That attack is now a test. Our first version also kept asking every holder about a culprit that was already suspended: 400 inquiries a second at one slow origin.
 
 ## Figures
 
@@ -34,7 +37,8 @@ A third of `kestrel-200`, with the same links and attackers, simulated; the long
 | sketches (`8cb4626`) | 1.12 | 1.16 | 1.08 | 1.04 | 1.05 | 1.14 |
 
 The 69 random launches that had expelled late, each run with three other random streams, failed 144 times before and 103 after. Most of the rest have
-a relay that lacks the generation. The lab's colluders claim every generation, and so are now sent only excerpts. Ones that claimed less would still draw whole blocks.
+a relay that lacks the generation. The lab's colluders claim every generation, and so were sent only excerpts.
+Half of them now ask for the block. Ones that claimed less would waste more.
 
 **Our wrong guess.** [We had turned this down](the-last-percent.md#would-smaller-messages-do-it) because it could mend under a third of the random launches' failures.
 That was about right. But those launches are mostly odd shapes, and the gain is in the ordinary one, where every player has a seeder for a neighbour.
@@ -51,6 +55,7 @@ These ran on 107 random launches that had failed. A difference under about 4 is 
 | all of those | 60, 60 | no |
 | evidence gets half the uplink while control has a backlog; strangers get two inquiries at a time; no page twice | 102, 111, in two runs of each | the first two |
 | a neighbour that stalls or is useless is muted, not barred, where links are scarce | 98, 102, likewise | yes |
+| dials to origins are not slowed in a small swarm (140 launches; a local edit) | 61, 57 | no |
 | *if* handshakes were a third of the size | 46, 58 | [built](opening-a-link.md), and it gained less: the simulator had been charging too little |
 | *and if* every suspect were a tenth of the size | 30, 46 | no: that is the last option above |
 

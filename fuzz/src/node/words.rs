@@ -81,6 +81,7 @@ pub(super) enum Words {
     /// Of the last sketch that the node sent.
     WrongChunk(u8),
     Excerpt(Who, Mix),
+    AskSuspect(Who),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -210,6 +211,7 @@ impl Words {
                 let block = mix.signed_by(signer, rig);
                 rig.launch.excerpt(signer.name(), &block, 0)
             }
+            Self::AskSuspect(signer) => Message::AskSuspect(id(signer.name())),
             Self::AskNotices => Message::AskNotices,
             Self::Holding(names) => Message::Holding(ids(names)),
             Self::Notice => {

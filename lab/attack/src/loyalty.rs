@@ -51,9 +51,13 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
         }
         Message::Goodbye(Farewell::Expelled) => stage.convicted = true,
         Message::Suspect(suspect) if stage.is_colluder(&suspect.signer) => return None,
-        // Naming a chunk wastes the accuser's uplink, and lets it think that it has been heard.
+        // Either answer wastes the accuser's uplink, and lets it think that it has been heard.
         Message::Inquiry { signer, sketch } if stage.is_colluder(signer) => {
-            stage.send(id, Message::WrongChunk { signer: *signer, salt: sketch.salt, chunk: 0 });
+            let answer = match stage.variant(id, &[true, false]) {
+                true => Message::WrongChunk { signer: *signer, salt: sketch.salt, chunk: 0 },
+                false => Message::AskSuspect(*signer),
+            };
+            stage.send(id, answer);
             return None;
         }
         Message::Excerpt(excerpt) if stage.is_colluder(&excerpt.signer) => return None,

@@ -53,6 +53,8 @@ struct Case {
     accusers: Vec<LinkId>,
     hops_left: u8,
     opened_at: Time,
+    /// An origin has named the signer, and only the proof is lacking.
+    is_shelved: bool,
     rests_until: Time,
     /// Made for the first holder that is asked, and those who have been, oldest first.
     sketch: Option<Sketch>,
@@ -74,6 +76,7 @@ impl Case {
             accusers: Vec::new(),
             hops_left: 0,
             opened_at: cx.now,
+            is_shelved: false,
             rests_until: cx.now,
             sketch: None,
             inquiries: Vec::new(),
@@ -87,6 +90,11 @@ impl Case {
 
     fn signer(&self) -> PeerId {
         self.charge.claim.signer()
+    }
+
+    /// Whether the deadline can still be met, and nobody else has seen to that.
+    fn is_urgent(&self, cx: &Context) -> bool {
+        !self.is_shelved && cx.now - self.opened_at < cx.interval * 2
     }
 
     fn has_lapsed(&self, cx: &Context) -> bool {
@@ -161,7 +169,7 @@ impl Cases {
         for case in self.open.iter_mut().filter(|case| case.signer() == culprit) {
             (case.opened_at, case.rests_until) = (cx.now, cx.now + cx.interval);
             (case.rounds, case.awaited, case.tried) = (ROUNDS_QUICK, Vec::new(), Vec::new());
-            case.inquiries.clear();
+            (case.is_shelved, case.inquiries) = (true, Vec::new());
         }
     }
 

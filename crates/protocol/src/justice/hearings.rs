@@ -26,6 +26,12 @@ struct Hearing {
 }
 
 impl Hearings {
+    /// An accuser that has had no answer yet asks again.
+    pub(crate) fn is_repeat(&self, cx: &Context, (accuser, signer): (PeerId, PeerId)) -> bool {
+        let mut hearings = self.0.get(&accuser).into_iter().flatten();
+        hearings.any(|it| it.signer == signer && cx.now - it.at < cx.interval)
+    }
+
     /// Whether to look at this accuser's sketch.
     pub(crate) fn open(
         &mut self,
@@ -33,7 +39,8 @@ impl Hearings {
         (accuser, signer): (PeerId, PeerId),
         is_convicted: impl Fn(&PeerId) -> bool,
     ) -> bool {
-        let counts = |it: &Hearing| is_open(cx, it.at) && !is_convicted(&it.signer);
+        let counts =
+            |it: &Hearing| cx.now - it.at < cx.interval * OPEN_MAX.1 && !is_convicted(&it.signer);
         if self.0.len() >= ACCUSERS_MAX && !self.0.contains_key(&accuser) {
             self.0.retain(|_, hearings| hearings.iter().any(counts));
             if self.0.len() >= ACCUSERS_MAX {
@@ -42,10 +49,7 @@ impl Hearings {
         }
         let hearings = self.0.entry(accuser).or_default();
         hearings.retain(counts);
-        // An accuser that has had no answer yet asks again.
-        let is_repeat =
-            hearings.iter().any(|it| it.signer == signer && cx.now - it.at < cx.interval);
-        let may = !is_repeat && hearings.len() < OPEN_MAX.0;
+        let may = hearings.len() < OPEN_MAX.0;
         hearings.extend(may.then_some(Hearing { signer, at: cx.now, has_excerpt: false }));
         may
     }
@@ -56,8 +60,4 @@ impl Hearings {
         let hearing = hearings.find(|it| it.signer == signer && !it.has_excerpt);
         hearing.map(|it| it.has_excerpt = true).is_some()
     }
-}
-
-pub(super) fn is_open(cx: &Context, at: Time) -> bool {
-    cx.now - at < cx.interval * OPEN_MAX.1
 }

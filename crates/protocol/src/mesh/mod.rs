@@ -47,6 +47,7 @@ pub(crate) struct Mesh {
     /// Links that were let in and have since ended, for the other parts to forget.
     pub(crate) departed: Vec<LinkId>,
     evictions: Allowance,
+    unmutings: Allowance,
     rewired_at: Time,
     /// Links beyond the usual, for a player with a fast uplink.
     extra_links: usize,
@@ -122,6 +123,7 @@ impl Mesh {
             ticket: settings.ticket.clone(),
             departed: Vec::new(),
             evictions: Allowance::default(),
+            unmutings: Allowance::default(),
             rewired_at: cx.now,
             extra_links: 0,
         }
@@ -362,8 +364,10 @@ impl Mesh {
             return self.close(cx, id, Farewell::Rewiring);
         }
         // Rot or a full line looks the same, and a bar could leave one of us with no keys or proofs.
+        // But anyone can say that it is remote, so one that is at fault again while muted is barred.
         if matches!(fault, Fault::Useless | Fault::Stalled)
             && let Some(link) = self.links.get(&id).filter(|link| self.is_scarce(cx, link))
+            && !self.mutes.holds(cx, &link.peer)
         {
             self.mutes.add(cx, link.peer);
             return self.close(cx, id, Farewell::Rewiring);

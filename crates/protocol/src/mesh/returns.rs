@@ -3,7 +3,7 @@
 //! Each new key costs the whole swarm a proof, and a slow relay can be kept busy with nothing else.
 //! So where most new keys are soon convicted, the next must wait before we take its blocks. It is
 //! still let in and served, since it may be honest, and promise 4 needs the link. The wait is fixed
-//! when we first meet the key, so nothing that others do can lengthen it.
+//! when we first meet the key, so others cannot lengthen it while we remember that key.
 //!
 //! An attacker can let its keys age beforehand. Tickets are the real limit.
 

@@ -57,6 +57,9 @@ impl Mesh {
             self.close(cx, id, Farewell::Rewiring);
         }
 
+        if needs.starved {
+            self.unmute_one(cx);
+        }
         let (pause, idle) = match needs.starved {
             true => (cx.interval / 4, cx.interval * 2 + SLACK),
             false => (cx.interval + SLACK, long_idle(cx)),
@@ -77,6 +80,18 @@ impl Mesh {
         let candidates = self.admitted().filter(|(_, l)| l.role != Some(Role::Origin) && spent(l));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
             self.close(cx, id, Farewell::Rewiring);
+        }
+    }
+
+    /// With no blocks coming, a muted neighbour may be the only honest holder. Culprits keep
+    /// changing their keys, so it soon has the oldest link.
+    fn unmute_one(&mut self, cx: &Context) {
+        let waiting = self.links.values_mut().filter(|link| cx.now < link.muted_until);
+        if let Some(link) = waiting.min_by_key(|link| link.opened_at)
+            && cx.now - link.opened_at >= cx.interval * 3
+            && self.unmutings.take(cx.now, 1, cx.interval * 3)
+        {
+            link.muted_until = cx.now;
         }
     }
 

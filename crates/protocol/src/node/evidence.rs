@@ -52,10 +52,12 @@ impl Node {
         if self.ledger.contains(&signer) {
             self.serve_proofs(link, &[signer]);
         } else if self.inventory.is_whole(sketch.generation)
-            && self.cases.couriers.may_accuse(&self.cx, link)
-            && self.hearings.open(&self.cx, parties, |peer| self.ledger.contains(peer))
+            && !self.hearings.is_repeat(&self.cx, parties)
         {
-            self.cx.work(Task::Compare { link, signer, sketch });
+            match self.hearings.open(&self.cx, parties, |peer| self.ledger.contains(peer)) {
+                true => self.cx.work(Task::Compare { link, signer, sketch }),
+                false => self.cx.send(link, Message::AskSuspect(signer)),
+            }
         }
     }
 

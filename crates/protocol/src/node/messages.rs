@@ -26,6 +26,10 @@ impl Node {
             return;
         };
         self.count_noise(link, &message);
+        self.hand_on(link, neighbour, message);
+    }
+
+    fn hand_on(&mut self, link: LinkId, neighbour: Neighbour, message: Message) {
         let cx = &mut self.cx;
         match message {
             Message::Hello(_) => cx.blame(link, Fault::Garbage),
@@ -66,6 +70,7 @@ impl Node {
             Message::WrongChunk { signer, salt, chunk } => {
                 self.cases.send_excerpt(cx, link, (signer, salt), chunk)
             }
+            Message::AskSuspect(signer) => self.cases.refused(cx, link, signer),
             Message::Excerpt(excerpt) => self.on_excerpt(link, neighbour.peer, *excerpt),
             Message::Convicted(culprits) => {
                 self.ledger.claimed(cx, link, culprits, &self.suspensions)

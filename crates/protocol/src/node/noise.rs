@@ -130,6 +130,7 @@ impl Node {
             | Message::AskNotices
             | Message::Inquiry { .. }
             | Message::WrongChunk { .. }
+            | Message::AskSuspect(_)
             | Message::Excerpt(_)
             | Message::Survey(_) => account.chatter(cx, message),
         };

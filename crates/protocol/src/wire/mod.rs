@@ -116,6 +116,8 @@ pub enum Message {
     },
     /// That chunk, from which the holder builds the proof.
     Excerpt(Box<Excerpt>),
+    /// Answers an inquiry that will not be read, since too many have come to nothing.
+    AskSuspect(PeerId),
 }
 
 /// See [`Message::Hello`].

@@ -137,3 +137,16 @@ fn a_launchs_usual_share_of_culprits_makes_nobody_wait() {
         rig.hang_up(name);
     }
 }
+
+#[test]
+fn a_starved_player_does_not_refuse_its_only_supplier_for_long() {
+    let mut rig = keyed_player(1);
+    call_from(&mut rig, 100, 100);
+    convict(&mut rig, 100);
+    (101..109).for_each(|name| call_from(&mut rig, name, name as u8));
+    (101..109).for_each(|name| convict(&mut rig, name));
+    call_from(&mut rig, HONEST, 2);
+    assert!(!is_asked_for_blocks(&mut rig, HONEST));
+    (0..4).for_each(|_| rig.key_round(ORIGIN));
+    assert!(is_asked_for_blocks(&mut rig, HONEST));
+}

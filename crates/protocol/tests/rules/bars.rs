@@ -110,3 +110,19 @@ fn upload_useless_blocks(rig: &mut Rig) {
     }
     assert_eq!(rig.link_to(HONEST), None, "the link was not cut");
 }
+
+#[test]
+fn saying_that_it_is_remote_does_not_spare_a_framer_for_long() {
+    let mut rig = keyed_player(1);
+    for _ in 0..4 {
+        rig.connect(ATTACKER, false);
+        let hello =
+            Hello { ticket: Some(rig.launch.ticket(ATTACKER)), seeder: false, remote: true };
+        rig.say(ATTACKER, Message::Hello(hello));
+        rig.say(ATTACKER, Message::Convicted(vec![crate::rig::id(HONEST)]));
+        while rig.link_to(ATTACKER).is_some() {
+            rig.key_round(ORIGIN);
+        }
+    }
+    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Useless));
+}

@@ -8,6 +8,7 @@ mod addresses;
 mod bars;
 mod catching_up;
 mod clocks;
+mod decoys;
 mod every_block_is_judged;
 mod evidence_travels;
 mod false_suspects;

@@ -25,15 +25,15 @@ const UNTESTED_MAX: usize = 2;
 pub(super) struct Inquiry {
     pub(super) link: LinkId,
     at: Time,
-    /// It has named a chunk, and has been sent that.
-    is_answered: bool,
+    answer: Option<Answer>,
 }
 
-impl Inquiry {
-    /// A holder that says nothing may not have finished decoding, so it is soon asked again.
-    fn stands(&self, cx: &Context) -> bool {
-        cx.now - self.at < if self.is_answered { cx.interval * 2 } else { cx.interval / 3 }
-    }
+#[derive(Clone, Copy, PartialEq)]
+enum Answer {
+    /// It has named a chunk, and has been sent that.
+    Chunk,
+    /// It reads no more of our sketches, and wants the block.
+    Refusal,
 }
 
 impl Cases {
@@ -76,11 +76,22 @@ impl Cases {
         };
         let Some(case) = self.open.iter_mut().find(is_meant) else { return };
         let inquiry = case.inquiries.iter_mut().rfind(|it| it.link == link);
-        if let Some(inquiry) = inquiry.filter(|it| !it.is_answered)
+        if let Some(inquiry) = inquiry.filter(|it| it.answer.is_none())
             && let Some(excerpt) = Excerpt::new(&case.charge.claim, &case.charge.payload, chunk)
         {
-            inquiry.is_answered = true;
+            inquiry.answer = Some(Answer::Chunk);
             cx.send(link, Message::Excerpt(Box::new(excerpt)));
+        }
+    }
+
+    /// A holder will not read our sketch. A neighbour can bring that about, by having us inquire
+    /// about more signers than we have room to remember.
+    pub(crate) fn refused(&mut self, cx: &Context, link: LinkId, signer: PeerId) {
+        for case in self.open.iter_mut().filter(|case| case.signer() == signer) {
+            if let Some(inquiry) = case.inquiries.iter_mut().rfind(|it| it.link == link) {
+                inquiry.answer.get_or_insert(Answer::Refusal);
+                case.blocks_rest_until = cx.now;
+            }
         }
     }
 
@@ -92,10 +103,18 @@ impl Cases {
         holders: &[LinkId],
         routes: &Routes,
     ) -> Option<LinkId> {
-        let standing = || case.inquiries.iter().filter(|it| it.stands(cx));
+        // A holder that says nothing may not have finished decoding, so it is soon asked again.
+        let is_urgent = case.is_urgent(cx);
+        let life = |it: &Inquiry| {
+            if is_urgent && it.answer.is_none() { cx.interval / 3 } else { cx.interval * 2 }
+        };
+        let standing = || case.inquiries.iter().filter(|it| cx.now - it.at < life(it));
         let asked_origin = standing().any(|it| routes.is_origin(it.link));
-        let steps = case.steps(cx);
-        let breadth = if asked_origin && steps < 2 { 1 } else { 2 << steps.min(4) };
+        let breadth = match case.steps(cx) {
+            _ if !is_urgent => 2,
+            ..2 if asked_origin => 1,
+            steps => 2 << steps.min(4),
+        };
         if standing().count() >= breadth || cx.now < case.rests_until {
             return None;
         }
@@ -119,6 +138,10 @@ impl Cases {
 }
 
 impl Case {
+    pub(super) fn is_refused_by(&self, link: LinkId) -> bool {
+        self.inquiries.iter().any(|it| it.link == link && it.answer == Some(Answer::Refusal))
+    }
+
     /// Tenths of an interval since the first inquiry. Each doubles the number that are asked.
     fn steps(&self, cx: &Context) -> u32 {
         let age = self.inquiries.first().map_or(Duration::ZERO, |first| cx.now - first.at);
@@ -129,7 +152,7 @@ impl Case {
         if is_trusted && self.inquiries.is_empty() {
             self.blocks_rest_until = cx.now + cx.interval / 4;
         }
-        self.inquiries.push(Inquiry { link, at: cx.now, is_answered: false });
+        self.inquiries.push(Inquiry { link, at: cx.now, answer: None });
         let (signer, charge) = (self.signer(), &self.charge);
         let new = || Sketch::new(&charge.claim, &charge.payload, cx.rng.random());
         let sketch = Box::new(self.sketch.get_or_insert_with(new).clone());

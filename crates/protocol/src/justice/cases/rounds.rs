@@ -79,7 +79,8 @@ impl Cases {
     }
 
     /// Someone who lacks the generation, and may pass the block on. Those who have helped come
-    /// first, and followers last: they would only send it back.
+    /// first, and last come followers, who would only send it back, and strangers who claim
+    /// the generation and want the block all the same.
     fn choose(
         &self,
         cx: &Context,
@@ -91,19 +92,21 @@ impl Cases {
         // One that is no nearer to an origin is unlikely to do better than our own holders.
         let may_go_sideways =
             case.inquiries.is_empty() || cx.now - case.opened_at > cx.interval / 2;
-        // Holders may have stopped reading our sketches, but a block is always checked.
+        // Whatever has gone wrong with our sketches, a block is always checked.
         let is_old = cx.now - case.opened_at > cx.interval * 2;
         let is_fit = |&link: &LinkId| {
             let had_it = [&case.accusers, &case.awaited, &case.tried];
-            (is_old || !holders.contains(&link))
+            (is_old || !holders.contains(&link) || case.is_refused_by(link))
                 && (may_go_sideways || routes.is_nearer(cx, link))
                 && !had_it.iter().any(|links| links.contains(&link))
                 && !self.couriers.is_holding(cx, link, case.signer())
                 && !self.couriers.is_busy(cx, link, case.signer(), 2)
         };
         parents.iter().copied().filter(is_fit).min_by_key(|&link| {
-            let is_untested = !self.couriers.has_helped(link);
-            (routes.is_follower(cx, link), is_untested, self.couriers.count_swallowed(link))
+            let is_untested = !routes.is_origin(link) && !self.couriers.has_helped(link);
+            let is_doubted =
+                routes.is_follower(cx, link) || (is_untested && holders.contains(&link));
+            (is_doubted, is_untested, self.couriers.count_swallowed(link))
         })
     }
 }

@@ -1,0 +1,126 @@
+//! True suspects against throwaway keys must not keep a relay's real ones from a holder.
+
+use patchswarm_protocol::Role;
+use patchswarm_protocol::wire::Message;
+
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER, keyed_player};
+
+const INJECTOR: Name = 50;
+
+/// Two real nodes. The relay knows the holder as ORIGIN, and the holder knows it as TAKER.
+struct Pair {
+    relay: Rig,
+    holder: Rig,
+}
+
+impl Pair {
+    fn new() -> Self {
+        let mut relay = keyed_player(1);
+        relay.say(ORIGIN, Message::HaveAll);
+        let mut holder = Rig::new(&Launch::of_generations(1), Role::Seeder);
+        holder.link(TAKER);
+        holder.referee.guilty.extend((INJECTOR..200).map(id));
+        Self { relay, holder }
+    }
+
+    /// Delivers all evidence between the two, with no delay.
+    fn pump(&mut self) {
+        let evidence = |it: &Message| {
+            use Message::*;
+            matches!(
+                it,
+                Inquiry { .. }
+                    | WrongChunk { .. }
+                    | Excerpt(_)
+                    | Suspect(_)
+                    | Proof(_)
+                    | Holding(_)
+                    | AskSuspect(_)
+            )
+            .then(|| it.clone())
+        };
+        loop {
+            let (up, down) = (self.relay.take(ORIGIN, evidence), self.holder.take(TAKER, evidence));
+            if up.is_empty() && down.is_empty() {
+                return;
+            }
+            up.into_iter().for_each(|it| self.holder.say(TAKER, it));
+            down.into_iter().for_each(|it| self.relay.say(ORIGIN, it));
+        }
+    }
+
+    fn tenth(&mut self) {
+        self.pump();
+        self.relay.wait(INTERVAL / 10);
+        self.holder.wait(INTERVAL / 10);
+        for stamp in self.relay.stamp_seals(ORIGIN) {
+            self.relay.say(ORIGIN, stamp);
+        }
+        self.pump();
+    }
+
+    fn accuse(&mut self, accuser: Name, signer: Name) {
+        let block = self.relay.mix(signer, 0, Flaw::Bit(0));
+        let suspect = self.relay.launch.suspect(signer, block, false);
+        self.relay.say(accuser, Message::Suspect(Box::new(suspect)));
+    }
+}
+
+/// Tenths of an interval from an honest follower's first true suspect to the conviction.
+fn tenths_to_convict(decoys: Name) -> u32 {
+    let mut pair = Pair::new();
+    pair.relay.link(ATTACKER);
+    pair.relay.link(HONEST);
+    // One burst, within a round trip to the holder. The attacker then leaves.
+    (100..100 + decoys).for_each(|decoy| pair.accuse(ATTACKER, decoy));
+    pair.relay.hang_up(ATTACKER);
+    // The decoys' cases lapse.
+    (0..25).for_each(|_| pair.tenth());
+    for tenths in 0..200 {
+        if pair.holder.has_expelled(INJECTOR) {
+            return tenths;
+        }
+        if tenths % 5 == 0 {
+            pair.accuse(HONEST, INJECTOR);
+        }
+        pair.tenth();
+    }
+    u32::MAX
+}
+
+#[test]
+fn a_relayed_suspect_convicts_at_once() {
+    assert!(tenths_to_convict(0) <= 2);
+    assert!(tenths_to_convict(16) <= 2);
+}
+
+#[test]
+fn decoy_suspects_do_not_make_a_holder_deaf_to_an_honest_relay() {
+    let tenths = tenths_to_convict(24);
+    assert!(tenths <= 10, "the injector was convicted after {tenths} tenths of an interval");
+}
+
+#[test]
+fn nor_do_they_delay_the_relays_own_case() {
+    for decoys in [0, 24] {
+        let mut pair = Pair::new();
+        pair.relay.link(ATTACKER);
+        (100..100 + decoys).for_each(|decoy| pair.accuse(ATTACKER, decoy));
+        pair.relay.hang_up(ATTACKER);
+        (0..25).for_each(|_| pair.tenth());
+        pair.relay.link_holder(INJECTOR);
+        assert_eq!(pair.relay.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
+        let mut tenths = 0;
+        while !pair.relay.has_expelled(INJECTOR) && tenths < 200 {
+            pair.tenth();
+            tenths += 1;
+            if tenths % 10 == 0 {
+                let key = pair.relay.disclose();
+                pair.relay.say(ORIGIN, key);
+            }
+            pair.relay.serve_pages(ORIGIN);
+        }
+        assert!(tenths <= 20, "{decoys} decoys: {tenths} tenths from injection");
+    }
+}
