@@ -25,7 +25,8 @@ Relays still get the whole block. They cannot check a sketch, so a colluder coul
 cheaply either, so it reads eight from each key, and more only as those convict. Past that it asks for the block.
 
 At first it just kept silent. An independent review showed that 24 true suspects, against keys that nobody then convicts, made a relay forget its first eight cases, and so
-left its holder deaf to it for eight intervals. That attack is now a test. Our first version also kept asking every holder about a culprit that was already suspended: 400 inquiries a second at one slow origin.
+left its holder deaf to it for eight intervals. A second
+burst, timed just before the key, cost an interval more. Both attacks are now tests, though no attacker in the lab sends decoys. Our first version also kept asking every holder about a culprit that was already suspended: 400 inquiries a second at one slow origin.
 
 ## Figures
 

@@ -21,15 +21,21 @@ pub(crate) struct Hearings(BTreeMap<PeerId, Vec<Hearing>>);
 
 struct Hearing {
     signer: PeerId,
+    salt: [u8; 8],
     at: Time,
     has_excerpt: bool,
 }
 
 impl Hearings {
-    /// An accuser that has had no answer yet asks again.
-    pub(crate) fn is_repeat(&self, cx: &Context, (accuser, signer): (PeerId, PeerId)) -> bool {
+    /// An accuser that has had no answer yet asks again. With a new salt it has lost its first sketch.
+    pub(crate) fn is_repeat(
+        &self,
+        cx: &Context,
+        (accuser, signer): (PeerId, PeerId),
+        salt: [u8; 8],
+    ) -> bool {
         let mut hearings = self.0.get(&accuser).into_iter().flatten();
-        hearings.any(|it| it.signer == signer && cx.now - it.at < cx.interval)
+        hearings.any(|it| (it.signer, it.salt) == (signer, salt) && cx.now - it.at < cx.interval)
     }
 
     /// Whether to look at this accuser's sketch.
@@ -37,6 +43,7 @@ impl Hearings {
         &mut self,
         cx: &Context,
         (accuser, signer): (PeerId, PeerId),
+        salt: [u8; 8],
         is_convicted: impl Fn(&PeerId) -> bool,
     ) -> bool {
         let counts =
@@ -50,7 +57,7 @@ impl Hearings {
         let hearings = self.0.entry(accuser).or_default();
         hearings.retain(counts);
         let may = hearings.len() < OPEN_MAX.0;
-        hearings.extend(may.then_some(Hearing { signer, at: cx.now, has_excerpt: false }));
+        hearings.extend(may.then_some(Hearing { signer, salt, at: cx.now, has_excerpt: false }));
         may
     }
 

@@ -48,13 +48,13 @@ impl Node {
     }
 
     pub(super) fn on_inquiry(&mut self, link: LinkId, parties: (PeerId, PeerId), sketch: Sketch) {
-        let (_, signer) = parties;
+        let ((_, signer), salt) = (parties, sketch.salt);
         if self.ledger.contains(&signer) {
             self.serve_proofs(link, &[signer]);
         } else if self.inventory.is_whole(sketch.generation)
-            && !self.hearings.is_repeat(&self.cx, parties)
+            && !self.hearings.is_repeat(&self.cx, parties, salt)
         {
-            match self.hearings.open(&self.cx, parties, |peer| self.ledger.contains(peer)) {
+            match self.hearings.open(&self.cx, parties, salt, |peer| self.ledger.contains(peer)) {
                 true => self.cx.work(Task::Compare { link, signer, sketch }),
                 false => self.cx.send(link, Message::AskSuspect(signer)),
             }

@@ -124,3 +124,33 @@ fn nor_do_they_delay_the_relays_own_case() {
         assert!(tenths <= 20, "{decoys} decoys: {tenths} tenths from injection");
     }
 }
+
+/// Tenths from injection to expulsion. Just before the key, a colluder accuses `first` and then decoys.
+fn own_case_after_burst(first: Option<Name>, decoys: Name) -> u32 {
+    let mut pair = Pair::new();
+    pair.relay.link(ATTACKER);
+    pair.relay.link_holder(INJECTOR);
+    assert_eq!(pair.relay.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
+    let mut tenths = 0;
+    while !pair.relay.has_expelled(INJECTOR) && tenths < 200 {
+        pair.tenth();
+        tenths += 1;
+        if tenths == 10 {
+            first.into_iter().chain(100..100 + decoys).for_each(|it| pair.accuse(ATTACKER, it));
+            pair.pump();
+        }
+        if tenths % 10 == 0 {
+            let key = pair.relay.disclose();
+            pair.relay.say(ORIGIN, key);
+        }
+        pair.relay.serve_pages(ORIGIN);
+    }
+    tenths
+}
+
+#[test]
+fn a_burst_just_before_the_key_does_not_save_an_injector() {
+    let bursts = [(None, 0), (None, 16), (None, 24), (Some(INJECTOR), 16), (Some(INJECTOR), 23)];
+    let tenths = bursts.map(|(first, decoys)| own_case_after_burst(first, decoys));
+    assert!(tenths.iter().all(|&it| it <= 20), "{tenths:?}");
+}

@@ -51,11 +51,12 @@ impl Cases {
             let cases = self.open.iter().zip(holders).enumerate();
             let choices = cases.filter_map(|(at, (case, holders))| {
                 let link = self.choose_holder(cx, case, holders, routes)?;
-                Some((case.inquiries.len(), at, link))
+                Some((case.inquiries.len(), !case.own, at, link))
             });
             // No case's second try goes ahead of another's first.
-            let Some((_, at, link)) = choices.min() else { return };
-            if !self.inquiries.take(cx.now, pace / 2, cx.interval / 2) {
+            let Some((.., at, link)) = choices.min() else { return };
+            let is_first_own = self.open[at].own && self.open[at].inquiries.is_empty();
+            if !self.inquiries.take(cx.now, pace / 2, cx.interval / 2) && !is_first_own {
                 return;
             }
             let is_trusted = routes.is_origin(link) || self.couriers.is_sure(link);
@@ -120,6 +121,8 @@ impl Cases {
         }
         let is_free = |&link: &LinkId| {
             let open = self.open.iter().filter(|it| it.inquiries.iter().any(|it| it.link == link));
+            // Neighbours can give us any number of cases, which must not hold up our own.
+            let open = open.filter(|other| other.own || !case.own);
             let is_tested = routes.is_origin(link) || self.couriers.has_helped(link);
             let most = if is_tested { OPEN_MAX.0 } else { UNTESTED_MAX };
             !case.accusers.contains(&link)
