@@ -93,3 +93,4 @@ been measured. With six uplinks of 0.5 Mbit/s, a crowd of eighteen and returning
 | paced | 2.37, 2.49, 2.24 | 3.89, 1.46, 2.62 |
 
 It gained nothing, so it stays as it is. Three of these six runs missed the deadline, and 20 to 88 honest links were cut as stalled in five.
+[The causes](slow-uplinks.md#expelling-from-a-slow-uplink-on-real-processes) lay elsewhere.
