@@ -59,6 +59,10 @@ other end learns from a stateless reset. The library has no lock of its own for 
 Releases therefore unwind, where they used to abort. That would let tokio swallow a panic in our own tasks, and leave a peer with no
 pacer, so our programs install a hook that aborts unless the library is about to catch it.
 
+To try it on real bugs, we took our mends for four of them out again and ran their attacks. Each panicked as before, and each was caught.
+The tests still fail then, since they count panics.
+
 **Not covered:** reading and writing streams, and `noq` and iroh themselves. None of the five bugs was there. Nor does this stop a hang, or
 a heap that grows, so the fuzzer still treats every panic as a finding. It now also plants panics of its own in the keys,
-and checks what `noq` assumes of a connection that ends.
+and checks what `noq` assumes of a connection that ends. It then ran for 100 minutes on two shared cores, about seven million inputs, and found nothing.
+Its coverage was still growing.
