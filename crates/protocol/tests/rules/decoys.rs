@@ -60,6 +60,26 @@ impl Pair {
         self.pump();
     }
 
+    /// Tenths of an interval from a bad block at the relay to the expulsion there.
+    fn tenths_from_injection(&mut self, before_first_key: impl Fn(&mut Self)) -> u32 {
+        self.relay.link_holder(INJECTOR);
+        assert_eq!(self.relay.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
+        let mut tenths = 0;
+        while !self.relay.has_expelled(INJECTOR) && tenths < 200 {
+            self.tenth();
+            tenths += 1;
+            if tenths == 10 {
+                before_first_key(self);
+            }
+            if tenths % 10 == 0 {
+                let key = self.relay.disclose();
+                self.relay.say(ORIGIN, key);
+            }
+            self.relay.serve_pages(ORIGIN);
+        }
+        tenths
+    }
+
     fn accuse(&mut self, accuser: Name, signer: Name) {
         let block = self.relay.mix(signer, 0, Flaw::Bit(0));
         let suspect = self.relay.launch.suspect(signer, block, false);
@@ -109,43 +129,19 @@ fn nor_do_they_delay_the_relays_own_case() {
         (100..100 + decoys).for_each(|decoy| pair.accuse(ATTACKER, decoy));
         pair.relay.hang_up(ATTACKER);
         (0..25).for_each(|_| pair.tenth());
-        pair.relay.link_holder(INJECTOR);
-        assert_eq!(pair.relay.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
-        let mut tenths = 0;
-        while !pair.relay.has_expelled(INJECTOR) && tenths < 200 {
-            pair.tenth();
-            tenths += 1;
-            if tenths % 10 == 0 {
-                let key = pair.relay.disclose();
-                pair.relay.say(ORIGIN, key);
-            }
-            pair.relay.serve_pages(ORIGIN);
-        }
+        let tenths = pair.tenths_from_injection(|_| {});
         assert!(tenths <= 20, "{decoys} decoys: {tenths} tenths from injection");
     }
 }
 
-/// Tenths from injection to expulsion. Just before the key, a colluder accuses `first` and then decoys.
+/// Just before the key, a colluder accuses `first` and then decoys.
 fn own_case_after_burst(first: Option<Name>, decoys: Name) -> u32 {
     let mut pair = Pair::new();
     pair.relay.link(ATTACKER);
-    pair.relay.link_holder(INJECTOR);
-    assert_eq!(pair.relay.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
-    let mut tenths = 0;
-    while !pair.relay.has_expelled(INJECTOR) && tenths < 200 {
-        pair.tenth();
-        tenths += 1;
-        if tenths == 10 {
-            first.into_iter().chain(100..100 + decoys).for_each(|it| pair.accuse(ATTACKER, it));
-            pair.pump();
-        }
-        if tenths % 10 == 0 {
-            let key = pair.relay.disclose();
-            pair.relay.say(ORIGIN, key);
-        }
-        pair.relay.serve_pages(ORIGIN);
-    }
-    tenths
+    pair.tenths_from_injection(|pair| {
+        first.into_iter().chain(100..100 + decoys).for_each(|it| pair.accuse(ATTACKER, it));
+        pair.pump();
+    })
 }
 
 #[test]
