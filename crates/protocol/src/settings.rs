@@ -50,6 +50,8 @@ pub struct Settings {
     pub contacts: Vec<Contact>,
     /// How long this download has already been waited for, in earlier runs and between them.
     pub waited: Duration,
+    /// How long a player goes on serving once it has the patch.
+    pub linger: Duration,
     /// The bytes that a full block costs in memory and on the wire: the manifest's block length,
     /// except in the simulator, where small blocks stand for large ones.
     pub block_cost: usize,

@@ -103,6 +103,14 @@ impl Options {
 }
 
 impl Part {
+    /// How long the peer stays once it has the patch.
+    pub(crate) fn linger(&self) -> Duration {
+        match self {
+            Self::Player { linger, .. } => *linger,
+            Self::Origin { .. } | Self::Seeder { .. } => Duration::MAX,
+        }
+    }
+
     /// What the protocol calls it.
     pub fn role(&self) -> Role {
         match self {

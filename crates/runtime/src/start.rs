@@ -90,6 +90,7 @@ fn open(options: &Options, controls: &Controls) -> Result<Option<Opened>, Error>
         convicted: evidence.culprits()?,
         contacts: [options.contacts.as_slice(), &resume.contacts].concat(),
         waited,
+        linger: options.part.linger(),
         block_cost: manifest.layout().block_len(),
         chain_len: CHAIN_LEN_MAX,
         seed: rand::random(),

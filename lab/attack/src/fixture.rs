@@ -70,6 +70,7 @@ impl Launch {
             convicted: Vec::new(),
             contacts: Vec::new(),
             waited: Duration::ZERO,
+            linger: Duration::MAX,
             block_cost: self.manifest.layout().block_len(),
             chain_len: 64,
             seed: self.rng.random(),

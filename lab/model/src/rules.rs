@@ -54,7 +54,8 @@ pub(crate) fn weight(expected_wait: f32, usual_wait: f32) -> f32 {
 pub(crate) fn expected_wait(waited: f32, here: f32, missing: f32, capacity: Option<f32>) -> f32 {
     let done = 1.0 - f64::from(missing) / f64::from(here + missing + 1.0);
     let rest_at_best = capacity.map_or(0.0, |capacity| missing / capacity);
-    lag::expected_wait(waited.into(), done, rest_at_best.into()) as f32
+    // The launches that are too large to simulate are of players that soon leave.
+    lag::expected_wait(waited.into(), done, rest_at_best.into(), 0.0) as f32
 }
 
 pub(crate) fn long_idle(interval: f32) -> f32 {

@@ -94,7 +94,7 @@ impl Keyring {
     }
 
     /// When the primary chain's next key should reach us, if we know its rhythm.
-    pub(super) fn next_key_at(&self, cx: &Context) -> Option<Time> {
+    pub(crate) fn next_key_at(&self, cx: &Context) -> Option<Time> {
         let chain = self.chains.get(&self.primary?)?;
         chain.in_step.then_some(chain.key_at + cx.interval)
     }

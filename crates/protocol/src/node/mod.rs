@@ -57,6 +57,7 @@ pub struct Node {
     relay: Option<u8>,
     started_at: Time,
     waited_before: Duration,
+    linger: Duration,
     timers: Timers,
     /// The distance that neighbours were last told.
     said_distance: Option<u8>,
@@ -112,6 +113,7 @@ impl Node {
             relay: None,
             started_at: now,
             waited_before: settings.waited,
+            linger: settings.linger,
             timers: Timers { tick: now, status_sent: now, status: now, pages: now, stamped: now },
             said_distance: None,
             cx,

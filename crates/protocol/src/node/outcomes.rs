@@ -125,7 +125,9 @@ impl Node {
     fn try_shortcuts(&mut self) {
         // Until a stamp has come we might be a peer that should be refused.
         if self.is_trading() && self.clock.is_checked() {
-            self.gate.try_shortcuts(&mut self.cx, &mut self.inventory);
+            let key_at = self.keyring.next_key_at(&self.cx).unwrap_or(self.cx.now);
+            let before_key = self.download.blocks_in(key_at - self.cx.now);
+            self.gate.try_shortcuts(&mut self.cx, &mut self.inventory, before_key);
         }
     }
 

@@ -189,7 +189,7 @@ impl Node {
             return 0;
         }
         let waited = self.waited_before + (self.cx.now - self.started_at);
-        let wait = self.download.expected_wait(&self.cx, waited, &self.inventory);
+        let wait = self.download.expected_wait(&self.cx, waited, self.linger, &self.inventory);
         wait.min(self.upload.offers.claim_max()).as_millis().try_into().unwrap_or(u32::MAX)
     }
 

@@ -14,7 +14,7 @@ use crate::{Arrival, Event, Time, Unjudged, Verdict};
 
 /// The last blocks skip the wait for a key only if they are at most this share of the patch. The
 /// MAC names a polluter and the hash does not, so the MAC stays the rule, even for a small patch.
-const TAIL_SHARE: u32 = 10;
+const TAIL_SHARE: u32 = 3;
 
 /// A newcomer's uplink would idle until its first key, so this many generations skip the wait,
 /// if they are at most this share of the patch.
@@ -112,11 +112,17 @@ impl Gate {
     }
 
     /// At the two ends of a download, the hash says at once what the next key would say later.
-    pub(crate) fn try_shortcuts(&mut self, cx: &mut Context, inventory: &mut Inventory) {
+    /// So many more blocks are likely to come `before_key`.
+    pub(crate) fn try_shortcuts(
+        &mut self,
+        cx: &mut Context,
+        inventory: &mut Inventory,
+        before_key: u32,
+    ) {
         if !self.has_passed {
             self.try_head(cx, inventory);
         }
-        self.try_tail(cx, inventory);
+        self.try_tail(cx, inventory, before_key);
     }
 
     fn try_head(&mut self, cx: &mut Context, inventory: &mut Inventory) {
@@ -128,14 +134,14 @@ impl Gate {
         }
     }
 
-    fn try_tail(&mut self, cx: &mut Context, inventory: &mut Inventory) {
-        if !inventory.open.values().all(|partial| partial.filled() == FULL)
-            || inventory.missing().0 > 0
-        {
+    /// Decoding these as they come spreads the work and the writes that would all follow the last.
+    fn try_tail(&mut self, cx: &mut Context, inventory: &mut Inventory, before_key: u32) {
+        let missing = inventory.missing().0;
+        if missing > before_key {
             return;
         }
         let waiting: usize = inventory.open.values().map(|partial| partial.waiting().count()).sum();
-        if waiting as u32 * TAIL_SHARE <= cx.generations() * u32::from(FULL) {
+        if (waiting as u32 + missing) * TAIL_SHARE <= cx.generations() * u32::from(FULL) {
             for generation in inventory.open.keys().copied().collect::<Vec<_>>() {
                 inventory.solve(cx, generation);
             }

@@ -58,6 +58,10 @@ impl Window {
         self.capacity.map(|capacity| capacity.max(self.sustained.rate()).max(1.0))
     }
 
+    pub(super) fn blocks_in(&self, span: Duration) -> u32 {
+        self.sustained.blocks_in(span)
+    }
+
     /// How long packets queued on the downlink, if that was lately reported.
     pub(super) fn queue(&self, now: Time) -> Duration {
         self.reported_at.filter(|&at| now - at < HORIZON).map_or(Duration::ZERO, |_| self.queues[0])

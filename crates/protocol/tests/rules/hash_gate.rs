@@ -1,12 +1,12 @@
-//! Rule 8: the hash gate releases the decoded source, never its inputs. No origin is in reach here.
+//! Rule 8: the hash gate releases the decoded source, never its inputs.
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Role};
 
-use crate::rig::{Flaw, INTERVAL, Launch, Rig, id};
-use crate::{ATTACKER, HONEST, TAKER};
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
-/// A player whose first block is the attacker's, and whose others are honest.
+/// A player whose first block is the attacker's, and whose others are honest. No origin is in reach.
 fn polluted_player(generations: usize, flaw: Flaw) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(generations), Role::Player);
     rig.link_holder(ATTACKER);
@@ -60,4 +60,28 @@ fn a_dependent_33rd_block_does_not_pass_with_the_other_32() {
     let from_source =
         |event: &Event| matches!(event, Event::Send { inputs, .. } if inputs.is_empty());
     assert!(rig.events.iter().any(from_source));
+}
+
+/// What a keyed player has decoded, of so many generations, once all but one block have come.
+/// The last `tail` generations come after the last key.
+fn decoded_before_the_end(generations: usize, tail: usize) -> usize {
+    let mut rig = keyed_player(generations);
+    rig.link_holder(HONEST);
+    for block in 1..generations * 32 {
+        assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
+        if block == (generations - tail) * 32 {
+            (0..2).for_each(|_| rig.key_round(ORIGIN));
+        }
+    }
+    rig.events.iter().filter(|event| matches!(event, Event::Whole { .. })).count()
+}
+
+#[test]
+fn blocks_that_come_after_the_last_key_are_decoded_as_they_come() {
+    assert_eq!(decoded_before_the_end(9, 3), 8);
+}
+
+#[test]
+fn most_of_a_patch_waits_for_the_mac_however_fast_it_comes() {
+    assert_eq!(decoded_before_the_end(9, 4), 5);
 }

@@ -29,7 +29,7 @@ use crate::record::Record;
 use crate::report::{Reports, Speedometer};
 use crate::start::{Build, Opened};
 use crate::workers::Workers;
-use crate::{Controls, Ending, Error, Options, Part, Report, Totals};
+use crate::{Controls, Ending, Error, Options, Report, Totals};
 use keeper::Keeper;
 use links::Links;
 use saving::{Finished, Saving};
@@ -97,10 +97,7 @@ impl Driver {
             speedometer: Speedometer::default(),
             totals: Totals::default(),
             census_at_ms: 0,
-            linger: match options.part {
-                Part::Player { linger, .. } => linger,
-                Part::Origin { .. } | Part::Seeder { .. } => Duration::MAX,
-            },
+            linger: options.part.linger(),
             at,
             next_tick: at.now.monotonic + TICK,
             saved_at: None,

@@ -97,6 +97,7 @@ impl Host {
             convicted: self.state.proofs.keys().copied().collect(),
             contacts,
             waited: Duration::from_nanos(self.now - *self.state.begun.get_or_insert(self.now)),
+            linger: self.peer().linger_us.map_or(Duration::MAX, Duration::from_micros),
             block_cost: launch.scale.real.block_len(),
             chain_len: launch.options.chain_len,
             seed: self.rng.random(),

@@ -128,6 +128,11 @@ impl Download {
         self.window.queue(cx.now)
     }
 
+    /// How many blocks may come in `span`, at the best rate that they lately have.
+    pub(crate) fn blocks_in(&self, span: Duration) -> u32 {
+        self.window.blocks_in(span)
+    }
+
     pub(crate) fn downlink_queue(&mut self, cx: &Context, queue: Duration) {
         self.window.queued(cx.now, queue);
     }
@@ -137,13 +142,15 @@ impl Download {
         &self,
         cx: &Context,
         waited: Duration,
+        linger: Duration,
         inventory: &Inventory,
     ) -> Duration {
         let missing = f64::from(inventory.missing().0);
         let all = f64::from(cx.generations()) * f64::from(FULL);
         let done = 1.0 - missing / (all + 1.0);
         let rest_at_best = self.window.capacity().map_or(0.0, |capacity| missing / capacity);
-        let wait = lag::expected_wait(waited.as_secs_f64(), done, rest_at_best);
+        let wait =
+            lag::expected_wait(waited.as_secs_f64(), done, rest_at_best, linger.as_secs_f64());
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
     }
 

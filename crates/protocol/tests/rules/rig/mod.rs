@@ -79,6 +79,7 @@ impl Rig {
             convicted: Vec::new(),
             contacts: Vec::new(),
             waited: Duration::ZERO,
+            linger: Duration::MAX,
             block_cost,
             chain_len: 8,
             seed: rng.random(),
