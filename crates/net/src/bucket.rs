@@ -2,8 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-/// The most unused time that is saved up in front of a real link: the queue that we aim for.
-pub(crate) const LINK_DEPTH: Duration = Duration::from_millis(10);
+/// The most unused time that is saved up in front of a real link: a nap, and the queue that
+/// we aim for. With less, a thread that wakes late could never refill that queue.
+pub(crate) const LINK_DEPTH: Duration = Duration::from_millis(25);
 /// The same under a configured limit, where no link's buffer works on through a late wake-up.
 pub(crate) const LIMIT_DEPTH: Duration = Duration::from_millis(30);
 

@@ -26,8 +26,10 @@ const CAPACITY_MIN: f64 = 16e3;
 /// 40 Gbit/s.
 const CAPACITY_MAX: f64 = 5e9;
 const PACKET: f64 = 1514.0;
-/// The queue to hold, besides a packet's own time. It keeps the link busy through a late wake-up.
-const QUEUE_TARGET: f64 = 0.010;
+/// The queue to hold. It keeps the link busy through a nap and a late wake-up after it.
+const QUEUE_TARGET: f64 = 0.014;
+/// A reading may be off by this much, and a packet's own time. A slow uplink holds that much.
+const NOISE: f64 = 0.010;
 /// The least time between readings of the queue.
 const ROUND: f64 = 0.025;
 /// Capacity is measured over at least this many rounds, so that jitter counts for little.
@@ -131,7 +133,7 @@ impl Estimator {
     pub(crate) fn on_sample(&mut self, now: f64, mut sample: Sample, links: usize) {
         if sample.lossy {
             // A short buffer overflows before its delay shows.
-            sample.queue = sample.queue.max(2.5 * self.target());
+            sample.queue = sample.queue.max(2.5 * self.noise());
         }
         // A link that opened behind a full queue takes that for the path's own delay, and reports
         // none. As the lowest witness it would keep the queue overflowing. Our first links open on
@@ -218,7 +220,7 @@ impl Estimator {
     /// With a queue, sees how fast bytes have been leaving it.
     fn measure(&mut self, reading: Reading) {
         let overshot = self.growth > 8.0 * GROWTH_MIN;
-        let is_long = reading.queue - self.foreign > self.target();
+        let is_long = reading.queue - self.foreign > self.noise();
         if overshot && !is_long {
             // After a large step, so slight a queue is jitter. A real one will soon be longer.
             return;
@@ -231,7 +233,7 @@ impl Estimator {
         let between = reading.totals - earlier.totals;
         let elapsed = (between.time + reading.queue - earlier.queue).max(between.time / 2.0);
         // One neighbour can fake losses, so they count only with a queue that others confirm.
-        let is_full = reading.queue - self.foreign > 2.0 * self.target();
+        let is_full = reading.queue - self.foreign > 2.0 * self.noise();
         let lost = if is_full { self.loss.overflow() } else { 0.0 };
         let mut delivered = between.sent * (1.0 - lost) / elapsed;
         if !is_long && between.sent < FULLY_FED * between.allowed {
@@ -281,17 +283,21 @@ impl Estimator {
     }
 
     fn target(&self) -> f64 {
-        QUEUE_TARGET + self.packet_time()
+        QUEUE_TARGET.max(self.noise())
+    }
+
+    fn noise(&self) -> f64 {
+        NOISE + self.packet_time()
     }
 
     /// A queue under this is no reason to slow down.
     fn calm(&self) -> f64 {
-        self.foreign + 1.5 * self.target()
+        self.foreign + self.target() + self.noise() / 2.0
     }
 
     /// Less than this is jitter, or a full packet's own time on the link.
     fn empty_below(&self) -> f64 {
-        QUEUE_TARGET / 2.0 + self.packet_time() / 2.0
+        self.noise() / 2.0
     }
 
     fn round(&self) -> f64 {

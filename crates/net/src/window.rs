@@ -26,7 +26,7 @@ const WINDOW_MIN: u64 = 4 * PACKET;
 const WINDOW_MAX: u64 = 2 * Width::Wide.link_window() as u64;
 /// With this much queue on the round trip, a larger window would only add to it, and a loss is
 /// taken for overflow. It is above what the two ends' pacers and request windows aim for.
-const QUEUE_FULL: Duration = Duration::from_millis(70);
+const QUEUE_FULL: Duration = Duration::from_millis(80);
 /// Windows a round trip. QUIC saves up only 2 ms of its pace, and the thread may nap for 10.
 const PACING_GAIN: f64 = 6.0;
 /// Without a queue, losses up to this share are taken for noise, as on a radio link.

@@ -6,7 +6,8 @@ use super::meter::Meter;
 use crate::Time;
 
 /// A downlink queue this long means that the link is full. Keys and proofs wait in it too.
-const QUEUE_TARGET: Duration = Duration::from_millis(30);
+/// Nearly half of it is the senders' own, which cannot be told apart from ours.
+const QUEUE_TARGET: Duration = Duration::from_millis(34);
 
 /// Nothing more is asked for while the queue is longer than this.
 const QUEUE_MAX: Duration = Duration::from_millis(120);

@@ -25,6 +25,10 @@ const LINKS_PER_NEIGHBOUR: usize = 3;
 /// An origin looks through this many events for seals in a turn, and takes this many other inputs.
 const ORIGIN_TURN: (usize, usize) = (4096, 32);
 
+/// Bits a second that an origin or a seeder starts from. A launch waits for its sources, and each
+/// step up from a home line's speed costs a far one two round trips.
+const SOURCE_UPLINK: u64 = 25_000_000;
+
 /// Bits a second that a restarted origin assumes for each peer that it remembers: 130 Mbit/s in a
 /// full launch. A crowd comes at once, and its short-lived links teach the pacer nothing, so at a
 /// home line's speed the first stamps would wait for the crowd's introductions.
@@ -81,6 +85,9 @@ impl Links {
                 .map(|barred| relay_service(barred, options.relay_limit)),
         })
         .await?;
+        if settings.role != Role::Player {
+            network.assume_uplink(SOURCE_UPLINK);
+        }
         if is_origin {
             network.assume_uplink(settings.contacts.len() as u64 * UPLINK_PER_CONTACT);
         }

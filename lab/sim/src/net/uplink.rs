@@ -21,7 +21,7 @@ const CHUNK_PACKETS_MAX: usize = 40;
 /// A link keeps its turn for this many bytes of blocks, so that they share an acknowledgement.
 const TURN_BYTES: usize = 8 * PAYLOAD_MAX;
 /// A busy sender keeps this much queued in its modem, or two packets, and nothing can overtake it.
-const STANDING_QUEUE: Nanos = 10 * MILLISECOND;
+const STANDING_QUEUE: Nanos = 14 * MILLISECOND;
 /// How much further the control lane may fill that queue, so that it seldom waits for a turn.
 pub(super) const CONTROL_OVERDRAFT: Nanos = 80 * MILLISECOND;
 /// A link that takes no more blocks is closed after this long.

@@ -8,7 +8,7 @@ const MIN: usize = 4 * PAYLOAD_MAX;
 /// The receiver's flow control allows no more: usually, and on a wide link from a source.
 const MAX: (usize, usize) = (1 << 20, 8 << 20);
 /// With this much queue on the round trip the window stops growing, and a loss is an overflow.
-const QUEUE_FULL: Nanos = 70 * MILLISECOND;
+const QUEUE_FULL: Nanos = 80 * MILLISECOND;
 /// Without a queue, losses up to this share are taken for noise.
 const RANDOM_LOSS_MAX: f64 = 0.08;
 /// The loss share is an average over about this many packets.
