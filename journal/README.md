@@ -21,6 +21,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [The last percent of the random launches](the-last-percent.md)
 - [Accusing with a sketch and one chunk](a-sketch-and-one-chunk.md)
 - [Culprits that come back under new keys](returning-keys.md)
+- [Getting the proof out behind its notice](proofs-behind-notices.md)
 - [Everyone finishes](everyone-finishes.md)
 - [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [What a free key buys](what-a-free-key-buys.md)

@@ -38,18 +38,47 @@ At first the steadier origin could also *begin* a refusal. But after a peer's ow
 steady, and a right clock was refused (seed 8985). Requiring the steady origin to have answered since mended one such moment in that launch
 and not the next. So it now only keeps a refusal, and seed 1001907, where an origin is stepped forward to match a wrong peer, fails again.
 
-## What remains
+## A second round
 
-On seeds 0 to 9,999, 11 launches refuse a wrong clock late, for 31, and none refuses a right one. Some of that fall is the checker's, which
-no longer counts paths that nobody could know of.
+We traced 25 late refusals and 3 wrong ones among 20,000 fresh launches, and a dozen more after the first changes. About a quarter were faults in the verdict.
+
+| cause | seed | change |
+| --- | --- | --- |
+| Readings lapsed one by one, and a dead, wrong origin's was the last | 5004785 | They lapse together |
+| One stamp that was held up acquitted for 2T, against another origin's prompt ones | 5007243 | It counts for T/2 |
+| A clock was stepped back during a cut | 5004464 | No freeze is repaired by a step *back*, so that needs no stamp at all |
+| A doubted span of 758 s acquitted a clock that was 21 s off | 6002640 | The truth lies at one of its ends, and its middle ends no refusal |
+| A stamp waited out a pause, and its origin had since learnt better | 5009890 | One that took over 2T tells no time |
+| A busy relay passed on only the first stamp, and the wrong origin was the nearer | 7000439 | It passes both while they disagree |
+| A peer barred its only relay, whose disk had rotted | 6006420 | Such a link is closed, and not barred |
+
+We first believed a doubting origin over any that had jumped, if its own clock was steady. A peer and an origin that froze for equally long then
+acquitted each other (5005879). Now only an origin that has *lost* time is marked down, since nothing that befalls our clocks looks like that.
+
+The rest were about finding a first route. Trials (48fe7aa, `X=`) ran 87 hard seeds with three or four random streams each. A difference under about 7 is noise.
+
+| change | late refusals, of 261 | kept |
+| --- | --- | --- |
+| none | 45 | |
+| `s`: a newcomer seals again only when a block has come. Idle seals had much of a slow origin's line (6004645) | 42 | yes |
+| `s`, and a lonely peer beside an origin keeps calling its silent contacts. It was the only bridge, behind a NAT (5004865) | 38 | yes |
+| `s`, and a peer whose clock is disputed dials the origins every T/2, however crowded it is (6009305) | 39 | yes |
+| `s`, and whoever answered last is called first | 44 | yes, once 7003031 had shown the same fault as 5002196 |
+| `s`, and twice the dials while there is no route | 40 | no: it adds nothing to the others |
+
+With the first three together, 50 of 348 were late, for 62. With twice the dials as well, 52, or 50 if only disputed peers hurried.
+**When every peer was given every address, those 52 fell to 27.** So about half of what is left is a path that nobody was told of.
+
+## What remains
 
 | cause | seeds |
 | --- | --- |
-| The only route had just appeared, and was dialled or found too late. A peer with many neighbours leaves up to 2T between dials to an origin | 1168, 1481, 4460, 6937, 7408, 7979 |
-| Some forty handshakes filled a slow origin's line in a launch's first seconds | 3570, 4512, 9070 |
-| An origin was already behind by as much as the peer when that first heard both it and a right one. The peer cannot tell which is right | 6224 |
-| An origin thawed with its honest neighbours dead. It cannot know that it froze, though the checker counts their votes against it. A change to the checker was rejected in review as too loose | 2202 |
+| The only relay that is up is not among the two of its group that a peer was given, and no honest peer can tell it. The checker counts that path | 5002506, 6004344, 8002823 |
+| The only bridge is behind a NAT, and was never told of those beyond it | 5002139, 5006604 |
+| Some thirty handshakes reach one slow origin or relay at once | 5003637, 5003670, 6009386 |
+| Mirror images. A wrong peer hears one right origin and one that is wrong by as much. A right peer would hear the same from the same two, and must be served | 5005386, 3003762 |
+| A peer seals with two origins, and only a third could settle it. Asking all while they disagree should mend the first seed. Believing the majority should mend the second, but not the third | 8002361, 7001771, 8005271 |
+| The right origin is in reach only through the wrong one, and origins relay no seals | 5005143 |
+| An origin thawed with its honest neighbours dead. It cannot know that it froze, though the checker counts their votes against it. A change to the checker was rejected in review as too loose | 2202, 6007669 |
 
-Of 10,000 fresh seeds from 3,000,000, 11 refuse a wrong clock late; those were not traced. In one of them right clocks also stay refused, as they
-did before (3003762): wrong neighbours make the right origin doubt itself, and the wrong one is then believed. In one more, an origin doubts itself
-70 ms too long after a freeze (3009001).
+[The figures on fresh seeds](proofs-behind-notices.md#figures) are with the other promises'.
