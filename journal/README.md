@@ -34,6 +34,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [Who is served next](who-is-served-next.md)
 - [Equal waits, leeches and fast uplinks](equal-waits.md)
 - [Idle uplinks, restarts and far sources](the-last-tenth.md)
+- [Where the wait goes](where-the-wait-goes.md)
 - [Offers instead of request queues](offers-not-queues.md)
 - [Avoiding useless blocks](useless-blocks.md)
 - [Which generation, how many at once, and how large a block](which-generation.md)

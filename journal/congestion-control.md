@@ -12,7 +12,7 @@ one-way delay (`rate.rs`), with a loose window on each path as a safety net (`wi
 - Every chunk carries its send time. The receiver echoes how much slower it was than the fastest
   recent chunk. The lowest report over all links is our own uplink's queue.
 - With a queue, two readings and the bytes sent between them give the capacity. The rate holds the
-  queue at 10 ms plus a packet. With none, the estimate grows by 2%, 4%, 8% and so on.
+  queue at 10 ms plus a packet, and [since](where-the-wait-goes.md) at no less than 14 ms. With none, the estimate grows by 2%, 4%, 8% and so on.
 - A long queue is believed only from three links that we chose to ask, so a liar or a full downlink
   cannot slow us. A link that alone denies the queue four times running is ignored for 10 s.
 - Every 2 s the queue is let run dry, so that a new link does not take it for the base delay.

@@ -70,6 +70,6 @@ knows the final wait in time. And our first try at favouring newcomers scored 0.
 
 - `few-fast`, `steady` and `waves` are as they were.
 - A newcomer's uplink still idles for two or three seconds, and it dials about 25 times in its first ten.
-- `far-few` scores about 1.5 simulated, but 1.7 to 2.4 with real processes. We have not found why.
+- `far-few` scores about 1.5 simulated, but 1.7 to 2.4 with real processes. [Why](where-the-wait-goes.md#why-far-few-is-slower-than-simulated).
 - Where sources are plentiful, a fast player's bound is under 3 s, and joining takes it to 1.4.
 - The flow model has none of these changes, so it errs against us.
