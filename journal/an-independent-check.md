@@ -9,7 +9,7 @@ tools/independent-check/repeat          # five real launches, both checkers, tam
 tools/independent-check/check kept      # or judge any run that `patchswarm-lab run --keep` left
 ```
 
-[The latest round](#the-second-round) is at the end.
+The latest round is at the end.
 
 ## What is promised, and what was checked
 
@@ -231,3 +231,36 @@ It accepted every change to a test but one, which was not landed: the checker wo
 
 After the last fix (`5ea43b8`) we reran its scripts ourselves. `repeat` held, and so did three launches with a shared address, expelling in at most 1.05 intervals.
 Nobody independent has read that fix, and the lab's scenarios still give no two peers one address.
+
+## After the sketches, the waits and the last blocks, on `690c2a8`
+
+An independent check ran `tools/independent-check/repeat` once, built without link-time optimisation, and five new launches under `--net kernel`.
+Each ran once, on a busy machine, and both checkers judged it. They agreed on every verdict. The new scenarios are not in the repository.
+
+| launch, seed | what it tries | result | saved | bad blocks received | slowest shutting out |
+| --- | --- | --- | --- | --- | --- |
+| `repeat`, five | as above | held | 81 of 81 | 167 | 1.26 T |
+| `holders`, 13252239 | Uplinks of 0.6 and 0.8 Mbit/s, seven injectors at a block in 10 s, and holders that crash, pause and rot without end | **5a broken** | 0 of 14 | 7 | 1.50 T |
+| `holders-2`, 13252239 | The same, with ten rounds of rot and one more seeder, which stays sound | held | 14 of 14 | 7 | 0.33 T |
+| `returns`, 11521789 | Three `rejoin` attackers, newcomers, NATs, 110 ms, 1.5% loss, and steps and freezes of players' and origins' clocks | held | 17 of 17 | 468 | 1.11 T |
+| `endings`, 14192315 | 43 rots and kills, after 67 to 99% of a patch's worth of blocks, and injectors that turn then | held | 32 of 32 | 29 | 1.00 T |
+| `endings-2`, 11543285 | 24 more, after 88 to 107%, with keys 5 s apart | held | 30 of 30 | 77 | 0.20 T |
+
+**No wrong file was saved, no bad block was passed or sent on, and no honest peer was expelled.** All 20 alterations were caught, and all 52
+expectations of the commands held.
+
+**`holders` could not be won.** Its rot destroyed generation 1 at all five sources, as their files show, when only 15 blocks of it had been sent,
+and 32 are needed. The lab still gave it a bound of 51 s, which ignores rot. `holders-2` is milder, and nobody else has yet read it.
+
+Four returning keys were never expelled, because all their blocks were dropped unjudged, as 4e allows. Two are in `repeat` and two in `returns`,
+where 122 of the 468 bad blocks went that way.
+
+Not tried: an honest peer at an attacker's address, power loss, panics on real processes, the limits on noise and inquiries, and any large launch.
+Holders failed on a schedule, so not always during an inquiry, and the record does not show which proofs came from a sketch.
+
+| change to the tests | verdict |
+| --- | --- |
+| `decoys.rs`, `hash_gate.rs` | Stricter: three new tests. The loop that was moved keeps its limits and its timing. |
+| `lossy.rs`, `quic.rs`, counting panics | As strict, with the same seeds and load. Only panics on the test's own thread count, so these tests must keep a runtime of one thread. |
+| the simulator's queues, 10 to 14 ms and 70 to 80 ms | They follow the same changes in `crates/net`. No seed, limit or verdict changed. |
+| the checker, the scenarios | No change, but for three new scenarios, which this check did not run. |
