@@ -31,7 +31,7 @@ Players also no longer pass a notice to a neighbour that an origin tells itself.
 
 | simulated score with `rejoin` | before | after |
 | --- | --- | --- |
-| a third of `kestrel-200`, the mean of twelve seeds | 1.456 | 1.425, nearly all from the notices |
+| `slow-witness`, the mean of twelve seeds | 1.456 | 1.425, nearly all from the notices |
 | 57 like players and three attackers, seeds 1 and 2 | 1.272, 1.268 | 1.232, 1.226 |
 
 ## What it cannot do

@@ -12,6 +12,7 @@ only on the commit that they were run on.
 | `70619e9`, after [the work on evidence](getting-evidence-through.md) | 10,000 | 117 | 7 under 3b |
 | `d0abf4b` | 10,000 | 121 | 5 under 3b |
 | `5ea43b8`, fresh seeds from 5,000,000, and [one impossible path excused](the-last-percent.md#the-checker-asked-for-one-impossible-thing) | 10,000 | 87 | 3 under 3b |
+| `690c2a8`, fresh seeds from 9,000,000, with the same checker and [handshakes charged as measured](opening-a-link.md) | 10,000 | 39 | 1 under 3b |
 
 The first 10,000 took 156 minutes of processor time. Each attack was in about 1,100 of them and each fault in at least
 2,500. Honest peers received 323,193 bad blocks and passed none on, and none was expelled. Of 142,877 scored players,
@@ -20,8 +21,17 @@ Launches there broke 4a (129), 4c (115), 5e (56), 5a (8), 4b (6), 3b (5), 5f (3)
 
 On `d0abf4b`, launches broke 4a (57), 4c (53), 5e (31), 5a (11), 3b (5), 5f (3) and 4b (2). We had worked on seeds below 3,000; of the other 7,000, 1.4% failed.
 
-In the last, on seeds that nobody had run, 290,704 bad blocks were received and none passed on, nobody honest was expelled, and 143,132 of 143,144 saved. Launches broke 4a (45), 4c (36),
-5e (13), 3b (3), 4b (2), 5a, 5f and 5g (one each). **So 0.9% fail, part of that fall is the checker's, and the aim of no failures has not been met.**
+On `5ea43b8`, on seeds that nobody had run, 290,704 bad blocks were received and none passed on, nobody honest was expelled, and 143,132 of 143,144 saved. Launches broke 4a (45), 4c (36),
+5e (13), 3b (3), 4b (2), 5a, 5f and 5g (one each). Part of that fall is the checker's.
+
+In the last, 273,909 bad blocks were received and none passed on, nobody honest was expelled, and 142,958 of 142,973 saved. Launches broke 4a (19), 4c (19), 5e (10), 3b, 5a and 5g (one each).
+**So 0.4% fail, and the aim of no failures has not been met.** Runs of 8,000 and 10,000 on builds just before it, with faked signatures, gave 0.42% to 0.53%, so this one may be a little lucky.
+The fifteen players who never saved (seed 9004430) each needed a copy from one relay, which takes 145 of their 181 s at its full line rate; they had over three quarters.
+
+Traces of [earlier builds](a-sketch-and-one-chunk.md) show three causes for the rest. The only honest path runs through a peer whose address nobody on the other side has. Or many culprits' whole
+blocks must cross one slow relay that lacks their generation. Or a path returns, and its handshakes, first stamp and tag page use up most of an interval of half a second.
+Two more look like real faults, and are not mended: colluders that relay stamps and keep back a proof until its suspension lapses (seed 8001932 on `4643429`, inferred from the records),
+and a third origin that is never asked while two disagree on the time (8002361).
 The attacks `nag`, `squat`, `tease` and `pad` came later than the generator, and are drawn only with `--attacks`.
 
 ## Mended in the protocol

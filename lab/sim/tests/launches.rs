@@ -80,6 +80,16 @@ fn teasers_cannot_pass_the_last_blocks_round_for_ever() {
     });
 }
 
+/// On these seeds whole suspect blocks once clogged a slow witness's uplink.
+#[test]
+fn a_slow_witness_gets_its_evidence_out_in_time() {
+    let scenario = load("slow-witness.toml");
+    [3, 5].into_par_iter().for_each(|seed| {
+        let report = simulate(&Scenario { seed, ..scenario.clone() }, Options::default()).unwrap();
+        assert!(report.held() && report.injectors_expelled > 10, "seed {seed}: {report}");
+    });
+}
+
 fn load(file: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     Scenario::load(&folder.join(file)).unwrap()
