@@ -8,7 +8,7 @@ use patchswarm_coding::Coefficients;
 use serde::{Deserialize, Serialize};
 
 use crate::domain::Derive;
-use crate::proof::{COLUMN_LEN, Place, mix};
+use crate::proof::{COLUMN_LEN, Place, first_wrong_column, true_payload};
 use crate::tree::Subtree;
 use crate::{Claim, Conviction, Manifest, Opening, PeerId, Proof, Signature, Ticket};
 
@@ -91,8 +91,7 @@ impl Excerpt {
             self;
         let expected = true_payload(manifest, index, &coefficients, generation)?;
         let expected = expected.chunks(CHUNK_LEN).nth(chunk as usize)?;
-        let wrong = (expected.chunks(COLUMN_LEN).zip(payload.chunk.chunks(COLUMN_LEN)))
-            .position(|(expected, signed)| expected != signed)?;
+        let wrong = first_wrong_column(expected, &payload.chunk)?;
         let column = (chunk as usize * CHUNK_LEN / COLUMN_LEN + wrong) as u32;
         let file = generation.get(..manifest.layout().file_len(index))?;
         let file = Place::new(manifest, index, column)?.open_file(file);
@@ -100,16 +99,6 @@ impl Excerpt {
             .verify(manifest)
             .ok()
     }
-}
-
-fn true_payload(
-    manifest: &Manifest,
-    generation: u32,
-    coefficients: &Coefficients,
-    bytes: &[u8],
-) -> Option<Vec<u8>> {
-    manifest.check_generation(generation).ok()?;
-    Some(mix(&manifest.layout().pad(generation, bytes)?, coefficients))
 }
 
 fn prints(payload: &[u8], salt: [u8; 8]) -> impl Iterator<Item = Print> {

@@ -81,11 +81,9 @@ impl Proof {
         payload: &[u8],
         generation: &[u8],
     ) -> Option<Conviction> {
-        manifest.check_generation(claim.generation()).ok()?;
-        let padded = manifest.layout().pad(claim.generation(), generation)?;
-        let expected = mix(&padded, claim.coefficients());
-        let column = (expected.chunks(COLUMN_LEN).zip(payload.chunks(COLUMN_LEN)))
-            .position(|(expected, signed)| expected != signed)?;
+        let expected =
+            true_payload(manifest, claim.generation(), claim.coefficients(), generation)?;
+        let column = first_wrong_column(&expected, payload)?;
         Self::at_column(manifest, claim, payload, generation, column as u32)?.verify(manifest).ok()
     }
 
@@ -206,7 +204,23 @@ impl Place {
     }
 }
 
-pub(crate) fn mix(generation: &[u8], coefficients: &Coefficients) -> Vec<u8> {
+/// What a block of this generation must be, given the generation's `bytes`, padded or not.
+pub(crate) fn true_payload(
+    manifest: &Manifest,
+    generation: u32,
+    coefficients: &Coefficients,
+    bytes: &[u8],
+) -> Option<Vec<u8>> {
+    manifest.check_generation(generation).ok()?;
+    Some(mix(&manifest.layout().pad(generation, bytes)?, coefficients))
+}
+
+pub(crate) fn first_wrong_column(expected: &[u8], signed: &[u8]) -> Option<usize> {
+    let mut pairs = expected.chunks(COLUMN_LEN).zip(signed.chunks(COLUMN_LEN));
+    pairs.position(|(expected, signed)| expected != signed)
+}
+
+fn mix(generation: &[u8], coefficients: &Coefficients) -> Vec<u8> {
     let mut payload = vec![0; generation.len() / GENERATION_BLOCKS];
     encode(generation, std::slice::from_ref(coefficients), &mut [&mut payload]);
     payload

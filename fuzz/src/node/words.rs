@@ -240,16 +240,7 @@ impl Report {
 
 /// The status of a neighbour at this distance from an origin, with nothing else to tell.
 fn status(rig: &Rig, distance: Option<u8>) -> Status {
-    Status {
-        wall_ms: rig.now.wall_ms,
-        distance,
-        key: None,
-        convicted: Tally::default(),
-        suspended: 0,
-        expected_wait_ms: 0,
-        serving: true,
-        relay: None,
-    }
+    Status { distance, ..rig.plain_status() }
 }
 
 fn vector(number: u8) -> Coefficients {

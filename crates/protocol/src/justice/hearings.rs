@@ -13,7 +13,7 @@ use crate::context::Context;
 /// Inquiries of one neighbour's that have convicted nobody yet, and for how many intervals they count.
 pub(super) const OPEN_MAX: (usize, u32) = (8, 8);
 
-/// Neighbours with inquiries open: twice an origin's links.
+/// Peers whose inquiries we remember. It is far more than our links, since those who hang up count too.
 const ACCUSERS_MAX: usize = 8192;
 
 #[derive(Default)]

@@ -15,6 +15,9 @@ const HEARD_PER_INTERVAL: u32 = 32;
 /// Cases of one neighbour's that we remember.
 const HOLDING_MAX: usize = 16;
 
+/// Suspects that one neighbour is sent before it has acknowledged any.
+const ON_THE_WAY_MAX: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Couriers(BTreeMap<LinkId, Courier>);
 
@@ -79,10 +82,10 @@ impl Couriers {
 
     /// Links lose nothing, so a suspect that has not been acknowledged is in a queue, or with a
     /// colluder. Another would only wait behind it.
-    pub(super) fn is_busy(&self, cx: &Context, link: LinkId, signer: PeerId, most: usize) -> bool {
+    pub(super) fn is_busy(&self, cx: &Context, link: LinkId, signer: PeerId) -> bool {
         let on_the_way = self.0.get(&link).into_iter().flat_map(|courier| &courier.on_the_way);
         let mut on_the_way = on_the_way.filter(|&&(_, at)| is_recent(cx, at));
-        on_the_way.clone().count() >= most || on_the_way.any(|&(sent, _)| sent == signer)
+        on_the_way.clone().count() >= ON_THE_WAY_MAX || on_the_way.any(|&(sent, _)| sent == signer)
     }
 
     pub(super) fn note_holding(&mut self, cx: &Context, link: LinkId, signer: PeerId) {

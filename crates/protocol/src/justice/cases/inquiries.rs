@@ -1,4 +1,4 @@
-//! A neighbour that holds the generation is never sent the block: only a sketch of it, and then the
+//! A neighbour that holds the generation is sent a sketch in place of the block, and then the
 //! chunk that it names. That is a tenth of the bytes or less, for one more round trip.
 
 use std::time::Duration;
@@ -123,8 +123,7 @@ impl Cases {
             let open = self.open.iter().filter(|it| it.inquiries.iter().any(|it| it.link == link));
             // Neighbours can give us any number of cases, which must not hold up our own.
             let open = open.filter(|other| other.own || !case.own);
-            let is_tested = routes.is_origin(link) || self.couriers.has_helped(link);
-            let most = if is_tested { OPEN_MAX.0 } else { UNTESTED_MAX };
+            let most = if self.is_tested(routes, link) { OPEN_MAX.0 } else { UNTESTED_MAX };
             !case.accusers.contains(&link)
                 && standing().all(|it| it.link != link)
                 && open.filter(|other| other.signer() != case.signer()).count() < most

@@ -19,9 +19,8 @@ const PER_INTERVAL_MIN: u32 = 6;
 
 impl Cases {
     /// Asks holders, and sends others suspects in half of our uplink, which carries so many `blocks`
-    /// an interval. Any
-    /// that waited in the transport could not be called back, and would hold up the proofs.
-    /// `holders` lists the best first.
+    /// an interval. Any that waited in the transport could not be called back, and would hold up the
+    /// proofs. `holders` lists the best first.
     pub(crate) fn send(
         &mut self,
         cx: &mut Context,
@@ -78,6 +77,11 @@ impl Cases {
         }
     }
 
+    /// Whether this neighbour is an origin, or has brought us true evidence.
+    pub(super) fn is_tested(&self, routes: &Routes, link: LinkId) -> bool {
+        routes.is_origin(link) || self.couriers.has_helped(link)
+    }
+
     /// Someone who lacks the generation, and may pass the block on. Those who have helped come
     /// first, and last come followers, who would only send it back, and strangers who claim
     /// the generation and want the block all the same.
@@ -100,10 +104,10 @@ impl Cases {
                 && (may_go_sideways || routes.is_nearer(cx, link))
                 && !had_it.iter().any(|links| links.contains(&link))
                 && !self.couriers.is_holding(cx, link, case.signer())
-                && !self.couriers.is_busy(cx, link, case.signer(), 2)
+                && !self.couriers.is_busy(cx, link, case.signer())
         };
         parents.iter().copied().filter(is_fit).min_by_key(|&link| {
-            let is_untested = !routes.is_origin(link) && !self.couriers.has_helped(link);
+            let is_untested = !self.is_tested(routes, link);
             let is_doubted =
                 routes.is_follower(cx, link) || (is_untested && holders.contains(&link));
             (is_doubted, is_untested, self.couriers.count_swallowed(link))
