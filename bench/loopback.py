@@ -31,12 +31,12 @@ class Launch(contextlib.ExitStack):
     def folder(self, parent):
         return Path(self.enter_context(tempfile.TemporaryDirectory("", "patchswarm-", parent)))
 
-    def publish(self, patch):
+    def publish(self, patch, *options):
         self.patch, self.keys = patch, patch.parent / "launch"
         self.manifest = self.keys / "patch.manifest"
         origin = f"127.0.0.1:{free_port()}"
         command = [PROGRAM, "publish", patch, "--origin", origin, "--out", self.keys, "--open"]
-        subprocess.run(command, check=True, capture_output=True)
+        subprocess.run([*command, *options], check=True, capture_output=True)
 
     def origin(self, *options):
         key = self.keys / "origin-0.key"
@@ -47,6 +47,12 @@ class Launch(contextlib.ExitStack):
 
     def player(self, output, *options):
         return self.start(["get", self.manifest, "--output", output, *ON_LOOPBACK, *options])
+
+    def profile(self, peer, output):
+        """Records the peer with `perf` until the launch ends."""
+        perf = subprocess.Popen(["perf", "record", "-qg", "-o", output, "-p", str(peer.process.pid)])
+        self.callback(perf.wait)
+        self.callback(perf.send_signal, signal.SIGINT)
 
     def start(self, arguments, prefix=()):
         peer = Peer([*prefix, PROGRAM, *map(str, arguments), "--json"])
