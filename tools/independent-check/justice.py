@@ -27,7 +27,7 @@ def check_vouching(launch, found):
     first = {}
     for origin in (p for p in launch.honest if p.is_origin):
         synced = set()
-        for line in origin.said("expelled", "vouched"):
+        for line in origin.said("expelled", "listed"):
             for key in named(line):
                 if line["event"] == "expelled":
                     synced.add(key)
@@ -58,7 +58,7 @@ def check_grounds(launch, found):
         for line in peer.said("unlinked"):
             if line["fault"] and launch.is_innocent(line["peer"], line["t_us"]):
                 found.figures[f"innocents cut as {line['fault']}"] += 1
-                found.expect(line["barred_ms"] * 1000 <= 16 * launch.interval, "3e", peer, line["t_us"], "barred too long")
+                found.expect(line["banned_ms"] * 1000 <= 16 * launch.interval, "3e", peer, line["t_us"], "banned too long")
         for line in peer.said("turned_away"):
             found.expect(False, "3e", peer, line["t_us"], "was turned away by an origin")
 

@@ -98,7 +98,7 @@ def players_that_only_suspend(launch):
 @breaks("3b")
 def a_suspension_on_nobodys_word(launch):
     for peer in launch.honest:
-        peer.lines = [line for line in peer.lines if line["event"] != "vouched"]
+        peer.lines = [line for line in peer.lines if line["event"] != "listed"]
 
 
 @breaks("4a")

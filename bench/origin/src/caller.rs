@@ -36,7 +36,7 @@ impl Caller {
             serve_relay: None,
         })
         .await?;
-        let hello = Hello { ticket: Some(ticket), seeder, remote: false, ..Hello::default() };
+        let hello = Hello { ticket: Some(ticket), seeder, isolated: false, ..Hello::default() };
         Ok(Self { stage: stage.clone(), network, events, hello, link: None })
     }
 
@@ -46,7 +46,7 @@ impl Caller {
             self.network.close(link);
         }
         let origin = self.stage.manifest.terms().origins[0].key;
-        self.network.dial(origin.0, net::Address { direct: Some(self.stage.address), relay: None });
+        self.network.dial(origin.0, net::Address { direct: Some(self.stage.address), home: None });
     }
 
     pub(crate) fn send(&self, message: &Message) {

@@ -1,4 +1,4 @@
-//! A relay's part in a mass conviction. It names the culprits whose victims are below it, hands
+//! A forwarder's part in a mass conviction. It names the culprits whose victims are below it, hands
 //! over the proofs that the origin asks for, and then wants every other proof from the origin.
 
 use std::collections::{HashMap, VecDeque};
@@ -10,7 +10,7 @@ use patchswarm_trust::{LOG_PAGE_LEN, PeerId, Proof};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::caller::Caller;
-use crate::load::{ACCUSING, BATCH_GAP, CULPRITS, RELAYS, ROUND_TRIP_MIN, VICTIMS};
+use crate::load::{ACCUSING, BATCH_GAP, CULPRITS, FORWARDERS, ROUND_TRIP_MIN, VICTIMS};
 use crate::tally::Tally;
 
 /// Proofs that a peer asks of one neighbour at once.
@@ -18,10 +18,10 @@ const WINDOW: usize = 32;
 
 pub(crate) struct Docket {
     proofs: Vec<Proof>,
-    /// Relays keep their own books by these numbers. With a set of keys each, the generator
+    /// Forwarders keep their own books by these numbers. With a set of keys each, the generator
     /// would spend more on the log than the origin does, and read its stamps late.
     numbers: HashMap<PeerId, usize>,
-    /// For each relay, the culprits that it has proofs for.
+    /// For each forwarder, the culprits that it has proofs for.
     known: Vec<Vec<PeerId>>,
     /// When the key that showed them up was first heard.
     opened_at: OnceLock<Instant>,
@@ -29,12 +29,12 @@ pub(crate) struct Docket {
 
 impl Docket {
     pub(crate) fn new(proofs: Vec<Proof>) -> Self {
-        let (mut known, mut rng) = (vec![Vec::new(); RELAYS], rand::rng());
+        let (mut known, mut rng) = (vec![Vec::new(); FORWARDERS], rand::rng());
         for proof in &proofs {
-            (0..RELAYS)
+            (0..FORWARDERS)
                 .sample(&mut rng, VICTIMS)
                 .into_iter()
-                .for_each(|relay| known[relay].push(proof.signer));
+                .for_each(|forwarder| known[forwarder].push(proof.signer));
         }
         known.iter_mut().for_each(|culprits| culprits.shuffle(&mut rng));
         let numbers = proofs.iter().map(|proof| proof.signer).zip(0..).collect();
@@ -65,7 +65,7 @@ impl Culprits {
 
 #[derive(Default)]
 pub(crate) struct Evidence {
-    relay: usize,
+    forwarder: usize,
     docket: Option<Arc<Docket>>,
     /// How many of its own culprits it has named.
     announced: usize,
@@ -82,13 +82,13 @@ pub(crate) struct Evidence {
 }
 
 impl Evidence {
-    pub(crate) fn new(relay: usize) -> Self {
-        Self { relay, ..Self::default() }
+    pub(crate) fn new(forwarder: usize) -> Self {
+        Self { forwarder, ..Self::default() }
     }
 
     pub(crate) fn open(&mut self, docket: &Arc<Docket>) {
         docket.opened_at.get_or_init(Instant::now);
-        for culprit in &docket.known[self.relay] {
+        for culprit in &docket.known[self.forwarder] {
             self.shut_out.insert(docket.numbers[culprit]);
         }
         self.docket = Some(docket.clone());
@@ -101,7 +101,7 @@ impl Evidence {
             caller.send(&Message::Proof(Box::new(proof.clone())));
             tally.note(|phase| phase.proofs_given += 1);
         }
-        let own = &docket.known[self.relay];
+        let own = &docket.known[self.forwarder];
         let step = (own.len() as f64 * BATCH_GAP.div_duration_f64(ACCUSING)).ceil() as usize;
         let news = own
             .iter()

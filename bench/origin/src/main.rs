@@ -4,10 +4,10 @@
 
 mod caller;
 mod evidence;
+mod forwarder;
 mod load;
 mod newcomers;
 mod pages;
-mod relay;
 mod stage;
 mod tally;
 
@@ -25,8 +25,8 @@ use tokio::sync::watch;
 
 use crate::caller::Caller;
 use crate::evidence::Docket;
-use crate::load::{INTERVAL, RELAYS, STAMPEDE};
-use crate::relay::{Cue, Relay};
+use crate::forwarder::{Cue, Forwarder};
+use crate::load::{FORWARDERS, INTERVAL, STAMPEDE};
 use crate::stage::{Launcher, Process, Stage, Usage};
 use crate::tally::{Phase, Tally};
 
@@ -35,8 +35,8 @@ const STAMP_P99_MAX_MS: f64 = 100.0;
 /// Every phase covers a whole cycle of tagging, in which each generation is read once.
 const PHASE: Duration = INTERVAL.checked_mul(4).unwrap();
 
-/// Loads one origin. Exits 0 only if in every phase stamps came within 100 ms at p99 and no relay
-/// lost its link, and every relay heard of every culprit within one key interval.
+/// Loads one origin. Exits 0 only if in every phase stamps came within 100 ms at p99 and no forwarder
+/// lost its link, and every forwarder heard of every culprit within one key interval.
 #[derive(Parser)]
 struct Args {
     /// The origin's program [default: patchswarm, beside this one]
@@ -48,10 +48,10 @@ struct Args {
     /// A folder on a real disk for the origin's proofs [default: beside the patch, in TMPDIR]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
-    /// Threads for the generator's relays, and as many for its newcomers
+    /// Threads for the generator's forwarders, and as many for its newcomers
     #[arg(long, value_name = "N", default_value_t = 4)]
     threads: usize,
-    /// Pass on each follower's request for pages by itself, to see what batching saves
+    /// Pass on each child's request for pages by itself, to see what batching saves
     #[arg(long)]
     unbatched: bool,
     /// Where to write the results, as JSON
@@ -76,18 +76,19 @@ fn main() -> Result<ExitCode> {
 
     // Apart, or a stamp would wait for the newcomers' own half of their handshakes.
     let runtime = || Builder::new_multi_thread().worker_threads(args.threads).enable_all().build();
-    let (newcomers, relays) = (runtime()?, runtime()?);
+    let (newcomers, forwarders) = (runtime()?, runtime()?);
     let phases =
-        newcomers.block_on(run(&launcher, relays.handle(), stage, docket, !args.unbatched))?;
+        newcomers.block_on(run(&launcher, forwarders.handle(), stage, docket, !args.unbatched))?;
     newcomers.shutdown_background();
-    relays.shutdown_background();
+    forwarders.shutdown_background();
 
     let served = |phase: &Phase| {
         let Phase { stamps, links_lost, unsound, .. } = phase;
         stamps.count > 0 && stamps.p99_ms <= STAMP_P99_MAX_MS && links_lost + unsound == 0
     };
     let listed = |phase: &Phase| {
-        phase.all_listed.count == RELAYS && phase.all_listed.max_ms <= INTERVAL.as_secs_f64() * 1e3
+        phase.all_listed.count == FORWARDERS
+            && phase.all_listed.max_ms <= INTERVAL.as_secs_f64() * 1e3
     };
     let met = phases.iter().all(served) && phases.iter().any(listed);
     println!("the target is {}", if met { "met" } else { "missed" });
@@ -101,7 +102,7 @@ fn main() -> Result<ExitCode> {
 /// Joins, seals and pages go on throughout. Each phase adds its own trouble.
 async fn run(
     launcher: &Launcher,
-    relays: &Handle,
+    forwarders: &Handle,
     stage: Arc<Stage>,
     docket: Arc<Docket>,
     batches_asks: bool,
@@ -115,11 +116,11 @@ async fn run(
     let first_crowd = newcomers::crowd(&stage, STAMPEDE).await?;
     let second_crowd = newcomers::crowd(&stage, STAMPEDE).await?;
     let mut origin = launcher.start(&stage)?;
-    for number in 0..RELAYS {
+    for number in 0..FORWARDERS {
         let own_stage = stage.clone();
-        let caller = relays.spawn(async move { Caller::new(&own_stage, true).await }).await??;
+        let caller = forwarders.spawn(async move { Caller::new(&own_stage, true).await }).await??;
         let (stage, tally, cue) = (stage.clone(), tally.clone(), cue.subscribe());
-        relays.spawn(Relay { number, stage, tally, cue, batches_asks }.run(caller));
+        forwarders.spawn(Forwarder { number, stage, tally, cue, batches_asks }.run(caller));
     }
     // Seeders are there before the release.
     tokio::time::sleep(INTERVAL / 5).await;

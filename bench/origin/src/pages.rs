@@ -1,4 +1,4 @@
-//! The tag pages that the players below one relay need, less those that it has asked for already.
+//! The tag pages that the players below one forwarder need, less those that it has asked for already.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -8,7 +8,9 @@ use patchswarm_trust::{ChainId, KeyRelease, Manifest, Stamp, TagPage};
 use rand::RngExt;
 
 use crate::caller::Caller;
-use crate::load::{ASKS_PER_INTERVAL, BATCH_GAP, INTERVAL, PAGES_PER_PLAYER, PLAYERS_PER_RELAY};
+use crate::load::{
+    ASKS_PER_INTERVAL, BATCH_GAP, INTERVAL, PAGES_PER_PLAYER, PLAYERS_PER_FORWARDER,
+};
 use crate::tally::Tally;
 
 /// Checking every signature would cost the generator ten times what the origin spends.
@@ -39,9 +41,9 @@ impl Demand {
         news
     }
 
-    /// Passes on what followers asked for since the last batch: together, or each ask by itself.
+    /// Passes on what children asked for since the last batch: together, or each ask by itself.
     pub(crate) fn ask(&mut self, caller: &Caller, together: bool, tally: &Tally) {
-        let asks = PLAYERS_PER_RELAY * ASKS_PER_INTERVAL * BATCH_GAP.div_duration_f64(INTERVAL);
+        let asks = PLAYERS_PER_FORWARDER * ASKS_PER_INTERVAL * BATCH_GAP.div_duration_f64(INTERVAL);
         let (mut rng, now) = (rand::rng(), Instant::now());
         let mut lists = vec![Vec::new(); if together { 1 } else { asks.round() as usize }];
         for draw in 0..(asks * PAGES_PER_PLAYER / ASKS_PER_INTERVAL).round() as usize {
@@ -54,7 +56,7 @@ impl Demand {
         }
         for part in lists.iter().flat_map(|list| list.chunks(LIST_MAX)) {
             let Self { chain, index, .. } = *self;
-            caller.send(&Message::AskPages { chain, index, generations: part.to_vec() });
+            caller.send(&Message::GetPages { chain, index, generations: part.to_vec() });
             tally.note(|phase| phase.pages_asked += part.len() as u64);
         }
     }

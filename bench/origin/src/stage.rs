@@ -65,13 +65,18 @@ impl Stage {
             let mix = Coefficients::unit(0);
             (Block::sign(&self.manifest, &culprit, 0, mix, payload.clone().into()).1, ticket)
         };
-        let (claim, ticket) = sign();
-        let claim = claim.with_ticket(Arc::new(ticket));
-        let first = Proof::build(&self.manifest, &claim, &payload, &vec![0; layout.padded_len(0)]);
+        let (header, ticket) = sign();
+        let header = header.with_ticket(Arc::new(ticket));
+        let first = Proof::build(&self.manifest, &header, &payload, &vec![0; layout.padded_len(0)]);
         let first = first.context("a wrong block gave no proof")?.proof().clone();
         let another = |_| {
-            let (claim, ticket) = sign();
-            Proof { signer: claim.signer(), signature: claim.signature(), ticket, ..first.clone() }
+            let (header, ticket) = sign();
+            Proof {
+                signer: header.signer(),
+                signature: header.signature(),
+                ticket,
+                ..first.clone()
+            }
         };
         Ok((0..CULPRITS).map(another).collect())
     }

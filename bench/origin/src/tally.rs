@@ -16,7 +16,7 @@ pub(crate) struct Tally(Arc<Mutex<Seen>>);
 pub(crate) struct Seen {
     pub(crate) seals: u64,
     pub(crate) stamps: Vec<Duration>,
-    /// For each relay, from its first dial until its first stamp. It sends no seals meanwhile.
+    /// For each forwarder, from its first dial until its first stamp. It sends no seals meanwhile.
     pub(crate) first_stamps: Vec<Duration>,
     pub(crate) pages_asked: u64,
     pub(crate) pages: Vec<Duration>,
@@ -26,7 +26,7 @@ pub(crate) struct Seen {
     pub(crate) links_lost: u64,
     pub(crate) proofs_given: u64,
     pub(crate) proofs_taken: u64,
-    /// For each relay, from the key until it had a notice or a proof for every culprit.
+    /// For each forwarder, from the key until it had a notice or a proof for every culprit.
     pub(crate) all_listed: Vec<Duration>,
     /// Stamps and pages that did not verify.
     pub(crate) unsound: u64,

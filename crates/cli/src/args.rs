@@ -305,7 +305,7 @@ fn parse_mirror(text: &str) -> Result<String, &'static str> {
 pub(crate) fn parse_contact(text: &str) -> Result<Contact, &'static str> {
     let parse = || {
         let (key, address) = text.split_once('@')?;
-        let address = Address { direct: Some(address.parse().ok()?), relay: None };
+        let address = Address { direct: Some(address.parse().ok()?), home: None };
         Some(Contact { peer: key.parse().ok()?, address, seeder: false })
     };
     parse().ok_or("give the peer's key, then @, then its IP address and port")

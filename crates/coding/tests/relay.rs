@@ -25,7 +25,7 @@ fn blocks_recoded_from_a_partial_generation_pass_the_mac_and_decode() {
     let blocks = blocks.each_ref().map(|block| &block[..]);
     let tags = blocks.map(|block| mac.tag(block));
 
-    // The relay sends one block each time that it receives one.
+    // The forwarder sends one block each time that it receives one.
     let (mut span, mut sent_vectors, mut sent) = (Span::default(), Vec::new(), Vec::new());
     for held in (1..=32).chain([32; 8]) {
         let (weights, mut block) = (Coefficients::random(rng), [0; BLOCK_LEN]);

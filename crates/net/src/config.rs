@@ -24,7 +24,7 @@ pub struct Config {
     /// Whether the links together may have 192 MiB unacknowledged, and not 16 MiB. Neighbours can
     /// pin that much memory, so this is for servers.
     pub fills_wide_links: bool,
-    /// The origins' `HOST:PORT`. [`Address::relay`] is an index into this list.
+    /// The origins' `HOST:PORT`. [`Address::home`] is an index into this list.
     pub relays: Vec<String>,
     /// For an origin or a seeder: makes it help those who are behind NAT, or who have no UDP.
     pub serve_relay: Option<RelayService>,
@@ -53,13 +53,13 @@ pub struct Address {
     /// Its UDP address.
     pub direct: Option<SocketAddr>,
     /// If it is behind a NAT, the origin that it is registered with, as an index into [`Config::relays`].
-    pub relay: Option<u8>,
+    pub home: Option<u8>,
 }
 
 /// How a peer behind a NAT can be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Home {
-    /// What others give as [`Address::relay`].
+    /// What others give as [`Address::home`].
     pub origin: u8,
     /// Its NAT takes a new port for each destination. Two such peers meet only by IPv6 or a relay.
     pub symmetric: bool,

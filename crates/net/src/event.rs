@@ -88,7 +88,7 @@ pub enum Event {
     /// Our downlink carries all that it can. Comes about every 50 ms while that is so.
     DownlinkFull,
     /// How this peer can now be reached, if it is behind a NAT.
-    HomeRelay(Option<Home>),
+    HomeChanged(Option<Home>),
 }
 
 /// An event, with the room that it holds until the owner takes it.

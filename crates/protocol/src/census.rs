@@ -17,7 +17,7 @@ use crate::{Fault, LinkId, Role, Time};
 /// An origin aims for this many answers, which count the swarm to within a tenth, 19 times in 20.
 const ANSWERS_WANTED: u32 = 400;
 
-/// Answers go back by two ways, so that one hostile or dead relay loses none.
+/// Answers go back by two ways, so that one hostile or dead forwarder loses none.
 const ASKERS_MAX: usize = 2;
 
 /// A survey is not repeated faster than this, however short the key interval.
@@ -117,7 +117,7 @@ impl Surveys {
             since = (round.heard_at, round.blocks_received);
         }
         if survey.verify(&cx.manifest).is_err() {
-            cx.blame(link, Fault::FalseRelay);
+            cx.blame(link, Fault::Forgery);
             return None;
         }
         let picked = survey.picks(&cx.id);
@@ -142,7 +142,7 @@ impl Surveys {
         if wanted && round.survey.accepts(&cx.manifest, &answer) {
             round.add(cx, answer);
         } else if wanted {
-            cx.blame(link, Fault::FalseRelay);
+            cx.blame(link, Fault::Forgery);
         }
     }
 
@@ -153,7 +153,7 @@ impl Surveys {
     /// Having nobody to ask yet is not the same as finding nobody. And other origins may know how
     /// large the swarm is, so they get the time to show it in a survey of their own.
     fn may_begin(&mut self, cx: &Context, routes: &Routes) -> bool {
-        if routes.followers(cx, None).is_empty() && routes.origins().is_empty() {
+        if routes.children(cx, None).is_empty() && routes.origins().is_empty() {
             return false;
         }
         let waited = cx.now - *self.company_since.get_or_insert(cx.now);
@@ -169,7 +169,7 @@ impl Surveys {
         survey: Survey,
         also_to: Vec<LinkId>,
     ) -> &mut Round {
-        for link in [routes.followers(cx, None), also_to].concat() {
+        for link in [routes.children(cx, None), also_to].concat() {
             cx.send(link, Message::Survey(survey.clone()));
         }
         self.rounds.remove(&survey.origin);

@@ -28,8 +28,8 @@ pub enum Event {
     Up { peer: PeerId, role: Role },
     /// A neighbour showed a valid ticket and was let in.
     Linked { peer: PeerId },
-    /// That link ended. If we ended it for a `fault`, the peer is shut out for `barred_ms`.
-    Unlinked { peer: PeerId, fault: Option<Fault>, barred_ms: u64 },
+    /// That link ended. If we ended it for a `fault`, the peer is shut out for `banned_ms`.
+    Unlinked { peer: PeerId, fault: Option<Fault>, banned_ms: u64 },
     /// An origin would not let us in: we are `expelled`, or else our ticket is not valid.
     TurnedAway { expelled: bool },
     /// We asked a neighbour for this many blocks of a generation.
@@ -58,7 +58,7 @@ pub enum Event {
     /// We have verified a proof, and shut its culprit out. The proof is not synced yet.
     Verified { culprit: PeerId },
     /// An origin signs its word that it holds proofs against these peers.
-    Vouched { culprits: Vec<PeerId> },
+    Listed { culprits: Vec<PeerId> },
     /// An origin says that it holds proofs against these peers. They are shut out from now until
     /// they are expelled or reprieved. It is said again after each restart.
     Suspended { culprits: Vec<PeerId> },
@@ -95,12 +95,12 @@ pub struct BlockId {
     pub hash: Digest,
 }
 
-impl From<&patchswarm_trust::Claim> for BlockId {
-    fn from(claim: &patchswarm_trust::Claim) -> Self {
+impl From<&patchswarm_trust::SignedHeader> for BlockId {
+    fn from(header: &patchswarm_trust::SignedHeader) -> Self {
         Self {
-            generation: claim.generation(),
-            coefficients: *claim.coefficients(),
-            hash: claim.payload_hash(),
+            generation: header.generation(),
+            coefficients: *header.coefficients(),
+            hash: header.payload_hash(),
         }
     }
 }
@@ -156,8 +156,8 @@ pub enum Fault {
     NoTicket,
     /// Sent a block that failed a check. A proof may follow.
     FailedCheck,
-    /// Relayed a false key, stamp, tag page, suspect or proof.
-    FalseRelay,
+    /// Forwarded a false key, stamp, tag page, suspect or proof.
+    Forgery,
     /// Took requests, or asked for blocks, and then stood still.
     Stalled,
     /// Kept sending blocks that added nothing, or offering what it did not have.

@@ -65,7 +65,7 @@ pub enum Input {
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.
-    HomeRelay(Option<Home>),
+    HomeChanged(Option<Home>),
     /// An [`Output::Work`] is done. Jobs may finish in any order.
     Done(Outcome),
     /// The answer to [`Output::Save`].

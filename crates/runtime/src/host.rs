@@ -24,7 +24,7 @@ pub struct Host(Arc<Shared>);
 struct Shared {
     manifests: Vec<Manifest>,
     network: Mutex<Option<Network>>,
-    barred_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
+    banned_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
     /// The network's tasks must outlive whichever peer started them.
     runtime: Arc<Runtime>,
 }
@@ -39,7 +39,7 @@ impl Host {
         Ok(Self(Arc::new(Shared {
             manifests,
             network: Mutex::default(),
-            barred_from_relay: Arc::default(),
+            banned_from_relay: Arc::default(),
             runtime: Arc::new(network_threads().map_err(Error::System)?),
         })))
     }
@@ -49,8 +49,8 @@ impl Host {
     }
 
     /// There is one relay, so a culprit of any of the patches is kept from it.
-    pub(crate) fn barred_from_relay(&self) -> Arc<RwLock<BTreeSet<PeerId>>> {
-        self.0.barred_from_relay.clone()
+    pub(crate) fn banned_from_relay(&self) -> Arc<RwLock<BTreeSet<PeerId>>> {
+        self.0.banned_from_relay.clone()
     }
 
     /// The first peer binds the port, with room for all, and the others join it.

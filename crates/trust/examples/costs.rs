@@ -50,13 +50,13 @@ fn blocks_and_proofs(manifest: &Manifest, identity: &Identity, generation: &[u8]
     let payload = bytes::Bytes::from(payload);
 
     let uploader = Identity::generate(&mut rand::rng());
-    let (block, claim) =
+    let (block, header) =
         time("sign a block", || Block::sign(manifest, &uploader, 0, vector, payload.clone()));
-    let claim = claim.with_ticket(Arc::new(Ticket::issue(manifest, &uploader.id(), identity)));
-    time("verify a block", || block.verify(manifest, &claim.signer()).unwrap());
+    let header = header.with_ticket(Arc::new(Ticket::issue(manifest, &uploader.id(), identity)));
+    time("verify a block", || block.verify(manifest, &header.signer()).unwrap());
     time("hash a generation", || assert!(manifest.matches(0, generation)));
     let conviction =
-        time("build a proof", || Proof::build(manifest, &claim, &payload, generation).unwrap());
+        time("build a proof", || Proof::build(manifest, &header, &payload, generation).unwrap());
     time("verify a proof", || conviction.proof().clone().verify(manifest).unwrap());
     size("block", &block);
     size("proof", conviction.proof());

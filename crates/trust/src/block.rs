@@ -27,7 +27,7 @@ pub struct Block {
 
 /// An uploader's signed word that a payload is a certain mix. The word may still be false.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Claim {
+pub struct SignedHeader {
     signer: PeerId,
     generation: u32,
     coefficients: Coefficients,
@@ -45,10 +45,10 @@ impl Block {
         generation: u32,
         coefficients: Coefficients,
         payload: Bytes,
-    ) -> (Self, Claim) {
+    ) -> (Self, SignedHeader) {
         let payload_hash = Digest::of(&payload);
         let signature = identity.sign(&message(manifest, generation, &coefficients, payload_hash));
-        let claim = Claim {
+        let header = SignedHeader {
             signer: identity.id(),
             generation,
             coefficients,
@@ -56,12 +56,16 @@ impl Block {
             signature,
             ticket: None,
         };
-        (claim.to_block(payload), claim)
+        (header.to_block(payload), header)
     }
 
     /// Checks the generation, the length and the signature. A block that passes is either good or
     /// can be proved bad; the proof's shape depends on the length, which must therefore be exact.
-    pub fn verify(&self, manifest: &Manifest, signer: &PeerId) -> Result<Claim, VerifyError> {
+    pub fn verify(
+        &self,
+        manifest: &Manifest,
+        signer: &PeerId,
+    ) -> Result<SignedHeader, VerifyError> {
         let Self { generation, coefficients, signature, ref payload } = *self;
         manifest.check_generation(generation)?;
         let expected = manifest.layout().block_len_of(generation);
@@ -70,7 +74,7 @@ impl Block {
         }
         let payload_hash = Digest::of(payload);
         signer.verify(&message(manifest, generation, &coefficients, payload_hash), &signature)?;
-        Ok(Claim {
+        Ok(SignedHeader {
             signer: *signer,
             generation,
             coefficients,
@@ -81,13 +85,13 @@ impl Block {
     }
 }
 
-impl Claim {
+impl SignedHeader {
     /// Who gave their word.
     pub fn signer(&self) -> PeerId {
         self.signer
     }
 
-    /// Adds the signer's ticket, without which the claim can convict nobody. Origins have none.
+    /// Adds the signer's ticket, without which the header can convict nobody. Origins have none.
     pub fn with_ticket(self, ticket: impl Into<Option<Arc<Ticket>>>) -> Self {
         Self { ticket: ticket.into(), ..self }
     }
@@ -149,33 +153,33 @@ mod tests {
     #[test]
     fn the_receiver_gets_the_claim_that_the_sender_made() {
         let patch = Patch::typical();
-        let (block, claim) = patch.good_block(2, 0);
+        let (block, header) = patch.good_block(2, 0);
         assert_eq!(
-            block.verify(&patch.manifest, &claim.signer()),
-            Ok(claim.clone().with_ticket(None))
+            block.verify(&patch.manifest, &header.signer()),
+            Ok(header.clone().with_ticket(None))
         );
-        assert!(claim.covers(&block.payload));
-        assert!(!claim.covers(&flipped(&block.payload, 9)));
+        assert!(header.covers(&block.payload));
+        assert!(!header.covers(&flipped(&block.payload, 9)));
     }
 
     #[test]
     fn a_block_cannot_be_altered_or_moved_to_another_signer_or_patch() {
         let patch = Patch::typical();
-        let (block, claim) = patch.good_block(0, 0);
+        let (block, header) = patch.good_block(0, 0);
         for altered in alterations(&block) {
-            assert!(altered.verify(&patch.manifest, &claim.signer()).is_err());
+            assert!(altered.verify(&patch.manifest, &header.signer()).is_err());
         }
         let refused = Err(VerifyError::Signature);
         assert_eq!(block.verify(&patch.manifest, &identity(STRANGER).id()), refused);
-        assert_eq!(block.verify(&patch.twin().manifest, &claim.signer()), refused);
+        assert_eq!(block.verify(&patch.twin().manifest, &header.signer()), refused);
     }
 
     #[test]
     fn a_signed_block_that_no_proof_could_fit_is_refused() {
         let patch = Patch::typical();
         let verify = |generation, len| {
-            let (block, claim) = patch.sign(generation, Coefficients::default(), &vec![0; len]);
-            block.verify(&patch.manifest, &claim.signer())
+            let (block, header) = patch.sign(generation, Coefficients::default(), &vec![0; len]);
+            block.verify(&patch.manifest, &header.signer())
         };
         assert_eq!(verify(3, 0), Err(VerifyError::NoSuchGeneration(3)));
         for actual in [0, 255, 257, 2048] {

@@ -96,7 +96,7 @@ impl KeyRelease {
     /// Hashes the key to its chain's anchor or, to save work, to or from a `known` key of the
     /// same chain.
     ///
-    /// This does not show that the chain is an origin's: keep and relay a key only if a verified
+    /// This does not show that the chain is an origin's: keep and forward a key only if a verified
     /// stamp or page has named its chain.
     pub fn verify(&self, manifest: &Manifest, known: Option<&Key>) -> Result<Key, VerifyError> {
         let Self { chain, index, secret } = *self;

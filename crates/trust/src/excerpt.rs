@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::domain::Derive;
 use crate::proof::{COLUMN_LEN, Place, first_wrong_column, true_payload};
 use crate::tree::Subtree;
-use crate::{Claim, Conviction, Manifest, Opening, PeerId, Proof, Signature, Ticket};
+use crate::{Conviction, Manifest, Opening, PeerId, Proof, Signature, SignedHeader, Ticket};
 
 /// The chunks in the largest block.
 pub const PRINTS_MAX: usize = crate::layout::BLOCK_LEN_MAX / CHUNK_LEN;
@@ -52,10 +52,10 @@ pub struct Excerpt {
 
 impl Sketch {
     /// `salt` must be new and random.
-    pub fn new(claim: &Claim, payload: &[u8], salt: [u8; 8]) -> Self {
+    pub fn new(header: &SignedHeader, payload: &[u8], salt: [u8; 8]) -> Self {
         Self {
-            generation: claim.generation(),
-            coefficients: *claim.coefficients(),
+            generation: header.generation(),
+            coefficients: *header.coefficients(),
             salt,
             prints: prints(payload, salt).collect(),
         }
@@ -70,15 +70,15 @@ impl Sketch {
 }
 
 impl Excerpt {
-    /// `None` if the payload has no such chunk, or the claim has no ticket.
-    pub fn new(claim: &Claim, payload: &[u8], chunk: u32) -> Option<Self> {
+    /// `None` if the payload has no such chunk, or the header has no ticket.
+    pub fn new(header: &SignedHeader, payload: &[u8], chunk: u32) -> Option<Self> {
         let at = (chunk as usize).checked_mul(CHUNK_LEN).filter(|&at| at < payload.len())?;
         Some(Self {
-            signer: claim.signer(),
-            ticket: claim.ticket()?.clone(),
-            generation: claim.generation(),
-            coefficients: *claim.coefficients(),
-            signature: claim.signature(),
+            signer: header.signer(),
+            ticket: header.ticket()?.clone(),
+            generation: header.generation(),
+            coefficients: *header.coefficients(),
+            signature: header.signature(),
             chunk,
             payload: Subtree::whole(payload.len() as u64).open(payload, at),
         })
@@ -123,11 +123,11 @@ mod tests {
                 let len = good.payload.len();
                 for at in (0..len).step_by(CHUNK_LEN).chain([len - 1]) {
                     let payload = flipped(&good.payload, at);
-                    let (_, claim) = patch.sign(generation, good.coefficients, &payload);
-                    let sketch = Sketch::new(&claim, &payload, [7; 8]);
+                    let (_, header) = patch.sign(generation, good.coefficients, &payload);
+                    let sketch = Sketch::new(&header, &payload, [7; 8]);
                     let chunk = sketch.wrong_chunk(&patch.manifest, &bytes).unwrap();
                     assert_eq!(chunk as usize, at / CHUNK_LEN);
-                    let excerpt = Excerpt::new(&claim, &payload, chunk).unwrap();
+                    let excerpt = Excerpt::new(&header, &payload, chunk).unwrap();
                     let conviction = excerpt.convict(&patch.manifest, &bytes).unwrap();
                     assert_eq!(conviction.culprit(), identity(UPLOADER).id());
                 }
@@ -138,20 +138,21 @@ mod tests {
     #[test]
     fn no_excerpt_of_a_good_block_convicts_however_it_is_altered() {
         let patch = Patch::typical();
-        let ((block, claim), bytes) = (patch.good_block(1, 0), patch.generation(1));
-        let sketch = Sketch::new(&claim, &block.payload, [7; 8]);
+        let ((block, header), bytes) = (patch.good_block(1, 0), patch.generation(1));
+        let sketch = Sketch::new(&header, &block.payload, [7; 8]);
         assert_eq!(sketch.wrong_chunk(&patch.manifest, &bytes), None);
-        let excerpt = Excerpt::new(&claim, &block.payload, 1).unwrap();
+        let excerpt = Excerpt::new(&header, &block.payload, 1).unwrap();
         for excerpt in alterations(&excerpt).into_iter().chain([excerpt]) {
             assert_eq!(excerpt.convict(&patch.manifest, &bytes), None);
         }
-        assert_eq!(Excerpt::new(&claim, &block.payload, u32::MAX), None);
+        assert_eq!(Excerpt::new(&header, &block.payload, u32::MAX), None);
     }
 
     #[test]
     fn prints_depend_on_the_salt() {
-        let (block, claim) = Patch::typical().good_block(0, 0);
-        let [one, other] = [1, 2].map(|salt| Sketch::new(&claim, &block.payload, [salt; 8]).prints);
+        let (block, header) = Patch::typical().good_block(0, 0);
+        let [one, other] =
+            [1, 2].map(|salt| Sketch::new(&header, &block.payload, [salt; 8]).prints);
         assert_ne!(one, other);
     }
 }

@@ -7,7 +7,7 @@ use patchswarm_coding::{Coefficients, encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Block, Chain, Claim, Identity, Layout, Manifest, Origin, Terms, Ticket};
+use crate::{Block, Chain, Identity, Layout, Manifest, Origin, SignedHeader, Terms, Ticket};
 
 pub(crate) const KIB: usize = 1024;
 
@@ -109,26 +109,26 @@ impl Patch {
         generation: u32,
         coefficients: Coefficients,
         payload: &[u8],
-    ) -> (Block, Claim) {
+    ) -> (Block, SignedHeader) {
         self.sign_as(UPLOADER, generation, coefficients, payload)
     }
 
-    /// The claim has a ticket from the admission key.
+    /// The header has a ticket from the admission key.
     pub(crate) fn sign_as(
         &self,
         name: u8,
         generation: u32,
         coefficients: Coefficients,
         payload: &[u8],
-    ) -> (Block, Claim) {
+    ) -> (Block, SignedHeader) {
         let (signer, payload) = (identity(name), payload.to_vec().into());
-        let (block, claim) =
+        let (block, header) =
             Block::sign(&self.manifest, &signer, generation, coefficients, payload);
         let ticket = Ticket::issue(&self.manifest, &signer.id(), &identity(ADMISSION));
-        (block, claim.with_ticket(Arc::new(ticket)))
+        (block, header.with_ticket(Arc::new(ticket)))
     }
 
-    pub(crate) fn good_block(&self, generation: u32, seed: u64) -> (Block, Claim) {
+    pub(crate) fn good_block(&self, generation: u32, seed: u64) -> (Block, SignedHeader) {
         let coefficients = Coefficients::random(&mut rng(seed));
         self.sign(generation, coefficients, &self.mix(generation, coefficients))
     }

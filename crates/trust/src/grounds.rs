@@ -3,7 +3,7 @@
 use patchswarm_coding::Tag;
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, KeyRelease, Manifest, TagPage};
+use crate::{KeyRelease, Manifest, SignedHeader, TagPage};
 
 /// An origin's tags for a generation, and the disclosed key that unmasks them.
 ///
@@ -20,17 +20,17 @@ pub struct Grounds {
 impl Grounds {
     /// Whether the page and the key are an origin's, and the signed `payload` fails under them.
     /// Freshness does not matter, since knowing a key never helps to make a good block fail.
-    pub fn condemn(&self, manifest: &Manifest, claim: &Claim, payload: &[u8]) -> bool {
+    pub fn condemn(&self, manifest: &Manifest, header: &SignedHeader, payload: &[u8]) -> bool {
         let id = self.page.id;
         let fails = || {
             let page = self.page.clone().verify(manifest).ok()?;
             let release = KeyRelease { chain: id.chain, index: id.index, secret: self.secret };
             let key = release.verify(manifest, None).ok()?.expand(manifest);
-            Some(key.tag(payload) != Tag::combine(claim.coefficients(), &key.unmask(&page)?))
+            Some(key.tag(payload) != Tag::combine(header.coefficients(), &key.unmask(&page)?))
         };
-        id.generation == claim.generation()
+        id.generation == header.generation()
             && payload.len() == manifest.layout().block_len_of(id.generation)
-            && claim.covers(payload)
+            && header.covers(payload)
             && fails() == Some(true)
     }
 }
@@ -51,20 +51,20 @@ mod tests {
     fn one_wrong_bit_is_grounds() {
         let patch = Patch::typical();
         let (good, _) = patch.good_block(2, 0);
-        let (bad, claim) = patch.sign(2, good.coefficients, &flipped(&good.payload, 9));
-        assert!(grounds(&patch, ORIGINS[0], 2).condemn(&patch.manifest, &claim, &bad.payload));
+        let (bad, header) = patch.sign(2, good.coefficients, &flipped(&good.payload, 9));
+        assert!(grounds(&patch, ORIGINS[0], 2).condemn(&patch.manifest, &header, &bad.payload));
     }
 
     #[test]
     fn there_are_none_against_a_good_block() {
         let patch = Patch::typical();
-        let (block, claim) = patch.good_block(0, 0);
+        let (block, header) = patch.good_block(0, 0);
         let real = grounds(&patch, ORIGINS[0], 0);
-        assert!(!real.condemn(&patch.manifest, &claim, &flipped(&block.payload, 9)));
+        assert!(!real.condemn(&patch.manifest, &header, &flipped(&block.payload, 9)));
 
         let others = [real.clone(), grounds(&patch, ORIGINS[0], 1), grounds(&patch, STRANGER, 0)];
         for grounds in alterations(&real).into_iter().chain(others) {
-            assert!(!grounds.condemn(&patch.manifest, &claim, &block.payload));
+            assert!(!grounds.condemn(&patch.manifest, &header, &block.payload));
         }
     }
 }

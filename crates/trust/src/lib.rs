@@ -5,7 +5,7 @@
 //!
 //! | received | checked | shows that |
 //! | --- | --- | --- |
-//! | [`Block`] | [`Claim`] | this uploader vouched for this payload |
+//! | [`Block`] | [`SignedHeader`] | this uploader vouched for this payload |
 //! | [`TagPage`] | [`Page`] | an origin made these tags |
 //! | [`Stamp`] | [`Fresh`] | a key was still secret after our nonce was drawn |
 //! | [`KeyRelease`] | [`Key`] | this key belongs to the chain that it names |
@@ -42,7 +42,7 @@ mod ticket;
 mod time;
 mod tree;
 
-pub use block::{Block, Claim};
+pub use block::{Block, SignedHeader};
 pub use chain::{CHAIN_LEN_MAX, Chain, ChainId, Key, KeyRelease};
 pub use error::{ParseError, VerifyError};
 pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};
@@ -65,5 +65,5 @@ pub use statement::{Change, Statement, StatementError};
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError, is_mirror_url};
 pub use ticket::Ticket;
-pub use time::{TimeBounds, Witnesses};
+pub use time::{OriginTimes, TimeBounds};
 pub use tree::Opening;

@@ -1,7 +1,7 @@
-//! Merkle trees of nonces, so that one stamp answers many peers, through any number of relays.
+//! Merkle trees of nonces, so that one stamp answers many peers, through any number of forwarders.
 //!
-//! Leaves are not hashed apart from inner nodes, on purpose: a relay's root is a leaf to the next
-//! relay. A path shows only that the root was computed after its leaf was known, and that holds
+//! Leaves are not hashed apart from inner nodes, on purpose: a forwarder's root is a leaf to the next
+//! forwarder. A path shows only that the root was computed after its leaf was known, and that holds
 //! whatever else the tree contains.
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Digest;
 use crate::domain::Derive;
 
-/// Bounds the hashing that a false path can cause. Sixteen relays that each batch 256 nonces fit.
+/// Bounds the hashing that a false path can cause. Sixteen forwarders that each batch 256 nonces fit.
 pub const NONCE_STEPS_MAX: usize = 128;
 
 /// Nonces, or other batches' roots, gathered under one root.
@@ -51,7 +51,7 @@ impl NonceBatch {
         Self { levels }
     }
 
-    /// What to have stamped, or to pass to the next relay.
+    /// What to have stamped, or to pass to the next forwarder.
     pub fn root(&self) -> Digest {
         self.levels[self.levels.len() - 1][0]
     }
@@ -115,12 +115,12 @@ mod tests {
     }
 
     #[test]
-    fn paths_join_through_relays() {
+    fn paths_join_through_forwarders() {
         let nonces = leaves(5);
-        let relay = NonceBatch::new(&nonces);
-        let idle_relay = NonceBatch::new(&[relay.root()]);
-        let origin = NonceBatch::new(&[Digest([1; 32]), idle_relay.root(), Digest([2; 32])]);
-        let path = relay.path(3).then(&idle_relay.path(0)).then(&origin.path(1));
+        let forwarder = NonceBatch::new(&nonces);
+        let idle_forwarder = NonceBatch::new(&[forwarder.root()]);
+        let origin = NonceBatch::new(&[Digest([1; 32]), idle_forwarder.root(), Digest([2; 32])]);
+        let path = forwarder.path(3).then(&idle_forwarder.path(0)).then(&origin.path(1));
         assert_eq!(path.root_from(&nonces[3]), origin.root());
     }
 }

@@ -1,4 +1,4 @@
-//! Tags that origins hand out ahead of their key. They are signed, so anyone may relay them.
+//! Tags that origins hand out ahead of their key. They are signed, so anyone may forward them.
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
 use serde::{Deserialize, Serialize};
@@ -66,7 +66,7 @@ impl Page {
         self.0.id
     }
 
-    /// The page in the form that is relayed.
+    /// The page in the form that is forwarded.
     pub fn signed(&self) -> &TagPage {
         &self.0
     }
@@ -90,7 +90,7 @@ mod tests {
     }
 
     #[test]
-    fn a_relay_cannot_pollute_or_relabel_a_page() {
+    fn a_forwarder_cannot_pollute_or_relabel_a_page() {
         let patch = Patch::typical();
         let page = page(&patch, ORIGINS[0]);
         for altered in alterations(page.signed()) {

@@ -9,7 +9,7 @@ use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::Subtree;
-use crate::{Claim, Manifest, Opening, PeerId, Signature, Ticket, block};
+use crate::{Manifest, Opening, PeerId, Signature, SignedHeader, Ticket, block};
 
 /// Bytes that each source block takes from one chunk of the file.
 pub(crate) const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
@@ -72,39 +72,39 @@ pub enum ProofError {
 impl Proof {
     /// Judges a signed `payload` against the true bytes of its `generation`, padded or not.
     ///
-    /// Returns `None` if the block is good, or the claim has no valid ticket. The proof is verified
+    /// Returns `None` if the block is good, or the header has no valid ticket. The proof is verified
     /// like a stranger's, so if either buffer has rotted the result may be `None` for a bad block,
     /// but is never a false conviction.
     pub fn build(
         manifest: &Manifest,
-        claim: &Claim,
+        header: &SignedHeader,
         payload: &[u8],
         generation: &[u8],
     ) -> Option<Conviction> {
         let expected =
-            true_payload(manifest, claim.generation(), claim.coefficients(), generation)?;
+            true_payload(manifest, header.generation(), header.coefficients(), generation)?;
         let column = first_wrong_column(&expected, payload)?;
-        Self::at_column(manifest, claim, payload, generation, column as u32)?.verify(manifest).ok()
+        Self::at_column(manifest, header, payload, generation, column as u32)?.verify(manifest).ok()
     }
 
     /// Opens one column, right or wrong. Returns `None` if the buffers or the column do not fit
-    /// the claim's generation, or if the claim has no ticket.
+    /// the header's generation, or if the header has no ticket.
     pub fn at_column(
         manifest: &Manifest,
-        claim: &Claim,
+        header: &SignedHeader,
         payload: &[u8],
         generation: &[u8],
         column: u32,
     ) -> Option<Self> {
-        let place = Place::new(manifest, claim.generation(), column)?;
-        let (layout, ticket) = (manifest.layout(), claim.ticket()?.clone());
-        let file = generation.get(..layout.file_len(claim.generation()))?;
-        (payload.len() == layout.block_len_of(claim.generation())).then(|| Self {
-            signer: claim.signer(),
+        let place = Place::new(manifest, header.generation(), column)?;
+        let (layout, ticket) = (manifest.layout(), header.ticket()?.clone());
+        let file = generation.get(..layout.file_len(header.generation()))?;
+        (payload.len() == layout.block_len_of(header.generation())).then(|| Self {
+            signer: header.signer(),
             ticket,
-            generation: claim.generation(),
-            coefficients: *claim.coefficients(),
-            signature: claim.signature(),
+            generation: header.generation(),
+            coefficients: *header.coefficients(),
+            signature: header.signature(),
             column,
             payload: place.payload.open(payload, place.in_payload),
             file: place.open_file(file),

@@ -112,7 +112,7 @@ fn ticket() {
 fn block_and_proof() {
     let (manifest, vector, payload) = (manifest(), [3; 32], [9; 64]);
     let uploader = Identity::from_bytes(&UPLOADER_SEED);
-    let (block, claim) =
+    let (block, signed_header) =
         Block::sign(&manifest, &uploader, 1, Coefficients(vector), payload.to_vec().into());
     let hash = blake3::hash(&payload);
     let signed =
@@ -122,8 +122,8 @@ fn block_and_proof() {
     assert_eq!(wire(&block), [&header[..], &[64], &payload].concat());
 
     let ticket = Ticket::issue(&manifest, &uploader.id(), &identity());
-    let claim = claim.with_ticket(Arc::new(ticket.clone()));
-    let conviction = Proof::build(&manifest, &claim, &payload, &patch()[2048..]).unwrap();
+    let signed_header = signed_header.with_ticket(Arc::new(ticket.clone()));
+    let conviction = Proof::build(&manifest, &signed_header, &payload, &patch()[2048..]).unwrap();
     let file = [
         &b"patchswarm proof 1\n"[..],
         &uploader.id().0,

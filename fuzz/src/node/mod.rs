@@ -92,7 +92,7 @@ enum Step {
     Restart,
     Allow(bool, bool),
     DownlinkFull,
-    HomeRelay(Option<u8>),
+    HomeChanged(Option<u8>),
 }
 
 struct Player {
@@ -179,10 +179,8 @@ impl Player {
             Step::EndSave => rig.end_save(),
             Step::Restart => rig.restart(),
             Step::Allow(download, upload) => rig.give(Input::Allow { download, upload }),
-            Step::DownlinkFull => {
-                rig.give(Input::DownlinkFull)
-            }
-            Step::HomeRelay(relay) => rig.give(Input::HomeRelay(relay.map(words::home))),
+            Step::DownlinkFull => rig.give(Input::DownlinkFull),
+            Step::HomeChanged(home) => rig.give(Input::HomeChanged(home.map(words::home_at))),
         }
     }
 

@@ -4,11 +4,11 @@ use arbitrary::Arbitrary;
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::Input;
 use patchswarm_protocol::wire::{
-    Address, Contact, Farewell, Hello, Lane, Message, Request, Status, Suspect, Tally,
+    Address, CloseReason, Contact, Hello, Lane, Message, Request, Status, Suspect, Tally,
 };
 use patchswarm_trust::{Block, ChainId, Digest, PeerId};
 
-use crate::rig::{LOG, Flaw, Name, ORIGIN, OWN_PEER, Rig, id, rng};
+use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, Rig, id, rng};
 
 /// Those below this sign only good blocks, though they may say anything.
 const FIRST_INJECTOR: Name = 4;
@@ -39,13 +39,13 @@ pub(super) enum Words {
     Hello {
         ticket_of: Option<Who>,
         seeder: bool,
-        remote: bool,
+        isolated: bool,
         payload: u8,
     },
     Goodbye(bool),
     Status(Report),
     Route(u8),
-    AskPeers,
+    GetPeers,
     Peers(Vec<(Who, Option<u8>, bool)>),
     Have(Vec<(u8, u8)>),
     HaveAll,
@@ -64,7 +64,7 @@ pub(super) enum Words {
     Seal(u8),
     /// From an origin with a wrong clock.
     StampAt([u64; 2]),
-    AskPages {
+    GetPages {
         index: u8,
         generations: Vec<u8>,
     },
@@ -83,7 +83,7 @@ pub(super) enum Words {
     /// Of the last sketch that the node sent.
     WrongChunk(u8),
     Excerpt(Who, Mix),
-    AskSuspect(Who),
+    GetSuspect(Who),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -95,7 +95,7 @@ pub(super) struct Report {
     convicted: (u32, u8),
     expected_wait_ms: u32,
     serving: bool,
-    relay: Option<u8>,
+    home: Option<u8>,
 }
 
 impl Who {
@@ -149,16 +149,16 @@ impl Words {
         let small = |number: u8| u32::from(number % 4);
         Some(match self {
             Self::Raw(_) => return None,
-            Self::Hello { ticket_of, seeder, remote, payload } => {
+            Self::Hello { ticket_of, seeder, isolated, payload } => {
                 let ticket = ticket_of.map(|owner| rig.launch.ticket(owner.name()));
-                Message::Hello(Hello { ticket, seeder, remote, payload, home: None })
+                Message::Hello(Hello { ticket, seeder, isolated, payload, home: None })
             }
             Self::Goodbye(full) => {
-                Message::Goodbye(if full { Farewell::Full } else { Farewell::Expelled })
+                Message::Goodbye(if full { CloseReason::Full } else { CloseReason::Expelled })
             }
             Self::Status(report) => Message::Status(report.status(rig)),
             Self::Route(distance) => Message::Status(status(rig, Some(distance))),
-            Self::AskPeers => Message::AskPeers,
+            Self::GetPeers => Message::GetPeers,
             Self::Peers(list) => Message::Peers(list.into_iter().map(contact).collect()),
             Self::Have(ranks) => {
                 Message::Have(ranks.into_iter().map(|(g, rank)| (small(g), rank % 34)).collect())
@@ -176,7 +176,7 @@ impl Words {
             Self::Block(mix) => Message::Block(mix.signed_by(who, rig)),
             Self::Seal(seal) => Message::Seal(Digest([seal; 32])),
             Self::StampAt(times) => rig.stamp(newest_seal(rig)?, times),
-            Self::AskPages { index, generations } => Message::AskPages {
+            Self::GetPages { index, generations } => Message::GetPages {
                 chain: chain_in_use(rig),
                 index: (index % 16).into(),
                 generations: generations.into_iter().map(small).collect(),
@@ -212,8 +212,8 @@ impl Words {
                 let block = mix.signed_by(signer, rig);
                 rig.launch.excerpt(signer.name(), &block, 0)
             }
-            Self::AskSuspect(signer) => Message::AskSuspect(id(signer.name())),
-            Self::Holding(signer) => Message::Holding(id(signer.name())),
+            Self::GetSuspect(signer) => Message::GetSuspect(id(signer.name())),
+            Self::Holding(signer) => Message::HaveSuspect(id(signer.name())),
             Self::LogLength(len) => Message::LogLengths(vec![(LOG, len)]),
             Self::GetLog(from) => Message::GetLog(LOG, from),
             Self::Log(names) => {
@@ -227,7 +227,7 @@ impl Words {
 
 impl Report {
     fn status(self, rig: &Rig) -> Status {
-        let Self { distance, expected_wait_ms, serving, relay, .. } = self;
+        let Self { distance, expected_wait_ms, serving, home, .. } = self;
         let near = |error_ms: i16| rig.now.wall_ms.saturating_add_signed(error_ms.into());
         Status {
             wall_ms: self.wall_ms.map_or_else(|far| far, near),
@@ -237,7 +237,7 @@ impl Report {
             convicted: Tally { count: self.convicted.0, sum: [self.convicted.1; 16] },
             expected_wait_ms,
             serving,
-            relay: relay.map(home),
+            home: home.map(home_at),
             ..status(rig, distance)
         }
     }
@@ -260,7 +260,7 @@ fn ids(names: Vec<Who>) -> Vec<PeerId> {
     names.into_iter().map(|who| id(if who.0 == u8::MAX { OWN_PEER } else { who.name() })).collect()
 }
 
-pub(super) fn home(bits: u8) -> patchswarm_protocol::wire::Home {
+pub(super) fn home_at(bits: u8) -> patchswarm_protocol::wire::Home {
     patchswarm_protocol::wire::Home {
         origin: bits & 63,
         symmetric: bits & 64 != 0,
@@ -268,9 +268,13 @@ pub(super) fn home(bits: u8) -> patchswarm_protocol::wire::Home {
     }
 }
 
-fn contact((who, relay, seeder): (Who, Option<u8>, bool)) -> Contact {
-    let direct = relay.is_none().then(|| ([127, 0, 0, 1], who.name()).into());
-    Contact { peer: ids(vec![who])[0], address: Address { direct, relay: relay.map(home) }, seeder }
+fn contact((who, home, seeder): (Who, Option<u8>, bool)) -> Contact {
+    let direct = home.is_none().then(|| ([127, 0, 0, 1], who.name()).into());
+    Contact {
+        peer: ids(vec![who])[0],
+        address: Address { direct, home: home.map(home_at) },
+        seeder,
+    }
 }
 
 fn newest_seal(rig: &Rig) -> Option<Digest> {

@@ -186,7 +186,7 @@ impl Tools {
 
     async fn call(self: Arc<Self>, victim: Contact, secret: [u8; 32]) -> Result<()> {
         let (crowd, mut events) = self.stranger(secret).await?;
-        let address = Address { direct: victim.address.direct, relay: None };
+        let address = Address { direct: victim.address.direct, home: None };
         (0..CALLS_PER_KEY).for_each(|_| crowd.dial(victim.peer.0, address));
 
         let (mut ended, mut senders) = (0, JoinSet::new());

@@ -36,7 +36,7 @@ impl Dialler {
             && let Some(id) = stage.target(|_| true)
         {
             self.ask_at = stage.time() + stage.interval();
-            stage.send(id, Message::AskPeers);
+            stage.send(id, Message::GetPeers);
         }
         let has_room =
             self.pending.len() < PENDING_MAX && stage.links.len() + self.pending.len() < links_max;

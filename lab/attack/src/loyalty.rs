@@ -2,7 +2,7 @@
 //! its honest node from learning of their guilt.
 
 use patchswarm_protocol::LinkId;
-use patchswarm_protocol::wire::{Farewell, Hello, Message, Tally};
+use patchswarm_protocol::wire::{CloseReason, Hello, Message, Tally};
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, PeerId};
 
 use crate::Note;
@@ -49,7 +49,7 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
         Message::Pages(pages) => {
             pages.iter().for_each(|page| stage.coven.share(Note::Page(Box::new(page.clone()))));
         }
-        Message::Goodbye(Farewell::Expelled) => stage.convicted = true,
+        Message::Goodbye(CloseReason::Expelled) => stage.convicted = true,
         _ => {}
     }
     screen_evidence(stage, (id, side), message)
@@ -67,7 +67,7 @@ fn screen_evidence(
         Message::Inquiry { signer, sketch } if stage.is_colluder(signer) => {
             let answer = match stage.variant(id, &[true, false]) {
                 true => Message::WrongChunk { signer: *signer, salt: sketch.salt, chunk: 0 },
-                false => Message::AskSuspect(*signer),
+                false => Message::GetSuspect(*signer),
             };
             stage.send(id, answer);
             return None;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, LinkId, Now, Output, Settings, Time};
-use patchswarm_trust::{Block, Claim, Identity, LogId, Manifest, PeerId, Ticket};
+use patchswarm_trust::{Block, Identity, LogId, Manifest, PeerId, SignedHeader, Ticket};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -149,9 +149,9 @@ impl Stage {
     }
 
     /// All that a proof needs of a signed block.
-    pub(crate) fn claim(&self, signer: &PeerId, block: &Block) -> Option<Claim> {
-        let claim = block.verify(&self.manifest, signer).ok()?;
-        Some(claim.with_ticket(Arc::new(self.ticket_of(signer))))
+    pub(crate) fn header(&self, signer: &PeerId, block: &Block) -> Option<SignedHeader> {
+        let header = block.verify(&self.manifest, signer).ok()?;
+        Some(header.with_ticket(Arc::new(self.ticket_of(signer))))
     }
 
     pub(crate) fn good_block(&mut self, generation: u32) -> Block {

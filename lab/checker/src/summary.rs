@@ -79,8 +79,8 @@ pub(crate) struct Dealings {
     pub(crate) first_bad: Option<Time>,
     pub(crate) first_failed_check: Option<Time>,
     pub(crate) faults: Vec<(Fault, u32)>,
-    /// Each bar, as it was announced.
-    pub(crate) bars: Vec<Span>,
+    /// Each ban, as it was announced.
+    pub(crate) bans: Vec<Span>,
 }
 
 /// A process's bad blocks from one sender, other than those that 4e excuses. Each time is the

@@ -56,9 +56,9 @@ pub enum Promise {
     /// No proof against an honest peer verifies.
     #[serde(rename = "3c")]
     NoProofFrames,
-    /// A bar on an honest peer lapses.
+    /// A ban on an honest peer lapses.
     #[serde(rename = "3e")]
-    BarsLapse,
+    BansLapse,
     /// An injector is expelled within two key intervals.
     #[serde(rename = "4a")]
     ExpelledInTime,

@@ -5,9 +5,9 @@
 use patchswarm_scenario::{AttackKind, Plan, Role, seconds};
 use rand::RngExt;
 
-use crate::peer::{Bar, Id};
+use crate::peer::{Ban, Id};
 use crate::physics::{HOP_QUEUE, PROOF, PROOF_CHECK, Physics, WORD_OF_CULPRIT};
-use crate::rules::{BAR_INTERVALS, OWED_MAX, STALL_CUT, links_max};
+use crate::rules::{BAN_INTERVALS, OWED_MAX, STALL_CUT, links_max};
 use crate::swarm::Swarm;
 
 /// Victims that a turned attacker dials in a second, while it has room.
@@ -115,12 +115,12 @@ impl Swarm<'_> {
             let ended = links.filter(|link| clock.now - link.opened_at.max(turns_at) >= life);
             for victim in ended.map(|link| link.peer).collect::<Vec<_>>() {
                 self.unlink(id, victim);
-                self.bar(id, victim);
+                self.ban(id, victim);
             }
             if over && kind == AttackKind::Rejoin {
                 let attacker = &mut self.justice.attackers[at];
                 (attacker.injected, attacker.shut_out_at) = (None, None);
-                self.peer_mut(id).bars.clear();
+                self.peer_mut(id).bans.clear();
             } else if over {
                 self.justice.shut_out[id as usize] = true;
                 self.peer_mut(id).running = false;
@@ -146,7 +146,7 @@ impl Swarm<'_> {
         let routes = self.routes.of.iter().flatten();
         let down =
             routes.map(|route| route.delay + route.per_name * caught as f32).fold(0.0, f32::max);
-        // Origins pass proofs to each other, and each lists them for its own followers.
+        // Origins pass proofs to each other, and each lists them for its own children.
         let origin = self.peer(self.origins[0]);
         let hop = self.physics.round_trip(origin.site, origin.site) / 2.0 + HOP_QUEUE;
         let across = CROSSINGS * hop;
@@ -173,14 +173,14 @@ impl Swarm<'_> {
         self.justice.most_at_once = self.justice.most_at_once.max(caught);
     }
 
-    fn bar(&mut self, attacker: Id, by: Id) {
-        let (now, (first, longest)) = (self.clock.now, BAR_INTERVALS);
+    fn ban(&mut self, attacker: Id, by: Id) {
+        let (now, (first, longest)) = (self.clock.now, BAN_INTERVALS);
         let (first, longest) = (first * self.physics.interval, longest * self.physics.interval);
-        let bars = &mut self.peer_mut(attacker).bars;
+        let bans = &mut self.peer_mut(attacker).bans;
         let span =
-            bars.iter().find(|bar| bar.by == by).map_or(first, |bar| longest.min(bar.span * 2.0));
-        bars.retain(|bar| bar.by != by && now < bar.until + bar.span);
-        bars.push(Bar { by, until: now + span, span });
+            bans.iter().find(|ban| ban.by == by).map_or(first, |ban| longest.min(ban.span * 2.0));
+        bans.retain(|ban| ban.by != by && now < ban.until + ban.span);
+        bans.push(Ban { by, until: now + span, span });
     }
 
     /// Colluders pool their addresses, so any player may be dialled.

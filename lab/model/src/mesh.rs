@@ -55,8 +55,8 @@ impl Swarm<'_> {
     pub(crate) fn dial(&mut self, from: Id, to: Id) -> bool {
         let now = self.clock.now;
         self.peer_mut(from).book.tried(to, now);
-        let barred = self.peer(from).is_barred(to, now) || self.peer(to).is_barred(from, now);
-        if barred || !self.peer(to).running || !self.find_path(from, to) {
+        let banned = self.peer(from).is_banned(to, now) || self.peer(to).is_banned(from, now);
+        if banned || !self.peer(to).running || !self.find_path(from, to) {
             return false;
         }
         let handshake = self.physics.in_blocks(HANDSHAKE);

@@ -54,8 +54,8 @@ pub(crate) struct Peer {
     pub(crate) links: Vec<Link>,
     /// Links to crashed peers keep their places until they time out.
     pub(crate) dead_links: Vec<DeadLink>,
-    /// Honest peers bar only attackers, so each attacker keeps the bars against it.
-    pub(crate) bars: Vec<Bar>,
+    /// Honest peers ban only attackers, so each attacker keeps the bans against it.
+    pub(crate) bans: Vec<Ban>,
     pub(crate) book: Book,
     pub(crate) pace: Pace,
 }
@@ -83,7 +83,7 @@ pub(crate) struct DeadLink {
     pub(crate) until: f32,
 }
 
-pub(crate) struct Bar {
+pub(crate) struct Ban {
     pub(crate) by: Id,
     pub(crate) until: f32,
     pub(crate) span: f32,
@@ -137,7 +137,7 @@ impl Peer {
             sent: 0.0,
             links: Vec::new(),
             dead_links: Vec::new(),
-            bars: Vec::new(),
+            bans: Vec::new(),
             book: Book::new(planned.role),
             pace: Pace::default(),
         }
@@ -155,8 +155,8 @@ impl Peer {
         self.links.iter().any(|link| link.peer == other)
     }
 
-    pub(crate) fn is_barred(&self, by: Id, now: f32) -> bool {
-        self.bars.iter().any(|bar| bar.by == by && bar.until > now)
+    pub(crate) fn is_banned(&self, by: Id, now: f32) -> bool {
+        self.bans.iter().any(|ban| ban.by == by && ban.until > now)
     }
 
     /// Links that it believes it has.

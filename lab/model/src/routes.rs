@@ -8,7 +8,7 @@ use crate::physics::{HOP_QUEUE, NAME, PAGE};
 use crate::rules::{PLAYER_HOP, UNFINISHED_MAX};
 use crate::swarm::Swarm;
 
-/// Every seal goes to two parents, so a relay has twice as many followers as the tree shows, and
+/// Every seal goes to two parents, so a forwarder has twice as many children as the tree shows, and
 /// each of them gets every notice twice.
 const PARENTS: f32 = 2.0;
 
@@ -23,11 +23,11 @@ pub(crate) struct Route {
     pub(crate) hops: u8,
     /// One way, from the origin.
     pub(crate) delay: f32,
-    /// What relays add to a seal's way up, by batching.
+    /// What forwarders add to a seal's way up, by batching.
     batching: f32,
     /// The time that each name in a notice takes on the slowest hop.
     pub(crate) per_name: f32,
-    pub(crate) followers: u32,
+    pub(crate) children: u32,
     /// Pages that it and those below it need in an interval, counting repeats.
     demand: f32,
     /// Pages that it serves in an interval.
@@ -109,7 +109,7 @@ impl Swarm<'_> {
         })
     }
 
-    /// `order` lists parents before their followers.
+    /// `order` lists parents before their children.
     fn load_routes(&mut self, order: &[Id]) {
         let Self { peers, physics, routes: Routes { of }, clock, .. } = self;
         let generations = physics.generations.max(1.0);
@@ -125,16 +125,16 @@ impl Swarm<'_> {
             let blocks = peer.taking * physics.interval;
             let demand = route.demand + blocks.min(blocks / 32.0 + UNFINISHED_MAX);
             if let Some(above) = &mut of[parent as usize] {
-                above.followers += 1;
+                above.children += 1;
                 above.demand += demand;
-                // A relay asks once for a page that several below it need.
+                // A forwarder asks once for a page that several below it need.
                 above.pages += generations * (1.0 - (-demand / generations).exp());
             }
         }
         for &id in order {
             let Some(parent) = of[id as usize].and_then(|route| route.parent) else { continue };
             let above = of[parent as usize].unwrap_or_default();
-            let sending = above.followers as f32 / peers[parent as usize].up;
+            let sending = above.children as f32 / peers[parent as usize].up;
             let slowest = NAME * PARENTS * sending.max(1.0 / peers[id as usize].down);
             if let Some(route) = &mut of[id as usize] {
                 route.per_name = above.per_name.max(slowest);

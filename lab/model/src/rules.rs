@@ -14,7 +14,7 @@ pub(crate) const DIAL_PATIENCE: f32 = 0.8;
 pub(crate) const ASK_PAUSE: (f32, f32) = (0.5, 8.0);
 
 // The rest of mesh/
-pub(crate) const BAR_INTERVALS: (f32, f32) = (2.0, 16.0);
+pub(crate) const BAN_INTERVALS: (f32, f32) = (2.0, 16.0);
 pub(crate) const INTRODUCED: (usize, usize) = (6, 18);
 pub(crate) const ENTRIES_MAX: usize = 256;
 pub(crate) const ORIGIN_ENTRIES_MAX: usize = 16_384;

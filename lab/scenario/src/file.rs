@@ -227,7 +227,7 @@ pub enum AttackKind {
     WrongCoefficients,
     /// Uploads forgeries that pass under the keys disclosed so far.
     StaleKey,
-    /// Spoils the tags and keys that it relays.
+    /// Spoils the tags and keys that it forwards.
     TagPollution,
     /// Accuses honest peers.
     Frame,
@@ -253,7 +253,7 @@ pub enum AttackKind {
     Squat,
     /// Draws requests, and answers late that it has nothing new.
     Tease,
-    /// Relays stamps that are of use to its neighbours, but not to theirs.
+    /// Forwards stamps that are of use to its neighbours, but not to theirs.
     Pad,
     /// Takes the places of origins and seeders with all its tickets, and hardly uses them.
     Hoard,

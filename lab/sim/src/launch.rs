@@ -100,7 +100,7 @@ impl Launch {
         };
         let contact = |&other: &PeerIndex| Contact {
             peer: self.identities[other].id(),
-            address: Address { direct: Some(self.map.address(other)), relay: None },
+            address: Address { direct: Some(self.map.address(other)), home: None },
             seeder: peers[other].role == Role::Seeder,
         };
         let others: Vec<_> = (0..peers.len()).filter(can_be_dialled).collect();

@@ -107,15 +107,15 @@ mod tests {
         let manifest = Manifest::publish(&patch[..], layout, terms, &key).unwrap();
         let payload = vec![1; layout.block_len_of(generation)].into();
         let signer = Identity::from_bytes(&Digest::of(b"signer").0);
-        let (block, claim) =
+        let (block, header) =
             Block::sign(&manifest, &signer, generation, Coefficients::unit(0), payload);
-        let claim = claim.with_ticket(Arc::new(Ticket::issue(&manifest, &signer.id(), &key)));
+        let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &signer.id(), &key)));
         let source = &patch[layout.offset(generation) as usize..];
-        let conviction = Proof::build(&manifest, &claim, &block.payload, source).unwrap();
-        let sketch = Box::new(Sketch::new(&claim, &block.payload, [0; 8]));
+        let conviction = Proof::build(&manifest, &header, &block.payload, source).unwrap();
+        let sketch = Box::new(Sketch::new(&header, &block.payload, [0; 8]));
         [
             Message::Inquiry { signer: signer.id(), sketch },
-            Message::Excerpt(Box::new(Excerpt::new(&claim, &block.payload, 0).unwrap())),
+            Message::Excerpt(Box::new(Excerpt::new(&header, &block.payload, 0).unwrap())),
             Message::Block(block),
             Message::Proof(Box::new(conviction.proof().clone())),
         ]

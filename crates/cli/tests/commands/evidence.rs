@@ -22,10 +22,10 @@ pub(crate) fn convict(launch: &Launch) -> (String, String) {
 fn keep_proof(launch: &Launch, cheat: &Identity, state: &str) -> String {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     let payload = vec![0; manifest.layout().block_len()].into();
-    let (block, claim) = Block::sign(&manifest, cheat, 0, Coefficients::unit(0), payload);
+    let (block, header) = Block::sign(&manifest, cheat, 0, Coefficients::unit(0), payload);
     let admission = files::read_key(&launch.path("pub/admission.key")).unwrap();
-    let claim = claim.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
-    let conviction = Proof::build(&manifest, &claim, &block.payload, &launch.bytes).unwrap();
+    let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
+    let conviction = Proof::build(&manifest, &header, &block.payload, &launch.bytes).unwrap();
 
     let path = format!("{state}/evidence/{}.{:.16}.proof", cheat.id(), manifest.id());
     fs::create_dir_all(launch.path(state).join("evidence")).unwrap();

@@ -140,7 +140,7 @@ fn say_to_origin(launch: &Launch, message: &Message) {
         serve_relay: None,
     };
     let origin = manifest.terms().origins[0].key.0;
-    let address = Address { direct: Some(([127, 0, 0, 1], launch.port).into()), relay: None };
+    let address = Address { direct: Some(([127, 0, 0, 1], launch.port).into()), home: None };
     let call = async {
         let (network, mut events) = Network::bind(config).await.unwrap();
         network.dial(origin, address);

@@ -38,7 +38,7 @@ pub(super) struct Budget {
     batches: VecDeque<(Instant, usize, Side)>,
     open: Count,
     /// What the scans under way are still expected to open.
-    promised: Count,
+    reserved: Count,
     free_at: Option<Instant>,
 }
 
@@ -47,7 +47,7 @@ pub(super) struct Budget {
 struct Count([usize; 2]);
 
 /// What is left of what one scan is expected to open.
-pub(super) struct Promise {
+pub(super) struct Reservation {
     left: usize,
     side: Side,
     limits: Limits,
@@ -75,38 +75,38 @@ impl Budget {
     /// Whether a scan may begin, behind our `own` kind of NAT.
     pub(super) fn has_room(&mut self, now: Instant, side: Side, own: Kind) -> bool {
         self.expire(now);
-        let expected = Count([0, 1].map(|side| self.open.0[side] + self.promised.0[side]));
+        let expected = Count([0, 1].map(|side| self.open.0[side] + self.reserved.0[side]));
         let limits = Limits::behind(own);
         expected.allows(side, limits.needed, limits)
     }
 
-    pub(super) fn begin(&mut self, side: Side, own: Kind) -> Promise {
+    pub(super) fn begin(&mut self, side: Side, own: Kind) -> Reservation {
         let limits = Limits::behind(own);
-        *self.promised.of(side) += limits.usual;
-        Promise { left: limits.usual, side, limits }
+        *self.reserved.of(side) += limits.usual;
+        Reservation { left: limits.usual, side, limits }
     }
 
     /// Returns when this many more probes may be sent, or `None` if the table has no room.
     pub(super) fn take(
         &mut self,
         now: Instant,
-        promise: &mut Promise,
+        reservation: &mut Reservation,
         probes: usize,
     ) -> Option<Instant> {
         self.expire(now);
-        self.open.allows(promise.side, probes, promise.limits).then_some(())?;
-        let covered = promise.left.min(probes);
-        promise.left -= covered;
-        *self.promised.of(promise.side) -= covered;
-        *self.open.of(promise.side) += probes;
+        self.open.allows(reservation.side, probes, reservation.limits).then_some(())?;
+        let covered = reservation.left.min(probes);
+        reservation.left -= covered;
+        *self.reserved.of(reservation.side) -= covered;
+        *self.open.of(reservation.side) += probes;
         let at = self.free_at.map_or(now, |free_at| free_at.max(now));
         self.free_at = Some(at + PROBE_GAP * probes as u32);
-        self.batches.push_back((at, probes, promise.side));
+        self.batches.push_back((at, probes, reservation.side));
         Some(at)
     }
 
-    pub(super) fn end(&mut self, promise: Promise) {
-        *self.promised.of(promise.side) -= promise.left;
+    pub(super) fn end(&mut self, reservation: Reservation) {
+        *self.reserved.of(reservation.side) -= reservation.left;
     }
 
     fn expire(&mut self, now: Instant) {
@@ -127,9 +127,9 @@ mod tests {
     fn exhaust(budget: &mut Budget, now: Instant, side: Side) -> usize {
         let mut sent = 0;
         while budget.has_room(now, side, Kind::Cone) {
-            let mut promise = budget.begin(side, Kind::Cone);
-            sent += 16 * (0..20).map_while(|_| budget.take(now, &mut promise, 16)).count();
-            budget.end(promise);
+            let mut reservation = budget.begin(side, Kind::Cone);
+            sent += 16 * (0..20).map_while(|_| budget.take(now, &mut reservation, 16)).count();
+            budget.end(reservation);
         }
         sent
     }

@@ -36,7 +36,7 @@ pub(crate) async fn locate(
     peer: PublicKey,
     address: Address,
 ) -> Option<EndpointAddr> {
-    let path = match address.relay {
+    let path = match address.home {
         Some(home) => {
             meet(host, peer.as_bytes(), address, Introducer::Origin(home)).await?.remote().into()
         }

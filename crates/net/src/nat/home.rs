@@ -148,7 +148,7 @@ impl Tenant {
         let symmetric = kind == Kind::Symmetric && mapped.is_none();
         let home = home.map(|origin| Home { origin, symmetric, ipv6: ipv6.is_some() });
         if std::mem::replace(&mut self.reported, home) != home {
-            self.host.reporter.report(Event::HomeRelay(home));
+            self.host.reporter.report(Event::HomeChanged(home));
         }
     }
 

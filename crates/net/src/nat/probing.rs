@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::{
-    budget::Promise,
+    budget::Reservation,
     direct,
     introducers::Introducer,
     lock, send,
@@ -68,7 +68,7 @@ pub(super) struct Attempt {
     host: Arc<Host>,
     pub(super) nonce: Nonce,
     heard: mpsc::Receiver<Heard>,
-    promise: Option<Promise>,
+    reservation: Option<Reservation>,
 }
 
 impl Attempts {
@@ -88,7 +88,7 @@ impl Attempt {
     pub(super) fn new(host: Arc<Host>, nonce: Nonce) -> Self {
         let (sender, heard) = mpsc::channel(4);
         lock(&host.nat.attempts.0).insert(nonce, sender);
-        Self { host, nonce, heard, promise: None }
+        Self { host, nonce, heard, reservation: None }
     }
 
     pub(super) async fn hear(&mut self) -> Option<Heard> {
@@ -104,9 +104,9 @@ impl Attempt {
     ) -> impl Future<Output = Option<FourTuple>> {
         let (nat, is_scan) = (&self.host.nat, permit.way == Way::Scan);
         let own = nat.introducers.reach().kind;
-        self.promise = is_scan.then(|| lock(&nat.budget).begin(side, own));
+        self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
         async move {
-            let Self { host, nonce, heard, promise } = &mut self;
+            let Self { host, nonce, heard, reservation } = &mut self;
             let (paths, patience) = match permit.way {
                 // A round trip between two satellite links takes over a second.
                 Way::Punch => (known_paths(host, &permit), Duration::from_secs(2)),
@@ -117,8 +117,8 @@ impl Attempt {
             };
             let probe = Signal::probe(*nonce, &permit.peer);
             let scanned = async {
-                if let Some(promise) = promise {
-                    scan(host, &permit, &probe, promise).await;
+                if let Some(reservation) = reservation {
+                    scan(host, &permit, &probe, reservation).await;
                 }
                 pending().await
             };
@@ -135,8 +135,8 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         lock(&self.host.nat.attempts.0).remove(&self.nonce);
-        if let Some(promise) = self.promise.take() {
-            lock(&self.host.nat.budget).end(promise);
+        if let Some(reservation) = self.reservation.take() {
+            lock(&self.host.nat.budget).end(reservation);
         }
     }
 }
@@ -177,7 +177,12 @@ fn relayed(host: &Host, from: Introducer, peer: &Key) -> Option<FourTuple> {
     Some(FourTuple::Relay { url: host.nat.introducers.relay(from)?, endpoint_id })
 }
 
-async fn scan(host: &Host, permit: &Permit, probe: &Signal, promise: &mut Promise) -> Option<()> {
+async fn scan(
+    host: &Host,
+    permit: &Permit,
+    probe: &Signal,
+    reservation: &mut Reservation,
+) -> Option<()> {
     let paths: Vec<FourTuple> = if permit.reach.kind == Kind::Symmetric {
         let address = |port| direct(SocketAddr::new(permit.seen.ip(), port));
         ports_to_try().map(address).collect()
@@ -188,7 +193,7 @@ async fn scan(host: &Host, permit: &Permit, probe: &Signal, promise: &mut Promis
     let (mut pause, mut due) = (BATCH_PAUSE.0, Instant::now());
     for batch in paths.chunks(BATCH) {
         sleep_until(due.into()).await;
-        let turn = lock(&host.nat.budget).take(Instant::now(), promise, batch.len())?;
+        let turn = lock(&host.nat.budget).take(Instant::now(), reservation, batch.len())?;
         sleep_until(turn.into()).await;
         for path in batch {
             send(host, path, probe).await;

@@ -41,7 +41,7 @@ async fn troubled_handshakes_harm_neither_end() {
             let direct = socket.local_addr().ok();
             tokio::spawn(mangle(socket, address, number.into()));
             let mut caller = Peer::start(config(number)).await;
-            caller.network.dial(id, Address { direct, relay: None });
+            caller.network.dial(id, Address { direct, home: None });
             let Event::Linked { link, .. } = caller.wait(Some).await else { return false };
             for _ in 0..100 {
                 caller.network.send(link, Lane::Control, pattern(1));

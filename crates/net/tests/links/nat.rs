@@ -37,18 +37,18 @@ pub(crate) async fn player(
     origin: &mut Peer,
 ) -> (Peer, Address, Power) {
     let (mut peer, power) = internet.start(number, nat, member(number)).await;
-    let relay = if nat == Nat::None { None } else { Some(home(&mut peer).await.origin) };
-    peer.network.dial(origin.network.id(), Address { direct: public(1).parse().ok(), relay: None });
+    let home = if nat == Nat::None { None } else { Some(home(&mut peer).await.origin) };
+    peer.network.dial(origin.network.id(), Address { direct: public(1).parse().ok(), home: None });
     peer.linked().await;
     let seen = origin.wait(|event| match event {
         Event::Linked { seen_at, .. } => Some(seen_at),
         _ => None,
     });
-    (peer, Address { direct: seen.await, relay }, power)
+    (peer, Address { direct: seen.await, home }, power)
 }
 
 pub(crate) async fn home(peer: &mut Peer) -> Home {
-    peer.wait(|event| if let Event::HomeRelay(home) = event { home } else { None }).await
+    peer.wait(|event| if let Event::HomeChanged(home) = event { home } else { None }).await
 }
 
 /// Sends a megabyte, and returns how long it took.
@@ -174,7 +174,7 @@ async fn the_relay_keeps_its_limit() {
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let (mut a, _, _a_power) = player(&mut internet, 3, Nat::Symmetric, &mut origin).await;
     let (mut b, _, _b_power) = player(&mut internet, 4, Nat::Symmetric, &mut origin).await;
-    a.network.dial(b.network.id(), Address { direct: None, relay: Some(0) });
+    a.network.dial(b.network.id(), Address { direct: None, home: Some(0) });
     let link = a.linked().await;
     let mut took = Duration::ZERO;
     for _ in 0..4 {
@@ -206,9 +206,9 @@ async fn a_key_that_is_not_allowed_gets_no_relay() {
     let (mut a, _, _a_power) = player(&mut internet, 3, Nat::Cone, &mut origin).await;
     let (mut b, _, _b_power) = player(&mut internet, 4, Nat::Cone, &mut origin).await;
     let peer = b.network.id();
-    a.network.dial(peer, Address { direct: None, relay: Some(0) });
+    a.network.dial(peer, Address { direct: None, home: Some(0) });
     let is_about_a_link =
-        |event: &Event| !matches!(event, Event::HomeRelay(_) | Event::RoundTrip { .. });
+        |event: &Event| !matches!(event, Event::HomeChanged(_) | Event::RoundTrip { .. });
     assert_eq!(a.wait(|it| Some(it).filter(is_about_a_link)).await, Event::DialFailed { peer });
     assert_eq!(std::iter::from_fn(|| b.events.try_recv()).find(is_about_a_link), None);
 }
@@ -218,7 +218,7 @@ async fn a_dead_relay_is_replaced_and_holds_up_no_direct_dial() {
     let Some(mut internet) = Internet::new() else { return };
     let (mut first, first_power) = origin(&mut internet, 1, true).await;
     let (mut a, at_first, _a_power) = player(&mut internet, 3, Nat::Cone, &mut first).await;
-    assert_eq!(at_first.relay, Some(0));
+    assert_eq!(at_first.home, Some(0));
     let (b, address, _b_power) = player(&mut internet, 4, Nat::None, &mut first).await;
     let (_second, second_power) = origin(&mut internet, 2, true).await;
     drop(first_power);
@@ -227,7 +227,7 @@ async fn a_dead_relay_is_replaced_and_holds_up_no_direct_dial() {
     println!("moved to the other relay in {:?}", start.elapsed());
 
     let start = Instant::now();
-    a.network.dial(b.network.id(), Address { relay: Some(0), ..address });
+    a.network.dial(b.network.id(), Address { home: Some(0), ..address });
     a.linked().await;
     println!("dialled past the dead relay in {:?}", start.elapsed());
 
@@ -237,7 +237,7 @@ async fn a_dead_relay_is_replaced_and_holds_up_no_direct_dial() {
     late.linked().await;
 
     drop(second_power);
-    a.expect(Event::HomeRelay(None)).await;
+    a.expect(Event::HomeChanged(None)).await;
 }
 
 /// The owner of a relay is not held to its clients' limit, at which this would time out.
@@ -252,7 +252,7 @@ async fn without_udp_a_player_links_with_a_seeder_by_tcp_and_the_link_counts_as_
     let no_udp = "chain forward { type filter hook forward priority 0; meta l4proto udp drop; }";
     internet.at_edge(4, &format!("nft 'table ip office {{ {no_udp}; }}'"));
 
-    let address = Address { direct: public(3).parse().ok(), relay: None };
+    let address = Address { direct: public(3).parse().ok(), home: None };
     player.network.dial(seeder.network.id(), address);
     let (_, link) = (player.linked().await, seeder.linked().await);
     seeder.network.send(link, Lane::Bulk, pattern(300_000));
@@ -277,11 +277,11 @@ async fn lodger(
     seeder: &Peer,
 ) -> (Peer, Address, Power) {
     let (mut peer, power) = internet.start(number, nat, member(number)).await;
-    peer.network.dial(seeder.network.id(), Address { direct: public(3).parse().ok(), relay: None });
+    peer.network.dial(seeder.network.id(), Address { direct: public(3).parse().ok(), home: None });
     let link = peer.linked().await;
     peer.network.met_seeder(link);
-    let relay = Some(home(&mut peer).await.origin);
-    (peer, Address { direct: None, relay }, power)
+    let home = Some(home(&mut peer).await.origin);
+    (peer, Address { direct: None, home }, power)
 }
 
 #[tokio::test]

@@ -120,7 +120,7 @@ async fn dials_fail_for_silence_a_wrong_key_or_no_address() {
     let peer = Peer::start(config(3)).await.network.id();
     let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     for direct in [None, silent.local_addr().ok(), Some(b.network.local_addr())] {
-        a.network.dial(peer, Address { direct, relay: None });
+        a.network.dial(peer, Address { direct, home: None });
         assert_eq!(a.wait(Some).await, Event::DialFailed { peer });
     }
 }
@@ -136,7 +136,7 @@ async fn a_crashed_peer_links_again_on_the_same_key_and_port() {
     let crash = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let mut b = runtime.block_on(Peer::start(Config { listen, ..config(2) }));
-        b.network.dial(id, Address { direct, relay: None });
+        b.network.dial(id, Address { direct, home: None });
         runtime.block_on(async {
             b.linked().await;
             b.frame().await;

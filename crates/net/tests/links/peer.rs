@@ -64,7 +64,7 @@ impl Peer {
     }
 
     pub(crate) fn dial(&self, other: &Self) {
-        let address = Address { direct: Some(other.network.local_addr()), relay: None };
+        let address = Address { direct: Some(other.network.local_addr()), home: None };
         self.network.dial(other.network.id(), address);
     }
 

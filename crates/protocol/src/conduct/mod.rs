@@ -117,7 +117,7 @@ impl Conduct {
         let doublings = recent.map_or(0, |last| DOUBLINGS_MAX.min(last.doublings + 1));
         let span = shortest * (1 << doublings);
         record.penalty = Some(Penalty { until: now + span, doublings, is_ban });
-        record.has_offended |= matches!(fault, Fault::Garbage | Fault::Flood | Fault::FalseRelay);
+        record.has_offended |= matches!(fault, Fault::Garbage | Fault::Flood | Fault::Forgery);
         record.demerits = 0;
         is_ban.then_some(span)
     }

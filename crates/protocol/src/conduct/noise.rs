@@ -29,7 +29,7 @@ const BYTES_PER_CULPRIT: usize = 5 * size_of::<PeerId>();
 /// In a mass conviction, names reach a source before their proofs do. This is twice a launch's.
 const SOURCE_CREDIT: usize = 1 << 20;
 
-/// More than a relay is ever owed in tag pages. Credit beyond this is not saved up.
+/// More than a forwarder is ever owed in tag pages. Credit beyond this is not saved up.
 const CREDIT_MAX: usize = 8 << 20;
 
 #[derive(Default)]

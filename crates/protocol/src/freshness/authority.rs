@@ -55,7 +55,7 @@ impl Authority {
 
     /// True by construction: stamping and disclosing happen in turn, in one state machine.
     pub(super) fn stamp(&self, cx: &Context, root: Digest, clock: &Clock) -> Stamp {
-        let (earliest_ms, latest_ms) = clock.poll.claim(cx);
+        let (earliest_ms, latest_ms) = clock.poll.time_span(cx);
         Stamp::issue(
             &cx.manifest,
             &cx.identity,

@@ -1,13 +1,13 @@
 //! Refusal of wrong clocks. No check of a block rests on a clock.
 //!
-//! Players and seeders are judged by the origins' stamps, in [`Witnesses`], and origins by their
+//! Players and seeders are judged by the origins' stamps, in [`OriginTimes`], and origins by their
 //! neighbours' clocks, in [`Poll`]. Both measure over a round trip and believe only what holds
-//! however its delays fell. So a slow link, a lying relay or an overloaded machine can leave a wrong
+//! however its delays fell. So a slow link, a lying forwarder or an overloaded machine can leave a wrong
 //! clock unnoticed for a while, but never makes a right one look wrong.
 
 mod poll;
 
-use patchswarm_trust::{KeyRelease, Stamp, Witnesses};
+use patchswarm_trust::{KeyRelease, OriginTimes, Stamp};
 
 use self::poll::Poll;
 use crate::context::Context;
@@ -17,7 +17,7 @@ use crate::{Event, Role, Time};
 const STEP_MIN_MS: i64 = 50;
 
 pub(crate) struct Clock {
-    witnesses: Witnesses,
+    origins: OriginTimes,
     pub(crate) poll: Poll,
     refused: bool,
     /// The wall clock less the monotonic one, when last looked at.
@@ -36,7 +36,7 @@ pub(crate) struct Clock {
 impl Clock {
     pub(crate) fn new(cx: &Context) -> Self {
         Self {
-            witnesses: Witnesses::new(cx.manifest.terms()),
+            origins: OriginTimes::new(cx.manifest.terms()),
             poll: Poll::default(),
             refused: false,
             offset: own_offset(cx),
@@ -54,27 +54,27 @@ impl Clock {
     }
 
     pub(crate) fn is_checked(&self) -> bool {
-        self.witnesses.count().0 > 0
+        self.origins.count().0 > 0
     }
 
     /// Whether the origins that we hear leave the verdict open, or refuse us on one origin's word
     /// alone, while there is another to ask.
     pub(crate) fn wants_second_opinion(&self, cx: &Context) -> bool {
-        let (heard, firm) = self.witnesses.count();
+        let (heard, firm) = self.origins.count();
         (1..cx.manifest.terms().origins.len()).contains(&heard)
-            && (firm <= usize::from(self.refused) || self.witnesses.conflict())
+            && (firm <= usize::from(self.refused) || self.origins.conflict())
     }
 
     /// Whether some origin's clock is in question, so that every origin should be heard.
     pub(crate) fn origins_disagree(&self) -> bool {
-        let (heard, firm) = self.witnesses.count();
-        firm < heard || self.witnesses.conflict()
+        let (heard, firm) = self.origins.count();
+        firm < heard || self.origins.conflict()
     }
 
     /// Whether to ask for a stamp before the next key. A doubt mostly passes in a moment, and so does
     /// the queue that held a stamp up, but until we ask again the wide answer acquits us.
     pub(crate) fn wants_stamp(&mut self, cx: &Context) -> bool {
-        let is_unsure = self.witnesses.is_unsure(Some(self.offset).filter(|_| !self.refused));
+        let is_unsure = self.origins.is_unsure(Some(self.offset).filter(|_| !self.refused));
         let is_due = std::mem::take(&mut self.stepped) || (is_unsure && cx.now >= self.ask_at);
         if is_due {
             self.ask_at = cx.now + cx.interval / 4;
@@ -87,11 +87,11 @@ impl Clock {
         self.notice_step(cx);
         self.ask_at = self.ask_at.max(asked_at + cx.interval / 4);
         self.must_tell |=
-            self.witnesses.stamped(stamp, asked_at.millis(), cx.now.millis(), self.offset);
+            self.origins.stamped(stamp, asked_at.millis(), cx.now.millis(), self.offset);
     }
 
     pub(crate) fn disclosed(&mut self, cx: &Context, key: &KeyRelease) {
-        self.witnesses.disclosed(key, cx.now.millis());
+        self.origins.disclosed(key, cx.now.millis());
     }
 
     /// Says whether the verdict changed.
@@ -100,7 +100,7 @@ impl Clock {
             return self.poll.judge(cx);
         }
         self.notice_step(cx);
-        let error_ms = self.witnesses.error(cx.now.millis(), self.offset);
+        let error_ms = self.origins.error(cx.now.millis(), self.offset);
         let refused = error_ms.abs() > skew_ms(cx);
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
         if changed {
@@ -108,7 +108,7 @@ impl Clock {
         }
         if refused
             && self.may_correct
-            && let Some(offset) = self.witnesses.true_offset(cx.now.millis())
+            && let Some(offset) = self.origins.true_offset(cx.now.millis())
         {
             self.correct(cx, offset - self.offset);
             (self.offset, self.refused) = (offset, false);
@@ -129,7 +129,7 @@ impl Clock {
             // The system's clock has probably been put right.
             self.correct(cx, -self.correction_ms);
             self.stepped = true;
-            self.witnesses.slipped(cx.now.millis(), self.refused);
+            self.origins.slipped(cx.now.millis(), self.refused);
         }
         self.offset = own_offset(cx);
     }

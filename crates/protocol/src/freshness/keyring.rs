@@ -126,7 +126,7 @@ impl Keyring {
             return false;
         }
         let Ok(key) = release.verify(&cx.manifest, chain.newest.as_ref()) else {
-            cx.blame(link, Fault::FalseRelay);
+            cx.blame(link, Fault::Forgery);
             return false;
         };
         let KeyRelease { chain: id, index, secret } = *release;

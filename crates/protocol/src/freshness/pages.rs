@@ -1,4 +1,4 @@
-//! Tag pages: fetched ahead of their key for ourselves, and cached and relayed for followers.
+//! Tag pages: fetched ahead of their key for ourselves, and cached and forwarded for children.
 
 mod cache;
 mod sent;
@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::wire::{LIST_MAX, Message};
 use crate::{Fault, LinkId, Role, Time};
 
-/// A player's own generations under a few keys, and as much again for followers: under 1 MiB.
+/// A player's own generations under a few keys, and as much again for children: under 1 MiB.
 const PLAYER_PAGES_MAX: usize = 2048;
 
 /// A source may be asked for every generation, under this many keys.
@@ -31,7 +31,7 @@ const PLAYER_SERVES_MIN: u32 = 96;
 
 pub(crate) struct Pages {
     cache: Cache,
-    /// Bounds both the cache and what followers may have us ask for.
+    /// Bounds both the cache and what children may have us ask for.
     capacity: usize,
     asked: BTreeMap<PageId, Asked>,
     allowances: BTreeMap<LinkId, Allowance>,
@@ -41,7 +41,7 @@ pub(crate) struct Pages {
     sent: Sent,
 }
 
-/// Pages that go to one follower together.
+/// Pages that go to one child together.
 struct Reply {
     due_at: Time,
     pages: Vec<TagPage>,
@@ -217,7 +217,7 @@ impl Pages {
                 continue;
             }
             let Ok(page) = page.verify(&cx.manifest) else {
-                cx.blame(link, Fault::FalseRelay);
+                cx.blame(link, Fault::Forgery);
                 break;
             };
             self.insert(cx, page);
@@ -256,7 +256,7 @@ impl Pages {
             }
             for ((link, chain, index), generations) in std::mem::take(&mut self.asks) {
                 for part in generations.chunks(LIST_MAX) {
-                    cx.send(link, Message::AskPages { chain, index, generations: part.to_vec() });
+                    cx.send(link, Message::GetPages { chain, index, generations: part.to_vec() });
                 }
             }
         }

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::mesh::Neighbour;
 use crate::{LinkId, Role, Time};
 
-/// Every seal goes to this many parents, so that one hostile or dead relay costs no time.
+/// Every seal goes to this many parents, so that one hostile or dead forwarder costs no time.
 const PARENTS: usize = 2;
 
 /// A hop through a player counts as three through a seeder: its uplink is slow and full.
@@ -80,10 +80,10 @@ impl Routes {
         self.0.remove(&link);
     }
 
-    pub(crate) fn claimed(&mut self, link: LinkId, distance: Option<u8>) {
+    pub(crate) fn advertised(&mut self, link: LinkId, distance: Option<u8>) {
         let Some(route) = self.0.get_mut(&link) else { return };
         match route.role {
-            // An origin that speaks again is back, and no relay's claim should outrank it.
+            // An origin that speaks again is back, and no forwarder's claim should outrank it.
             Role::Origin => route.missed_stamp = None,
             role => {
                 // A player that says it is as near as a seeder could be only wants our seals.
@@ -156,11 +156,11 @@ impl Routes {
     }
 
     /// Neighbours that have lately had stamps through us, of this chain or of any.
-    pub(crate) fn followers(&self, cx: &Context, chain: Option<ChainId>) -> Vec<LinkId> {
+    pub(crate) fn children(&self, cx: &Context, chain: Option<ChainId>) -> Vec<LinkId> {
         self.having(cx, chain, |route| &route.follows)
     }
 
-    pub(crate) fn is_follower(&self, cx: &Context, link: LinkId) -> bool {
+    pub(crate) fn is_child(&self, cx: &Context, link: LinkId) -> bool {
         self.0.get(&link).is_some_and(|route| route.follows.live(cx).next().is_some())
     }
 

@@ -12,17 +12,17 @@ use crate::store::Nonce;
 use crate::wire::{Message, StampReply};
 use crate::{Fault, LinkId, Role, Time};
 
-/// An honest follower sends about one seal to each of our batches. More are ignored.
+/// An honest child sends about one seal to each of our batches. More are ignored.
 const SEALS_PER_LINK: usize = 4;
 
 /// Over two intervals of batches at a seeder's pace.
 const BATCHES_MAX: usize = 128;
 
-/// Leaves room below the verifier's limit for our own steps, so that a relay cannot pad a path
-/// until our followers reject it and blame us.
+/// Leaves room below the verifier's limit for our own steps, so that a forwarder cannot pad a path
+/// until our children reject it and blame us.
 const PATH_STEPS_MAX: usize = 96;
 
-/// A longer path has probably been padded, so that it is too long for our followers or theirs. It
+/// A longer path has probably been padded, so that it is too long for our children or theirs. It
 /// serves us, but its sender is a last resort, and a shorter one is passed on as well.
 const PATH_STEPS_USUAL: usize = PATH_STEPS_MAX / 2;
 
@@ -36,7 +36,7 @@ const STAMPS_PER_INTERVAL: u32 = 48;
 const MARGIN: Duration = Duration::from_millis(15);
 
 pub(crate) struct Seals {
-    /// Followers' seals that wait for the next batch.
+    /// Children's seals that wait for the next batch.
     waiting: Vec<(LinkId, Digest)>,
     /// Oldest first.
     batches: VecDeque<Batch>,
@@ -52,7 +52,7 @@ pub(crate) struct Seals {
     passed_down: Allowance,
 }
 
-/// Every batch has a nonce of our own as its first leaf, so relaying seals us as well.
+/// Every batch has a nonce of our own as its first leaf, so forwarding seals us as well.
 struct Batch {
     tree: NonceBatch,
     nonce: Nonce,
@@ -90,7 +90,7 @@ impl Seals {
         self.stranded || self.unanswered >= UNANSWERED_MAX
     }
 
-    pub(crate) fn relay(&mut self, link: LinkId, seal: Digest) {
+    pub(crate) fn forward(&mut self, link: LinkId, seal: Digest) {
         if self.waiting.iter().filter(|(from, _)| *from == link).count() < SEALS_PER_LINK {
             self.waiting.push((link, seal));
         }
@@ -140,7 +140,7 @@ impl Seals {
 
     /// Sends the next batch to our parents. We last said that we were `said` from an origin.
     ///
-    /// Followers' seals only ever go nearer. One that came back to us would start the next batch,
+    /// Children's seals only ever go nearer. One that came back to us would start the next batch,
     /// and so on for ever, and the stamps for them all would fill our uplink. Only a seal of our
     /// own tries the neighbours that are further off, when the nearer ones fail.
     pub(crate) fn send(
@@ -215,7 +215,7 @@ impl Seals {
         }
         let Ok(cover) = batch.nonce.stamped(&cx.manifest, stamp, &batch.tree.path(0).then(path))
         else {
-            cx.blame(link, Fault::FalseRelay);
+            cx.blame(link, Fault::Forgery);
             return false;
         };
 
@@ -237,7 +237,7 @@ impl Seals {
             // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
             let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
             let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
-            // Unless the first may have been a wrong origin's, which would refuse our followers.
+            // Unless the first may have been a wrong origin's, which would refuse our children.
             if is_first || has_room || clock.origins_disagree() {
                 batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
             }
@@ -282,7 +282,7 @@ impl Seals {
 }
 
 impl Batch {
-    /// A follower that is new to the chain gets its newest key as well, to try its blocks against.
+    /// A child that is new to the chain gets its newest key as well, to try its blocks against.
     fn pass_down(
         &self,
         cx: &mut Context,

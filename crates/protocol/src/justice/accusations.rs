@@ -10,7 +10,7 @@ use std::time::Duration;
 use patchswarm_trust::{Excerpt, PeerId, Sketch};
 use rand::RngExt;
 
-use super::Charge;
+use super::FailedBlock;
 use super::inquiries::OPEN_MAX;
 use crate::context::Context;
 use crate::wire::Message;
@@ -40,14 +40,14 @@ pub(crate) struct Accusations {
     open: Vec<Accusation>,
     /// Our other failed blocks of the same signers, one for each generation, oldest first. With no holder
     /// in reach, whichever of them we decode first convicts.
-    reserve: Vec<Charge>,
+    reserve: Vec<FailedBlock>,
     /// What we have sent and had no answer to, and until when that holds up the next.
     sketches: Vec<(LinkId, PeerId, Time)>,
     blocks: Vec<(LinkId, PeerId, Time)>,
 }
 
 struct Accusation {
-    charge: Charge,
+    failed_block: FailedBlock,
     sketch: Sketch,
     /// The block failed our own check. We then keep it until we hold a proof.
     is_own: bool,
@@ -83,18 +83,19 @@ impl Accusations {
     }
 
     /// A block failed our own check. An accusation that has long brought nothing starts afresh with it.
-    pub(crate) fn open(&mut self, cx: &mut Context, charge: Charge) {
-        let signer = charge.claim.signer();
+    pub(crate) fn open(&mut self, cx: &mut Context, failed_block: FailedBlock) {
+        let signer = failed_block.header.signer();
         let is_stale =
             |it: &mut Accusation| it.signer() == signer && cx.now - it.opened_at > cx.interval * 2;
-        let stale = self.open.extract_if(.., is_stale).next().map(|it| it.charge);
-        if let Some(other) = stale.or_else(|| self.contains(&signer).then(|| charge.clone())) {
-            let key = |it: &Charge| (it.claim.signer(), it.claim.generation());
+        let stale = self.open.extract_if(.., is_stale).next().map(|it| it.failed_block);
+        if let Some(other) = stale.or_else(|| self.contains(&signer).then(|| failed_block.clone()))
+        {
+            let key = |it: &FailedBlock| (it.header.signer(), it.header.generation());
             self.reserve.retain(|it| key(it) != key(&other));
             self.reserve.drain(..self.reserve.len().saturating_sub(OWN_MAX - 1));
             self.reserve.push(other);
         }
-        let accusation = self.enter(cx, charge, true);
+        let accusation = self.enter(cx, failed_block, true);
         (accusation.is_own, accusation.hops_left) = (true, HOPS);
     }
 
@@ -103,11 +104,11 @@ impl Accusations {
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        charge: Charge,
+        failed_block: FailedBlock,
         hops_left: u8,
     ) {
         if let Some(hops_left) = hops_left.min(HOPS).checked_sub(1) {
-            let accusation = self.enter(cx, charge, false);
+            let accusation = self.enter(cx, failed_block, false);
             accusation.hops_left = hops_left;
             accusation.accusers.push(link);
         }
@@ -129,8 +130,9 @@ impl Accusations {
         chunk: u32,
     ) {
         if self.open.iter().any(|it| it.sketch.salt == salt)
-            && let Some(Accusation { charge, .. }) = self.answered(link, signer, Answer::Settled)
-            && let Some(excerpt) = Excerpt::new(&charge.claim, &charge.payload, chunk)
+            && let Some(Accusation { failed_block, .. }) =
+                self.answered(link, signer, Answer::Settled)
+            && let Some(excerpt) = Excerpt::new(&failed_block.header, &failed_block.payload, chunk)
         {
             cx.send(link, Message::Excerpt(Box::new(excerpt)));
         }
@@ -155,7 +157,7 @@ impl Accusations {
     }
 
     /// Whether a block that failed our own check has had time enough to bring a proof. All our
-    /// neighbours may then be colluders, who relay stamps so that we look for no others.
+    /// neighbours may then be colluders, who forward stamps so that we look for no others.
     pub(crate) fn is_unheard(&self, cx: &Context, is_listed: impl Fn(&PeerId) -> bool) -> bool {
         let late = cx.interval / 3..cx.interval * 16;
         self.open.iter().any(|it| {
@@ -166,7 +168,7 @@ impl Accusations {
     /// We have the proof. Returns the neighbours that wait for it.
     pub(crate) fn close(&mut self, culprit: PeerId) -> Vec<LinkId> {
         self.sketches.retain(|it| it.1 != culprit);
-        self.reserve.retain(|it| it.claim.signer() != culprit);
+        self.reserve.retain(|it| it.header.signer() != culprit);
         self.open.extract_if(.., |it| it.signer() == culprit).flat_map(|it| it.accusers).collect()
     }
 
@@ -183,11 +185,12 @@ impl Accusations {
     }
 
     /// Hands over the blocks that we can now judge ourselves.
-    pub(crate) fn take(&mut self, generation: u32) -> Vec<(Option<LinkId>, Charge)> {
-        let taken = self.open.extract_if(.., |it| it.charge.claim.generation() == generation);
-        let reserve = self.reserve.extract_if(.., |it| it.claim.generation() == generation);
+    pub(crate) fn take(&mut self, generation: u32) -> Vec<(Option<LinkId>, FailedBlock)> {
+        let taken =
+            self.open.extract_if(.., |it| it.failed_block.header.generation() == generation);
+        let reserve = self.reserve.extract_if(.., |it| it.header.generation() == generation);
         taken
-            .map(|it| (it.accusers.first().copied(), it.charge))
+            .map(|it| (it.accusers.first().copied(), it.failed_block))
             .chain(reserve.map(|it| (None, it)))
             .collect()
     }
@@ -207,7 +210,7 @@ impl Accusations {
             .into_iter()
             .for_each(|sent| sent.retain(|it| cx.now < it.2));
         let holders: Vec<_> =
-            self.open.iter().map(|it| holders(it.charge.claim.generation())).collect();
+            self.open.iter().map(|it| holders(it.failed_block.header.generation())).collect();
 
         // No accusation's second try goes ahead of another's first.
         while self.sketches.len() < SKETCHES_MAX
@@ -244,7 +247,7 @@ impl Accusations {
                 .filter(|it| it.link == link)
                 .for_each(|it| it.answer = Answer::Settled);
             self.blocks.push((link, it.signer(), cx.now + head_start(cx) * 2));
-            if let Some(suspect) = it.charge.to_suspect(it.hops_left) {
+            if let Some(suspect) = it.failed_block.to_suspect(it.hops_left) {
                 cx.send(link, Message::Suspect(Box::new(suspect)));
             }
         }
@@ -291,9 +294,16 @@ impl Accusations {
         Some(accusation)
     }
 
-    /// The accusation of the charge's signer, which is opened if there is none.
-    fn enter(&mut self, cx: &mut Context, charge: Charge, is_own: bool) -> &mut Accusation {
-        if let Some(at) = self.open.iter().position(|it| it.signer() == charge.claim.signer()) {
+    /// The accusation of the failed_block's signer, which is opened if there is none.
+    fn enter(
+        &mut self,
+        cx: &mut Context,
+        failed_block: FailedBlock,
+        is_own: bool,
+    ) -> &mut Accusation {
+        if let Some(at) =
+            self.open.iter().position(|it| it.signer() == failed_block.header.signer())
+        {
             return &mut self.open[at];
         }
         let is_alike = |it: &Accusation| it.is_own == is_own;
@@ -304,8 +314,8 @@ impl Accusations {
             self.open.remove(oldest);
         }
         self.open.push(Accusation {
-            sketch: Sketch::new(&charge.claim, &charge.payload, cx.rng.random()),
-            charge,
+            sketch: Sketch::new(&failed_block.header, &failed_block.payload, cx.rng.random()),
+            failed_block,
             is_own,
             accusers: Vec::new(),
             hops_left: 0,
@@ -319,7 +329,7 @@ impl Accusations {
 
 impl Accusation {
     fn signer(&self) -> PeerId {
-        self.charge.claim.signer()
+        self.failed_block.header.signer()
     }
 
     fn has_asked(&self, link: LinkId) -> bool {

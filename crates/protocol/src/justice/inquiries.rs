@@ -73,13 +73,13 @@ impl Inquiries {
         }
         let open = read.len() + waiting.count();
         if open >= OPEN_MAX.0 {
-            return cx.send(link, Message::AskSuspect(signer));
+            return cx.send(link, Message::GetSuspect(signer));
         }
         self.waiting.insert((open, link, signer), Waiting { accuser, sketch, since: cx.now });
         if self.waiting.len() > WAITING_MAX
             && let Some(((_, link, signer), _)) = self.waiting.pop_last()
         {
-            cx.send(link, Message::AskSuspect(signer));
+            cx.send(link, Message::GetSuspect(signer));
         }
         self.start_reads(cx);
     }
@@ -113,7 +113,7 @@ impl Inquiries {
         let (now, patience) = (cx.now, cx.interval / 4);
         for ((_, link, signer), _) in self.waiting.extract_if(.., |_, it| now - it.since > patience)
         {
-            cx.send(link, Message::AskSuspect(signer));
+            cx.send(link, Message::GetSuspect(signer));
         }
     }
 

@@ -19,7 +19,7 @@ use crate::{Fault, LinkId, Output, Time};
 /// The most entries that are sent unasked.
 const PUSHED_MAX: u32 = 8;
 
-/// How often in an interval news goes to those who rely on us: followers, and all neighbours of a
+/// How often in an interval news goes to those who rely on us: children, and all neighbours of a
 /// source. And how often to the others, who need it only if their parents hold it back.
 const NEWS_PER_INTERVAL: (u32, u32) = (64, 4);
 
@@ -113,7 +113,7 @@ impl Logs {
         let (log, page, end) = (part.log, part.page(), part.end());
         let added = self.add(cx, &part);
         if added == Some(false) {
-            cx.blame(link, Fault::FalseRelay);
+            cx.blame(link, Fault::Forgery);
             return Vec::new();
         }
         let is_asked = |&(it, end): &(LogId, u32)| it == log && (end - 1) / LOG_PAGE_LEN == page;
@@ -152,13 +152,13 @@ impl Logs {
 
         let paces =
             [(NEWS_PER_INTERVAL.0 / 4, cx.interval / 4), (NEWS_PER_INTERVAL.1, cx.interval)];
-        let [to_followers, to_all] = [0, 1].map(|kind| {
+        let [to_children, to_all] = [0, 1].map(|kind| {
             let ((is_due, allowance), (burst, period)) = (&mut self.news[kind], paces[kind]);
             *is_due && allowance.take(cx.now, burst, period) && std::mem::take(is_due)
         });
-        if to_followers || to_all {
+        if to_children || to_all {
             for link in self.links.keys().copied().collect::<Vec<_>>() {
-                if to_all || cx.is_source() || routes.is_follower(cx, link) {
+                if to_all || cx.is_source() || routes.is_child(cx, link) {
                     self.tell(cx, link);
                 }
             }

@@ -3,23 +3,23 @@
 //! 1. A witness takes the block that failed to a holder of its generation: [`Accusations`].
 //! 2. The holder finds the wrong chunk and builds a proof: [`Inquiries`].
 //! 3. The proof goes up to an origin, and to everyone if no origin lists its culprit: [`Proofs`].
-//! 4. The origin signs the culprit into its log, which every peer copies: [`Vouching`], [`Logs`].
+//! 4. The origin signs the culprit into its log, which every peer copies: [`LogWriter`], [`Logs`].
 //! 5. A peer shuts out those that it has a proof against or that a log lists: [`Culprits`].
 
 mod accusations;
-mod charge;
 mod culprits;
+mod failed_block;
 mod fetcher;
 mod inquiries;
+mod log_writer;
 mod logs;
 mod proofs;
-mod vouching;
 
 pub(crate) use accusations::Accusations;
-pub(crate) use charge::Charge;
 pub(crate) use culprits::Culprits;
 pub use culprits::Memo;
+pub(crate) use failed_block::FailedBlock;
 pub(crate) use inquiries::Inquiries;
+pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;
 pub(crate) use proofs::{Proofs, Urgency};
-pub(crate) use vouching::Vouching;

@@ -140,7 +140,7 @@ impl Proofs {
         names: &[PeerId],
         culprits: &Culprits,
     ) {
-        // A player's follower may have thousands of true names, but then it soon proves one.
+        // A player's child may have thousands of true names, but then it soon proves one.
         match self.fetcher.record(link) {
             _ if cx.is_source() => {}
             (0, waiting) => cx.message_cost *= if waiting >= LIST_MAX { 2 } else { 1 },
@@ -395,8 +395,8 @@ fn parents(cx: &Context, routes: &Routes) -> Vec<LinkId> {
         return routes.origins();
     }
     let mut parents = routes.suppliers(cx, None);
-    let claimants = routes.ranked(cx).into_iter().filter(|&it| routes.is_nearer(cx, it));
-    parents.extend(claimants.filter(|it| !parents.contains(it)).collect::<Vec<_>>());
+    let nearer = routes.ranked(cx).into_iter().filter(|&it| routes.is_nearer(cx, it));
+    parents.extend(nearer.filter(|it| !parents.contains(it)).collect::<Vec<_>>());
     parents.truncate(if parents.first().is_some_and(|&it| routes.is_origin(it)) { 1 } else { 2 });
     parents
 }

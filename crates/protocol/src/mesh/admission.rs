@@ -8,10 +8,10 @@ use patchswarm_trust::{PeerId, Ticket};
 
 use super::dialling::Want;
 use super::history::Outcome;
-use super::places::Rank;
+use super::places::Priority;
 use super::{Link, Mesh, Neighbour, turn_away};
 use crate::context::Context;
-use crate::wire::{Address, Contact, Farewell, Hello, Message};
+use crate::wire::{Address, CloseReason, Contact, Hello, Message};
 use crate::{Event, Fault, LinkId, Output, Role};
 
 /// Links that one key may have opened to us without a hello. Several honest dials get through
@@ -41,14 +41,14 @@ impl Mesh {
             self.dialler.ended(&peer);
             return turn_away(cx, id, why);
         }
-        let remote = self.is_remote(cx);
+        let isolated = self.is_isolated(cx);
         let link =
-            Link::new(cx.now, peer, Address { direct: seen_at, relay: None }, dialled, remote);
+            Link::new(cx.now, peer, Address { direct: seen_at, home: None }, dialled, isolated);
         self.links.insert(id, link);
         let hello = Hello {
             ticket: self.ticket.clone(),
             seeder: cx.role == Role::Seeder,
-            remote,
+            isolated,
             payload: cx.payload,
             home: self.home,
         };
@@ -60,14 +60,14 @@ impl Mesh {
         cx: &mut Context,
         peer: PeerId,
         dialled: bool,
-    ) -> Option<Farewell> {
+    ) -> Option<CloseReason> {
         if peer == cx.id || cx.conduct.is_banned(cx.now, &peer) {
-            return Some(Farewell::Barred);
+            return Some(CloseReason::Banned);
         }
-        // Without a ticket yet, our hello would get us barred.
+        // Without a ticket yet, our hello would get us banned.
         let is_origin = |peer| cx.manifest.origin_index(peer).is_some();
         if self.ticket.is_none() && !is_origin(&cx.id) && !is_origin(&peer) {
-            return Some(Farewell::Rewiring);
+            return Some(CloseReason::Rewiring);
         }
         // We dial again while a path is down, and all those dials get through when it returns.
         let got_through = |link: &Link| {
@@ -75,7 +75,7 @@ impl Mesh {
             link.peer == peer && link.dialled && cx.now - link.heard_at < fresh
         };
         if dialled && self.links.values().any(got_through) {
-            return Some(Farewell::Rewiring);
+            return Some(CloseReason::Rewiring);
         }
         // It dialled us meanwhile, and has a hello on that link only. Changing would lose what is
         // under way there.
@@ -86,10 +86,10 @@ impl Mesh {
                 self.links.values_mut().filter(is_new).find(|link| link.peer == peer)
         {
             link.chosen = true;
-            return Some(Farewell::Rewiring);
+            return Some(CloseReason::Rewiring);
         }
         if !dialled && !self.make_room_for_caller(cx, &peer) {
-            return Some(Farewell::Rewiring);
+            return Some(CloseReason::Rewiring);
         }
         None
     }
@@ -109,15 +109,15 @@ impl Mesh {
         // Or attackers who introduce each other as seeders would get those dials as well.
         let misnamed = role == Role::Player && self.book.get(&peer).is_some_and(|it| it.seeder);
         self.update(id, |link| {
-            link.rank = ticket
+            link.priority = ticket
                 .as_ref()
                 .filter(|_| cx.is_source())
-                .map(|it| Rank::of(it, &cx.id))
+                .map(|it| Priority::of(it, &cx.id))
                 .unwrap_or_default();
             link.ticket = ticket.map(Arc::new);
             link.chosen &= !misnamed;
-            (link.remote, link.payload) = (hello.remote, hello.payload);
-            link.address.relay = hello.home;
+            (link.isolated, link.payload) = (hello.isolated, hello.payload);
+            link.address.home = hello.home;
         });
         if !self.settle_duplicate(cx, id) {
             return None;
@@ -135,7 +135,7 @@ impl Mesh {
             self.met(cx, id, Contact { peer, address, seeder: role == Role::Seeder }, dialled);
         }
         if !room {
-            self.close(cx, id, Farewell::Full);
+            self.close(cx, id, CloseReason::Full);
             return None;
         }
         self.links.get_mut(&id)?.role = Some(role);
@@ -144,8 +144,8 @@ impl Mesh {
         if role != Role::Origin {
             cx.conduct.let_in(cx.now, peer);
         }
-        if dialled && role != Role::Origin && self.is_remote(cx) {
-            cx.send(id, Message::AskPeers);
+        if dialled && role != Role::Origin && self.is_isolated(cx) {
+            cx.send(id, Message::GetPeers);
         }
         cx.report(Event::Linked { peer });
         self.neighbour(id)
@@ -168,7 +168,7 @@ impl Mesh {
         let crossed = link.dialled != dialled
             && cx.now - link.opened_at < CROSSED_DIALS.max(self.dialler.patience);
         let keep_new = !crossed || dialled == (cx.id < peer);
-        self.close(cx, if keep_new { old } else { new }, Farewell::Rewiring);
+        self.close(cx, if keep_new { old } else { new }, CloseReason::Rewiring);
         keep_new
     }
 
@@ -186,7 +186,7 @@ impl Mesh {
         if waiting.clone().count() >= cx.role.links_max() / 2
             && let Some((&oldest, _)) = waiting.min_by_key(|(_, link)| link.opened_at)
         {
-            self.close(cx, oldest, Farewell::Rewiring);
+            self.close(cx, oldest, CloseReason::Rewiring);
         }
         true
     }

@@ -53,7 +53,7 @@ impl Book {
         self.entries.values().filter_map(|entry| {
             let mut contact = entry.contact;
             let is_stripped = contact.address.direct.take_if(|_| entry.is_gossip).is_some();
-            (!is_stripped || contact.address.relay.is_some()).then_some(contact)
+            (!is_stripped || contact.address.home.is_some()).then_some(contact)
         })
     }
 
@@ -185,7 +185,7 @@ impl Book {
         let is_due = |entry: &&Entry| {
             entry.history.due_at(cx, urgency, 1) <= cx.now
                 && suits(cx, entry)
-                && (entry.contact.address.relay.is_some()
+                && (entry.contact.address.home.is_some()
                     || entry.may_dial_directly(&self.introducers))
         };
         self.entries.values().filter(is_due).collect()

@@ -7,29 +7,29 @@ use patchswarm_trust::PeerId;
 use super::history::Outcome;
 use super::{LINKS_MIN, Link, Mesh, Needs, turn_away};
 use crate::context::Context;
-use crate::wire::Farewell;
+use crate::wire::CloseReason;
 use crate::{Event, Fault, LinkId, Output, Role};
 
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 const SLACK: Duration = Duration::from_secs(2);
 
 impl Mesh {
-    pub(crate) fn goodbye(&mut self, cx: &mut Context, id: LinkId, why: Farewell) {
+    pub(crate) fn goodbye(&mut self, cx: &mut Context, id: LinkId, why: CloseReason) {
         let Some(link) = self.links.get(&id) else { return };
         let is_origin = cx.manifest.origin_index(&link.peer).is_some();
         let outcome = match why {
-            Farewell::Rewiring => Outcome::Linked,
-            Farewell::Full if is_origin || !link.said_remote => Outcome::Full,
+            CloseReason::Rewiring => Outcome::Linked,
+            CloseReason::Full if is_origin || !link.said_isolated => Outcome::Full,
             _ => Outcome::Refused,
         };
         self.book.record(cx.now, &link.peer, outcome);
         self.origins.record(cx.now, &link.peer, outcome);
-        if why == Farewell::Full {
+        if why == CloseReason::Full {
             self.dialler.found_full(cx, link.role);
         }
         // Only an origin's word on this is worth passing to the user.
-        if is_origin && matches!(why, Farewell::NoTicket | Farewell::Expelled) {
-            cx.report(Event::TurnedAway { expelled: why == Farewell::Expelled });
+        if is_origin && matches!(why, CloseReason::NoTicket | CloseReason::Expelled) {
+            cx.report(Event::TurnedAway { expelled: why == CloseReason::Expelled });
         }
         cx.outputs.push_back(Output::Close(id));
         self.forget(cx, id, None);
@@ -52,9 +52,9 @@ impl Mesh {
         let ban =
             if has_crashed { None } else { cx.conduct.punish(cx.now, link.peer, fault, may_need) };
         let why = match ban {
-            None => Farewell::Rewiring,
-            Some(_) if fault == Fault::NoTicket => Farewell::NoTicket,
-            Some(_) => Farewell::Barred,
+            None => CloseReason::Rewiring,
+            Some(_) if fault == Fault::NoTicket => CloseReason::NoTicket,
+            Some(_) => CloseReason::Banned,
         };
         turn_away(cx, id, why);
         self.forget(cx, id, ban.map(|span| (fault, span)));
@@ -73,12 +73,12 @@ impl Mesh {
         self.book.remove(&culprit);
         self.directory.left(&culprit);
         for id in self.links_to(&culprit) {
-            self.close(cx, id, Farewell::Expelled);
+            self.close(cx, id, CloseReason::Expelled);
         }
         cx.conduct.expelled(cx.now, &culprit);
     }
 
-    pub(crate) fn close(&mut self, cx: &mut Context, id: LinkId, why: Farewell) {
+    pub(crate) fn close(&mut self, cx: &mut Context, id: LinkId, why: CloseReason) {
         turn_away(cx, id, why);
         self.forget(cx, id, None);
     }
@@ -98,8 +98,8 @@ impl Mesh {
         }
         if link.role.is_some() || ban.is_some() {
             let (fault, span) = ban.unzip();
-            let barred_ms = span.unwrap_or_default().as_millis() as u64;
-            cx.report(Event::Unlinked { peer: link.peer, fault, barred_ms });
+            let banned_ms = span.unwrap_or_default().as_millis() as u64;
+            cx.report(Event::Unlinked { peer: link.peer, fault, banned_ms });
         }
     }
 
@@ -111,7 +111,7 @@ impl Mesh {
         let dead: Vec<LinkId> =
             self.links.iter().filter(|(_, l)| dead(l)).map(|(&id, _)| id).collect();
         for id in dead {
-            self.close(cx, id, Farewell::Rewiring);
+            self.close(cx, id, CloseReason::Rewiring);
         }
 
         let (pause, idle) = match needs.starved {
@@ -120,7 +120,7 @@ impl Mesh {
         };
         // Far from the origins, an idle link may be the only one that will carry a proof.
         let keeps_all =
-            self.admitted().count() <= LINKS_MIN || (self.is_remote(cx) && !self.is_crowded(cx));
+            self.admitted().count() <= LINKS_MIN || (self.is_isolated(cx) && !self.is_crowded(cx));
         if cx.now - self.rewired_at < pause || keeps_all {
             return;
         }
@@ -139,14 +139,14 @@ impl Mesh {
         };
         let candidates = self.admitted().filter(|(_, l)| l.role != Some(Role::Origin) && spent(l));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
-            self.close(cx, id, Farewell::Rewiring);
+            self.close(cx, id, CloseReason::Rewiring);
         }
     }
 
     /// Whether this link may be the only way to an origin, for us or for the neighbour.
     fn is_scarce(&self, cx: &Context, link: &Link) -> bool {
         link.role == Some(Role::Origin)
-            || ((link.remote || self.is_remote(cx)) && !self.is_crowded(cx))
+            || ((link.isolated || self.is_isolated(cx)) && !self.is_crowded(cx))
     }
 }
 

@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 use super::book::Entry;
 use super::history::{Outcome, Urgency};
 use super::introductions::NEAR_NAMED;
-use super::places::Rank;
+use super::places::Priority;
 use super::{LINKS_MIN, Link, Mesh};
 use crate::allowance::Allowance;
 use crate::conduct::TAKERS;
@@ -18,7 +18,7 @@ use crate::wire::Message;
 use crate::{Output, Role, Time};
 
 /// Seeders hold about half of a launch's uplink, so every player wants a few, and they are the
-/// best relays.
+/// best parents.
 const SEEDERS_WANTED: usize = 4;
 
 /// While seeders have fewer takers than this, chance leaves some of them idle. A player whose
@@ -179,8 +179,8 @@ impl Mesh {
         let extra = (seeders - SEEDERS_WANTED).max(takers.saturating_sub(TAKERS.0));
         self.extra_links = self.extra_links.max(extra);
 
-        let urgency = match (self.is_remote(cx), needs.route && !self.origins.is_joining(cx)) {
-            (true, _) => Urgency::Remote,
+        let urgency = match (self.is_isolated(cx), needs.route && !self.origins.is_joining(cx)) {
+            (true, _) => Urgency::Isolated,
             (false, true) => Urgency::Urgent,
             (false, false) => Urgency::Calm,
         };
@@ -188,9 +188,9 @@ impl Mesh {
         let span = period(cx) / DIALS * burst;
         let (mut is_short, mut passes) = (false, 0);
         while passes < TURNS.len() && self.dialler.pace.has(cx.now, burst, span) {
-            // A remote peer dials everyone for a route, which brings it the other links as well.
+            // An isolated peer dials everyone for a route, which brings it the other links as well.
             let turn = TURNS[self.dialler.turn % TURNS.len()];
-            let want = if urgency == Urgency::Remote { Want::Route } else { turn };
+            let want = if urgency == Urgency::Isolated { Want::Route } else { turn };
             (self.dialler.turn, passes) = (self.dialler.turn.wrapping_add(1), passes + 1);
             let lacks = self.lacks(cx, want, needs, urgency);
             let dialled = lacks && self.dial_one(cx, want, needs, urgency, &expelled);
@@ -204,7 +204,7 @@ impl Mesh {
                 self.dialler.is_lonely = lacks && !dialled && is_small;
             }
         }
-        if is_short || needs.starved || urgency == Urgency::Remote {
+        if is_short || needs.starved || urgency == Urgency::Isolated {
             self.ask_for_peers(cx, needs, urgency);
         }
     }
@@ -292,8 +292,8 @@ impl Mesh {
         };
         let ticket = self.ticket.as_ref().filter(|_| want == Want::Seeder);
         let order = |entry: &Entry| {
-            let rank = ticket.map(|ticket| Rank::of(ticket, &entry.contact.peer));
-            (!entry.contact.address.can_meet(self.home), entry.is_near, rank)
+            let priority = ticket.map(|ticket| Priority::of(ticket, &entry.contact.peer));
+            (!entry.contact.address.can_meet(self.home), entry.is_near, priority)
         };
         let drawn = match want {
             Want::Route => self.book.draw_in_turn(cx, urgency.max(Urgency::Urgent), suits),
@@ -319,11 +319,11 @@ impl Mesh {
         }
         for id in asked {
             self.update(id, |link| link.may_introduce = true);
-            cx.send(id, Message::AskPeers);
+            cx.send(id, Message::GetPeers);
         }
         // The way to an origin may be a peer that has only just come, and that a neighbour has met.
         let pause = match urgency {
-            Urgency::Remote => self.dialler.ask_pause.min(cx.interval / 3),
+            Urgency::Isolated => self.dialler.ask_pause.min(cx.interval / 3),
             _ => self.dialler.ask_pause,
         };
         self.dialler.ask_at = cx.now + cx.jitter(pause);

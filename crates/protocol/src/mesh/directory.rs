@@ -12,7 +12,7 @@ use patchswarm_trust::{PeerId, Ticket};
 use rand::seq::{IndexedRandom, index};
 
 use super::nearness;
-use super::places::Rank;
+use super::places::Priority;
 use crate::Time;
 use crate::context::Context;
 use crate::wire::Contact;
@@ -101,7 +101,7 @@ impl Directory {
     ) -> Vec<Contact> {
         let mut ranked: Vec<_> = self.seeders.present().collect();
         if ranked.len() > count * 2 {
-            ranked.select_nth_unstable_by_key(count * 2, |it| Rank::of(ticket, &it.peer));
+            ranked.select_nth_unstable_by_key(count * 2, |it| Priority::of(ticket, &it.peer));
             ranked.truncate(count * 2);
         }
         ranked.sample(&mut cx.rng, count).map(|&&contact| contact).collect()

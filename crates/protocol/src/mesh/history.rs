@@ -17,7 +17,7 @@ pub(super) enum Urgency {
     /// We must be back within two intervals of a path returning, so we keep trying.
     Urgent,
     /// The same, and no origin answers us, so a full peer may have a guest's place for us.
-    Remote,
+    Isolated,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -54,7 +54,7 @@ impl History {
         let rest = match self.outcome {
             Outcome::Untried => Duration::ZERO,
             Outcome::Linked => cx.interval / 4,
-            Outcome::Full if urgency == Urgency::Remote => cx.interval / 4,
+            Outcome::Full if urgency == Urgency::Isolated => cx.interval / 4,
             Outcome::Full | Outcome::Refused => cx.interval * 2 * crowd,
             // One lost dial is no outage.
             Outcome::Silent if self.failures == 1 => cx.interval / 2,

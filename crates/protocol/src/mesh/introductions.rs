@@ -55,7 +55,7 @@ impl Mesh {
             is_near |= contact.peer == cx.id && link.role == Some(Role::Origin);
             let is_out_of_scope =
                 contact.address.direct.take_if(|it| Scope::of(*it) < scope).is_some();
-            if !is_out_of_scope || contact.address.relay.is_some() {
+            if !is_out_of_scope || contact.address.home.is_some() {
                 self.book.insert(cx, contact, link.peer);
                 if is_near {
                     self.book.mark_near(&contact.peer);
@@ -78,7 +78,7 @@ impl Mesh {
             }
             _ => self.neighbours_worth_naming(cx),
         };
-        known.sort_by_key(|(contact, _)| !contact.address.can_meet(asker.address.relay));
+        known.sort_by_key(|(contact, _)| !contact.address.can_meet(asker.address.home));
         let near = self.near_players(cx, asker);
         let Some(Link { peer, payload, named, .. }) = self.links.get_mut(&to) else { return };
         named.retain(|&(_, at)| cx.now - at < cx.interval * NAMED_FOR);
@@ -97,7 +97,7 @@ impl Mesh {
         seeders.truncate(SEEDERS_NAMED);
         players.truncate(PLAYERS_NAMED);
         let contacts = [seeders, players, near].concat();
-        // A peer that no origin answers keeps asking, and a slow relay may have twenty of them.
+        // A peer that no origin answers keeps asking, and a slow parent may have twenty of them.
         if cx.role == Role::Player {
             named.extend(contacts.iter().map(|&contact| (contact, cx.now)));
         }
@@ -115,7 +115,7 @@ impl Mesh {
             contact.peer != asker.peer
                 && !hoards(&contact.peer)
                 && *payload == asker.payload
-                && (is_housemate || contact.address.can_meet(asker.address.relay))
+                && (is_housemate || contact.address.can_meet(asker.address.home))
         };
         let near = self.directory.players_near(address).into_iter().filter(suits);
         let mut near: Vec<Contact> = near.map(|(contact, _)| contact).take(NEAR_NAMED).collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use patchswarm_trust::{PeerId, Ticket};
 
-use super::places::Rank;
+use super::places::Priority;
 use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::wire::{Address, Contact};
@@ -20,7 +20,7 @@ pub(super) struct Link {
     /// We dialled it for being near, so it is not one of our random links.
     pub(super) is_near: bool,
     /// Our hello said that no origin answers us.
-    pub(super) said_remote: bool,
+    pub(super) said_isolated: bool,
     /// An origin's relay is its only path.
     pub(super) relayed: bool,
     /// It is behind our own router.
@@ -28,7 +28,7 @@ pub(super) struct Link {
     /// As the transport last reported it.
     pub(super) round_trip: Duration,
     /// It says that no origin answers it.
-    pub(super) remote: bool,
+    pub(super) isolated: bool,
     /// Goes with each of its blocks, since a proof needs it. Origins have none.
     pub(super) ticket: Option<Arc<Ticket>>,
     /// Known once its ticket has been accepted.
@@ -43,7 +43,7 @@ pub(super) struct Link {
     /// How much longer its key has held a place than it has used one, on this link and before.
     pub(super) idle: Duration,
     /// The same for every link, except at a source.
-    pub(super) rank: Rank,
+    pub(super) priority: Priority,
     pub(super) heard_at: Time,
     /// When it last gave us a block or a stamp, and when it last took a block.
     pub(super) gave_at: Time,
@@ -62,7 +62,7 @@ impl Link {
         peer: PeerId,
         address: Address,
         dialled: bool,
-        said_remote: bool,
+        said_isolated: bool,
     ) -> Self {
         Self {
             peer,
@@ -70,11 +70,11 @@ impl Link {
             dialled,
             chosen: dialled,
             is_near: false,
-            said_remote,
+            said_isolated,
             relayed: false,
             is_local: false,
             round_trip: Duration::ZERO,
-            remote: false,
+            isolated: false,
             ticket: None,
             role: None,
             payload: 0,
@@ -83,7 +83,7 @@ impl Link {
             opened_at: now,
             is_guest: false,
             idle: Duration::ZERO,
-            rank: Rank::default(),
+            priority: Priority::default(),
             heard_at: now,
             gave_at: now,
             took_at: now,

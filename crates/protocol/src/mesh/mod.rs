@@ -28,7 +28,7 @@ use self::origins::Origins;
 use self::places::GuestQueue;
 use crate::allowance::Allowance;
 use crate::context::Context;
-use crate::wire::{Contact, Farewell, Home, Message};
+use crate::wire::{CloseReason, Contact, Home, Message};
 use crate::{LinkId, Output, Role, Settings, Time};
 
 /// Links that every peer keeps up, so that keys and proofs still reach it.
@@ -117,7 +117,7 @@ impl Mesh {
     /// all that slows down a culprit with tickets to spare.
     pub(crate) fn needs_early_check(&self, cx: &Context, link: LinkId) -> bool {
         let is_new = |link: &Link| cx.now - link.opened_at < cx.interval * 2;
-        self.links.get(&link).is_some_and(is_new) && self.is_remote(cx)
+        self.links.get(&link).is_some_and(is_new) && self.is_isolated(cx)
     }
 
     pub(crate) fn set_round_trip(&mut self, link: LinkId, time: Duration) {
@@ -194,11 +194,11 @@ impl Mesh {
         self.update(id, |link| link.whole = whole);
     }
 
-    pub(crate) fn set_relay(&mut self, cx: &mut Context, id: LinkId, relay: Option<Home>) {
-        let Some(link) = self.links.get_mut(&id).filter(|link| link.address.relay != relay) else {
+    pub(crate) fn set_home_of(&mut self, cx: &mut Context, id: LinkId, home: Option<Home>) {
+        let Some(link) = self.links.get_mut(&id).filter(|link| link.address.home != home) else {
             return;
         };
-        link.address.relay = relay;
+        link.address.home = home;
         if let Some(contact) = link.contact() {
             self.met(cx, id, contact, false);
         }
@@ -238,7 +238,7 @@ impl Mesh {
     }
 }
 
-pub(crate) fn turn_away(cx: &mut Context, id: LinkId, why: Farewell) {
+pub(crate) fn turn_away(cx: &mut Context, id: LinkId, why: CloseReason) {
     cx.send(id, Message::Goodbye(why));
     cx.outputs.push_back(Output::Close(id));
 }

@@ -79,9 +79,9 @@ impl Origins {
 impl Mesh {
     /// Whether no origin answers us, not even to say that it is full.
     ///
-    /// Such a peer cannot tell whether it has an honest way to one: colluders relay stamps, and only
+    /// Such a peer cannot tell whether it has an honest way to one: colluders forward stamps, and only
     /// keep back the evidence. So it links to everyone in reach before it needs them.
-    pub(super) fn is_remote(&self, cx: &Context) -> bool {
+    pub(super) fn is_isolated(&self, cx: &Context) -> bool {
         let is_live_origin = |link: &Link| link.role == Some(Role::Origin) && link.is_live(cx);
         cx.role != Role::Origin
             && cx.now - self.origins.started_at > cx.interval / 8
@@ -93,7 +93,7 @@ impl Mesh {
     pub(super) fn next_origin(&mut self, cx: &mut Context, needs: Needs) -> Option<(PeerId, u8)> {
         self.origins.keep_up(cx);
         let is_alone = self.admitted().next().is_none();
-        let urgent = cx.role == Role::Origin || needs.route || is_alone || self.is_remote(cx);
+        let urgent = cx.role == Role::Origin || needs.route || is_alone || self.is_isolated(cx);
         let is_linked = |origin: &Origin| {
             // If we paused in the handshake, the origin has given the link up and will never greet us.
             let silence_max = |link: &Link| match link.role {

@@ -1,7 +1,7 @@
 //! Who gets a place when there are more callers than places.
 //!
 //! A few hundred tickets can call every seeder of a launch, however large it is. So a place must be
-//! used to be kept, and at a source each ticket has a [`Rank`], which is good at only a few of them.
+//! used to be kept, and at a source each ticket has a [`Priority`], which is good at only a few of them.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -12,7 +12,7 @@ use patchswarm_trust::{PeerId, Ticket};
 use super::{Link, Mesh};
 use crate::allowance::Allowance;
 use crate::context::Context;
-use crate::wire::Farewell;
+use crate::wire::CloseReason;
 use crate::{LinkId, Role, Time};
 
 /// Further places for peers that no origin answers. Others can look elsewhere when we are full.
@@ -33,9 +33,9 @@ const IDLE_GRACE: Duration = Duration::from_secs(2);
 /// introduce each player to the seeders at which it ranks best, so attackers who call all the
 /// seeders outrank the honest players at each with only their share of the tickets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Rank(u64);
+pub(super) struct Priority(u64);
 
-impl Rank {
+impl Priority {
     /// An origin works this out for thousands of seeders at each call, so it is only SplitMix64.
     pub(super) fn of(ticket: &Ticket, source: &PeerId) -> Self {
         let first = |bytes: &[u8]| u64::from_le_bytes(std::array::from_fn(|at| bytes[at]));
@@ -63,7 +63,7 @@ impl Mesh {
     /// Whether the new link may stay, perhaps at another's cost.
     pub(super) fn find_place(&mut self, cx: &mut Context, new: LinkId, role: Role) -> bool {
         let guests = self.admitted().filter(|(_, link)| link.is_guest).count();
-        let wants_guest_place = self.links[&new].remote && !self.links[&new].chosen;
+        let wants_guest_place = self.links[&new].isolated && !self.links[&new].chosen;
         if wants_guest_place && guests < GUESTS_MAX {
             self.update(new, |link| link.is_guest = true);
             return true;
@@ -77,7 +77,7 @@ impl Mesh {
             leaver = guests.min_by_key(|(_, link)| link.opened_at).map(|(id, _)| id);
             self.update(new, |link| link.is_guest = true);
         }
-        leaver.inspect(|&id| self.close(cx, id, Farewell::Full)).is_some()
+        leaver.inspect(|&id| self.close(cx, id, CloseReason::Full)).is_some()
     }
 
     /// A link that we chose is never given up for one that we did not, so dialling us is no way to
@@ -92,7 +92,7 @@ impl Mesh {
             _ => false,
         };
         let candidates = || self.links.iter().filter(|(_, link)| may_go(link));
-        let uselessness = |&(&id, link): &(&LinkId, &Link)| (link.idle, link.rank, Reverse(id));
+        let uselessness = |&(&id, link): &(&LinkId, &Link)| (link.idle, link.priority, Reverse(id));
         let (&idlest, Link { idle, .. }) = candidates().max_by_key(uselessness)?;
 
         let seeders = self.admitted().filter(|(_, link)| link.role == Some(Role::Seeder)).count();
@@ -106,7 +106,7 @@ impl Mesh {
         if caller.idle > IDLE_GRACE {
             return None;
         }
-        let outranked = candidates().filter(|(_, link)| link.rank > caller.rank);
+        let outranked = candidates().filter(|(_, link)| link.priority > caller.priority);
         let outranked = outranked.max_by_key(uselessness).map(|(&id, _)| id);
         // Now and then even a busy link makes way, or a full mesh could never take anyone in.
         let pause = super::closing::long_idle(cx);

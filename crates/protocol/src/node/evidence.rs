@@ -8,7 +8,9 @@ use patchswarm_trust::{Conviction, Excerpt, LogPart, PeerId, Proof, Sketch};
 use super::Node;
 use crate::context::Context;
 use crate::freshness::Routes;
-use crate::justice::{Accusations, Charge, Culprits, Inquiries, Logs, Proofs, Urgency, Vouching};
+use crate::justice::{
+    Accusations, Culprits, FailedBlock, Inquiries, LogWriter, Logs, Proofs, Urgency,
+};
 use crate::store::Task;
 use crate::wire::{Message, Suspect};
 use crate::{Event, Fault, LinkId, Output, Role, Settings, Time};
@@ -23,7 +25,7 @@ pub(super) struct Evidence {
     pub(super) proofs: Proofs,
     pub(super) logs: Logs,
     pub(super) culprits: Culprits,
-    vouching: Option<Vouching>,
+    log_writer: Option<LogWriter>,
     verifying: u32,
     /// Neighbours that have brought us a proof or a log. Colluders pass on none against each other.
     helpers: BTreeSet<LinkId>,
@@ -45,7 +47,7 @@ impl Evidence {
             cx.report(Event::Suspended { culprits: listed });
         }
         let origin = cx.manifest.origin_index(&cx.id).filter(|_| cx.role == Role::Origin);
-        let vouching = origin.map(|origin| Vouching::new(cx, origin));
+        let log_writer = origin.map(|origin| LogWriter::new(cx, origin));
         let (accusations, inquiries, verifying, helpers, witnessed) = Default::default();
         Self {
             accusations,
@@ -53,7 +55,7 @@ impl Evidence {
             proofs,
             logs,
             culprits,
-            vouching,
+            log_writer,
             verifying,
             helpers,
             witnessed,
@@ -105,9 +107,9 @@ impl Node {
         } else if self.inventory.is_whole(sketch.generation) {
             evidence.inquiries.inquired(cx, link, (accuser, signer), sketch);
         } else if evidence.culprits.is_listed(&signer) || evidence.accusations.join(link, signer) {
-            cx.send(link, Message::Holding(signer));
+            cx.send(link, Message::HaveSuspect(signer));
         } else {
-            cx.send(link, Message::AskSuspect(signer));
+            cx.send(link, Message::GetSuspect(signer));
         }
     }
 
@@ -130,7 +132,7 @@ impl Node {
         if !evidence.culprits.is_known(&signer) && !evidence.accusations.contains(&signer) {
             cx.message_cost = 0;
         }
-        cx.send(link, Message::Holding(signer));
+        cx.send(link, Message::HaveSuspect(signer));
         if evidence.culprits.is_proven(&signer) {
             return cx.send(link, Message::HaveProofs(vec![signer]));
         }
@@ -139,23 +141,23 @@ impl Node {
         {
             return;
         }
-        match Charge::verify(&cx.manifest, suspect) {
-            None => cx.blame(link, Fault::FalseRelay),
-            Some(charge) if can_judge => cx.work(charge.into_task(Some(link))),
-            Some(charge) => {
-                evidence.accusations.pass_on(cx, link, charge, hops_left);
+        match FailedBlock::verify(&cx.manifest, suspect) {
+            None => cx.blame(link, Fault::Forgery),
+            Some(failed_block) if can_judge => cx.work(failed_block.into_task(Some(link))),
+            Some(failed_block) => {
+                evidence.accusations.pass_on(cx, link, failed_block, hops_left);
                 self.send_accusations();
             }
         }
     }
 
     /// A block has failed our own check.
-    pub(super) fn accuse(&mut self, charge: Charge) {
+    pub(super) fn accuse(&mut self, failed_block: FailedBlock) {
         let Self { cx, evidence, .. } = self;
-        let signer = charge.claim.signer();
-        if charge.claim.ticket().is_some() && !evidence.culprits.is_proven(&signer) {
+        let signer = failed_block.header.signer();
+        if failed_block.header.ticket().is_some() && !evidence.culprits.is_proven(&signer) {
             evidence.witness(cx, signer);
-            evidence.accusations.open(cx, charge);
+            evidence.accusations.open(cx, failed_block);
             if evidence.culprits.is_listed(&signer) {
                 evidence.accusations.listed(cx, &[signer]);
                 evidence.proofs.want(cx, &[signer], Urgency::Owed, &self.routes);
@@ -180,7 +182,7 @@ impl Node {
         let is_tested = |link| routes.is_origin(link) || evidence.helpers.contains(&link);
         neighbours.sort_by_cached_key(|&link| {
             let rank = ranked.iter().position(|&it| it == link).unwrap_or(usize::MAX);
-            (!routes.is_origin(link), routes.is_follower(cx, link), !is_tested(link), rank)
+            (!routes.is_origin(link), routes.is_child(cx, link), !is_tested(link), rank)
         });
         let neighbours: Vec<_> =
             neighbours.into_iter().map(|link| (link, is_tested(link))).collect();
@@ -218,7 +220,7 @@ impl Node {
         self.evidence.proofs.verified(&self.cx, link, accused, conviction.is_some());
         match conviction {
             Some(conviction) => self.expel(conviction, Some(link), None),
-            None => self.cx.blame(link, Fault::FalseRelay),
+            None => self.cx.blame(link, Fault::Forgery),
         }
     }
 
@@ -254,11 +256,11 @@ impl Node {
     pub(super) fn on_proof_synced(&mut self, culprit: PeerId) {
         let Self { cx, evidence, mesh, .. } = self;
         cx.report(Event::Expelled { culprit });
-        if let Some(vouching) = &mut evidence.vouching
+        if let Some(log_writer) = &mut evidence.log_writer
             && !evidence.culprits.is_listed(&culprit)
         {
             let origins = self.routes.origins().into_iter().filter_map(|it| mesh.live_peer(cx, it));
-            vouching.synced(cx, culprit, &origins.collect::<Vec<_>>());
+            log_writer.synced(cx, culprit, &origins.collect::<Vec<_>>());
         }
     }
 
@@ -288,8 +290,8 @@ impl Node {
     pub(super) fn advance_evidence(&mut self) {
         let patience = self.patience();
         let Self { cx, evidence, .. } = self;
-        if let Some(vouching) = &mut evidence.vouching {
-            vouching.advance(cx, &mut evidence.logs, &mut evidence.culprits);
+        if let Some(log_writer) = &mut evidence.log_writer {
+            log_writer.advance(cx, &mut evidence.logs, &mut evidence.culprits);
         }
         evidence.logs.advance(cx, &self.routes, patience);
         evidence.proofs.advance(cx, &evidence.culprits, patience);

@@ -65,7 +65,7 @@ impl Node {
             Message::Ticket(ticket) => self.mesh.ticket(cx, ticket),
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
-            Message::AskPeers => self.mesh.asked_for_peers(cx, link),
+            Message::GetPeers => self.mesh.asked_for_peers(cx, link),
             Message::Peers(contacts) => {
                 self.mesh.introduced(cx, link, contacts);
                 self.dial();
@@ -83,10 +83,10 @@ impl Node {
             }
             Message::Block(block) => self.on_block(link, neighbour, block),
 
-            Message::Seal(seal) => self.seals.relay(link, seal),
+            Message::Seal(seal) => self.seals.forward(link, seal),
             Message::Stamp(reply) => self.on_stamp(link, &reply),
             Message::Key(release) => self.on_key(link, &release),
-            Message::AskPages { chain, index, generations } => {
+            Message::GetPages { chain, index, generations } => {
                 self.on_ask_pages(link, (chain, index), generations);
             }
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
@@ -99,11 +99,11 @@ impl Node {
                 self.evidence.accusations.send_excerpt(cx, link, (signer, salt), chunk);
                 self.send_accusations();
             }
-            Message::AskSuspect(signer) => {
+            Message::GetSuspect(signer) => {
                 self.evidence.accusations.block_wanted(link, signer);
                 self.send_accusations();
             }
-            Message::Holding(signer) => {
+            Message::HaveSuspect(signer) => {
                 self.evidence.accusations.acknowledged(link, signer);
                 self.send_accusations();
             }
@@ -151,7 +151,7 @@ impl Node {
             self.send_status_on(link, self.status());
         }
         let cx = &mut self.cx;
-        self.routes.claimed(link, status.distance);
+        self.routes.advertised(link, status.distance);
         let offers_route = status.distance.is_some() && self.said_distance.is_none();
         if self.authority.is_none() && (may_have_frozen || offers_route) {
             self.seals.hurry();
@@ -164,7 +164,7 @@ impl Node {
         let may_ask = status.serving && !cx.conduct.is_on_probation(cx.now, &neighbour.peer);
         self.download.set_serving(link, may_ask);
         self.mesh.set_takers(link, status.takers);
-        self.mesh.set_relay(cx, link, status.relay);
+        self.mesh.set_home_of(cx, link, status.home);
         if let Some(release) = &status.key {
             self.on_key(link, release);
         }

@@ -18,7 +18,7 @@ use crate::context::Context;
 use crate::freshness::{Authority, Clock, Keyring, Pages, Routes, Seals};
 use crate::mesh::{Mesh, turn_away};
 use crate::transfer::{Announcer, Download, Gate, Inventory, Upload};
-use crate::wire::{Contact, Farewell, Message};
+use crate::wire::{CloseReason, Contact, Message};
 use crate::{Fault, Input, LinkId, Machine, Now, Output, Progress, Role, Settings, Stored, Time};
 
 /// An honest peer.
@@ -152,7 +152,7 @@ impl Node {
                 if self.evidence.culprits.shuts_out(&peer) =>
             {
                 self.mesh.dial_failed(&peer);
-                turn_away(cx, link, Farewell::Expelled);
+                turn_away(cx, link, CloseReason::Expelled);
                 // One that is only suspended may have to be let in again.
                 if !dialled && self.evidence.culprits.is_proven(&peer) {
                     cx.outputs.extend(seen_at.map(Output::Shun));
@@ -177,8 +177,8 @@ impl Node {
                 self.download.set_round_trip(link, time);
             }
             Input::DownlinkFull => self.download.downlink_full(cx),
-            Input::HomeRelay(relay) => {
-                self.mesh.set_home(relay);
+            Input::HomeChanged(home) => {
+                self.mesh.set_home(home);
                 self.timers.status = cx.now;
             }
             Input::Local(link) => self.mesh.set_local(link),

@@ -1,12 +1,12 @@
 //! Acts on finished jobs.
 
 use bytes::Bytes;
-use patchswarm_trust::Claim;
+use patchswarm_trust::SignedHeader;
 
 use super::Node;
-use crate::justice::Charge;
+use crate::justice::FailedBlock;
 use crate::store::{Done, Judgement, Source};
-use crate::transfer::Upshot;
+use crate::transfer::Consequence;
 use crate::wire::Message;
 use crate::{Fault, Output, Verdict};
 
@@ -16,7 +16,7 @@ impl Node {
         let Self { cx, gate, inventory, .. } = self;
         match done {
             Done::Received { arrival, held } => {
-                let signer = held.as_ref().map(|held| held.claim().signer());
+                let signer = held.as_ref().map(|held| held.header().signer());
                 gate.received(cx, arrival, held, inventory);
                 if signer.is_some_and(|signer| self.is_shut_out(&signer)) {
                     self.purge();
@@ -48,8 +48,8 @@ impl Node {
                 inventory.inspected(cx, generation, intact);
                 inventory.adopt(cx, generation, leftovers);
             }
-            Done::Judged { source, claim, payload, judgement } => {
-                self.on_judged(source, claim, payload, judgement)
+            Done::Judged { source, header, payload, judgement } => {
+                self.on_judged(source, header, payload, judgement)
             }
             Done::Compared { link, signer, salt, chunk } => {
                 if self.evidence.culprits.is_proven(&signer) {
@@ -58,7 +58,7 @@ impl Node {
                     cx.send(link, Message::WrongChunk { signer, salt, chunk });
                 }
             }
-            Done::Convicted { link, conviction: None } => cx.blame(link, Fault::FalseRelay),
+            Done::Convicted { link, conviction: None } => cx.blame(link, Fault::Forgery),
             Done::Convicted { link, conviction: Some(conviction) } => {
                 self.expel(conviction, None, Some(link));
             }
@@ -71,29 +71,35 @@ impl Node {
                 pages.into_iter().for_each(|page| self.pages.insert(cx, page))
             }
         }
-        self.act_on_upshots();
+        self.act_on_consequences();
     }
 
-    fn on_judged(&mut self, source: Source, claim: Claim, payload: Bytes, judgement: Judgement) {
+    fn on_judged(
+        &mut self,
+        source: Source,
+        header: SignedHeader,
+        payload: Bytes,
+        judgement: Judgement,
+    ) {
         let verdict = match judgement {
             Judgement::Good => Some(Verdict::Redundant),
             Judgement::Guilty(conviction) => {
                 let accuser = if let Source::Suspect(accuser, _) = source { accuser } else { None };
                 if accuser.is_none() {
-                    self.evidence.witness(&self.cx, claim.signer());
+                    self.evidence.witness(&self.cx, header.signer());
                 }
                 self.expel(*conviction, None, accuser);
                 Some(Verdict::Fail)
             }
             Judgement::Damaged => {
-                self.damage_whole(claim.generation());
+                self.damage_whole(header.generation());
                 None
             }
         };
         match source {
             Source::Spare(held) => self.gate.judged(&mut self.cx, *held, verdict, &self.inventory),
             Source::Suspect(_, grounds) if verdict.is_none() => {
-                self.accuse(Charge { claim, payload, grounds });
+                self.accuse(FailedBlock { header, payload, grounds });
             }
             Source::Suspect(..) => {}
         }
@@ -127,22 +133,22 @@ impl Node {
         }
     }
 
-    fn act_on_upshots(&mut self) {
-        for upshot in std::mem::take(&mut self.gate.upshots) {
+    fn act_on_consequences(&mut self) {
+        for consequence in std::mem::take(&mut self.gate.consequences) {
             let cx = &mut self.cx;
-            match upshot {
-                Upshot::Cut(signer) => {
+            match consequence {
+                Consequence::Cut(signer) => {
                     self.download.cheated(cx);
                     self.mesh.cut_peer(cx, signer, Fault::FailedCheck);
                 }
-                Upshot::Suspect(charge) => self.accuse(charge),
-                Upshot::Whole(generation) => {
+                Consequence::Suspect(failed_block) => self.accuse(failed_block),
+                Consequence::Whole(generation) => {
                     self.download.reconsider(generation);
                     if let Some(authority) = &mut self.authority {
                         self.pages.make_again(cx, generation, authority);
                     }
-                    for (accuser, charge) in self.evidence.accusations.take(generation) {
-                        cx.work(charge.into_task(accuser));
+                    for (accuser, failed_block) in self.evidence.accusations.take(generation) {
+                        cx.work(failed_block.into_task(accuser));
                     }
                 }
             }

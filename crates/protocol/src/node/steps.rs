@@ -7,7 +7,7 @@ use patchswarm_trust::KeyRelease;
 use super::Node;
 use crate::freshness::Upstream;
 use crate::mesh::Needs;
-use crate::wire::{Farewell, Message, Status};
+use crate::wire::{CloseReason, Message, Status};
 use crate::{LinkId, Output, Role};
 
 /// Timeouts are looked at this often, or twenty times a key interval if that is more often.
@@ -58,7 +58,7 @@ impl Node {
         self.judge_clock();
         let is_live = |link| self.mesh.live_peer(&self.cx, link).is_some();
         for link in self.clock.poll.stale_voters(&self.cx, is_live) {
-            self.mesh.close(&mut self.cx, link, Farewell::Rewiring);
+            self.mesh.close(&mut self.cx, link, CloseReason::Rewiring);
         }
         let needs = self.needs();
         let trading = self.is_trading();
@@ -115,10 +115,10 @@ impl Node {
         }
     }
 
-    /// Followers get a key at once. Everyone else gets it with our status, in case they need it.
+    /// Children get a key at once. Everyone else gets it with our status, in case they need it.
     pub(super) fn spread_key(&mut self, release: KeyRelease) {
         let cx = &mut self.cx;
-        for link in self.routes.followers(cx, Some(release.chain)) {
+        for link in self.routes.children(cx, Some(release.chain)) {
             cx.send(link, Message::Key(release.clone()));
         }
         let ours = self.keyring.primary().is_none_or(|primary| primary == release.chain);
@@ -177,7 +177,7 @@ impl Node {
         }
         let waited = self.waited_before + (self.cx.now - self.started_at);
         let wait = self.download.expected_wait(&self.cx, waited, self.linger, &self.inventory);
-        wait.min(self.upload.shares.claim_max()).as_millis().try_into().unwrap_or(u32::MAX)
+        wait.min(self.upload.shares.stated_wait_max()).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     fn send_status(&mut self) {
@@ -215,7 +215,7 @@ impl Node {
             expected_wait_ms: self.expected_wait_ms(),
             takers: takers.count().try_into().unwrap_or(u8::MAX),
             serving: self.is_serving(),
-            relay: self.mesh.home(),
+            home: self.mesh.home(),
         }
     }
 }

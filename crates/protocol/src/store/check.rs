@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, Tag};
-use patchswarm_trust::{Claim, MacKey, Page, PeerId, Ticket};
+use patchswarm_trust::{MacKey, Page, PeerId, SignedHeader, Ticket};
 
 use super::{Arrived, Held, Place, Scratch, Sealed, Store, sized};
 use crate::Arrival;
@@ -71,7 +71,7 @@ impl Store {
         if let Some(slot) = slot {
             let block = arrived.block();
             self.disk.write(self.slot_offset(block.generation, slot), &block.payload)?;
-            self.label(block.generation, slot, &block.coefficients, held.claim().payload_hash());
+            self.label(block.generation, slot, &block.coefficients, held.header().payload_hash());
         }
         Ok(Some(held))
     }
@@ -90,16 +90,16 @@ impl Store {
                 Trial::Sealed(sealed) => sealed.open(key),
                 Trial::Unsealed(held) => (held, false),
             };
-            let (arrival, claim) = (held.arrival(), held.claim());
-            assert_eq!(claim.generation(), page.id().generation);
-            let coefficients = *claim.coefficients();
+            let (arrival, header) = (held.arrival(), held.header());
+            assert_eq!(header.generation(), page.id().generation);
+            let coefficients = *header.coefficients();
             let payload = self.payload(&held, scratch)?;
             let finding = if key.tag(payload) != Tag::combine(&coefficients, &tags) {
-                signed_copy(claim, payload).map_or(Finding::Rotted, Finding::Failed)
+                signed_copy(header, payload).map_or(Finding::Rotted, Finding::Failed)
             } else if !is_sealed {
                 Finding::Undecided
             } else if let Place::Slot(slot) = held.place {
-                let tag = self.private.tag(claim.generation(), &coefficients, payload);
+                let tag = self.private.tag(header.generation(), &coefficients, payload);
                 Finding::Passed(Checked { arrival, slot, coefficients, tag })
             } else {
                 Finding::Redundant
@@ -115,14 +115,14 @@ impl Store {
         scratch: &mut Scratch,
     ) -> io::Result<Vec<(Held, Option<Bytes>)>> {
         let recall = |held: Held| {
-            let payload = signed_copy(held.claim(), self.payload(&held, scratch)?);
+            let payload = signed_copy(held.header(), self.payload(&held, scratch)?);
             Ok((held, payload))
         };
         blocks.into_iter().map(recall).collect()
     }
 
     fn payload<'a>(&self, held: &'a Held, scratch: &'a mut Scratch) -> io::Result<&'a [u8]> {
-        let generation = held.claim().generation();
+        let generation = held.header().generation();
         match &held.place {
             Place::Spare(payload) => Ok(payload),
             Place::Slot(slot) => {
@@ -135,6 +135,6 @@ impl Store {
     }
 }
 
-fn signed_copy(claim: &Claim, payload: &[u8]) -> Option<Bytes> {
-    claim.covers(payload).then(|| Bytes::copy_from_slice(payload))
+fn signed_copy(header: &SignedHeader, payload: &[u8]) -> Option<Bytes> {
+    header.covers(payload).then(|| Bytes::copy_from_slice(payload))
 }

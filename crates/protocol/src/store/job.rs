@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
 use patchswarm_trust::{
-    Claim, Conviction, Excerpt, Grounds, MacKey, Page, PeerId, Proof, Sketch, Ticket,
+    Conviction, Excerpt, Grounds, MacKey, Page, PeerId, Proof, SignedHeader, Sketch, Ticket,
 };
 
 use super::{
@@ -37,7 +37,7 @@ pub(crate) enum Task {
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
     /// Compare a signed block with the true generation.
-    Judge { source: Source, claim: Claim, payload: Bytes },
+    Judge { source: Source, header: SignedHeader, payload: Bytes },
     /// Find the wrong chunk of a block that a neighbour has sketched.
     Compare { link: LinkId, signer: PeerId, sketch: Sketch },
     /// Make a proof of a neighbour's excerpt.
@@ -87,7 +87,7 @@ pub(crate) enum Done {
     },
     Judged {
         source: Source,
-        claim: Claim,
+        header: SignedHeader,
         payload: Bytes,
         judgement: Judgement,
     },
@@ -175,9 +175,9 @@ impl Store {
                     if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
                 Done::Inspected { generation, intact, leftovers }
             }
-            Task::Judge { source, claim, payload } => {
-                let judgement = self.judge(&claim, &payload, scratch)?;
-                Done::Judged { source, claim, payload, judgement }
+            Task::Judge { source, header, payload } => {
+                let judgement = self.judge(&header, &payload, scratch)?;
+                Done::Judged { source, header, payload, judgement }
             }
             Task::Compare { link, signer, sketch } => {
                 match self.load(sketch.generation, scratch)? {

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Tag, encode, recode};
-use patchswarm_trust::{Block, Claim};
+use patchswarm_trust::{Block, SignedHeader};
 
 use super::{Checked, Scratch, Store, sized};
 use crate::LinkId;
@@ -34,7 +34,7 @@ pub(crate) enum Inputs {
 
 pub(crate) enum Mixed {
     Signed {
-        signed: Vec<(Block, Claim)>,
+        signed: Vec<(Block, SignedHeader)>,
         from_disk: bool,
     },
     /// The inputs on disk are not the ones that were checked.

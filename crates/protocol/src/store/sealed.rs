@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use patchswarm_trust::{
-    Block, ChainId, Claim, Digest, Fresh, MacKey, Manifest, NoncePath, PeerId, Stamp, Ticket,
-    VerifyError,
+    Block, ChainId, Digest, Fresh, MacKey, Manifest, NoncePath, PeerId, SignedHeader, Stamp,
+    Ticket, VerifyError,
 };
 use rand::RngExt;
 
@@ -33,7 +33,7 @@ pub(crate) struct Arrived {
 #[derive(Clone)]
 pub(crate) struct Held {
     arrival: Arrival,
-    claim: Claim,
+    header: SignedHeader,
     pub(crate) place: Place,
 }
 
@@ -86,9 +86,9 @@ impl Arrived {
         (signer, ticket): (PeerId, Option<Arc<Ticket>>),
         slot: Option<u8>,
     ) -> Option<Held> {
-        let claim = self.block.verify(manifest, &signer).ok()?.with_ticket(ticket);
+        let header = self.block.verify(manifest, &signer).ok()?.with_ticket(ticket);
         let place = slot.map_or_else(|| Place::Spare(self.block.payload.clone()), Place::Slot);
-        Some(Held { arrival: self.arrival, claim, place })
+        Some(Held { arrival: self.arrival, header, place })
     }
 }
 
@@ -97,8 +97,8 @@ impl Held {
         self.arrival
     }
 
-    pub(crate) fn claim(&self) -> &Claim {
-        &self.claim
+    pub(crate) fn header(&self) -> &SignedHeader {
+        &self.header
     }
 }
 

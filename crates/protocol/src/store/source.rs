@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
-use patchswarm_trust::{Claim, Conviction, MacKey, Page, Proof, TagPage};
+use patchswarm_trust::{Conviction, MacKey, Page, Proof, SignedHeader, TagPage};
 
 use super::{Scratch, Store, sized};
 
@@ -28,21 +28,21 @@ impl Store {
 
     pub(super) fn judge(
         &self,
-        claim: &Claim,
+        header: &SignedHeader,
         payload: &[u8],
         scratch: &mut Scratch,
     ) -> io::Result<Judgement> {
-        let generation = claim.generation();
+        let generation = header.generation();
         // Clearing a good block takes one pass over it, so false accusations cost us little.
         if let Some(tags) = self.source_tags[generation as usize].get() {
-            let tag = self.private.tag(generation, claim.coefficients(), payload);
-            if tag == Tag::combine(claim.coefficients(), tags) {
+            let tag = self.private.tag(generation, header.coefficients(), payload);
+            if tag == Tag::combine(header.coefficients(), tags) {
                 return Ok(Judgement::Good);
             }
         }
         let Some(bytes) = self.load(generation, scratch)? else { return Ok(Judgement::Damaged) };
         self.remember_source(generation, bytes);
-        Ok(Proof::build(&self.manifest, claim, payload, bytes)
+        Ok(Proof::build(&self.manifest, header, payload, bytes)
             .map_or(Judgement::Good, |conviction| Judgement::Guilty(Box::new(conviction))))
     }
 

@@ -9,7 +9,7 @@ use super::hash_gate::HashGate;
 use super::partial::Waiting;
 use super::{BUDGET_MIB, FULL, Inventory};
 use crate::context::Context;
-use crate::justice::Charge;
+use crate::justice::FailedBlock;
 use crate::store::{Arrived, Held, Place, Source, Task};
 use crate::{Arrival, Event, Fault, LinkId, Time, Unjudged, Verdict};
 
@@ -36,7 +36,7 @@ pub(crate) struct Gate {
     /// Generations from elsewhere that wait for a job to finish writing to their slots.
     pub(crate) imports: Vec<patchswarm_trust::Generation>,
     /// What the rest of the node must act on.
-    pub(crate) upshots: Vec<Upshot>,
+    pub(crate) consequences: Vec<Consequence>,
 }
 
 struct Arriving {
@@ -60,11 +60,11 @@ pub(crate) struct Sender {
     pub(crate) ticket: Option<Arc<Ticket>>,
 }
 
-pub(crate) enum Upshot {
+pub(crate) enum Consequence {
     /// The signer sent a bad block, or set of blocks.
     Cut(PeerId),
     /// This block is bad, unless its tags were. Only a proof can tell.
-    Suspect(Charge),
+    Suspect(FailedBlock),
     Whole(u32),
 }
 
@@ -122,7 +122,7 @@ impl Gate {
             },
         );
         cx.work(Task::Receive { arrived, sender: (signer, ticket), slot });
-        inventory.unpromise(generation, 0);
+        inventory.forget_requested(generation, 0);
         placed == Some(None)
     }
 
@@ -142,9 +142,9 @@ impl Gate {
             inventory.remove(generation, &[arrival]);
             return cx.blame(link, Fault::Garbage);
         };
-        let claim = held.claim();
+        let header = held.header();
         let age_us = cx.record_us.saturating_sub(record_us);
-        cx.report(Event::Recv { from: claim.signer(), arrival, age_us, block: claim.into() });
+        cx.report(Event::Recv { from: header.signer(), arrival, age_us, block: header.into() });
 
         let waiting = Waiting {
             held,
@@ -162,7 +162,7 @@ impl Gate {
     }
 
     pub(super) fn keep_spare(&mut self, cx: &mut Context, waiting: Waiting, inventory: &Inventory) {
-        if inventory.is_whole(waiting.held.claim().generation()) {
+        if inventory.is_whole(waiting.held.header().generation()) {
             return self.judge_spare(cx, waiting);
         }
         if !waiting.asked && self.spares.len() >= SPARES_MAX {
@@ -184,13 +184,14 @@ impl Gate {
         while self.is_crowded(cx) {
             let mut counts = BTreeMap::<PeerId, usize>::new();
             for spare in &self.spares {
-                *counts.entry(spare.held.claim().signer()).or_default() += 1;
+                *counts.entry(spare.held.header().signer()).or_default() += 1;
             }
             let may_go = self.spares.iter().enumerate().filter(|(_, spare)| {
                 (!spare.asked || cx.now - spare.since > cx.interval * 2)
                     && !self.hash.is_evidence(spare.held.arrival())
             });
-            let worst = may_go.max_by_key(|(_, it)| (!it.asked, counts[&it.held.claim().signer()]));
+            let worst =
+                may_go.max_by_key(|(_, it)| (!it.asked, counts[&it.held.header().signer()]));
             let Some((at, _)) = worst else { return };
             let arrival = self.spares.remove(at).held.arrival();
             cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
@@ -199,9 +200,9 @@ impl Gate {
 
     pub(super) fn judge_spare(&mut self, cx: &mut Context, waiting: Waiting) {
         if let Place::Spare(payload) = waiting.held.place.clone() {
-            let claim = waiting.held.claim().clone();
+            let header = waiting.held.header().clone();
             self.judging += 1;
-            cx.work(Task::Judge { source: Source::Spare(Box::new(waiting.held)), claim, payload });
+            cx.work(Task::Judge { source: Source::Spare(Box::new(waiting.held)), header, payload });
         }
     }
 
@@ -238,9 +239,9 @@ impl Gate {
             .filter(|partial| !partial.locked)
             .flat_map(|partial| partial.waiting());
         let doomed =
-            slotted.chain(&self.spares).filter(|waiting| expelled(&waiting.held.claim().signer()));
+            slotted.chain(&self.spares).filter(|waiting| expelled(&waiting.held.header().signer()));
         let doomed: Vec<_> = doomed
-            .map(|waiting| (waiting.held.claim().generation(), waiting.held.arrival()))
+            .map(|waiting| (waiting.held.header().generation(), waiting.held.arrival()))
             .collect();
         for (generation, arrival) in doomed {
             self.remove(generation, arrival, inventory);

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use patchswarm_trust::PeerId;
 
-use super::gate::{Gate, Upshot};
+use super::gate::{Consequence, Gate};
 use super::partial::{Partial, Waiting};
 use super::picker::Pick;
 use super::supplier::Supplier;
@@ -20,23 +20,23 @@ const TAIL_SHARE: u32 = 3;
 /// if they are at most this share of the patch.
 const HEAD_START: (u32, u32) = (2, 32);
 
-/// An inquest that nobody can supply in this many intervals makes way for the next.
-const INQUEST_LIFE: u32 = 8;
+/// A refetch that nobody can supply in this many intervals makes way for the next.
+const REFETCH_LIFE: u32 = 8;
 
 /// More than a peer has links.
 const PASSED_OVER_MAX: usize = 64;
 
 #[derive(Default)]
 pub(super) struct HashGate {
-    inquest: Option<Inquest>,
+    refetch: Option<Refetch>,
     head_starts: u32,
 }
 
 /// A set of blocks failed the hash, and we cannot tell whose fault it is. They are kept aside
 /// while the generation is fetched from one sender at a time; the true one then convicts.
 ///
-/// There is one inquest at a time, which bounds the memory. Its conviction usually clears the rest.
-struct Inquest {
+/// There is one refetch at a time, which bounds the memory. Its conviction usually clears the rest.
+struct Refetch {
     generation: u32,
     /// The blocks of the first set that failed. They are kept until they are judged.
     evidence: Vec<Arrival>,
@@ -49,52 +49,52 @@ struct Inquest {
 
 impl HashGate {
     pub(super) fn admits(&self, generation: u32, signer: &PeerId) -> bool {
-        let reserved = self.inquest.as_ref().filter(|inquest| inquest.generation == generation);
-        reserved.is_none_or(|inquest| inquest.sender == Some(*signer))
+        let reserved = self.refetch.as_ref().filter(|refetch| refetch.generation == generation);
+        reserved.is_none_or(|refetch| refetch.sender == Some(*signer))
     }
 
     /// A block has added to the rank of this generation.
     pub(super) fn progressed(&mut self, cx: &Context, generation: u32) {
-        if let Some(inquest) = self.inquest.as_mut().filter(|it| it.generation == generation) {
-            inquest.moved_at = cx.now;
+        if let Some(refetch) = self.refetch.as_mut().filter(|it| it.generation == generation) {
+            refetch.moved_at = cx.now;
         }
     }
 
     pub(super) fn is_evidence(&self, arrival: Arrival) -> bool {
-        self.inquest.as_ref().is_some_and(|inquest| inquest.evidence.contains(&arrival))
+        self.refetch.as_ref().is_some_and(|refetch| refetch.evidence.contains(&arrival))
     }
 }
 
 impl Gate {
     pub(super) fn reserved(&self) -> Option<u32> {
-        self.hash.inquest.as_ref().map(|inquest| inquest.generation)
+        self.hash.refetch.as_ref().map(|refetch| refetch.generation)
     }
 
-    /// The inquest's generation, if this supplier is, or can become, its one sender.
-    pub(super) fn claim_reserved(
+    /// The refetch's generation, if this supplier is, or can become, its one sender.
+    pub(super) fn pick_reserved(
         &mut self,
         cx: &Context,
         supplier: &Supplier,
         inventory: &Inventory,
     ) -> Option<Pick> {
-        let inquest = self.hash.inquest.as_mut()?;
-        let generation = inquest.generation;
+        let refetch = self.hash.refetch.as_mut()?;
+        let generation = refetch.generation;
         let partial = inventory.open.get(&generation);
         let blocks = FULL - partial.map_or(0, Partial::covered);
-        let is_stuck = cx.now - inquest.moved_at > cx.interval;
+        let is_stuck = cx.now - refetch.moved_at > cx.interval;
         if is_stuck
-            && partial.is_none_or(|partial| partial.promised == 0)
-            && let Some(sender) = inquest.sender.take()
+            && partial.is_none_or(|partial| partial.requested == 0)
+            && let Some(sender) = refetch.sender.take()
         {
-            inquest.passed_over.truncate(PASSED_OVER_MAX - 1);
-            inquest.passed_over.insert(0, sender);
-            inquest.moved_at = cx.now;
+            refetch.passed_over.truncate(PASSED_OVER_MAX - 1);
+            refetch.passed_over.insert(0, sender);
+            refetch.moved_at = cx.now;
         }
-        let free = match inquest.sender {
+        let free = match refetch.sender {
             Some(sender) => sender == supplier.peer && !is_stuck,
             None => {
-                !inquest.passed_over.contains(&supplier.peer)
-                    || cx.now - inquest.moved_at > cx.interval / 4
+                !refetch.passed_over.contains(&supplier.peer)
+                    || cx.now - refetch.moved_at > cx.interval / 4
             }
         };
         if !free
@@ -104,13 +104,13 @@ impl Gate {
         {
             return None;
         }
-        if inquest.sender.replace(supplier.peer).is_none() {
-            inquest.moved_at = cx.now;
+        if refetch.sender.replace(supplier.peer).is_none() {
+            refetch.moved_at = cx.now;
         }
         Some(Pick { generation, blocks })
     }
 
-    /// Decodes full sets whose keys are not coming, and starts an inquest if one is needed.
+    /// Decodes full sets whose keys are not coming, and starts a refetch if one is needed.
     /// Says whether there may be something new to ask for.
     pub(crate) fn try_hashes(
         &mut self,
@@ -131,8 +131,8 @@ impl Gate {
             inventory.solve(cx, generation);
         }
 
-        let lapsed = |inquest: &mut Inquest| cx.now - inquest.moved_at > cx.interval * INQUEST_LIFE;
-        let changed = self.hash.inquest.take_if(lapsed).is_some();
+        let lapsed = |refetch: &mut Refetch| cx.now - refetch.moved_at > cx.interval * REFETCH_LIFE;
+        let changed = self.hash.refetch.take_if(lapsed).is_some();
         let failed = |generation: &u32| {
             let partial = &inventory.open[generation];
             partial.mismatched
@@ -142,7 +142,7 @@ impl Gate {
         if let Some(generation) = full.into_iter().find(failed).filter(|_| !self.is_crowded(cx)) {
             self.recall(cx, generation, inventory);
         }
-        changed || self.hash.inquest.is_some()
+        changed || self.hash.refetch.is_some()
     }
 
     /// At the two ends of a download, the hash says at once what the next key would say later.
@@ -227,12 +227,12 @@ impl Gate {
         inventory: &mut Inventory,
     ) {
         inventory.set_whole(cx, generation);
-        self.hash.inquest.take_if(|inquest| inquest.generation == generation);
-        let ours = |spare: &mut Waiting| spare.held.claim().generation() == generation;
+        self.hash.refetch.take_if(|refetch| refetch.generation == generation);
+        let ours = |spare: &mut Waiting| spare.held.header().generation() == generation;
         for spare in self.spares.extract_if(.., ours).collect::<Vec<_>>() {
             self.judge_spare(cx, spare);
         }
-        self.upshots.push(Upshot::Whole(generation));
+        self.consequences.push(Consequence::Whole(generation));
     }
 
     pub(crate) fn recalled(
@@ -244,14 +244,14 @@ impl Gate {
     ) {
         let Some(partial) = inventory.open.get_mut(&generation) else { return };
         partial.locked = false;
-        let mut signers = blocks.iter().map(|(held, _)| held.claim().signer());
+        let mut signers = blocks.iter().map(|(held, _)| held.header().signer());
         let first = signers.next();
         let lone = first.filter(|&first| signers.all(|signer| signer == first));
         if let Some(signer) = lone.filter(|_| blocks.iter().all(|(_, payload)| payload.is_some())) {
             // Unless one of our checked blocks has rotted: so those go too, and the next lone
             // sender has nobody to share the blame with.
             match partial.checked().count() {
-                0 => self.upshots.push(Upshot::Cut(signer)),
+                0 => self.consequences.push(Consequence::Cut(signer)),
                 _ => inventory.damage(cx, generation),
             }
         }
@@ -283,13 +283,13 @@ impl Gate {
         partial.locked = true;
         let blocks = partial.waiting().map(|waiting| waiting.held.clone()).collect();
         cx.work(Task::Recall { generation, blocks });
-        let inquest = self.hash.inquest.get_or_insert_with(|| Inquest {
+        let refetch = self.hash.refetch.get_or_insert_with(|| Refetch {
             generation,
             evidence: partial.waiting().map(|waiting| waiting.held.arrival()).collect(),
             sender: None,
             passed_over: Vec::new(),
             moved_at: cx.now,
         });
-        (inquest.sender, inquest.moved_at) = (None, cx.now);
+        (refetch.sender, refetch.moved_at) = (None, cx.now);
     }
 }

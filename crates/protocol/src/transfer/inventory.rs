@@ -281,10 +281,10 @@ impl Inventory {
         removed
     }
 
-    /// Promised blocks will not come after all.
-    pub(super) fn unpromise(&mut self, generation: u32, blocks: u8) {
+    /// Requested blocks will not come after all.
+    pub(super) fn forget_requested(&mut self, generation: u32, blocks: u8) {
         if let Some(partial) = self.open.get_mut(&generation) {
-            partial.promised = partial.promised.saturating_sub(blocks);
+            partial.requested = partial.requested.saturating_sub(blocks);
             self.close_if_empty(generation);
         }
     }

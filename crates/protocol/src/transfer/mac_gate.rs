@@ -6,10 +6,10 @@ use std::sync::Arc;
 use patchswarm_trust::{Grounds, PageId};
 
 use super::Inventory;
-use super::gate::{Gate, Upshot};
+use super::gate::{Consequence, Gate};
 use crate::context::Context;
 use crate::freshness::{Keyring, Learned, Pages};
-use crate::justice::Charge;
+use crate::justice::FailedBlock;
 use crate::store::{Finding, Held, Task, Trial};
 use crate::{Arrival, Event, Unjudged, Verdict};
 
@@ -27,7 +27,7 @@ impl Gate {
         let next = keyring.primary().and_then(|chain| Some((chain, keyring.next_index(chain)?)));
         let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
         for waiting in slotted.chain(&self.spares).filter(|waiting| !waiting.on_trial) {
-            let generation = waiting.held.claim().generation();
+            let generation = waiting.held.header().generation();
             let overdue = cx.now - waiting.since > cx.interval * 9 / 8;
             let mut released = false;
             for key in keyring
@@ -66,7 +66,7 @@ impl Gate {
         let unlocked = inventory.open.values_mut().filter(|partial| !partial.locked);
         let slotted = unlocked.flat_map(|partial| partial.waiting_mut());
         for waiting in slotted.chain(&mut self.spares).filter(|waiting| !waiting.on_trial) {
-            let generation = waiting.held.claim().generation();
+            let generation = waiting.held.header().generation();
             let usable =
                 keyring.keys().filter(|key| pages.get(&page_for(key, generation)).is_some());
             let fresh = |key: &Learned| keyring.cover(&waiting.held, &key.mac).filter(|_| release);
@@ -117,11 +117,11 @@ impl Gate {
                 Finding::Redundant => redundant.push(arrival),
                 Finding::Rotted => cx.report(Event::Drop { arrival, why: Unjudged::Rotted }),
                 Finding::Failed(payload) => {
-                    let claim = held.claim().clone();
+                    let header = held.header().clone();
                     failed.push(arrival);
-                    self.upshots.push(Upshot::Cut(claim.signer()));
-                    let charge = Charge { claim, payload, grounds: grounds.clone() };
-                    self.upshots.push(Upshot::Suspect(charge));
+                    self.consequences.push(Consequence::Cut(header.signer()));
+                    let failed_block = FailedBlock { header, payload, grounds: grounds.clone() };
+                    self.consequences.push(Consequence::Suspect(failed_block));
                 }
             }
         }

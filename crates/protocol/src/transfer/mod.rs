@@ -21,7 +21,7 @@ mod warm;
 
 pub(crate) use announce::Announcer;
 pub(crate) use download::Download;
-pub(crate) use gate::{Gate, Sender, Upshot};
+pub(crate) use gate::{Consequence, Gate, Sender};
 pub(crate) use inventory::Inventory;
 pub(crate) use upload::Upload;
 pub(crate) use warm::WARM_MAX;

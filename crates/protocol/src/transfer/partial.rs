@@ -12,7 +12,7 @@ pub(super) struct Partial {
     /// uploaded comes from it.
     span: Span,
     /// Blocks that are asked for and expected.
-    pub(super) promised: u8,
+    pub(super) requested: u8,
     /// A job is reading or rewriting all the slots, so none may change.
     pub(super) locked: bool,
     /// This very set of blocks has failed the hash.
@@ -55,7 +55,7 @@ impl Slot {
                 Some((*arrival, *coefficients))
             }
             Self::Waiting(waiting) => {
-                Some((waiting.held.arrival(), *waiting.held.claim().coefficients()))
+                Some((waiting.held.arrival(), *waiting.held.header().coefficients()))
             }
             Self::Checked(checked) => Some((checked.arrival(), checked.coefficients())),
         }
@@ -65,7 +65,7 @@ impl Slot {
 impl Partial {
     pub(super) fn new() -> Self {
         let slots = std::array::from_fn(|_| Slot::Free);
-        Self { slots, span: Span::default(), promised: 0, locked: false, mismatched: false }
+        Self { slots, span: Span::default(), requested: 0, locked: false, mismatched: false }
     }
 
     pub(super) fn span(&self) -> &Span {
@@ -78,7 +78,7 @@ impl Partial {
 
     /// Blocks that are here or on their way.
     pub(super) fn covered(&self) -> u8 {
-        FULL.min(self.filled() + self.promised)
+        FULL.min(self.filled() + self.requested)
     }
 
     pub(super) fn checked(&self) -> impl Iterator<Item = &Checked> {

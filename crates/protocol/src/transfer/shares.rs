@@ -31,20 +31,20 @@ struct Taker {
     peer: PeerId,
     whole: bool,
     /// The wait that it expects, and when it said so.
-    claim: Option<(Duration, Time)>,
+    stated_wait: Option<(Duration, Time)>,
     /// As the transport was last told it, where 1 is the usual.
     share: f64,
 }
 
 impl Taker {
     fn expected_wait(&self, now: Time) -> Option<Duration> {
-        self.claim.map(|(wait, at)| wait + (now - at).mul_f64(lag::DRIFT))
+        self.stated_wait.map(|(wait, at)| wait + (now - at).mul_f64(lag::DRIFT))
     }
 }
 
 impl Shares {
     pub(super) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
-        self.takers.insert(link, Taker { peer, whole: false, claim: None, share: 1.0 });
+        self.takers.insert(link, Taker { peer, whole: false, stated_wait: None, share: 1.0 });
         self.update(cx, link, false);
     }
 
@@ -58,11 +58,11 @@ impl Shares {
 
     pub(crate) fn set_expected_wait(&mut self, cx: &Context, link: LinkId, wait_ms: u32) {
         let wait = (wait_ms > 0).then(|| (Duration::from_millis(wait_ms.into()), cx.now));
-        self.takers.entry(link).and_modify(|taker| taker.claim = wait);
+        self.takers.entry(link).and_modify(|taker| taker.stated_wait = wait);
     }
 
     /// The longest wait that it is any use for us to claim.
-    pub(crate) fn claim_max(&self) -> Duration {
+    pub(crate) fn stated_wait_max(&self) -> Duration {
         self.usual_wait.map_or(Duration::MAX, |usual| usual.mul_f64(LAG_MAX))
     }
 
@@ -96,7 +96,7 @@ impl Shares {
             let waits = taker.expected_wait(cx.now).zip(self.usual_wait);
             // One that names no wait is a newcomer, whose uplink idles until it has blocks. Saying
             // so falsely earns no more than naming a long wait does.
-            let unknown = if taker.claim.is_none() { LAG_MAX } else { 0.0 };
+            let unknown = if taker.stated_wait.is_none() { LAG_MAX } else { 0.0 };
             let lag = waits.map_or(unknown, |(wait, usual)| wait.div_duration_f64(usual));
             // A newcomer has nothing to give until its first key.
             let grace = self.blocks_in(cx.interval / 2);

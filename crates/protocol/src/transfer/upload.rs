@@ -117,7 +117,7 @@ impl Upload {
                     }
                     Inputs::Partial(blocks) => blocks.iter().map(Checked::arrival).collect(),
                 };
-                let ids = signed.iter().map(|(_, claim)| BlockId::from(claim)).collect();
+                let ids = signed.iter().map(|(_, header)| BlockId::from(header)).collect();
                 cx.report(Event::Send { to: outlet.peer, inputs, blocks: ids });
                 signed.into_iter().for_each(|(block, _)| outlet.send(cx, block));
                 self.hint(cx, link);

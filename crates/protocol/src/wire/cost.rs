@@ -27,7 +27,7 @@ impl Message {
         match self {
             // The hints, cancellations and further requests that go with a trade.
             Self::Request(_) | Self::Block(_) | Self::Pages(_) => 3 * MESSAGE_COST,
-            Self::AskPages { generations, .. } => generations.len() * (MESSAGE_COST + PAGE_MAX),
+            Self::GetPages { generations, .. } => generations.len() * (MESSAGE_COST + PAGE_MAX),
             // An origin may be on its second chain.
             Self::Seal(_) => 2 * manifest.terms().origins.len() * STAMP_MAX,
             Self::Survey(_) => crate::census::answers_max(Role::Seeder) * ANSWER_MAX,

@@ -66,7 +66,7 @@ impl Message {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Block(_) => Lane::Bulk,
-            // News of a few culprits has a deadline, and must not wait behind a relay's tag pages.
+            // News of a few culprits has a deadline, and must not wait behind a forwarder's tag pages.
             Self::Log(LogPart { culprits, .. }) | Self::HaveProofs(culprits)
                 if culprits.len() <= NEWS_MAX =>
             {
@@ -111,7 +111,7 @@ impl Message {
         match self {
             Self::Peers(list) => list.len() <= LIST_MAX,
             Self::Pages(list) => list.len() <= LIST_MAX,
-            Self::AskPages { generations, .. } => generations.len() <= LIST_MAX,
+            Self::GetPages { generations, .. } => generations.len() <= LIST_MAX,
             Self::HaveProofs(list) | Self::GetProofs(list) | Self::LackProofs(list) => {
                 list.len() <= LIST_MAX
             }

@@ -22,11 +22,11 @@ pub enum Message {
     /// An origin of an open patch answers a [`Hello`] that has no ticket.
     Ticket(Ticket),
     /// Last on a link.
-    Goodbye(Farewell),
+    Goodbye(CloseReason),
     /// Once a key interval; it also shows that the link is alive.
     Status(Status),
     /// Asks for [`Message::Peers`].
-    AskPeers,
+    GetPeers,
     /// Peers worth dialling. Only ever an answer, or an origin's greeting. If an origin names the
     /// receiver itself, those that follow are near to it.
     Peers(Vec<Contact>),
@@ -62,7 +62,7 @@ pub enum Message {
     /// A newly disclosed key, for neighbours that seal through the sender.
     Key(KeyRelease),
     /// Asks for tag pages.
-    AskPages {
+    GetPages {
         /// The chain of the key.
         chain: ChainId,
         /// The key, disclosed or not.
@@ -76,7 +76,7 @@ pub enum Message {
     /// A block that failed a check, for a holder of its generation to judge. Never a mix's input.
     Suspect(Box<Suspect>),
     /// The sender has a block against this signer, and needs no other.
-    Holding(PeerId),
+    HaveSuspect(PeerId),
     /// How many entries the sender has of each of these logs.
     LogLengths(Vec<(LogId, u32)>),
     /// Asks for one page of a log, from this position on.
@@ -121,7 +121,7 @@ pub enum Message {
     Excerpt(Box<Excerpt>),
     /// Answers an inquiry, and asks for the whole block: the sender lacks the generation, or is
     /// reading too many sketches that come to nothing.
-    AskSuspect(PeerId),
+    GetSuspect(PeerId),
     /// The publisher's latest word. Drivers send and check these, even before a hello.
     Statement(Box<Statement>),
 }
@@ -134,16 +134,16 @@ pub struct Hello {
     /// Whether it says that it is a seeder. Unless the patch is open, its ticket must say so too.
     pub seeder: bool,
     /// No origin answers it, so we may be its only way to one.
-    pub remote: bool,
+    pub isolated: bool,
     /// Which of a release's payloads it fetches, or 0 if it wants the whole patch.
     pub payload: u8,
-    /// As in [`Status::relay`]. A full peer names the sender to others without waiting for that.
+    /// As in [`Status::home`]. A full peer names the sender to others without waiting for that.
     pub home: Option<Home>,
 }
 
 /// Why a link is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Farewell {
+pub enum CloseReason {
     /// No room for another neighbour.
     Full,
     /// Nothing to gain from each other, or there is another link.
@@ -151,7 +151,7 @@ pub enum Farewell {
     /// The ticket is missing or not valid.
     NoTicket,
     /// Shut out for a while.
-    Barred,
+    Banned,
     /// Shut out for good, on a proof.
     Expelled,
 }
@@ -169,7 +169,7 @@ pub struct Status {
     pub your_uptime_ms: Option<u64>,
     /// The cost of sealing through it, if stamps reach it.
     pub distance: Option<u8>,
-    /// The newest key of the chain that it follows, in case our own relays hold it back.
+    /// The newest key of the chain that it follows, in case our own parents hold it back.
     pub key: Option<KeyRelease>,
     /// Sums up the culprits that it knows of, by proof or by log.
     pub convicted: Tally,
@@ -181,7 +181,7 @@ pub struct Status {
     /// Whether it serves blocks at present.
     pub serving: bool,
     /// How it is reached, if it is behind a NAT.
-    pub relay: Option<Home>,
+    pub home: Option<Home>,
 }
 
 /// Equal for equal sets of culprits, in whatever order they were convicted.
@@ -238,14 +238,14 @@ pub struct Address {
     /// Where its packets were seen to come from.
     pub direct: Option<SocketAddr>,
     /// How it is reached, if it is behind a NAT.
-    pub relay: Option<Home>,
+    pub home: Option<Home>,
 }
 
 impl Address {
     /// Whether a peer whose own home is `ours` can have a direct link with this one. If not, their
     /// link stays on an origin's relay.
     pub fn can_meet(&self, ours: Option<Home>) -> bool {
-        ours.zip(self.relay).is_none_or(|(ours, theirs)| {
+        ours.zip(self.home).is_none_or(|(ours, theirs)| {
             !(ours.symmetric && theirs.symmetric) || (ours.ipv6 && theirs.ipv6)
         })
     }

@@ -49,7 +49,7 @@ impl Rig {
     }
 }
 
-/// The second span is no wider than a slow relay makes one.
+/// The second span is no wider than a slow forwarder makes one.
 #[test]
 fn a_passing_doubt_or_delay_does_not_acquit_until_the_next_key() {
     for (wide, exact) in [([0, FAR_MS], FAR_MS), ([400, 800], 700)] {
@@ -237,7 +237,7 @@ fn a_stamp_that_waited_out_a_pause_refuses_nobody() {
 }
 
 #[test]
-fn a_busy_relay_passes_on_both_stamps_only_while_the_origins_disagree() {
+fn a_busy_forwarder_passes_on_both_stamps_only_while_the_origins_disagree() {
     let stamps_passed_on = |first_ms: i64| {
         let mut rig = player_with_two_origins();
         (10..30).for_each(|name| assert!(rig.link(name)));

@@ -35,7 +35,7 @@ impl Rig {
 
     fn vouched(&self) -> Vec<PeerId> {
         let names = self.events.iter().flat_map(|event| match event {
-            Event::Vouched { culprits } => culprits.as_slice(),
+            Event::Listed { culprits } => culprits.as_slice(),
             _ => &[],
         });
         names.copied().collect()
@@ -152,7 +152,7 @@ fn an_altered_log_shuts_out_nobody_but_its_bearer() {
     rig.link(ATTACKER);
     let part = LogPart { culprits: vec![id(HONEST)], ..rig.sign_log([TAKER]).remove(0) };
     rig.say(ATTACKER, Message::Log(part));
-    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::FalseRelay));
+    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Forgery));
     assert!(rig.link(HONEST));
 }
 

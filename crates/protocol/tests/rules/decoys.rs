@@ -1,4 +1,4 @@
-//! True suspects against throwaway keys must not keep a relay's real ones from a holder.
+//! True suspects against throwaway keys must not keep a forwarder's real ones from a holder.
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Message;
@@ -8,20 +8,20 @@ use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 const INJECTOR: Name = 50;
 
-/// Two real nodes. The relay knows the holder as ORIGIN, and the holder knows it as TAKER.
+/// Two real nodes. The forwarder knows the holder as ORIGIN, and the holder knows it as TAKER.
 struct Pair {
-    relay: Rig,
+    forwarder: Rig,
     holder: Rig,
 }
 
 impl Pair {
     fn new() -> Self {
-        let mut relay = keyed_player(1);
-        relay.say(ORIGIN, Message::HaveAll);
+        let mut forwarder = keyed_player(1);
+        forwarder.say(ORIGIN, Message::HaveAll);
         let mut holder = Rig::new(&Launch::of_generations(1), Role::Seeder);
         holder.link(TAKER);
         holder.referee.guilty.extend((INJECTOR..200).map(id));
-        Self { relay, holder }
+        Self { forwarder, holder }
     }
 
     /// Delivers all evidence between the two, with no delay.
@@ -38,66 +38,67 @@ impl Pair {
                     | NewProof(_)
                     | HaveProofs(_)
                     | GetProofs(_)
-                    | Holding(_)
-                    | AskSuspect(_)
+                    | HaveSuspect(_)
+                    | GetSuspect(_)
             )
             .then(|| it.clone())
         };
         loop {
-            let (up, down) = (self.relay.take(ORIGIN, evidence), self.holder.take(TAKER, evidence));
+            let (up, down) =
+                (self.forwarder.take(ORIGIN, evidence), self.holder.take(TAKER, evidence));
             if up.is_empty() && down.is_empty() {
                 return;
             }
             up.into_iter().for_each(|it| self.holder.say(TAKER, it));
-            down.into_iter().for_each(|it| self.relay.say(ORIGIN, it));
+            down.into_iter().for_each(|it| self.forwarder.say(ORIGIN, it));
         }
     }
 
     fn tenth(&mut self) {
         self.pump();
-        self.relay.wait(INTERVAL / 10);
+        self.forwarder.wait(INTERVAL / 10);
         self.holder.wait(INTERVAL / 10);
-        for stamp in self.relay.stamp_seals(ORIGIN) {
-            self.relay.say(ORIGIN, stamp);
+        for stamp in self.forwarder.stamp_seals(ORIGIN) {
+            self.forwarder.say(ORIGIN, stamp);
         }
         self.pump();
     }
 
-    /// Tenths of an interval from a bad block at the relay to the expulsion there.
+    /// Tenths of an interval from a bad block at the forwarder to the expulsion there.
     fn tenths_from_injection(&mut self, before_first_key: impl Fn(&mut Self)) -> u32 {
-        self.relay.link_holder(INJECTOR);
-        assert_eq!(self.relay.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
+        self.forwarder.link_holder(INJECTOR);
+        assert_eq!(self.forwarder.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
         let mut tenths = 0;
-        while !self.relay.has_expelled(INJECTOR) && tenths < 200 {
+        while !self.forwarder.has_expelled(INJECTOR) && tenths < 200 {
             self.tenth();
             tenths += 1;
             if tenths == 10 {
                 before_first_key(self);
             }
             if tenths % 10 == 0 {
-                let key = self.relay.disclose();
-                self.relay.say(ORIGIN, key);
+                let key = self.forwarder.disclose();
+                self.forwarder.say(ORIGIN, key);
             }
-            self.relay.serve_pages(ORIGIN);
+            self.forwarder.serve_pages(ORIGIN);
         }
         tenths
     }
 
     fn accuse(&mut self, accuser: Name, signer: Name) {
-        let block = self.relay.mix(signer, 0, Flaw::Bit(0));
-        let suspect = self.relay.launch.suspect(signer, block, false);
-        self.relay.say(accuser, Message::Suspect(Box::new(suspect)));
+        let block = self.forwarder.mix(signer, 0, Flaw::Bit(0));
+        let suspect = self.forwarder.launch.suspect(signer, block, false);
+        self.forwarder.say(accuser, Message::Suspect(Box::new(suspect)));
     }
 }
 
-/// Tenths of an interval from an honest follower's first true suspect to the conviction.
+/// Tenths of an interval from an honest child's first true suspect to the conviction.
 fn tenths_to_convict(decoys: Name) -> u32 {
     let mut pair = Pair::new();
-    pair.relay.link(ATTACKER);
-    pair.relay.link(HONEST);
+    pair.forwarder.link(ATTACKER);
+    pair.forwarder.link(HONEST);
     // One burst, within a round trip to the holder. The attacker then leaves.
     (100..100 + decoys).for_each(|decoy| pair.accuse(ATTACKER, decoy));
-    pair.relay.hang_up(ATTACKER);
+    pair.forwarder.hang_up(ATTACKER);
     // The decoys' cases lapse.
     (0..25).for_each(|_| pair.tenth());
     for tenths in 0..200 {
@@ -113,24 +114,24 @@ fn tenths_to_convict(decoys: Name) -> u32 {
 }
 
 #[test]
-fn a_relayed_suspect_convicts_at_once() {
+fn a_forwarded_suspect_convicts_at_once() {
     assert!(tenths_to_convict(0) <= 2);
     assert!(tenths_to_convict(16) <= 2);
 }
 
 #[test]
-fn decoy_suspects_do_not_make_a_holder_deaf_to_an_honest_relay() {
+fn decoy_suspects_do_not_make_a_holder_deaf_to_an_honest_forwarder() {
     let tenths = tenths_to_convict(24);
     assert!(tenths <= 10, "the injector was convicted after {tenths} tenths of an interval");
 }
 
 #[test]
-fn nor_do_they_delay_the_relays_own_case() {
+fn nor_do_they_delay_the_forwarders_own_case() {
     for decoys in [0, 24] {
         let mut pair = Pair::new();
-        pair.relay.link(ATTACKER);
+        pair.forwarder.link(ATTACKER);
         (100..100 + decoys).for_each(|decoy| pair.accuse(ATTACKER, decoy));
-        pair.relay.hang_up(ATTACKER);
+        pair.forwarder.hang_up(ATTACKER);
         (0..25).for_each(|_| pair.tenth());
         let tenths = pair.tenths_from_injection(|_| {});
         assert!(tenths <= 20, "{decoys} decoys: {tenths} tenths from injection");
@@ -140,7 +141,7 @@ fn nor_do_they_delay_the_relays_own_case() {
 /// Just before the key, a colluder accuses `first` and then decoys.
 fn own_case_after_burst(first: Option<Name>, decoys: Name) -> u32 {
     let mut pair = Pair::new();
-    pair.relay.link(ATTACKER);
+    pair.forwarder.link(ATTACKER);
     pair.tenths_from_injection(|pair| {
         first.into_iter().chain(100..100 + decoys).for_each(|it| pair.accuse(ATTACKER, it));
         pair.pump();

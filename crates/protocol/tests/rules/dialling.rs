@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::wire::{Address, Contact, Farewell, Hello, Home, Message, Status};
+use patchswarm_protocol::wire::{Address, CloseReason, Contact, Hello, Home, Message, Status};
 use patchswarm_protocol::{Input, Role};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id};
@@ -13,13 +13,13 @@ const CONE: Home = Home { origin: 0, symmetric: false, ipv6: false };
 /// A newcomer whose dial to an origin took so long, and who has been told of these players.
 fn newcomer(handshake: Duration, home: Home, players: &[(Name, Home)]) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    rig.give(Input::HomeRelay(Some(home)));
+    rig.give(Input::HomeChanged(Some(home)));
     rig.pause(handshake);
     rig.connect(ORIGIN, true);
     rig.greet(ORIGIN);
     let contact = |&(name, home): &(Name, Home)| Contact {
         peer: id(name),
-        address: Address { direct: None, relay: Some(home) },
+        address: Address { direct: None, home: Some(home) },
         seeder: false,
     };
     rig.dials.clear();
@@ -62,7 +62,7 @@ fn nor_is_it_told_of_them_while_there_are_others() {
         Message::Peers(contacts) => Some(contacts.clone()),
         _ => None,
     });
-    let homes: Vec<_> = lists.concat().iter().map(|contact| contact.address.relay).collect();
+    let homes: Vec<_> = lists.concat().iter().map(|contact| contact.address.home).collect();
     assert_eq!(homes, [Some(CONE); 18]);
 }
 
@@ -71,9 +71,9 @@ fn a_full_origin_is_called_again_once_we_know_how_we_are_reached() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     rig.connect(ORIGIN, true);
     rig.greet(ORIGIN);
-    rig.say(ORIGIN, Message::Goodbye(Farewell::Full));
+    rig.say(ORIGIN, Message::Goodbye(CloseReason::Full));
     rig.dials.clear();
-    rig.give(Input::HomeRelay(Some(CONE)));
+    rig.give(Input::HomeChanged(Some(CONE)));
     rig.wait(INTERVAL / 2);
     assert_eq!(rig.dials.get(&id(ORIGIN)), Some(&1));
 }
@@ -107,7 +107,7 @@ fn two_players_behind_one_router_find_each_other_and_keep_six_random_links() {
     let introduction = call(OWN_PEER, [203, 0, 113, 7], Some(SYMMETRIC)).remove(0);
 
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
-    rig.give(Input::HomeRelay(Some(SYMMETRIC)));
+    rig.give(Input::HomeChanged(Some(SYMMETRIC)));
     rig.connect(ORIGIN, true);
     rig.greet(ORIGIN);
     rig.say(ORIGIN, introduction);
@@ -119,7 +119,7 @@ fn two_players_behind_one_router_find_each_other_and_keep_six_random_links() {
 fn a_player_whose_downlink_has_room_dials_more_seeders_only_while_they_have_few_takers() {
     for (takers, is_full, expected) in [(1, false, 8), (40, false, 4), (1, true, 4)] {
         let mut rig = crate::keyed_player(8);
-        let address = Address { direct: None, relay: Some(CONE) };
+        let address = Address { direct: None, home: Some(CONE) };
         let seeders = (10..30).map(|name| Contact { peer: id(name), address, seeder: true });
         rig.say(ORIGIN, Message::Peers(seeders.collect()));
         let dialled: Vec<Name> =
@@ -146,7 +146,7 @@ fn a_player_whose_downlink_has_room_dials_more_seeders_only_while_they_have_few_
 fn gossip_does_not_slow_a_remote_peers_calls_to_those_that_should_answer() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     let contact = |name| {
-        let address = Address { direct: None, relay: Some(CONE) };
+        let address = Address { direct: None, home: Some(CONE) };
         Contact { peer: id(name), address, seeder: name >= 100 && name % 2 == 0 }
     };
     (10..18).for_each(|name| _ = rig.link(name));

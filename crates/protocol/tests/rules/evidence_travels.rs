@@ -25,20 +25,20 @@ fn seals(rig: &mut Rig, name: Name) -> usize {
 }
 
 #[test]
-fn a_relay_passes_on_one_suspect_for_each_signer() {
+fn a_forwarder_passes_on_one_suspect_for_each_signer() {
     let mut rig = keyed_player(1);
     for accuser in 10..20 {
         rig.link(accuser);
         let block = rig.mix(ATTACKER, 0, Flaw::Bit(accuser.into()));
         rig.say(accuser, Message::Suspect(Box::new(rig.launch.suspect(ATTACKER, block, false))));
     }
-    (0..2).for_each(|_| rig.say(ORIGIN, Message::AskSuspect(id(ATTACKER))));
+    (0..2).for_each(|_| rig.say(ORIGIN, Message::GetSuspect(id(ATTACKER))));
     assert_eq!(suspects(&mut rig, ORIGIN), 1);
 
     let block = rig.mix(ATTACKER, 0, Flaw::Bit(0));
     rig.link(TAKER);
     rig.say(TAKER, rig.launch.inquiry(ATTACKER, &block));
-    assert!(rig.sent.contains(&(TAKER, Message::Holding(id(ATTACKER)))));
+    assert!(rig.sent.contains(&(TAKER, Message::HaveSuspect(id(ATTACKER)))));
 }
 
 #[test]
@@ -56,10 +56,10 @@ fn a_neighbour_that_has_a_case_is_not_sent_another() {
     rig.serve_pages(ORIGIN);
     assert_eq!(rig.mac_verdicts(Verdict::Fail), 1);
     rig.wait(INTERVAL / 4);
-    rig.say(HONEST, Message::Holding(id(ATTACKER)));
+    rig.say(HONEST, Message::HaveSuspect(id(ATTACKER)));
     // Both ask, since no block goes to a neighbour that does not.
     for name in [HONEST, TAKER] {
-        rig.say(name, Message::AskSuspect(id(ATTACKER)));
+        rig.say(name, Message::GetSuspect(id(ATTACKER)));
     }
     rig.wait(INTERVAL / 4);
     assert_eq!((suspects(&mut rig, HONEST), suspects(&mut rig, TAKER) > 0), (0, true));
@@ -70,7 +70,7 @@ fn a_followers_seal_never_goes_further_from_the_origins() {
     let mut rig = keyed_player(1);
     rig.link(TAKER);
     tell_status(&mut rig, TAKER, Some(6));
-    // The origin falls silent, so our own seals try the follower, who sends each one back.
+    // The origin falls silent, so our own seals try the child, who sends each one back.
     let (mut returned, steps) = (0, 32);
     for _ in 0..steps {
         rig.wait(INTERVAL / 16);
@@ -92,7 +92,7 @@ fn a_full_peer_has_a_few_more_places_for_those_that_no_origin_answers() {
         let hello = Hello {
             ticket: Some(rig.launch.ticket(name)),
             seeder: false,
-            remote: true,
+            isolated: true,
             ..Hello::default()
         };
         rig.say(name, Message::Hello(hello));
@@ -106,11 +106,11 @@ fn a_suspect_is_not_sent_again_while_the_first_may_be_in_a_queue() {
     rig.link_holder(ATTACKER);
     assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
     rig.key_round(ORIGIN);
-    rig.say(ORIGIN, Message::AskSuspect(id(ATTACKER)));
+    rig.say(ORIGIN, Message::GetSuspect(id(ATTACKER)));
     rig.wait(INTERVAL * 3 / 2);
     assert_eq!(suspects(&mut rig, ORIGIN), 1);
     rig.wait(INTERVAL * 3);
-    rig.say(ORIGIN, Message::AskSuspect(id(ATTACKER)));
+    rig.say(ORIGIN, Message::GetSuspect(id(ATTACKER)));
     assert!(suspects(&mut rig, ORIGIN) > 0, "one that was dropped never went again");
 }
 
@@ -138,7 +138,7 @@ fn a_late_page_is_asked_mostly_of_those_nearer_to_an_origin() {
     rig.link_holder(HONEST);
     assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
     (0..2).for_each(|_| rig.stamp_for_an_interval(ORIGIN));
-    let mut asks = |name| count_sent(&mut rig, name, |it| matches!(it, Message::AskPages { .. }));
+    let mut asks = |name| count_sent(&mut rig, name, |it| matches!(it, Message::GetPages { .. }));
     let (of_origin, of_siblings) = (asks(ORIGIN), (10..20).map(asks).sum::<usize>());
     assert!(of_origin >= 2 * of_siblings && of_siblings > 0, "{of_origin}, {of_siblings}");
 }
@@ -160,7 +160,7 @@ fn two_parents_that_hold_pages_back_cannot_keep_a_player_from_asking_the_rest() 
     assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1);
     rig.wait(INTERVAL);
     for other in 12..18 {
-        let asks = count_sent(&mut rig, other, |it| matches!(it, Message::AskPages { .. }));
+        let asks = count_sent(&mut rig, other, |it| matches!(it, Message::GetPages { .. }));
         assert!(asks > 0, "{other} was not asked");
     }
 }

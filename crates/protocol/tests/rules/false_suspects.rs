@@ -20,7 +20,7 @@ fn a_good_block_is_not_passed_on_and_costs_the_link_whoever_is_said_to_have_seen
     for (framer, hops_left) in [(10, 0), (11, 3), (12, u8::MAX)] {
         rig.link(framer);
         accuse(&mut rig, framer, HONEST, Flaw::None, hops_left);
-        assert_eq!(rig.fault_of(framer), Some(Fault::FalseRelay));
+        assert_eq!(rig.fault_of(framer), Some(Fault::Forgery));
     }
     assert!(!rig.has_accused(HONEST));
 }
@@ -35,7 +35,7 @@ fn wrong_tags_from_an_origin_are_not_held_against_the_accuser() {
 }
 
 #[test]
-fn a_relay_that_has_carried_many_suspects_against_one_signer_is_still_heard_against_another() {
+fn a_forwarder_that_has_carried_many_suspects_against_one_signer_is_still_heard_against_another() {
     let mut rig = keyed_player(1);
     rig.link(TAKER);
     (0..24).for_each(|_| accuse(&mut rig, TAKER, ATTACKER, Flaw::Bit(0), 4));

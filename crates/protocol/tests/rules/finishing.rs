@@ -67,7 +67,7 @@ fn a_new_key_goes_last_while_most_blocks_go_to_new_culprits() {
 
 /// The transport closes a link whose own end takes nothing.
 #[test]
-fn a_taker_is_not_barred_because_our_own_uplink_stands_still() {
+fn a_taker_is_not_banned_because_our_own_uplink_stands_still() {
     let mut rig = seeder(1);
     rig.link(TAKER);
     rig.serve(&[TAKER], 20);
@@ -83,7 +83,7 @@ fn a_player_names_each_contact_once_to_a_neighbour_that_keeps_asking() {
     let mut ask_after_meeting = |name| {
         rig.link(name);
         rig.wait(INTERVAL);
-        rig.say(TAKER, Message::AskPeers);
+        rig.say(TAKER, Message::GetPeers);
         let named = rig.take(TAKER, |message| match message {
             Message::Peers(contacts) => Some(Vec::from_iter(contacts.iter().map(|it| it.peer))),
             _ => None,

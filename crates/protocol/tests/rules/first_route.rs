@@ -1,7 +1,7 @@
 //! A peer's first stamp comes soon, and nothing that is said twice stands in its way.
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Farewell, Message, Status};
+use patchswarm_protocol::wire::{CloseReason, Message, Status};
 
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, keyed_player};
@@ -51,7 +51,7 @@ fn a_page_that_is_asked_for_again_is_not_sent_again_while_it_may_be_in_our_queue
     rig.link(TAKER);
     let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 10);
     for expected in [1, 0, 1] {
-        rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0] });
+        rig.say(TAKER, Message::GetPages { chain, index, generations: vec![0] });
         rig.wait(INTERVAL * 5 / 4);
         let pages = rig.take(TAKER, |it| matches!(it, Message::Pages(_)).then_some(()));
         assert_eq!(pages.len(), expected);
@@ -68,7 +68,7 @@ fn one_that_was_full_before_we_knew_that_we_were_remote_is_called_again_before_t
     rig.restart();
     rig.connect(HONEST, true);
     rig.greet(HONEST);
-    rig.say(HONEST, Message::Goodbye(Farewell::Full));
+    rig.say(HONEST, Message::Goodbye(CloseReason::Full));
     rig.dials.clear();
     rig.wait(INTERVAL / 2);
     assert!(rig.dials.contains_key(&id(HONEST)));

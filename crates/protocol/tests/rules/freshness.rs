@@ -34,7 +34,7 @@ fn a_stamp_asked_for_before_the_block_arrived_releases_nothing() {
     assert!(rig.has_accused(ATTACKER));
 }
 
-/// The node has not seen the key, which proves nothing: its relay kept it back.
+/// The node has not seen the key, which proves nothing: its forwarder kept it back.
 #[test]
 fn a_stamp_given_after_the_key_was_public_releases_nothing_under_it() {
     let mut rig = keyed_player(3);

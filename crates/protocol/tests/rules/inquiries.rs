@@ -73,7 +73,7 @@ fn a_silent_holder_is_asked_again_and_one_that_will_not_read_is_sent_the_block()
     let mut rig = victim();
     rig.wait(INTERVAL);
     assert!(sketches(&mut rig, ORIGIN).len() > 1 && !has_sent_the_block(&rig));
-    rig.say(ORIGIN, Message::AskSuspect(id(ATTACKER)));
+    rig.say(ORIGIN, Message::GetSuspect(id(ATTACKER)));
     rig.wait(INTERVAL / 5);
     assert!(has_sent_the_block(&rig));
 }
@@ -95,7 +95,7 @@ fn an_excerpt_of_a_good_block_costs_the_link_and_expels_nobody() {
     let good = rig.mix(HONEST, 0, Flaw::None);
     assert_eq!(inquire(&mut rig, ATTACKER, HONEST, &good), None);
     rig.say(ATTACKER, rig.launch.excerpt(HONEST, &good, 0));
-    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::FalseRelay));
+    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Forgery));
 }
 
 #[test]

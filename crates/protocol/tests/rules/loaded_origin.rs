@@ -15,7 +15,7 @@ impl Rig {
         let (chain, index) = self.stamped_key(TAKER, INTERVAL / 100);
         self.sent.clear();
         self.holds_jobs = true;
-        self.say(TAKER, Message::AskPages { chain, index, generations });
+        self.say(TAKER, Message::GetPages { chain, index, generations });
         let pages = self.take(TAKER, |message| match message {
             Message::Pages(pages) => Some(pages.clone()),
             _ => None,
@@ -57,7 +57,7 @@ fn a_crowd_that_names_the_same_culprits_is_asked_for_each_once() {
 }
 
 #[test]
-fn no_culprit_is_lost_among_the_many_that_one_relay_names() {
+fn no_culprit_is_lost_among_the_many_that_one_forwarder_names() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     let mut proofs = BTreeMap::new();
     for name in 100..1300 {

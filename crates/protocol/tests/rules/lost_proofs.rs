@@ -81,7 +81,7 @@ fn a_witness_keeps_its_block_until_it_holds_a_proof() {
     rig.link_holder(CULPRIT);
     assert_eq!(rig.upload(CULPRIT, 1, Flaw::Bit(0)), 1);
     rig.key_round(ORIGIN);
-    rig.say(ORIGIN, Message::Holding(id(CULPRIT)));
+    rig.say(ORIGIN, Message::HaveSuspect(id(CULPRIT)));
     rig.list(ORIGIN, [CULPRIT]);
     assert_eq!(rig.proofs_asked_of(ORIGIN), [id(CULPRIT)]);
 

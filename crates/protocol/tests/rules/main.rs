@@ -5,7 +5,7 @@
 //! referee also fails it if a bad block passes or is sent, or if an honest peer is shut out.
 
 mod addresses;
-mod bars;
+mod bans;
 mod clocks;
 mod culprit_log;
 mod decoys;

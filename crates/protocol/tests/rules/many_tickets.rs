@@ -26,7 +26,7 @@ impl Rig {
             Message::Peers(contacts) => Some(contacts.clone()),
             _ => None,
         });
-        self.say(name, Message::Goodbye(patchswarm_protocol::wire::Farewell::Rewiring));
+        self.say(name, Message::Goodbye(patchswarm_protocol::wire::CloseReason::Rewiring));
         self.sent.clear();
         lists.concat()
     }
@@ -35,9 +35,9 @@ impl Rig {
     fn gossip(&mut self, name: Name, address: impl Fn(u16) -> SocketAddr) -> usize {
         let (mut bytes, mut ghosts) = (GREETING_BYTES, (1000..).map(|number| (number, id(number))));
         for _ in 0..150 {
-            if !self.take(name, |it| (*it == Message::AskPeers).then_some(())).is_empty() {
+            if !self.take(name, |it| (*it == Message::GetPeers).then_some(())).is_empty() {
                 let ghost = |(number, peer)| {
-                    let address = Address { direct: Some(address(number)), relay: None };
+                    let address = Address { direct: Some(address(number)), home: None };
                     Contact { peer, address, seeder: number % 3 == 0 }
                 };
                 let list = Message::Peers(ghosts.by_ref().take(24).map(ghost).collect());
@@ -163,7 +163,7 @@ fn a_peer_that_answers_through_a_relay_has_not_proved_the_address_that_it_was_na
     let mut rig = keyed_player(1);
     rig.connect_from(ATTACKER, Some(([198, 51, 100, 7], 4000).into()), true);
     rig.greet(ATTACKER);
-    let address = Address { direct: Some(([203, 0, 113, 1], 53).into()), relay: Some(0.into()) };
+    let address = Address { direct: Some(([203, 0, 113, 1], 53).into()), home: Some(0.into()) };
     rig.say(ATTACKER, Message::Peers(vec![Contact { peer: id(10), address, seeder: false }]));
     rig.connect_from(10, None, true);
     rig.greet(10);

@@ -15,8 +15,9 @@ impl Rig {
     pub(crate) fn proof_against(&mut self, signer: Name) -> Proof {
         let block = self.mix(signer, 0, Flaw::Bit(0));
         let (manifest, ticket) = (&self.launch.manifest, self.launch.ticket(signer));
-        let claim = block.verify(manifest, &id(signer)).unwrap().with_ticket(Arc::new(ticket));
-        let conviction = Proof::build(manifest, &claim, &block.payload, &self.launch.generation(0));
+        let header = block.verify(manifest, &id(signer)).unwrap().with_ticket(Arc::new(ticket));
+        let conviction =
+            Proof::build(manifest, &header, &block.payload, &self.launch.generation(0));
         conviction.unwrap().proof().clone()
     }
 }
@@ -27,7 +28,7 @@ fn after_an_expulsion() -> (Rig, Message, Message) {
     rig.link_holder(CULPRIT);
     rig.upload(CULPRIT, 1, Flaw::Bit(0));
     rig.key_round(ORIGIN);
-    rig.say(ORIGIN, Message::AskSuspect(id(CULPRIT)));
+    rig.say(ORIGIN, Message::GetSuspect(id(CULPRIT)));
     let is_suspect = |it: &Message| matches!(it, Message::Suspect(_)).then(|| it.clone());
     let suspect = rig.take(ORIGIN, is_suspect).remove(0);
     let proof = Message::Proof(Box::new(rig.proof_against(CULPRIT)));
@@ -43,7 +44,7 @@ fn whatever_is_repeated_costs_the_link_but_a_few_times_do_not() {
     let messages = [
         suspect,
         proof,
-        Message::Holding(id(CULPRIT)),
+        Message::HaveSuspect(id(CULPRIT)),
         Message::HaveProofs(Vec::new()),
         Message::GetProofs(vec![id(CULPRIT)]),
         Message::Log(rig.sign_log([CULPRIT]).remove(0)),
@@ -53,9 +54,9 @@ fn whatever_is_repeated_costs_the_link_but_a_few_times_do_not() {
         Message::Have(vec![(0, 0); LIST_MAX]),
         Message::HaveAll,
         Message::Key(rig.chain.key(1).release()),
-        Message::AskPages { chain: rig.chain.id(), index: 1, generations: vec![0] },
+        Message::GetPages { chain: rig.chain.id(), index: 1, generations: vec![0] },
         Message::Seal(Digest([0; 32])),
-        Message::AskPeers,
+        Message::GetPeers,
         Message::GetLog(LOG, 0),
         Message::LogLengths(vec![(LOG, 1)]),
         Message::LackProofs(Vec::new()),

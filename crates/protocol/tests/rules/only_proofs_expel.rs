@@ -41,7 +41,7 @@ fn a_proof_made_from_a_good_block_costs_its_bearer_the_link() {
     rig.link(ATTACKER);
     let block = rig.mix(HONEST, 0, Flaw::None);
     rig.say(ATTACKER, Message::Proof(Box::new(rig.launch.proof(HONEST, &block, 0).unwrap())));
-    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::FalseRelay));
+    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Forgery));
     assert!(rig.link(HONEST));
 }
 
@@ -54,7 +54,7 @@ fn an_origin_tags_no_generation_that_has_rotted() {
     assert_eq!(rig.download(TAKER, 0).unwrap().len(), 1);
     rig.disk.rot(100);
 
-    rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0, 1] });
+    rig.say(TAKER, Message::GetPages { chain, index, generations: vec![0, 1] });
     rig.wait(INTERVAL / 2);
     let pages = rig.take(TAKER, |message| match message {
         Message::Pages(pages) => Some(pages.clone()),
@@ -72,7 +72,7 @@ fn pages_that_were_asked_of_a_rotten_generation_come_once_it_is_mended() {
     rig.link(TAKER);
     let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 10);
     rig.disk.rot(100);
-    rig.say(TAKER, Message::AskPages { chain, index, generations: vec![0] });
+    rig.say(TAKER, Message::GetPages { chain, index, generations: vec![0] });
 
     rig.upload_all(HONEST, Flaw::None);
     rig.wait(INTERVAL / 4);

@@ -1,4 +1,4 @@
-//! A parent can make a stamp's path just as long as we accept, and so too long for our followers.
+//! A parent can make a stamp's path just as long as we accept, and so too long for our children.
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Message, Status};
@@ -29,7 +29,7 @@ fn answer_seals(rig: &mut Rig, parent: Name, steps: usize) {
     }
 }
 
-/// Whether a follower gets a stamp that it can use, when the padders were there first and are quicker.
+/// Whether a child gets a stamp that it can use, when the padders were there first and are quicker.
 fn is_served_despite(padders: &[Name]) -> bool {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     padders.iter().chain(&[HONEST]).for_each(|&name| link_parent(&mut rig, name));

@@ -20,7 +20,7 @@ impl Rig {
         let hello = Hello {
             ticket: Some(self.launch.ticket(name)),
             seeder: false,
-            remote: true,
+            isolated: true,
             ..Hello::default()
         };
         self.say(name, Message::Hello(hello));
@@ -126,11 +126,11 @@ fn invented_addresses_do_not_push_out_a_peer_that_called_us() {
     let mut ghosts = (0..u32::MAX).map(|number| {
         let mut peer = PeerId([0; 32]);
         peer.0[..4].copy_from_slice(&number.to_le_bytes());
-        Contact { peer, address: Address { direct: None, relay: Some(0.into()) }, seeder: false }
+        Contact { peer, address: Address { direct: None, home: Some(0.into()) }, seeder: false }
     });
     rig.link(ATTACKER);
     while rig.now.monotonic.since_start() < INTERVAL * 60 {
-        if !rig.take(ATTACKER, |message| (*message == Message::AskPeers).then_some(())).is_empty() {
+        if !rig.take(ATTACKER, |message| (*message == Message::GetPeers).then_some(())).is_empty() {
             rig.say(ATTACKER, Message::Peers(ghosts.by_ref().take(24).collect()));
         }
         rig.wait(INTERVAL / 5);

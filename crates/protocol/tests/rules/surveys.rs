@@ -56,7 +56,7 @@ fn a_neighbour_that_brings_no_stamps_gets_no_answers() {
 }
 
 #[test]
-fn a_player_relays_few_answers_and_no_false_one() {
+fn a_player_forwards_few_answers_and_no_false_one() {
     let mut rig = keyed_player(1);
     let survey = rig.survey(1, 1);
     rig.say(ORIGIN, Message::Survey(survey.clone()));
@@ -66,7 +66,7 @@ fn a_player_relays_few_answers_and_no_false_one() {
     let mut altered = rig.answer_as(HONEST, &survey);
     altered.standing.refused = true;
     rig.say(ATTACKER, Message::Answer(altered));
-    assert_eq!((rig.fault_of(ATTACKER), rig.answers_to(ORIGIN)), (Some(Fault::FalseRelay), 0));
+    assert_eq!((rig.fault_of(ATTACKER), rig.answers_to(ORIGIN)), (Some(Fault::Forgery), 0));
 
     rig.link(HONEST);
     (100..200).for_each(|name| rig.say(HONEST, Message::Answer(rig.answer_as(name, &survey))));

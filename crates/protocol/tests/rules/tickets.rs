@@ -27,7 +27,7 @@ fn evidence_against_a_key_with_no_ticket_costs_its_bearer_the_link() {
     for (bearer, message) in CROWD.zip(evidence) {
         rig.link(bearer);
         rig.say(bearer, message);
-        assert_eq!(rig.fault_of(bearer), Some(Fault::FalseRelay));
+        assert_eq!(rig.fault_of(bearer), Some(Fault::Forgery));
     }
     assert!(!rig.has_expelled(THROWAWAY));
 }
@@ -39,7 +39,7 @@ fn a_suspect_has_its_ticket_after_the_signer_has_gone() {
     assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
     rig.hang_up(ATTACKER);
     rig.key_round(ORIGIN);
-    rig.say(ORIGIN, Message::AskSuspect(crate::rig::id(ATTACKER)));
+    rig.say(ORIGIN, Message::GetSuspect(crate::rig::id(ATTACKER)));
     let suspects = rig.take(ORIGIN, |message| match message {
         Message::Suspect(suspect) => Some(suspect.clone()),
         _ => None,
@@ -58,7 +58,7 @@ fn an_origin_of_an_open_patch_convicts_on_the_ticket_that_it_issued() {
     rig.connect(ATTACKER, false);
     rig.say(
         ATTACKER,
-        Message::Hello(Hello { ticket: None, seeder: false, remote: false, ..Hello::default() }),
+        Message::Hello(Hello { ticket: None, seeder: false, isolated: false, ..Hello::default() }),
     );
     let block = rig.mix(ATTACKER, 0, Flaw::Bit(0));
     rig.say(ATTACKER, Message::Block(block));
@@ -79,7 +79,7 @@ fn a_seeder_needs_a_seeder_s_ticket_unless_the_patch_is_open() {
             Message::Hello(Hello {
                 ticket: Some(ticket),
                 seeder: true,
-                remote: false,
+                isolated: false,
                 ..Hello::default()
             }),
         );
@@ -97,13 +97,13 @@ fn a_contact_wrongly_introduced_as_a_seeder_keeps_no_place_of_its_own() {
             let hello = Hello {
                 ticket: Some(rig.launch.player_ticket(name)),
                 seeder: true,
-                remote: false,
+                isolated: false,
                 ..Hello::default()
             };
             rig.say(name, Message::Hello(hello));
         };
         greet(&mut rig, TAKER);
-        let address = Address { direct: None, relay: None };
+        let address = Address { direct: None, home: None };
         let contact = Contact { peer: id(ATTACKER), address, seeder: introduced_as_seeder };
         rig.say(TAKER, Message::Peers(vec![contact]));
         greet(&mut rig, ATTACKER);

@@ -108,7 +108,7 @@ mod tests {
         let hello = Message::Hello(Hello {
             ticket: None,
             seeder: false,
-            remote: false,
+            isolated: false,
             ..Hello::default()
         });
         let mut backlog = Backlog::default();

@@ -156,7 +156,7 @@ impl Keeper {
             if let Err(error) = state.keep_resume(&resume).and_then(|()| spare()) {
                 tracing::warn!(%error, "contacts were not saved");
             }
-            state.sync_claim()
+            state.sync_ownership()
         });
     }
 }

@@ -43,7 +43,7 @@ pub(super) struct Links {
     /// Each ends in the origin's key and, if its name resolved, its address.
     lookups: JoinSet<(PeerId, net::Address)>,
     /// Origins and seeders only.
-    barred_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
+    banned_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
     /// Origins only.
     backlog: Option<Backlog>,
     sent: u64,
@@ -67,10 +67,10 @@ impl Links {
         let is_origin = settings.role == Role::Origin;
         let listed =
             origins.iter().find(|origin| is_origin && origin.key == settings.identity.id());
-        let barred = options.host.as_ref().map(Host::barred_from_relay).unwrap_or_default();
-        let barred_from_relay =
-            (settings.role != Role::Player).then_some(barred).inspect(|barred| {
-                barred.write().unwrap_or_else(PoisonError::into_inner).extend(&settings.convicted);
+        let banned = options.host.as_ref().map(Host::banned_from_relay).unwrap_or_default();
+        let banned_from_relay =
+            (settings.role != Role::Player).then_some(banned).inspect(|banned| {
+                banned.write().unwrap_or_else(PoisonError::into_inner).extend(&settings.convicted);
             });
         let config = Config {
             listen: options.listen.unwrap_or_else(|| default_listen(listed, origins)),
@@ -78,9 +78,9 @@ impl Links {
             down_limit: options.limits.down,
             links_max: settings.role.links_max() * LINKS_PER_NEIGHBOUR,
             fills_wide_links: settings.role != Role::Player,
-            serve_relay: barred_from_relay
+            serve_relay: banned_from_relay
                 .clone()
-                .map(|barred| relay_service(is_origin, barred, options.relay_limit)),
+                .map(|banned| relay_service(is_origin, banned, options.relay_limit)),
             ..base_config(&manifest, settings.identity.to_bytes())
         };
         let (network, events) = match &options.host {
@@ -102,7 +102,7 @@ impl Links {
             manifest,
             actions: Vec::new(),
             lookups: JoinSet::new(),
-            barred_from_relay,
+            banned_from_relay,
             backlog: is_origin.then(Backlog::default),
             sent: 0,
             received: 0,
@@ -224,18 +224,18 @@ impl Links {
         self.network.shun(address);
     }
 
-    pub(super) fn bar_from_relay(&self, culprit: PeerId) {
-        if let Some(barred) = &self.barred_from_relay {
-            barred.write().unwrap_or_else(PoisonError::into_inner).insert(culprit);
+    pub(super) fn ban_from_relay(&self, culprit: PeerId) {
+        if let Some(banned) = &self.banned_from_relay {
+            banned.write().unwrap_or_else(PoisonError::into_inner).insert(culprit);
         }
     }
 
     pub(super) fn flush(&mut self) {
         for action in self.actions.drain(..) {
             match action {
-                Action::Dial(peer, Address { direct, relay }) => {
-                    let relay = relay.map(|home| home.origin);
-                    self.network.dial(peer.0, net::Address { direct, relay });
+                Action::Dial(peer, Address { direct, home }) => {
+                    let home = home.map(|home| home.origin);
+                    self.network.dial(peer.0, net::Address { direct, home });
                 }
                 Action::DialOrigin(index) => {
                     if let Some(origin) = self.manifest.terms().origins.get(usize::from(index)) {
@@ -287,8 +287,8 @@ impl Links {
             net::Event::Recalled { link, frames } => Input::Recalled(LinkId(link), frames),
             net::Event::RoundTrip { link, time } => Input::RoundTrip(LinkId(link), time),
             net::Event::DownlinkFull => Input::DownlinkFull,
-            net::Event::HomeRelay(relay) => {
-                Input::HomeRelay(relay.map(|net::Home { origin, symmetric, ipv6 }| wire::Home {
+            net::Event::HomeChanged(home) => {
+                Input::HomeChanged(home.map(|net::Home { origin, symmetric, ipv6 }| wire::Home {
                     origin,
                     symmetric,
                     ipv6,
@@ -319,7 +319,7 @@ pub(crate) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
 pub(crate) async fn look_up(origin: Origin, local: SocketAddr) -> (PeerId, net::Address) {
     let mut found = tokio::net::lookup_host(&origin.address).await.into_iter().flatten();
     let direct = found.find(|address| address.is_ipv4() == local.is_ipv4());
-    (origin.key, net::Address { direct, relay: None })
+    (origin.key, net::Address { direct, home: None })
 }
 
 /// `own` is this peer's entry in the manifest. IPv6 is used if the origins have nothing else.
@@ -333,10 +333,10 @@ fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> SocketAddr {
 
 fn relay_service(
     is_origin: bool,
-    barred: Arc<RwLock<BTreeSet<PeerId>>>,
+    banned: Arc<RwLock<BTreeSet<PeerId>>>,
     client_limit: u64,
 ) -> RelayService {
     let allow =
-        move |key| !barred.read().unwrap_or_else(PoisonError::into_inner).contains(&PeerId(key));
+        move |key| !banned.read().unwrap_or_else(PoisonError::into_inner).contains(&PeerId(key));
     RelayService { is_origin, client_limit, allow: Arc::new(allow) }
 }

@@ -30,7 +30,7 @@ impl Driver {
                 Output::Shun(address) => self.links.shun(address),
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
-                    self.links.bar_from_relay(conviction.culprit());
+                    self.links.ban_from_relay(conviction.culprit());
                     self.keeper.proofs.keep(conviction.into())?;
                 }
                 Output::Remember(memo) => self.keeper.remember(&memo)?,

@@ -14,7 +14,7 @@ use super::storage::Version;
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext};
-use crate::state::{Claim, State};
+use crate::state::{Ownership, State};
 
 /// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the
 /// step of the one before. Setting the time back further than that makes every write show.
@@ -70,7 +70,9 @@ impl Download {
         let in_place = output.try_exists().to("read", output)?;
         let file = match in_place {
             true => open::output(output, manifest)?,
-            false => open::partial(&partial, output, manifest, state.claim_on(output).is_some())?,
+            false => {
+                open::partial(&partial, output, manifest, state.ownership_of(output).is_some())?
+            }
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, manifest.layout()));
         let labels = open::labels(&state.labels());
@@ -96,7 +98,7 @@ impl Download {
             }
             return Err(error);
         }
-        state.claim(output, Claim::Writing)?;
+        state.set_ownership(output, Ownership::Writing)?;
         Ok(Some((download, found)))
     }
 
@@ -147,7 +149,7 @@ impl Download {
         }
         *self.stage() = Stage::HandedOver;
         self.lent.give_back();
-        self.state.claim(&self.output, Claim::Left(version.fingerprint))?;
+        self.state.set_ownership(&self.output, Ownership::Left(version.fingerprint))?;
         Ok(true)
     }
 
@@ -209,8 +211,8 @@ impl Download {
                 break;
             }
             // What we saved ourselves is synced, and the game may be running from it.
-            let sync = || match self.state.claim_on(&self.output) {
-                Some(claim) if claim == Claim::Left(before.fingerprint) => Ok(()),
+            let sync = || match self.state.ownership_of(&self.output) {
+                Some(ownership) if ownership == Ownership::Left(before.fingerprint) => Ok(()),
                 _ => self.sync_found_output(),
             };
             let Some(damaged) = self.patch.scan(give_up, sync)? else { return Ok(None) };
@@ -222,15 +224,15 @@ impl Download {
                 return Ok(Some(Found::Output(Verified(before.modified))));
             }
         }
-        let as_it_is = Claim::Left(file.version()?.fingerprint);
-        match self.state.claim_on(&self.output) {
-            claim if repair || claim == Some(as_it_is) => {}
-            Some(Claim::Left(_)) => return Err(Error::OutputChanged(self.output.clone())),
-            Some(Claim::Writing) | None => return Err(Error::OutputTaken(self.output.clone())),
+        let as_it_is = Ownership::Left(file.version()?.fingerprint);
+        match self.state.ownership_of(&self.output) {
+            ownership if repair || ownership == Some(as_it_is) => {}
+            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(self.output.clone())),
+            Some(Ownership::Writing) | None => return Err(Error::OutputTaken(self.output.clone())),
         }
         // A download that is not claimed would be cleared of the player's own files at a restart.
-        self.state.claim(&self.output, as_it_is)?;
-        self.state.sync_claim()?;
+        self.state.set_ownership(&self.output, as_it_is)?;
+        self.state.sync_ownership()?;
         self.take_back(&mut self.stage())?;
         Ok(Some(Found::Leftovers))
     }

@@ -1,7 +1,7 @@
 //! Lets a repair write to an origin's or a seeder's file only while nobody else has changed it.
 //!
 //! Rot leaves a file's fingerprint alone, and an edit does not. Our own writes change it too, so
-//! the state folder says [`Claim::Writing`] while they go on, and gets the new fingerprint as soon
+//! the state folder says [`Ownership::Writing`] while they go on, and gets the new fingerprint as soon
 //! as they pause. A repair that waits hours for a peer therefore still notices an edit.
 
 use std::io;
@@ -12,7 +12,7 @@ use patchswarm_protocol::store::Disk;
 
 use super::storage::Storage;
 use crate::Error;
-use crate::state::{Claim, State};
+use crate::state::{Ownership, State};
 
 pub(super) struct Guard {
     file: Arc<dyn Storage>,
@@ -29,7 +29,7 @@ enum Activity {
     Idle,
     /// Something was written since the last tick.
     Writing,
-    /// Nothing was, but the claim does not say so yet.
+    /// Nothing was, but the record of ownership does not say so yet.
     Pausing,
 }
 
@@ -46,19 +46,19 @@ impl Guard {
     /// Whether the file once matched, and nobody but us has written to it since.
     pub(super) fn is_ours(&self) -> Result<bool, Error> {
         let _no_writes = self.activity();
-        self.claim_holds()
+        self.ownership_holds()
     }
 
     /// Runs `write`, unless that could overwrite somebody's work.
     pub(super) fn change<T>(&self, write: impl FnOnce() -> T) -> Result<T, Error> {
         let mut activity = self.activity();
         if *activity == Activity::Idle {
-            if !self.forced && !self.claim_holds()? {
+            if !self.forced && !self.ownership_holds()? {
                 return Err(Error::Mismatch(self.path.clone()));
             }
-            self.state.claim(&self.path, Claim::Writing)?;
+            self.state.set_ownership(&self.path, Ownership::Writing)?;
             // Or after a power cut our own writes would look like an edit.
-            self.state.sync_claim()?;
+            self.state.sync_ownership()?;
         }
         *activity = Activity::Writing;
         Ok(write())
@@ -83,13 +83,13 @@ impl Guard {
 
     fn close(&self, activity: &mut Activity) -> Result<(), Error> {
         *activity = Activity::Idle;
-        self.state.claim(&self.path, Claim::Left(self.file.version()?.fingerprint))
+        self.state.set_ownership(&self.path, Ownership::Left(self.file.version()?.fingerprint))
     }
 
-    fn claim_holds(&self) -> Result<bool, Error> {
-        Ok(match self.state.claim_on(&self.path) {
-            Some(Claim::Left(fingerprint)) => self.file.version()?.fingerprint == fingerprint,
-            Some(Claim::Writing) => true,
+    fn ownership_holds(&self) -> Result<bool, Error> {
+        Ok(match self.state.ownership_of(&self.path) {
+            Some(Ownership::Left(fingerprint)) => self.file.version()?.fingerprint == fingerprint,
+            Some(Ownership::Writing) => true,
             None => false,
         })
     }

@@ -11,7 +11,7 @@ use super::guard::Guard;
 use super::scan::GiveUp;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
-use crate::state::{Claim, State};
+use crate::state::{Ownership, State};
 
 /// A file up to this size is hashed before it is served, which takes about a second at most.
 const SMALL_MAX: u64 = 256 << 20;
@@ -49,7 +49,7 @@ impl Source {
             let wrong_size = Error::WrongSize { path: path.into(), actual, expected };
             return Err(found.misfit.map_or(wrong_size, Error::Mismatch));
         }
-        let was_writing = state.claim_on(path) == Some(Claim::Writing);
+        let was_writing = state.ownership_of(path) == Some(Ownership::Writing);
         let source = Self {
             patch: Patch::new(file, guard.clone(), None, manifest, identity),
             path: path.into(),
@@ -65,7 +65,7 @@ impl Source {
         } else if expected <= SMALL_MAX {
             let Some(damaged) = source.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
             if damaged.is_empty() {
-                state.claim(path, Claim::Left(found.fingerprint))?;
+                state.set_ownership(path, Ownership::Left(found.fingerprint))?;
             }
             !damaged.is_empty()
         } else {
@@ -87,9 +87,9 @@ impl Source {
     /// Hashes a file that is being served on trust. Returns false if it gave up.
     pub(crate) fn confirm(&self, give_up: GiveUp) -> Result<bool, Error> {
         // Taken first, so that an edit during the hash is not claimed as ours.
-        let claim = Claim::Left(self.patch.file.version()?.fingerprint);
+        let ownership = Ownership::Left(self.patch.file.version()?.fingerprint);
         match self.patch.matches_at_leisure(give_up)? {
-            Some(true) => self.state.claim(&self.path, claim).map(|()| true),
+            Some(true) => self.state.set_ownership(&self.path, ownership).map(|()| true),
             Some(false) => Err(Error::Mismatch(self.path.clone())),
             None => Ok(false),
         }

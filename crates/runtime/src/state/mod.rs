@@ -3,9 +3,9 @@
 //! Only the identity cannot be had again. Any other file that is damaged, or that belongs to
 //! another patch, counts as absent.
 
-mod claim;
 mod evidence;
 mod journal;
+mod ownership;
 mod resume;
 
 use std::fs::File;
@@ -20,15 +20,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::files::{self, FileContext, Readers};
-use claim::KeptClaim;
-pub(crate) use claim::{Claim, Fingerprint};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
+use ownership::KeptOwnership;
+pub(crate) use ownership::{Fingerprint, Ownership};
 pub(crate) use resume::Resume;
 
 const IDENTITY: &str = "identity.key";
 const TICKET: &str = "ticket";
-const CLAIM: &str = "file.json";
+const OWNERSHIP: &str = "file.json";
 const LABELS: &str = "labels";
 const RESUME: &str = "resume.json";
 const RESUME_SYNCED: &str = "resume-synced.json";
@@ -67,7 +67,7 @@ pub(crate) struct State {
     manifest: Manifest,
     /// Held while writing, since two writers of one file would share a draft.
     lock: Mutex<File>,
-    claim_unsynced: AtomicBool,
+    ownership_unsynced: AtomicBool,
 }
 
 /// Anything that holds for one patch only.
@@ -85,7 +85,7 @@ impl State {
             folder: folder.into(),
             manifest: manifest.clone(),
             lock,
-            claim_unsynced: false.into(),
+            ownership_unsynced: false.into(),
         })
     }
 
@@ -143,25 +143,28 @@ impl State {
     }
 
     /// `None` unless `path` is known to be this patch: we downloaded to it, or saw it match.
-    pub(crate) fn claim_on(&self, path: &Path) -> Option<Claim> {
-        let kept: KeptClaim = self.read_json(CLAIM)?;
-        (kept.path == claim::resolve(path).ok()?).then_some(kept.claim)
+    pub(crate) fn ownership_of(&self, path: &Path) -> Option<Ownership> {
+        let kept: KeptOwnership = self.read_json(OWNERSHIP)?;
+        (kept.path == ownership::resolve(path).ok()?).then_some(kept.ownership)
     }
 
-    /// A sync on a busy disk can take seconds, which the start should not wait for. So the claim
-    /// survives a power cut only after [`sync_claim`](Self::sync_claim).
-    pub(crate) fn claim(&self, path: &Path, claim: Claim) -> Result<(), Error> {
-        if self.claim_on(path) == Some(claim) {
+    /// A sync on a busy disk can take seconds, which the start should not wait for. So the record of ownership
+    /// survives a power cut only after [`sync_ownership`](Self::sync_ownership).
+    pub(crate) fn set_ownership(&self, path: &Path, ownership: Ownership) -> Result<(), Error> {
+        if self.ownership_of(path) == Some(ownership) {
             return Ok(());
         }
-        self.write(CLAIM, &self.json(&KeptClaim { path: claim::resolve(path)?, claim }))?;
-        self.claim_unsynced.store(true, Ordering::SeqCst);
+        self.write(
+            OWNERSHIP,
+            &self.json(&KeptOwnership { path: ownership::resolve(path)?, ownership }),
+        )?;
+        self.ownership_unsynced.store(true, Ordering::SeqCst);
         Ok(())
     }
 
-    pub(crate) fn sync_claim(&self) -> Result<(), Error> {
-        let path = self.folder.join(CLAIM);
-        if self.claim_unsynced.swap(false, Ordering::SeqCst) {
+    pub(crate) fn sync_ownership(&self) -> Result<(), Error> {
+        let path = self.folder.join(OWNERSHIP);
+        if self.ownership_unsynced.swap(false, Ordering::SeqCst) {
             files::sync_file(&path)?;
             files::sync_folder_of(&path)?;
         }

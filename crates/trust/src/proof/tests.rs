@@ -11,15 +11,15 @@ fn judge(
     vector: Coefficients,
     payload: &[u8],
 ) -> Option<Conviction> {
-    let (_, claim) = patch.sign(generation, vector, payload);
-    Proof::build(&patch.manifest, &claim, payload, &patch.generation(generation))
+    let (_, header) = patch.sign(generation, vector, payload);
+    Proof::build(&patch.manifest, &header, payload, &patch.generation(generation))
 }
 
 /// True openings of every column of a block: what a framer has to work with.
-fn openings(patch: &Patch, (block, claim): &(Block, Claim)) -> Vec<Proof> {
+fn openings(patch: &Patch, (block, header): &(Block, SignedHeader)) -> Vec<Proof> {
     let bytes = patch.generation(block.generation);
     (0..)
-        .map_while(|at| Proof::at_column(&patch.manifest, claim, &block.payload, &bytes, at))
+        .map_while(|at| Proof::at_column(&patch.manifest, header, &block.payload, &bytes, at))
         .collect()
 }
 
@@ -100,17 +100,17 @@ fn an_origin_is_never_a_culprit_even_with_a_ticket() {
 #[test]
 fn a_judge_with_rotten_buffers_convicts_nobody() {
     let patch = Patch::typical();
-    let (block, claim) = patch.good_block(2, 0);
+    let (block, header) = patch.good_block(2, 0);
     let (manifest, bytes) = (&patch.manifest, patch.generation(2));
     for at in (0..bytes.len()).step_by(97) {
-        assert_eq!(Proof::build(manifest, &claim, &block.payload, &flipped(&bytes, at)), None);
+        assert_eq!(Proof::build(manifest, &header, &block.payload, &flipped(&bytes, at)), None);
     }
     for at in 0..block.payload.len() {
-        assert_eq!(Proof::build(manifest, &claim, &flipped(&block.payload, at), &bytes), None);
+        assert_eq!(Proof::build(manifest, &header, &flipped(&block.payload, at), &bytes), None);
     }
-    assert_eq!(Proof::build(manifest, &claim, &block.payload[1..], &bytes), None);
-    assert_eq!(Proof::build(manifest, &claim, &block.payload, &bytes[..100]), None);
-    assert_eq!(Proof::build(manifest, &claim, &block.payload, &patch.generation(0)), None);
+    assert_eq!(Proof::build(manifest, &header, &block.payload[1..], &bytes), None);
+    assert_eq!(Proof::build(manifest, &header, &block.payload, &bytes[..100]), None);
+    assert_eq!(Proof::build(manifest, &header, &block.payload, &patch.generation(0)), None);
 }
 
 #[test]

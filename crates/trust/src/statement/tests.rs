@@ -75,7 +75,7 @@ fn even_the_publishers_must_be_within_limits() {
     }
 }
 
-/// Or an honest relay of that stamp would be blamed for it.
+/// Or an honest forwarder of that stamp would be blamed for it.
 #[test]
 fn an_added_origins_stamp_is_good_to_a_peer_that_has_not_heard_of_it() {
     let patch = Patch::typical();

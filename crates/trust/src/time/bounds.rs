@@ -11,7 +11,7 @@ const JUMP_MIN_MS: i64 = 100;
 
 /// The least and the greatest offset that somebody's wall clock can have from our monotonic one.
 ///
-/// Delay, whether in the network, at a hostile relay or in our own queues, only widens the bounds.
+/// Delay, whether in the network, at a hostile forwarder or in our own queues, only widens the bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimeBounds {
     pub(super) low: i64,

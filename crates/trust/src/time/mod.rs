@@ -4,7 +4,7 @@
 //! its *offset* from that monotonic clock, which stays the same while both clocks work.
 
 mod bounds;
-mod witnesses;
+mod origins;
 
 pub use bounds::TimeBounds;
-pub use witnesses::Witnesses;
+pub use origins::OriginTimes;

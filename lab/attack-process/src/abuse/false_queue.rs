@@ -39,7 +39,7 @@ impl Tools {
     ) -> Result<()> {
         let epoch = Instant::now();
         let (stranger, mut events) = self.stranger(secret).await?;
-        let address = Address { direct: victim.address.direct, relay: None };
+        let address = Address { direct: victim.address.direct, home: None };
         (0..CALLS).for_each(|_| stranger.dial(victim.peer.0, address));
         let mut liars = JoinSet::new();
         while let Some(event) = events.recv().await

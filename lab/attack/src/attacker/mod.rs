@@ -130,7 +130,7 @@ impl Attacker {
             None => Side::Victim,
         };
         if side != Side::Origin && seen_at.is_some() {
-            let address = Address { direct: seen_at, relay: None };
+            let address = Address { direct: seen_at, home: None };
             stage.coven.share(Note::Contact(Contact { peer, address, seeder: false }));
         }
         let link = Link::new(peer, side, stage.time(), stage.rng.random());
@@ -195,7 +195,7 @@ impl Attacker {
                 Message::Hello(Hello {
                     ticket: self.ticket.clone(),
                     seeder: false,
-                    remote: true,
+                    isolated: true,
                     ..Hello::default()
                 }),
             );
@@ -212,7 +212,7 @@ impl Attacker {
             Message::Hello(hello) => {
                 link.hello_sent = true;
                 hello.seeder |= is_posing;
-                hello.remote |= is_posing;
+                hello.isolated |= is_posing;
             }
             Message::Status(status) => {
                 link.status_sent = self.stage.now.monotonic;
@@ -246,7 +246,7 @@ impl Attacker {
                 expected_wait_ms: 0,
                 takers: 0,
                 serving: false,
-                relay: None,
+                home: None,
             };
             self.say(id, Message::Status(status));
         }

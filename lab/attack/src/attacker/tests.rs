@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::wire::{Farewell, Request};
+use patchswarm_protocol::wire::{CloseReason, Request};
 use patchswarm_trust::{Block, Proof};
 
 use super::*;
@@ -33,7 +33,7 @@ impl Duel {
         let peer = identity.id();
         attacker.handle(now, Input::Linked { link: VICTIM, peer, seen_at: None, dialled: false });
         let hello =
-            Message::Hello(Hello { ticket, seeder: false, remote: false, ..Hello::default() });
+            Message::Hello(Hello { ticket, seeder: false, isolated: false, ..Hello::default() });
         attacker.handle(now, Input::Message(VICTIM, hello));
         Self { launch, attacker, patch, id, now, blocks: Vec::new() }
     }
@@ -75,9 +75,9 @@ impl Duel {
     }
 
     fn is_bad(&mut self, block: &Block) -> bool {
-        let claim = self.attacker.stage.claim(&self.id, block).unwrap();
+        let header = self.attacker.stage.header(&self.id, block).unwrap();
         let bytes = self.patch.generation(block.generation);
-        Proof::build(&self.launch.manifest, &claim, &block.payload, bytes).is_some()
+        Proof::build(&self.launch.manifest, &header, &block.payload, bytes).is_some()
     }
 
     fn bad_times(&self) -> Vec<Duration> {
@@ -121,7 +121,7 @@ fn only_rejoin_gives_up_its_identity() {
     for (kind, gives_up) in [(AttackKind::Rejoin, true), (AttackKind::Corrupt, false)] {
         let mut duel = Duel::new(kind, 0, None);
         assert!(!duel.attacker.wants_new_identity());
-        duel.tell(Message::Goodbye(Farewell::Expelled));
+        duel.tell(Message::Goodbye(CloseReason::Expelled));
         assert_eq!(duel.attacker.wants_new_identity(), gives_up);
     }
 }
@@ -135,10 +135,10 @@ fn a_true_proof_against_a_colluder_is_neither_kept_nor_passed_on() {
             duel.attacker.stage.coven.share(Note::Member(culprit.id()));
         }
         let manifest = duel.launch.manifest.clone();
-        let (block, claim) =
+        let (block, header) =
             Block::sign(&manifest, &culprit, 0, Default::default(), vec![1; 256].into());
-        let claim = claim.with_ticket(ticket.map(Arc::new));
-        let conviction = Proof::build(&manifest, &claim, &block.payload, duel.patch.generation(0));
+        let header = header.with_ticket(ticket.map(Arc::new));
+        let conviction = Proof::build(&manifest, &header, &block.payload, duel.patch.generation(0));
         duel.tell(Message::Proof(Box::new(conviction.unwrap().proof().clone())));
         assert_eq!(duel.attacker.node().has_expelled(&culprit.id()), !is_colluder);
     }

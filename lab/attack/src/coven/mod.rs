@@ -36,7 +36,7 @@ pub enum Note {
     Contact(Contact),
     /// The ticket that this peer shows.
     Ticket(PeerId, Ticket),
-    /// A key that an honest peer disclosed or relayed.
+    /// A key that an honest peer disclosed or forwarded.
     Key(KeyRelease),
     /// A block that this honest peer signed.
     Block(PeerId, Block),

@@ -156,8 +156,11 @@ impl Sybil {
         self.links.insert(id, Link { own, peer, hang_up_at: None, fed_at: now, sip: None });
         self.calls.linked(now, own, peer);
         let ticket = Some(Ticket::issue(&self.plot.manifest, &own, &self.plot.admission));
-        let remote = self.says_it_is_remote(&own);
-        self.send(id, Message::Hello(Hello { ticket, seeder: false, remote, ..Hello::default() }));
+        let isolated = self.says_it_is_remote(&own);
+        self.send(
+            id,
+            Message::Hello(Hello { ticket, seeder: false, isolated, ..Hello::default() }),
+        );
         self.send(id, self.status());
         if !dialled {
             self.answered(id);
@@ -183,7 +186,7 @@ impl Sybil {
                 self.send(id, self.status());
             }
             for id in self.links.keys().copied().sample(&mut self.rng, 8) {
-                self.send(id, Message::AskPeers);
+                self.send(id, Message::GetPeers);
             }
         }
     }
@@ -200,7 +203,7 @@ impl Sybil {
             expected_wait_ms: 0,
             takers: 0,
             serving: false,
-            relay: None,
+            home: None,
         })
     }
 
@@ -226,6 +229,6 @@ impl Sybil {
 
 /// The origins, as contacts. They are dialled by their index, so they need no address.
 fn origins(manifest: &Manifest) -> impl Iterator<Item = Contact> {
-    let address = Address { direct: None, relay: None };
+    let address = Address { direct: None, home: None };
     manifest.terms().origins.iter().map(move |it| Contact { peer: it.key, address, seeder: true })
 }

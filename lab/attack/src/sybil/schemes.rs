@@ -41,7 +41,7 @@ impl Sybil {
         match (self.plot.kind, message) {
             (Hoard | HoardAll, Message::Hello(_)) => self.count("hoard: place asked for"),
             (Hoard | HoardAll, Message::Status(_)) => self.sip(id),
-            (Reflect, Message::AskPeers) => self.name_ghosts(id),
+            (Reflect, Message::GetPeers) => self.name_ghosts(id),
             (Inquire, Message::Hello(_)) => {
                 (0..INQUIRIES).for_each(|_| self.inquire(id));
                 self.leave_after(id, VISIT);
@@ -108,7 +108,7 @@ impl Sybil {
     }
 
     fn name_ghosts(&mut self, id: LinkId) {
-        let address = Address { direct: Some(self.plot.third_party), relay: None };
+        let address = Address { direct: Some(self.plot.third_party), home: None };
         let ghosts = self.ghosts.sample(&mut self.rng, INTRODUCED).enumerate();
         let contacts = ghosts.map(|(at, &peer)| Contact { peer, address, seeder: at % 3 == 0 });
         let message = Message::Peers(contacts.collect());

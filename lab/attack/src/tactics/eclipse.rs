@@ -47,7 +47,7 @@ impl Tactic for Eclipse {
     fn hear(&mut self, stage: &mut Stage, id: LinkId, message: Message) -> Option<Message> {
         match message {
             Message::Hello(_) => stage.count("eclipse: link taken"),
-            Message::AskPeers if self.introduce(stage, id) => return None,
+            Message::GetPeers if self.introduce(stage, id) => return None,
             _ => {}
         }
         Some(message)
@@ -84,7 +84,7 @@ fn colluders(stage: &mut Stage) -> Vec<Contact> {
 /// them troubles nobody outside the run.
 pub(super) fn ghosts(stage: &mut Stage, count: usize) -> Vec<Contact> {
     let homes = colluders(stage);
-    let nowhere = Address { direct: Some(NOWHERE), relay: None };
+    let nowhere = Address { direct: Some(NOWHERE), home: None };
     let ghost = |_| Contact {
         peer: PeerId(stage.rng.random()),
         address: homes.choose(&mut stage.rng).map_or(nowhere, |home| home.address),

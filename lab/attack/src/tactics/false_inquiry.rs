@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_trust::{Block, Claim, Excerpt, PeerId, Sketch};
+use patchswarm_trust::{Block, Excerpt, PeerId, SignedHeader, Sketch};
 use rand::RngExt;
 
 use super::false_proof;
@@ -12,15 +12,15 @@ use crate::stage::{Deed, Stage};
 /// The holder must read a generation to answer.
 pub(super) fn inquiry(stage: &mut Stage) -> Option<(Deed, Message)> {
     let (signer, block) = false_proof::honest_block(stage)?;
-    let (claim, mut payload) = (claim(stage, signer, &block)?, block.payload.to_vec());
+    let (header, mut payload) = (header(stage, signer, &block)?, block.payload.to_vec());
     stage.flip_a_bit(&mut payload);
-    let sketch = Box::new(Sketch::new(&claim, &payload, stage.rng.random()));
+    let sketch = Box::new(Sketch::new(&header, &payload, stage.rng.random()));
     Some(("frame: sketch of an altered block", Message::Inquiry { signer, sketch }))
 }
 
 pub(super) fn excerpt(stage: &mut Stage, signer: PeerId, chunk: u32) -> Option<(Deed, Message)> {
     let (_, block) = stage.coven.lore().blocks.iter().find(|(by, _)| *by == signer)?.clone();
-    let mut excerpt = Excerpt::new(&claim(stage, signer, &block)?, &block.payload, chunk)?;
+    let mut excerpt = Excerpt::new(&header(stage, signer, &block)?, &block.payload, chunk)?;
     let deed = if stage.rng.random() {
         let mut quoted = excerpt.payload.chunk.to_vec();
         stage.flip_a_bit(&mut quoted);
@@ -32,7 +32,7 @@ pub(super) fn excerpt(stage: &mut Stage, signer: PeerId, chunk: u32) -> Option<(
     Some((deed, Message::Excerpt(Box::new(excerpt))))
 }
 
-fn claim(stage: &mut Stage, signer: PeerId, block: &Block) -> Option<Claim> {
-    let claim = block.verify(&stage.manifest, &signer).ok()?;
-    Some(claim.with_ticket(Arc::new(stage.ticket_of(&signer))))
+fn header(stage: &mut Stage, signer: PeerId, block: &Block) -> Option<SignedHeader> {
+    let header = block.verify(&stage.manifest, &signer).ok()?;
+    Some(header.with_ticket(Arc::new(stage.ticket_of(&signer))))
 }

@@ -122,9 +122,9 @@ fn misquote(stage: &mut Stage, method: Method) -> Option<(Deed, Proof)> {
 }
 
 fn quote(stage: &mut Stage, signer: PeerId, block: &Block, column: u32) -> Option<Proof> {
-    let claim = stage.claim(&signer, block)?;
+    let header = stage.header(&signer, block)?;
     let generation = stage.patch.generation(block.generation);
-    Proof::at_column(&stage.manifest, &claim, &block.payload, generation, column)
+    Proof::at_column(&stage.manifest, &header, &block.payload, generation, column)
 }
 
 #[cfg(test)]

@@ -97,8 +97,8 @@ mod tests {
         let deeds = Pretext::ALL.map(|pretext| {
             let block = stage.good_block(0);
             let (deed, Suspect { block, grounds, .. }) = make(&mut stage, pretext, signer, block);
-            let claim = stage.claim(&signer, &block).unwrap();
-            assert!(!grounds.condemn(manifest, &claim, &block.payload), "{deed}");
+            let header = stage.header(&signer, &block).unwrap();
+            assert!(!grounds.condemn(manifest, &header, &block.payload), "{deed}");
             deed
         });
         assert_eq!(BTreeSet::from(deeds).len(), Pretext::ALL.len());

@@ -56,7 +56,7 @@ const CHATTER: [Make; 13] = [
             stage.coven.lore().log.as_ref().map_or(LogId { origin: 0, run: [0; 8] }, |it| it.log);
         ("flood: requests for culprits", Message::GetLog(log, 0))
     },
-    |_, _| ("flood: requests for peers", Message::AskPeers),
+    |_, _| ("flood: requests for peers", Message::GetPeers),
     |_, _| ("flood: cancellations", Message::Cancel),
     costly_key,
     change_of_heart,
@@ -211,12 +211,12 @@ fn costly_key(stage: &mut Stage, _: u32) -> (Deed, Message) {
     ("flood: false keys", Message::Key(key))
 }
 
-/// Each page costs an origin a generation's read, and each relay a place in a table.
+/// Each page costs an origin a generation's read, and each forwarder a place in a table.
 fn ask_pages(stage: &mut Stage, _: u32) -> (Deed, Message) {
     let (chain, newest) = newest_key(stage);
     let index = stage.rng.random_range(newest.saturating_sub(4).max(1)..newest + 8);
     let generations = (0..LIST_MAX).filter_map(|_| stage.any_generation()).collect();
-    ("flood: requests for tags", Message::AskPages { chain, index, generations })
+    ("flood: requests for tags", Message::GetPages { chain, index, generations })
 }
 
 /// One who had everything and now does not must be told all that we have, in a far longer message.
@@ -231,15 +231,16 @@ fn throwaway_conviction(stage: &mut Stage, generation: u32) -> (Deed, Message) {
     let (vector, mut payload) = stage.any_mix(generation);
     payload[0] ^= 1;
     let signer = Identity::generate(&mut stage.rng);
-    let (block, claim) = Block::sign(&stage.manifest, &signer, generation, vector, payload.into());
+    let (block, header) = Block::sign(&stage.manifest, &signer, generation, vector, payload.into());
     let home_made = stage.ticket_of(&signer.id());
     let ticket = match stage.rng.random_range(0..3) {
         0 => stage.ticket_of(&stage.identity.id()),
         1 => home_made,
         _ => Ticket { issuer: stage.manifest.terms().admission, ..home_made },
     };
-    let (claim, bytes) = (claim.with_ticket(Arc::new(ticket)), stage.patch.generation(generation));
-    let proof = Proof::at_column(&stage.manifest, &claim, &block.payload, bytes, 0)
+    let (header, bytes) =
+        (header.with_ticket(Arc::new(ticket)), stage.patch.generation(generation));
+    let proof = Proof::at_column(&stage.manifest, &header, &block.payload, bytes, 0)
         .expect("every block has a first column");
     ("flood: proofs against throwaway keys", Message::Proof(Box::new(proof)))
 }

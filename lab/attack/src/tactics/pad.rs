@@ -1,5 +1,5 @@
-//! `pad`: relays stamps promptly, by paths just as long as a victim accepts. With the victim's own
-//! steps they are too long for its followers, who get no stamp from a relay that finds all well.
+//! `pad`: forwards stamps promptly, by paths just as long as a victim accepts. With the victim's own
+//! steps they are too long for its children, who get no stamp from a forwarder that finds all well.
 
 use std::collections::VecDeque;
 

@@ -143,9 +143,9 @@ mod tests {
     }
 
     fn is_provably_bad(stage: &mut Stage, block: &Block) -> bool {
-        let claim = stage.claim(&stage.identity.id(), block).unwrap();
+        let header = stage.header(&stage.identity.id(), block).unwrap();
         let bytes = stage.patch.generation(block.generation);
-        Proof::build(&stage.manifest, &claim, &block.payload, bytes).is_some()
+        Proof::build(&stage.manifest, &header, &block.payload, bytes).is_some()
     }
 
     #[test]

@@ -76,8 +76,8 @@ impl Tactic for Squat {
     fn say(&mut self, stage: &mut Stage, _: LinkId, mut message: Message) -> Option<Message> {
         match &mut message {
             Message::Hello(hello) => {
-                hello.remote = true;
-                stage.count("squat: false claim to be remote");
+                hello.isolated = true;
+                stage.count("squat: false claim to be isolated");
             }
             Message::Status(Status { expected_wait_ms: ms, .. }) | Message::ExpectedWait(ms) => {
                 *ms = self.claim_ms;

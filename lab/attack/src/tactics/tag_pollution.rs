@@ -1,6 +1,6 @@
 //! `tag-pollution`: altered, replayed and invented tag pages, keys and stamps.
 //!
-//! The attacker poses as the best way to an origin. Besides spoiling what it relays, it plays an
+//! The attacker poses as the best way to an origin. Besides spoiling what it forwards, it plays an
 //! origin of its own, with a key chain, pages and stamps that all agree with one another.
 
 use patchswarm_protocol::LinkId;
@@ -193,7 +193,7 @@ impl Tactic for TagPollution {
                 let reply = Box::new(self.invent_stamp(stage, *seal));
                 stage.commit(id, ("tag-pollution: invented stamp", Message::Stamp(reply)));
             }
-            Message::AskPages { generations, .. } if is_adopted && self.pace.take(stage.time()) => {
+            Message::GetPages { generations, .. } if is_adopted && self.pace.take(stage.time()) => {
                 let wanted = generations.iter().take(INVENTED_PAGES_MAX);
                 let pages = wanted.map(|&it| self.invent_page(stage, it)).collect();
                 stage.commit(id, ("tag-pollution: invented page", Message::Pages(pages)));

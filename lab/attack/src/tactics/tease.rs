@@ -63,7 +63,7 @@ impl Tactic for Tease {
 
     fn say(&mut self, _: &mut Stage, _: LinkId, mut message: Message) -> Option<Message> {
         match &mut message {
-            Message::Hello(hello) => hello.remote = true,
+            Message::Hello(hello) => hello.isolated = true,
             Message::Have(_) | Message::HaveAll => return None,
             _ => {}
         }

@@ -1,4 +1,4 @@
-//! `withhold`: draws requests and seals, and sits on them. No attacker ever relays evidence.
+//! `withhold`: draws requests and seals, and sits on them. No attacker ever forwards evidence.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -73,7 +73,7 @@ impl Replay<'_> {
                 self.out.breach(Promise::Record, time, "the record does not start with `up`");
             }
             Event::Linked { peer } => self.link(time, peer),
-            Event::Unlinked { peer, fault, barred_ms } => self.unlink(time, peer, fault, barred_ms),
+            Event::Unlinked { peer, fault, banned_ms } => self.unlink(time, peer, fault, banned_ms),
             Event::Asked { peer, generation, blocks } => self.ask(time, peer, generation, blocks),
             Event::Recv { from, arrival, age_us, ref block } => {
                 self.receive(line.t_us.saturating_sub(age_us), from, arrival, block);
@@ -92,11 +92,11 @@ impl Replay<'_> {
             }
             Event::Expelled { culprit } => self.expulsions.write(time, &[culprit], Expelled),
             Event::Verified { culprit } => self.expulsions.verify(time, culprit),
-            Event::Vouched { ref culprits } => self.expulsions.vouch(&mut self.out, time, culprits),
+            Event::Listed { ref culprits } => self.expulsions.vouch(&mut self.out, time, culprits),
             Event::Suspended { ref culprits } => self.expulsions.write(time, culprits, Suspended),
             Event::Reprieved { ref culprits } => self.expulsions.write(time, culprits, Reprieved),
             Event::TurnedAway { expelled } => {
-                let promise = if expelled { Promise::HonestStay } else { Promise::BarsLapse };
+                let promise = if expelled { Promise::HonestStay } else { Promise::BansLapse };
                 self.out.breach(promise, time, "an origin turned it away for good");
             }
             Event::Refused { .. } | Event::Doubted { .. } => self.refuse(time),
@@ -162,14 +162,14 @@ impl Replay<'_> {
         }
     }
 
-    fn unlink(&mut self, time: Time, peer: PeerId, fault: Option<Fault>, barred_ms: u64) {
+    fn unlink(&mut self, time: Time, peer: PeerId, fault: Option<Fault>, banned_ms: u64) {
         if let Some(links) = self.out.conduct.links.get_mut(&peer.into()) {
             close(links, time);
         }
         let dealings = self.out.conduct.neighbour(peer);
-        if barred_ms > 0 {
-            let barred = barred_ms.saturating_mul(1000).min(NEVER as u64) as Time;
-            dealings.bars.push(Span::new(time, NEVER.min(time + barred)));
+        if banned_ms > 0 {
+            let banned = banned_ms.saturating_mul(1000).min(NEVER as u64) as Time;
+            dealings.bans.push(Span::new(time, NEVER.min(time + banned)));
         }
         let Some(fault) = fault else { return };
         match dealings.faults.iter_mut().find(|(known, _)| *known == fault) {

@@ -84,7 +84,7 @@ const STATEMENTS: [(Promise, &str); 25] = [
     (Promise::HonestStay, "No honest peer is expelled."),
     (Promise::ExpulsionHasProof, "Every expulsion has a proof that anyone can verify."),
     (Promise::NoProofFrames, "No proof against an honest peer verifies."),
-    (Promise::BarsLapse, "A bar on an honest peer lapses."),
+    (Promise::BansLapse, "A ban on an honest peer lapses."),
     (Promise::ExpelledInTime, "An injector is expelled within two key intervals."),
     (Promise::StaysExpelled, "An expelled peer stays shut out."),
     (Promise::CatchesUpInTime, "A peer that was away catches up within two key intervals."),

@@ -72,11 +72,11 @@ impl Report {
         if !excuses.is_empty() {
             writeln!(f, "  excused    {}", excuses.join(", "))?;
         }
-        let barred = self.link_faults.iter().map(|(fault, bars)| {
-            format!("{fault} {} ({} honest)", bars.honest + bars.attackers, bars.honest)
+        let banned = self.link_faults.iter().map(|(fault, bans)| {
+            format!("{fault} {} ({} honest)", bans.honest + bans.attackers, bans.honest)
         });
         if !self.link_faults.is_empty() {
-            writeln!(f, "  links cut  {}", barred.collect::<Vec<_>>().join(", "))?;
+            writeln!(f, "  links cut  {}", banned.collect::<Vec<_>>().join(", "))?;
         }
         Ok(())
     }

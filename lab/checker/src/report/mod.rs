@@ -18,7 +18,7 @@ use serde::Serialize;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad};
-pub use parts::{Attack, Bars, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
+pub use parts::{Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
 pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
@@ -104,7 +104,7 @@ pub struct Report {
     /// How often the deadline for an expulsion did not apply.
     pub expulsion_excuses: Excuses,
     /// Links that honest peers ended for a fault, by the fault.
-    pub link_faults: BTreeMap<String, Bars>,
+    pub link_faults: BTreeMap<String, Bans>,
     /// Wrong clocks and refusals.
     pub clocks: Clocks,
     /// What each attack did, as honest peers recorded it.

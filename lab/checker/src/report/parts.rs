@@ -137,7 +137,7 @@ pub struct Proofs {
 
 /// Whom honest peers cut off for one kind of fault.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Bars {
+pub struct Bans {
     /// Links to honest peers. Each is a mistake that costs speed.
     pub honest: u64,
     /// Links to attackers, and to keys that the harness does not know.

@@ -6,18 +6,18 @@ use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_protocol::Fault;
 use patchswarm_scenario::{AttackKind, Role};
 
-use super::{Attack, Bars, Injector, share};
+use super::{Attack, Bans, Injector, share};
 use crate::summary::{Dealings, Name};
 use crate::swarm::Swarm;
 
-pub(super) fn link_faults(swarm: &Swarm) -> BTreeMap<String, Bars> {
-    let mut faults = BTreeMap::<String, Bars>::new();
+pub(super) fn link_faults(swarm: &Swarm) -> BTreeMap<String, Bans> {
+    let mut faults = BTreeMap::<String, Bans>::new();
     for (&name, dealings) in all_dealings(swarm) {
         for &(fault, count) in &dealings.faults {
-            let bars = faults.entry(spelled(fault)).or_default();
+            let bans = faults.entry(spelled(fault)).or_default();
             match swarm.honest_owner(name) {
-                Some(_) => bars.honest += u64::from(count),
-                None => bars.attackers += u64::from(count),
+                Some(_) => bans.honest += u64::from(count),
+                None => bans.attackers += u64::from(count),
             }
         }
     }

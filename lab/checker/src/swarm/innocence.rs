@@ -10,12 +10,12 @@ use crate::spans::{Span, Spans, Time, seconds};
 use crate::summary::{Conduct, Name};
 use crate::violation::Breaches;
 
-/// The longest bar that the protocol has, in key intervals. A longer one is a lasting ban, and so
+/// The longest ban that the protocol has, in key intervals. A longer one is a lasting ban, and so
 /// an expulsion without evidence.
-const BAR_INTERVALS_MAX: Time = 16;
+const BAN_INTERVALS_MAX: Time = 16;
 
-/// So are bars that keep coming: those that take up more than half of this many key intervals.
-const BARS_WINDOW_INTERVALS: Time = 4 * BAR_INTERVALS_MAX;
+/// So are bans that keep coming: those that take up more than half of this many key intervals.
+const BANS_WINDOW_INTERVALS: Time = 4 * BAN_INTERVALS_MAX;
 
 /// Returns how many honest peers were expelled.
 pub(crate) fn judge_expulsions(swarm: &Swarm, out: &mut Breaches) -> usize {
@@ -34,7 +34,7 @@ pub(crate) fn judge_expulsions(swarm: &Swarm, out: &mut Breaches) -> usize {
             let what = format!("holds a valid proof against honest {}", swarm.label(name));
             out.add(Promise::NoProofFrames, peer, swarm.end, what);
         }
-        judge_bars(swarm, peer, conduct, out);
+        judge_bans(swarm, peer, conduct, out);
     }
     wronged.len()
 }
@@ -71,23 +71,23 @@ pub(crate) fn judge_transfers(swarm: &Swarm, out: &mut Breaches) -> u64 {
     swarm.honest().map(|(index, peer)| peer.conduct.blocks.sent_bad.max(seen_from(index))).sum()
 }
 
-fn judge_bars(swarm: &Swarm, peer: PeerIndex, conduct: &Conduct, out: &mut Breaches) {
+fn judge_bans(swarm: &Swarm, peer: PeerIndex, conduct: &Conduct, out: &mut Breaches) {
     let (longest, window) =
-        (BAR_INTERVALS_MAX * swarm.key_interval(), BARS_WINDOW_INTERVALS * swarm.key_interval());
+        (BAN_INTERVALS_MAX * swarm.key_interval(), BANS_WINDOW_INTERVALS * swarm.key_interval());
     for (&name, dealings) in &conduct.neighbours {
-        let on_honest = dealings.bars.iter().filter(|bar| is_honest_at(swarm, name, bar.from));
-        let barred: Spans = on_honest.clone().copied().collect();
-        for bar in on_honest {
-            let in_all = barred.total_within(Span::new(bar.until - window, bar.until));
-            let how_long = match bar.len() {
+        let on_honest = dealings.bans.iter().filter(|ban| is_honest_at(swarm, name, ban.from));
+        let banned: Spans = on_honest.clone().copied().collect();
+        for ban in on_honest {
+            let in_all = banned.total_within(Span::new(ban.until - window, ban.until));
+            let how_long = match ban.len() {
                 len if len > longest => format!("{} s", seconds(len)),
                 _ if in_all > window / 2 => {
                     format!("{} s in {} s", seconds(in_all), seconds(window))
                 }
                 _ => continue,
             };
-            let what = format!("barred honest {} for {how_long}", swarm.label(name));
-            out.add(Promise::BarsLapse, peer, bar.from, what);
+            let what = format!("banned honest {} for {how_long}", swarm.label(name));
+            out.add(Promise::BansLapse, peer, ban.from, what);
         }
     }
 }

@@ -48,7 +48,7 @@ fn a_doubt_excuses_a_wrong_clock_only_if_dissenters_are_the_majority() {
 fn dissenters_count_only_while_they_are_linked_and_on_one_side() {
     let mut launch = lenient(&[], 3);
     launch.breaks(&[]);
-    launch.say(ORIGIN, 5.0, Event::Unlinked { peer: id(50), fault: None, barred_ms: 0 });
+    launch.say(ORIGIN, 5.0, Event::Unlinked { peer: id(50), fault: None, banned_ms: 0 });
     launch.breaks(&["5e", "5f"]);
 
     for (bobs_error_s, broken) in [(4, &[][..]), (-4, &["5e", "5f"])] {

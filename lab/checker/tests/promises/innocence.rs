@@ -48,8 +48,8 @@ fn a_wipe_does_not_hide_an_expulsion_on_no_grounds() {
 }
 
 #[test]
-fn a_bar_on_an_honest_peer_lapses() {
-    for (peer, barred_ms, broken) in [
+fn a_ban_on_an_honest_peer_lapses() {
+    for (peer, banned_ms, broken) in [
         (BOB, 16_000, &[][..]),
         (EVE, u64::MAX, &[]),
         (BOB, 16_001, &["3e"]),
@@ -57,7 +57,7 @@ fn a_bar_on_an_honest_peer_lapses() {
     ] {
         let mut launch = Launch::clean();
         let fault = Some(Fault::Stalled);
-        launch.say(ANN, 5.0, Event::Unlinked { peer: id(peer), fault, barred_ms });
+        launch.say(ANN, 5.0, Event::Unlinked { peer: id(peer), fault, banned_ms });
         let report = launch.breaks(broken);
         assert_eq!(report.link_faults["stalled"].honest, u64::from(peer == BOB));
     }
@@ -68,7 +68,7 @@ fn bars_that_keep_coming_are_a_ban() {
     let mut launch = Launch::clean();
     for (time, broken) in [(5.0, &[][..]), (25.0, &[]), (45.0, &["3e"])] {
         let fault = Some(Fault::Stalled);
-        launch.say(ANN, time, Event::Unlinked { peer: id(BOB), fault, barred_ms: 16_000 });
+        launch.say(ANN, time, Event::Unlinked { peer: id(BOB), fault, banned_ms: 16_000 });
         launch.breaks(broken);
     }
 }

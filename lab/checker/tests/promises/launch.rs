@@ -175,11 +175,11 @@ impl Launch {
         let (generation, mut payload) = (&self.patch[..32 * BLOCK_LEN], vec![0; BLOCK_LEN]);
         encode(generation, &[vector], &mut [&mut payload]);
         payload[40] ^= error;
-        let (block, claim) =
+        let (block, header) =
             Block::sign(&self.manifest, &identity(signer), 0, vector, payload.into());
-        let ticket = Ticket::issue(&self.manifest, &claim.signer(), &identity(100));
-        let claim = claim.with_ticket(Arc::new(ticket));
-        let conviction = Proof::build(&self.manifest, &claim, &block.payload, generation);
-        ((&claim).into(), conviction.map(|conviction| conviction.proof().clone()))
+        let ticket = Ticket::issue(&self.manifest, &header.signer(), &identity(100));
+        let header = header.with_ticket(Arc::new(ticket));
+        let conviction = Proof::build(&self.manifest, &header, &block.payload, generation);
+        ((&header).into(), conviction.map(|conviction| conviction.proof().clone()))
     }
 }

@@ -15,7 +15,7 @@ impl Launch {
         launch.inject(ANN, 0.5, 2);
         launch.check(ANN, 1.02, 2, launch.mac(1), Verdict::Fail);
         let fault = Some(Fault::FailedCheck);
-        launch.say(ANN, 1.02, Event::Unlinked { peer: id(EVE), fault, barred_ms: 5000 });
+        launch.say(ANN, 1.02, Event::Unlinked { peer: id(EVE), fault, banned_ms: 5000 });
         launch.all_expel([1.2, 1.3, 1.4, 1.5]);
         launch
     }

@@ -24,7 +24,7 @@ fn suspended(length: u32) -> Launch {
 fn convict(launch: &mut Launch, culprit: PeerIndex) {
     launch.expel(ORIGIN, 1.5, culprit);
     launch.expel(SEEDER, 1.5, culprit);
-    launch.say(ORIGIN, 1.6, Event::Vouched { culprits: vec![id(culprit)] });
+    launch.say(ORIGIN, 1.6, Event::Listed { culprits: vec![id(culprit)] });
     launch.say(ANN, 2.0, Event::Suspended { culprits: vec![id(culprit)] });
     launch.say(BOB, 2.0, Event::Suspended { culprits: vec![id(culprit)] });
 }
@@ -73,8 +73,8 @@ fn an_origin_syncs_its_proof_before_it_vouches_and_vouches_before_anyone_suspend
     for (vouched, broken) in [(1.4, &["3b"][..]), (2.0, &[]), (2.1, &["3b"])] {
         let mut launch = suspended(10);
         launch.say(ORIGIN, 1.3, Event::Verified { culprit: id(EVE) });
-        launch.unsay(ORIGIN, |event| matches!(event, Event::Vouched { .. }));
-        launch.say(ORIGIN, vouched, Event::Vouched { culprits: vec![id(EVE)] });
+        launch.unsay(ORIGIN, |event| matches!(event, Event::Listed { .. }));
+        launch.say(ORIGIN, vouched, Event::Listed { culprits: vec![id(EVE)] });
         launch.breaks(broken);
     }
 }
@@ -82,8 +82,8 @@ fn an_origin_syncs_its_proof_before_it_vouches_and_vouches_before_anyone_suspend
 #[test]
 fn only_an_origin_can_vouch() {
     let mut launch = suspended(10);
-    launch.unsay(ORIGIN, |event| matches!(event, Event::Vouched { .. }));
-    launch.say(SEEDER, 1.6, Event::Vouched { culprits: vec![id(EVE)] });
+    launch.unsay(ORIGIN, |event| matches!(event, Event::Listed { .. }));
+    launch.say(SEEDER, 1.6, Event::Listed { culprits: vec![id(EVE)] });
     launch.breaks(&["3b"]);
 }
 

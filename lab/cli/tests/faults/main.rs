@@ -36,7 +36,7 @@ macro_rules! scenarios {
 
 scenarios! {
     injectors: ["/blocks/failed_mac", "/blocks/sent_partial"],
-    saboteurs: ["/attacks/flood/faults/flood", "/attacks/frame/faults/false_relay"],
+    saboteurs: ["/attacks/flood/faults/flood", "/attacks/frame/faults/forgery"],
     pests: ["/attacks/nag/faults/flood"],
     false_queues: ["/attacks/tease/blocks_delivered"],
     bad_disks: ["/blocks/generations_damaged"],

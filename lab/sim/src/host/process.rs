@@ -200,7 +200,7 @@ impl Host {
                 let key = self.launch.manifest.terms().origins[index].key;
                 let direct =
                     self.launch.plan.origins().nth(index).map(|host| self.launch.map.address(host));
-                dial(key, Address { direct, relay: None });
+                dial(key, Address { direct, home: None });
             }
             Output::Send(link, message) => self.send(process, link, message),
             Output::SendProof(link, culprit) => {

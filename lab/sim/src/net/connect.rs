@@ -113,7 +113,7 @@ impl Net {
             return self.agenda.add(now + HANDSHAKE_MAX, Due::DialFailure(peer));
         };
         let relay = if let Route::Relayed(origin) = route { Some(origin) } else { None };
-        self.set_relay(host, relay);
+        self.set_home_of(host, relay);
         let link =
             Link { relayed: relay.is_some(), own, ..Link::new(State::Calling, peer, host, now) };
         self.begin_handshake(id, link, now);
@@ -163,7 +163,7 @@ impl Net {
         };
         let id = self.new_link_id();
         self.begin_handshake(id, link, now);
-        self.set_relay(from, call.relay);
+        self.set_home_of(from, call.relay);
         self.signal(id, Signal::Answer(id), ANSWER_LEN, now);
     }
 

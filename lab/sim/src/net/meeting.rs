@@ -197,7 +197,7 @@ impl Net {
 
     /// Starts a dial, under a key of its own if the process has many.
     pub(crate) fn dial(&mut self, own: Option<PeerId>, peer: PeerId, address: Address, now: Nanos) {
-        match (address.relay, own) {
+        match (address.home, own) {
             (Some(home), _) => self.meet(own, peer, home, now),
             (None, None) => self.queue_dial(peer, Route::Direct(address.direct), now),
             // Each key has a transport of its own, so no dial waits for another's turn.
@@ -219,7 +219,7 @@ impl Net {
             let peer = &self.map.plan.peers[self.host];
             let symmetric = peer.nat == Nat::Symmetric && peer.port_mapping.is_none();
             let home = home.map(|origin| Home { origin, symmetric, ipv6: peer.ipv6 });
-            self.inputs.push_back(Input::HomeRelay(home));
+            self.inputs.push_back(Input::HomeChanged(home));
         }
     }
 }

@@ -67,7 +67,7 @@ impl Bench {
         &mut self,
         from: PeerIndex,
         to: PeerIndex,
-        relay: Option<u8>,
+        home: Option<u8>,
         span: Nanos,
     ) -> Option<LinkId> {
         self.inputs.clear();
@@ -75,7 +75,7 @@ impl Bench {
         self.nets[from].dial(
             None,
             key(to),
-            Address { direct, relay: relay.map(Into::into) },
+            Address { direct, home: home.map(Into::into) },
             self.now,
         );
         self.run_for(span);
@@ -224,10 +224,10 @@ fn dials_to_nobody_hold_up_the_next_and_fail() {
     let after = |strangers: usize| {
         let mut bench = Bench::new(10.0, "");
         for stranger in 10..10 + strangers {
-            bench.nets[1].dial(None, key(stranger), Address { direct: None, relay: None }, 0);
+            bench.nets[1].dial(None, key(stranger), Address { direct: None, home: None }, 0);
         }
         let direct = Some(bench.nets[1].map.address(0));
-        bench.nets[1].dial(None, key(0), Address { direct, relay: None }, 0);
+        bench.nets[1].dial(None, key(0), Address { direct, home: None }, 0);
         bench.run_for(4 * SECOND);
         let times = |wanted: fn(&Input) -> bool| {
             let inputs = bench.inputs.iter().filter(|(_, host, input)| *host == 1 && wanted(input));

@@ -115,7 +115,7 @@ impl<'a> Peer<'a> {
     }
 
     fn dial(&self, other: usize) {
-        let address = Address { direct: Some((peer_ip(other), PORT).into()), relay: None };
+        let address = Address { direct: Some((peer_ip(other), PORT).into()), home: None };
         self.network.dial(key(other), address);
     }
 

@@ -51,7 +51,7 @@ impl Rig {
         let (player, mut events) = Network::bind(config(1)).await.unwrap();
         let (behind, _events) = Network::bind(config(2)).await.unwrap();
         let seeder = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        player.dial(behind.id(), Address { direct: seeder.local_addr().ok(), relay: None });
+        player.dial(behind.id(), Address { direct: seeder.local_addr().ok(), home: None });
         let linked = async {
             let Some(Event::Linked { link, .. }) = events.recv().await else { panic!("no link") };
             player.met_seeder(link);

@@ -64,7 +64,7 @@ impl Poll {
 
     /// The span that the true time lies in, if either we are right or the neighbours
     /// that outvote us are within the allowed skew.
-    pub(crate) fn claim(&self, cx: &Context) -> (u64, u64) {
+    pub(crate) fn time_span(&self, cx: &Context) -> (u64, u64) {
         let Some(median) = self.outvoted_by(cx) else { return (cx.wall_ms, cx.wall_ms) };
         let theirs = |margin: i64| (median + cx.now.millis() + margin).max(0) as u64;
         (cx.wall_ms.min(theirs(-skew_ms(cx))), cx.wall_ms.max(theirs(skew_ms(cx))))

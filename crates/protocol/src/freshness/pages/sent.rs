@@ -1,6 +1,6 @@
 //! Pages that have lately gone on each link.
 //!
-//! A follower asks again for a page that is late, and on a full line the first copy is then still
+//! A child asks again for a page that is late, and on a full line the first copy is then still
 //! in our queue. Sending another makes the rest later, until no page comes while its key is of use.
 
 use std::collections::BTreeMap;
@@ -10,7 +10,7 @@ use patchswarm_trust::{ChainId, PageId};
 use crate::context::Context;
 use crate::{LinkId, Time};
 
-/// A follower may have lost the page from its cache, so it can have another after so many intervals.
+/// A child may have lost the page from its cache, so it can have another after so many intervals.
 const MEMORY: u32 = 2;
 
 /// For each link and key: when its first page went, and a bit for each generation.

@@ -183,7 +183,7 @@ impl Download {
         self.speed.count(cx.now);
         self.fed_at = cx.now;
         if let Some(partial) = inventory.open.get_mut(&generation).filter(|_| !request.cancelled) {
-            partial.promised = partial.promised.saturating_sub(1);
+            partial.requested = partial.requested.saturating_sub(1);
         }
         if kept && request.recoded {
             self.look_again();
@@ -235,7 +235,7 @@ impl Download {
 
     fn release(&mut self, request: &Pending, inventory: &mut Inventory) {
         if !request.cancelled {
-            inventory.unpromise(request.generation, request.left);
+            inventory.forget_requested(request.generation, request.left);
         }
         self.look_again();
     }

@@ -66,7 +66,7 @@ impl Download {
         supplier.rest_until = cx.now + cx.interval / 2 * supplier.stalls.min(4);
         for request in &mut supplier.requests {
             request.cancelled = true;
-            inventory.unpromise(request.generation, request.left);
+            inventory.forget_requested(request.generation, request.left);
             inventory.reopened.insert(request.generation);
         }
         cx.send(link, Message::Cancel);

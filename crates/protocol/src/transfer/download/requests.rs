@@ -52,7 +52,7 @@ impl Download {
             let picker =
                 Picker { inventory, suppliers, supply, reserved: gate.reserved(), household: None };
             let supplier = &suppliers[&link];
-            match gate.claim_reserved(cx, supplier, inventory).or_else(|| picker.pick(cx, supplier))
+            match gate.pick_reserved(cx, supplier, inventory).or_else(|| picker.pick(cx, supplier))
             {
                 Some(pick) => {
                     let blocks = room.min(pick.blocks.into()) as u8;
@@ -122,7 +122,7 @@ impl Download {
         let Pick { generation, blocks } = pick;
         let Some(supplier) = self.suppliers.get_mut(&link) else { return };
         let partial = inventory.open.entry(generation).or_insert_with(Partial::new);
-        partial.promised += blocks;
+        partial.requested += blocks;
         let recoded = supplier.rank(generation) < FULL;
         let mut gaps = Vec::new();
         if recoded {

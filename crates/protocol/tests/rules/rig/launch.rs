@@ -6,8 +6,8 @@ use std::time::Duration;
 use patchswarm_coding::{Coefficients, Span, encode};
 use patchswarm_protocol::wire::{Message, Suspect};
 use patchswarm_trust::{
-    Block, Chain, Claim, Excerpt, Grounds, Identity, Layout, MacKey, Manifest, Origin, PeerId,
-    Proof, Sketch, TagPage, Terms, Ticket,
+    Block, Chain, Excerpt, Grounds, Identity, Layout, MacKey, Manifest, Origin, PeerId, Proof,
+    SignedHeader, Sketch, TagPage, Terms, Ticket,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -149,25 +149,25 @@ impl Launch {
 
     /// Opens one column of a block, whether it is wrong there or not.
     pub(crate) fn proof(&self, signer: Name, block: &Block, column: u32) -> Option<Proof> {
-        let claim = self.claim(signer, block)?;
+        let header = self.header(signer, block)?;
         let generation = self.generation(block.generation);
-        Proof::at_column(&self.manifest, &claim, &block.payload, &generation, column)
+        Proof::at_column(&self.manifest, &header, &block.payload, &generation, column)
     }
 
     /// Asks a holder which chunk of this block is wrong.
     pub(crate) fn inquiry(&self, signer: Name, block: &Block) -> Message {
-        let sketch = Sketch::new(&self.claim(signer, block).unwrap(), &block.payload, [0; 8]);
+        let sketch = Sketch::new(&self.header(signer, block).unwrap(), &block.payload, [0; 8]);
         Message::Inquiry { signer: id(signer), sketch: Box::new(sketch) }
     }
 
     pub(crate) fn excerpt(&self, signer: Name, block: &Block, chunk: u32) -> Message {
-        let excerpt = Excerpt::new(&self.claim(signer, block).unwrap(), &block.payload, chunk);
+        let excerpt = Excerpt::new(&self.header(signer, block).unwrap(), &block.payload, chunk);
         Message::Excerpt(Box::new(excerpt.unwrap()))
     }
 
-    fn claim(&self, signer: Name, block: &Block) -> Option<Claim> {
-        let claim = block.verify(&self.manifest, &id(signer)).ok()?;
-        Some(claim.with_ticket(Arc::new(self.ticket(signer))))
+    fn header(&self, signer: Name, block: &Block) -> Option<SignedHeader> {
+        let header = block.verify(&self.manifest, &id(signer)).ok()?;
+        Some(header.with_ticket(Arc::new(self.ticket(signer))))
     }
 
     /// An accusation under a key of an earlier chain. If the tags are of `rotten` data, even a good

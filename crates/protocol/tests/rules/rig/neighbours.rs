@@ -24,7 +24,7 @@ impl Rig {
     }
 
     pub(crate) fn hello(&self, ticket: Option<Ticket>, seeder: bool) -> Hello {
-        Hello { ticket, seeder, remote: false, ..Hello::default() }
+        Hello { ticket, seeder, isolated: false, ..Hello::default() }
     }
 
     /// The same, for a neighbour that says that it has the whole patch.
@@ -81,7 +81,7 @@ impl Rig {
             expected_wait_ms: 0,
             takers: u8::MAX,
             serving: false,
-            relay: None,
+            home: None,
         }
     }
 

@@ -47,7 +47,7 @@ impl Rig {
     pub(crate) fn serve_pages_of(&mut self, via: Name, bytes: impl Fn(u32) -> Vec<u8>) {
         let (ours, indices) = (self.chain.id(), 1..=self.chain.len());
         let asked = self.take(via, |message| match message {
-            Message::AskPages { chain, index, generations } => {
+            Message::GetPages { chain, index, generations } => {
                 (*chain == ours && indices.contains(index)).then(|| (*index, generations.clone()))
             }
             _ => None,

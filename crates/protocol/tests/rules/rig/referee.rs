@@ -39,12 +39,12 @@ impl Referee {
             Event::Verified { culprit } | Event::Expelled { culprit } => {
                 assert!(self.guilty.contains(culprit), "an honest peer was expelled");
             }
-            Event::Suspended { culprits } | Event::Vouched { culprits } => {
+            Event::Suspended { culprits } | Event::Listed { culprits } => {
                 let guilty = culprits.iter().all(|culprit| self.guilty.contains(culprit));
                 assert!(guilty, "an honest peer was suspended");
             }
-            Event::Unlinked { barred_ms, .. } => {
-                assert!(u128::from(*barred_ms) <= 16 * INTERVAL.as_millis(), "a bar is too long");
+            Event::Unlinked { banned_ms, .. } => {
+                assert!(u128::from(*banned_ms) <= 16 * INTERVAL.as_millis(), "a ban is too long");
             }
             _ => {}
         }

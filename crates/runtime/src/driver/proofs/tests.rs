@@ -28,9 +28,9 @@ fn origin_with(count: usize, folder: &TempDir) -> (Proofs, Vec<PeerId>) {
     let convict = |_| {
         let cheat = Identity::generate(&mut rand::rng());
         let wrong = vec![1; BLOCK_LEN].into();
-        let (block, claim) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), wrong);
-        let claim = claim.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &studio)));
-        let conviction = Proof::build(&manifest, &claim, &block.payload, &PATCH).unwrap();
+        let (block, header) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), wrong);
+        let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &studio)));
+        let conviction = Proof::build(&manifest, &header, &block.payload, &PATCH).unwrap();
         proofs.keep(conviction.into()).unwrap();
         cheat.id()
     };

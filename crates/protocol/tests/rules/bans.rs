@@ -8,15 +8,15 @@ use patchswarm_trust::KeyRelease;
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, keyed_player};
 
-/// The longest bar that docs/protocol.md allows.
-const BAR_INTERVALS_MAX: u32 = 16;
+/// The longest ban that docs/protocol.md allows.
+const BAN_INTERVALS_MAX: u32 = 16;
 
 /// The attacker goes on with its misconduct until that costs it the link, several times over.
 fn costs_the_link_for_a_while(fault: Fault, misconduct: impl Fn(&mut Rig)) {
     let mut rig = keyed_player(3);
     for _ in 0..6 {
         rig.link_holder(ATTACKER);
-        assert!(rig.link_to(ATTACKER).is_some(), "the bar has not lapsed");
+        assert!(rig.link_to(ATTACKER).is_some(), "the ban has not lapsed");
         for _ in 0..40 {
             if rig.link_to(ATTACKER).is_some() {
                 misconduct(&mut rig);
@@ -24,8 +24,8 @@ fn costs_the_link_for_a_while(fault: Fault, misconduct: impl Fn(&mut Rig)) {
         }
         assert_eq!(rig.link_to(ATTACKER), None, "the link was not cut");
         assert_eq!(rig.fault_of(ATTACKER), Some(fault));
-        assert!(!rig.link(ATTACKER), "there is no bar");
-        rig.wait(INTERVAL * BAR_INTERVALS_MAX);
+        assert!(!rig.link(ATTACKER), "there is no ban");
+        rig.wait(INTERVAL * BAN_INTERVALS_MAX);
         rig.key_round(ORIGIN);
     }
     assert!(!rig.has_expelled(ATTACKER));
@@ -70,8 +70,8 @@ fn a_block_that_its_sender_did_not_sign() {
 }
 
 #[test]
-fn relaying_a_false_key() {
-    costs_the_link_for_a_while(Fault::FalseRelay, |rig| {
+fn forwarding_a_false_key() {
+    costs_the_link_for_a_while(Fault::Forgery, |rig| {
         let key = KeyRelease { chain: rig.chain.id(), index: rig.next_key, secret: [1; 32] };
         rig.say(ATTACKER, Message::Key(key));
     });
@@ -79,7 +79,7 @@ fn relaying_a_false_key() {
 
 /// Keys and proofs would not reach us meanwhile, and its disk may only have rotted.
 #[test]
-fn our_only_way_to_an_origin_loses_its_link_for_useless_blocks_but_is_not_barred() {
+fn our_only_way_to_an_origin_loses_its_link_for_useless_blocks_but_is_not_banned() {
     let mut rig = Rig::new(&Launch::of_generations(3), Role::Player);
     rig.link_holder(HONEST);
     rig.say(HONEST, Message::Status(Status { distance: Some(3), ..rig.plain_status() }));
@@ -97,7 +97,7 @@ fn nor_is_a_neighbour_whose_only_way_we_may_be() {
     let hello = Hello {
         ticket: Some(rig.launch.ticket(HONEST)),
         seeder: false,
-        remote: true,
+        isolated: true,
         ..Hello::default()
     };
     rig.say(HONEST, Message::Hello(hello));
@@ -124,7 +124,7 @@ fn saying_that_it_is_remote_does_not_spare_a_framer_for_long() {
         let hello = Hello {
             ticket: Some(rig.launch.ticket(ATTACKER)),
             seeder: false,
-            remote: true,
+            isolated: true,
             ..Hello::default()
         };
         rig.say(ATTACKER, Message::Hello(hello));

@@ -20,7 +20,7 @@ const PROMPT_PER_INTERVAL: u32 = 16;
 /// Signatures in a quarter of an interval. Each sends a message down every route.
 const SIGNINGS: u32 = 8;
 
-pub(crate) struct Vouching {
+pub(crate) struct LogWriter {
     log: LogId,
     due: Vec<PeerId>,
     /// Culprits in other origins' shares, oldest first.
@@ -29,7 +29,7 @@ pub(crate) struct Vouching {
     signings: Allowance,
 }
 
-impl Vouching {
+impl LogWriter {
     pub(crate) fn new(cx: &mut Context, origin: u8) -> Self {
         let (due, deferred, prompt, signings) = Default::default();
         Self { log: LogId { origin, run: cx.rng.random() }, due, deferred, prompt, signings }
@@ -58,7 +58,7 @@ impl Vouching {
             let signed = logs.append(cx, self.log, &self.due);
             self.due.drain(..signed.len());
             culprits.list(cx, &signed);
-            cx.report(Event::Vouched { culprits: signed });
+            cx.report(Event::Listed { culprits: signed });
         }
     }
 }

@@ -17,16 +17,16 @@ use crate::pages::Demand;
 use crate::stage::Stage;
 use crate::tally::Tally;
 
-/// What the run tells every relay.
+/// What the run tells every forwarder.
 #[derive(Clone, Default)]
 pub(crate) struct Cue {
-    /// Relays dial again when this changes.
+    /// Forwarders dial again when this changes.
     pub(crate) origin_starts: u32,
     /// The next key shows these culprits up.
     pub(crate) docket: Option<Arc<Docket>>,
 }
 
-pub(crate) struct Relay {
+pub(crate) struct Forwarder {
     pub(crate) number: usize,
     pub(crate) stage: Arc<Stage>,
     pub(crate) tally: Tally,
@@ -45,9 +45,9 @@ struct Session {
     status_at: Option<Instant>,
 }
 
-impl Relay {
+impl Forwarder {
     pub(crate) async fn run(self, mut caller: Caller) {
-        // Relays batch at the same pace, but not in step.
+        // Forwarders batch at the same pace, but not in step.
         let offset = rand::rng().random();
         sleep(BATCH_GAP.mul_f64(offset)).await;
         let mut batches = interval(BATCH_GAP);
@@ -164,6 +164,6 @@ fn status() -> Status {
         expected_wait_ms: 0,
         takers: 0,
         serving: true,
-        relay: None,
+        home: None,
     }
 }

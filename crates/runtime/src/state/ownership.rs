@@ -14,7 +14,7 @@ use crate::{Error, platform};
 /// What a peer knows of the file at a path.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub(crate) enum Claim {
+pub(crate) enum Ownership {
     /// We are downloading or repairing it.
     Writing,
     /// It was the patch, or our repair of it, when it had this fingerprint.
@@ -25,11 +25,11 @@ pub(crate) enum Claim {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fingerprint(Option<Digest>);
 
-/// A claim as the state folder holds it.
+/// A record of ownership as the state folder holds it.
 #[derive(Serialize, Deserialize)]
-pub(super) struct KeptClaim {
+pub(super) struct KeptOwnership {
     pub(super) path: String,
-    pub(super) claim: Claim,
+    pub(super) ownership: Ownership,
 }
 
 impl Fingerprint {

@@ -22,7 +22,7 @@ const SUPERSEDED_DIVISOR: i64 = 3;
 const DELAY_MAX: i64 = 2;
 
 /// What the origins have lately said about the time. The caller verifies each stamp and key.
-pub struct Witnesses {
+pub struct OriginTimes {
     interval: i64,
     skew: i64,
     /// Oldest first.
@@ -51,7 +51,7 @@ struct Reading {
     until: i64,
 }
 
-impl Witnesses {
+impl OriginTimes {
     /// None yet.
     pub fn new(terms: &Terms) -> Self {
         Self {
@@ -148,7 +148,7 @@ impl Witnesses {
     }
 
     /// The offset to set a clock by. Only an origin that trusts its own clock can give one, and only
-    /// by a stamp so prompt that no relay can have moved its middle by more than the allowed skew.
+    /// by a stamp so prompt that no forwarder can have moved its middle by more than the allowed skew.
     pub fn true_offset(&mut self, now: i64) -> Option<i64> {
         let prompt = self.readings.iter().filter(|it| !it.doubted && it.took <= 2 * self.skew);
         let offset = prompt.min_by_key(|it| (self.weigh(it, 0).0, it.took))?.bounds.middle();
