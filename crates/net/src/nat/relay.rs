@@ -158,6 +158,7 @@ impl Door {
             .ok()?;
         let mut socket =
             ClientSocket::new(websocket, seat, self.service.client_limit, Instant::now());
+        #[expect(deprecated, reason = "its successor needs the address that the client dialled")]
         let proven = handshake::serverside(&mut socket, None).await.ok()?;
         let access = match (self.service.allow)(*proven.client_key.as_bytes()) {
             true => Access::Allow,
