@@ -11,9 +11,11 @@
 //! `docs/record.md` describes the record, and how
 //! each promise is read.
 
+mod figures;
 mod folder;
 mod life;
 mod local;
+mod name;
 pub mod page;
 mod records;
 pub mod report;

@@ -4,8 +4,8 @@ use patchswarm_scenario::timeline::{Bytes32, Ending, Event};
 use patchswarm_scenario::{Peer, PeerIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::name::Name;
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, since};
-use crate::summary::Name;
 
 /// When a peer ran, under which keys, and how wrong its clock was.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,6 @@
 //! Nothing here grows with the number of blocks: only with neighbours, expulsions and keys.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use patchswarm_protocol::Fault;
 use patchswarm_scenario::PeerIndex;
@@ -11,8 +10,9 @@ use patchswarm_scenario::timeline::Machine;
 use patchswarm_trust::{ChainId, Digest, PeerId};
 use serde::{Deserialize, Serialize};
 
+use crate::figures::Blocks;
 use crate::life::Life;
-use crate::report::Blocks;
+pub(crate) use crate::name::Name;
 use crate::spans::{NEVER, Span, Spans, Time};
 use crate::violation::Breaches;
 
@@ -26,11 +26,6 @@ pub struct Summary {
     pub(crate) keys: Keys,
     pub(crate) breaches: Breaches,
 }
-
-/// The first eight bytes of a peer's key: enough to tell a launch's peers apart, in a quarter of
-/// the space. Proofs are matched to expulsions by the whole key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Name([u8; 8]);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PeerSummary {
@@ -135,24 +130,6 @@ impl Summary {
         let mut errors: Vec<_> = machines.map(|machine| machine.time_error_us as Time).collect();
         errors.sort_unstable();
         errors.iter().rev().take(2).sum()
-    }
-}
-
-impl Name {
-    pub(crate) fn of(key: &[u8; 32]) -> Self {
-        Self(std::array::from_fn(|at| key[at]))
-    }
-}
-
-impl From<PeerId> for Name {
-    fn from(peer: PeerId) -> Self {
-        Self::of(&peer.0)
-    }
-}
-
-impl fmt::Display for Name {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", u64::from_be_bytes(self.0))
     }
 }
 

@@ -4,7 +4,6 @@
 mod display;
 mod moments;
 mod origins;
-mod parts;
 mod tally;
 mod waits;
 
@@ -15,10 +14,10 @@ use patchswarm_scenario::{AttackKind, Bound, Jump, Plan, Role};
 use patchswarm_trust::Manifest;
 use serde::Serialize;
 
+pub use crate::figures::{Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
 pub use moments::Moments;
 pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad};
-pub use parts::{Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
 pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;

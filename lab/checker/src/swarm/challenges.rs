@@ -6,7 +6,7 @@ use patchswarm_scenario::{PeerIndex, Role};
 
 use super::Swarm;
 use crate::Promise;
-use crate::report::Proofs;
+use crate::figures::Proofs;
 use crate::spans::{Spans, Time};
 use crate::summary::Name;
 use crate::violation::Breaches;

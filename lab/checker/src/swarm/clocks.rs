@@ -10,7 +10,7 @@ use patchswarm_scenario::{PeerIndex, Role};
 use super::Swarm;
 use super::doubts::{self, Doubts};
 use crate::Promise;
-use crate::report::Clocks;
+use crate::figures::Clocks;
 use crate::spans::{Span, Spans, Time, seconds};
 use crate::summary::PeerSummary;
 use crate::violation::Breaches;

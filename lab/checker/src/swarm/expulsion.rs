@@ -13,7 +13,7 @@ use patchswarm_scenario::{PeerIndex, Role};
 use super::Swarm;
 use super::islands::{Company, Islands};
 use crate::Promise;
-use crate::report::{Excuses, Injector, LatePair};
+use crate::figures::{Excuses, Injector, LatePair};
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
 use crate::summary::{Expulsion, Injection, Name};
 use crate::violation::Breaches;
