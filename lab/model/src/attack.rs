@@ -2,11 +2,13 @@
 //!
 //! That a bad block is caught is assumed here. Only the time that it takes is worked out.
 
-use patchswarm_scenario::{AttackKind, Plan, Role, seconds};
+use patchswarm_scenario::{AttackKind, Role};
 use rand::RngExt;
 
+use crate::conduct::Conduct;
+use crate::justice::Attacker;
 use crate::peer::{Ban, Id};
-use crate::physics::{HOP_QUEUE, PROOF, PROOF_CHECK, Physics, WORD_OF_CULPRIT};
+use crate::physics::{HOP_QUEUE, PROOF, PROOF_CHECK};
 use crate::rules::{BAN_INTERVALS, OWED_MAX, STALL_CUT, links_max};
 use crate::swarm::Swarm;
 
@@ -18,78 +20,6 @@ const TICK: f32 = 0.05;
 
 /// A proof that is not pushed is announced, asked for and sent: three crossings of each hop.
 const CROSSINGS: f32 = 3.0;
-
-/// Nothing that a turned attacker uploads is counted as useful, though some of it would be.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Conduct {
-    /// Also an attacker that has not turned yet.
-    Honest,
-    /// Fills its uplink with bad blocks until it is shut out.
-    Injects,
-    /// Fills its uplink with junk, and goes on downloading. Each link to it lasts an interval.
-    Pesters,
-    /// Holds places in the mesh and sends nothing, until each victim gives up on it.
-    Stalls,
-}
-
-impl Conduct {
-    fn of(kind: AttackKind) -> Self {
-        use AttackKind::*;
-        match kind {
-            Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed | Bury => Self::Injects,
-            Frame | Flood | TimeLie | Useless | Nag => Self::Pesters,
-            Withhold | Eclipse | TagPollution | Squat | Tease | Pad | Stonewall => Self::Stalls,
-            // The model gives each attacker one ticket.
-            Hoard | HoardAll | Inquire | Redial | Reflect | Burn => Self::Stalls,
-        }
-    }
-
-    pub(crate) fn sends(self) -> bool {
-        self != Self::Stalls
-    }
-}
-
-pub(crate) struct Justice {
-    attackers: Vec<Attacker>,
-    shut_out: Vec<bool>,
-    /// For each injector, the time from its first bad block until the last peer shut it out.
-    pub(crate) shut_out_after: Vec<f32>,
-    pub(crate) most_at_once: usize,
-}
-
-struct Attacker {
-    id: Id,
-    kind: AttackKind,
-    turns_at: f32,
-    /// When an honest peer first had a bad block of its, and who that was.
-    injected: Option<(f32, Id)>,
-    shut_out_at: Option<f32>,
-}
-
-impl Justice {
-    pub(crate) fn new(plan: &Plan) -> Self {
-        let attacker = |(id, peer): (Id, &patchswarm_scenario::Peer)| {
-            let attack = peer.attack?;
-            let turns_at = seconds(attack.from_us.max(peer.arrive_us)) as f32;
-            Some(Attacker { id, kind: attack.kind, turns_at, injected: None, shut_out_at: None })
-        };
-        Self {
-            attackers: (0..).zip(&plan.peers).filter_map(attacker).collect(),
-            shut_out: vec![false; plan.peers.len()],
-            shut_out_after: Vec::new(),
-            most_at_once: 0,
-        }
-    }
-
-    pub(crate) fn is_shut_out(&self, peer: Id) -> bool {
-        self.shut_out[peer as usize]
-    }
-
-    /// Every peer hears of every culprit so far, and fetches its proof.
-    pub(crate) fn proof_blocks(&self, physics: &Physics) -> f32 {
-        physics.in_blocks(self.shut_out_after.len() as f32 * (WORD_OF_CULPRIT + PROOF))
-    }
-}
 
 impl Swarm<'_> {
     pub(crate) fn attack(&mut self) {

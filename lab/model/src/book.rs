@@ -4,7 +4,7 @@ use patchswarm_scenario::Role;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngExt};
 
-use crate::peer::Id;
+use crate::id::Id;
 use crate::rules::{
     DOUBLINGS_MAX, ENTRIES_MAX, EVICTION_SAMPLE, ORIGIN_ENTRIES_MAX, ORIGIN_EVICTION_SAMPLE,
 };

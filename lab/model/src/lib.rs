@@ -6,15 +6,22 @@
 
 mod attack;
 mod book;
+mod clock;
 mod compare;
+mod conduct;
+mod id;
+mod justice;
 mod life;
+mod log;
 mod mesh;
 mod nat;
 mod peer;
 mod physics;
 mod report;
-mod routes;
+mod route;
+mod routing;
 mod rules;
+mod sampling;
 mod scope;
 mod share;
 mod stock;

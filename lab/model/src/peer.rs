@@ -2,13 +2,11 @@
 
 use patchswarm_scenario::{self as scenario, Nat, Role};
 
-use crate::attack::Conduct;
 use crate::book::Book;
+use crate::conduct::Conduct;
+pub(crate) use crate::id::Id;
 use crate::physics::Physics;
 use crate::rules::ASK_PAUSE;
-
-/// A peer's index in the plan.
-pub(crate) type Id = u32;
 
 /// Less than this of a fluid is no block.
 pub(crate) const CRUMB: f32 = 0.5;

@@ -1,43 +1,14 @@
 //! The state of the swarm, noted as the launch goes.
 
 use patchswarm_scenario::{Role, seconds};
-use serde::Serialize;
 
+use crate::log::Moment;
 use crate::peer::Peer;
 use crate::physics::PAGE;
 use crate::swarm::Swarm;
 
 /// Moments noted between the release and the deadline.
 const MOMENTS: f32 = 36.0;
-
-#[derive(Default)]
-pub(crate) struct Log {
-    pub(crate) handshakes: u64,
-    pub(crate) origin_handshakes: u64,
-    pub(crate) origin_calls: u64,
-    pub(crate) scans: u64,
-    /// Blocks that crashes and wipes cost.
-    pub(crate) lost: f64,
-    pub(crate) moments: Vec<Moment>,
-}
-
-/// The swarm at one time. A use is blocks sent over the line's rate, so headers keep it below 1.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Moment {
-    at_s: u32,
-    downloading: usize,
-    /// Those of them that are linked to no seeder or origin.
-    without_source: usize,
-    seeder_uplink_use: f32,
-    player_uplink_use: f32,
-    /// Downloading neighbours of a seeder: the 10th, 50th and 90th percentile.
-    seeder_takers: [usize; 3],
-    route_hops_max: u8,
-    without_route: usize,
-    /// Tag pages leaving the busiest origin, and the busiest seeder.
-    origin_pages_mbit: f32,
-    seeder_pages_mbit: f32,
-}
 
 impl Swarm<'_> {
     pub(crate) fn sample(&mut self) {

@@ -7,10 +7,10 @@
 use patchswarm_scenario::Role;
 use rayon::prelude::*;
 
+use crate::clock::Clock;
 use crate::peer::{Id, Link, Peer};
 use crate::physics::Physics;
 use crate::rules::{self, BATCH};
-use crate::swarm::{Clock, Swarm};
 
 /// Levels start from the last step's, so few rounds are needed. Too few leave capacity unused,
 /// and never exceed it.
@@ -124,12 +124,16 @@ impl Levels {
     }
 }
 
-impl Swarm<'_> {
-    pub(crate) fn share_links(&mut self) {
-        let Self {
-            peers, physics, clock, market: Market { signs, stalls, levels, unseeded }, ..
-        } = self;
-        let proofs = self.justice.proof_blocks(physics);
+impl Market {
+    /// `proofs` is the blocks' worth of proofs that every peer must have fetched by now.
+    pub(crate) fn share_links(
+        &mut self,
+        peers: &mut [Peer],
+        physics: &Physics,
+        clock: Clock,
+        proofs: f32,
+    ) {
+        let Self { signs, stalls, levels, unseeded } = self;
         if *unseeded > 0.0 {
             *unseeded = (*unseeded - source_rate(peers, physics) * clock.span).max(0.0);
         }
@@ -140,7 +144,7 @@ impl Swarm<'_> {
             |rivals, (peer, sign, batch)| {
                 rivals.clear();
                 rivals.extend(peer.links.iter().filter_map(|link| waits[link.peer as usize]));
-                *sign = Sign::of(peer, rivals, *clock);
+                *sign = Sign::of(peer, rivals, clock);
                 *batch = physics.in_blocks((peer.up * BATCH.0).min(BATCH.1)).clamp(1.0, 32.0);
             },
         );

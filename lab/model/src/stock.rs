@@ -6,11 +6,12 @@
 
 use rayon::prelude::*;
 
+use crate::clock::Clock;
 use crate::peer::{CRUMB, Link, Peer};
 use crate::physics::Physics;
 use crate::rules::expected_wait;
 use crate::share::Market;
-use crate::swarm::{Clock, Swarm};
+use crate::swarm::Swarm;
 
 /// A downlink that is this full over a step has queued at times, which shows a peer its capacity.
 const FULL_SHARE: f32 = 0.95;

@@ -5,15 +5,13 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Unmodelled;
-use crate::attack::Justice;
+use crate::clock::Clock;
+use crate::justice::Justice;
+use crate::log::Log;
 use crate::peer::{Id, Peer};
 use crate::physics::Physics;
-use crate::report::Log;
-use crate::routes::Routes;
+use crate::route::Routes;
 use crate::share::Market;
-
-/// A step is a key interval, or a part of one if the deadline would be fewer steps away than this.
-const STEPS_MIN: f64 = 1000.0;
 
 pub(crate) struct Swarm<'a> {
     pub(crate) plan: &'a Plan,
@@ -30,38 +28,16 @@ pub(crate) struct Swarm<'a> {
     pub(crate) log: Log,
 }
 
-/// The present step runs from `now` for `span`. All origins disclose at the end of an interval.
-#[derive(Clone, Copy)]
-pub(crate) struct Clock {
-    pub(crate) now: f32,
-    pub(crate) span: f32,
-    step: u32,
-    steps_per_interval: u32,
-}
-
-impl Clock {
-    pub(crate) fn end(self) -> f32 {
-        self.now + self.span
-    }
-
-    pub(crate) fn ends_with_key(self) -> bool {
-        (self.step + 1).is_multiple_of(self.steps_per_interval)
-    }
-}
-
 impl<'a> Swarm<'a> {
     pub(crate) fn new(plan: &'a Plan) -> Result<Self, Unmodelled> {
         let physics = Physics::new(plan)?;
-        let intervals = plan.deadline_us as f64 / plan.key_interval_us as f64;
-        let steps_per_interval = (STEPS_MIN / intervals).ceil() as u32;
-        let span = physics.interval / steps_per_interval as f32;
         Ok(Self {
             plan,
             peers: plan.peers.iter().map(|peer| Peer::new(peer, &physics)).collect(),
             origins: plan.origins().map(|origin| origin as Id).collect(),
             // Not the plan's own stream of draws.
             rng: ChaCha8Rng::seed_from_u64(!plan.seed),
-            clock: Clock { now: 0.0, span, step: 0, steps_per_interval },
+            clock: Clock::new(plan, &physics),
             carried_out: 0,
             market: Market::new(plan.peers.len(), physics.blocks),
             routes: Routes::new(plan.peers.len()),
@@ -83,15 +59,15 @@ impl<'a> Swarm<'a> {
         if self.clock.ends_with_key() {
             self.find_routes();
         }
-        self.share_links();
+        let proofs = self.justice.proof_blocks(&self.physics);
+        self.market.share_links(&mut self.peers, &self.physics, self.clock, proofs);
         self.take_in();
         self.note_saves();
         if self.clock.ends_with_key() {
             self.convict();
             self.sample();
         }
-        self.clock.step += 1;
-        self.clock.now = self.clock.step as f32 * self.clock.span;
+        self.clock.advance();
     }
 
     pub(crate) fn peer(&self, id: Id) -> &Peer {

@@ -1,6 +1,5 @@
 //! What the model predicts. Fields that a measured report has keep their names and meanings.
 
-mod log;
 mod page;
 
 use std::collections::BTreeMap;
@@ -10,8 +9,7 @@ use patchswarm_checker::report::{Quantiles, Waits};
 use patchswarm_scenario::{Bound, Jump, Role, seconds};
 use serde::Serialize;
 
-pub(crate) use self::log::Log;
-use self::log::Moment;
+use crate::log::Moment;
 use crate::peer::Peer;
 use crate::swarm::Swarm;
 

@@ -42,7 +42,9 @@ fn circles(root_file: &Path) -> Vec<String> {
     };
     let pairs = uses.iter().flat_map(|(user, used)| used.iter().map(move |used| (user, used)));
     let in_a_circle = pairs.filter(|(user, (used, _))| leads_to(used, user));
-    in_a_circle.map(|(user, (used, items))| format!("{user} uses {used}: {}", items.join(", "))).collect()
+    in_a_circle
+        .map(|(user, (used, items))| format!("{user} uses {used}: {}", items.join(", ")))
+        .collect()
 }
 
 #[test]
@@ -59,7 +61,11 @@ fn no_modules_use_each_other_in_a_circle() {
             }
         }
     }
-    assert!(faults.is_empty(), "move what these share into a module of its own:\n{}", faults.join("\n"));
+    assert!(
+        faults.is_empty(),
+        "move what these share into a module of its own:\n{}",
+        faults.join("\n")
+    );
 }
 
 #[test]
@@ -72,6 +78,9 @@ fn a_circle_is_found_through_a_re_export_and_a_child_but_not_through_a_test() {
         fs::write(&root, format!("{others} mod c {{ pub struct C; {c} }}")).unwrap();
         circles(&root)
     };
-    assert_eq!(with_c("use crate::A;"), ["a uses b: crate::b::inner::B", "b uses c: super::super::c::C", "c uses a: crate::A"]);
+    assert_eq!(
+        with_c("use crate::A;"),
+        ["a uses b: crate::b::inner::B", "b uses c: super::super::c::C", "c uses a: crate::A"]
+    );
     assert_eq!(with_c("#[cfg(test)] mod tests { use crate::A; }"), [""; 0]);
 }
