@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use patchswarm_checker::ShareSummary;
 use patchswarm_scenario::{Fleet, Plan, Scenario};
+use patchswarm_testbed::net::Mode;
 use patchswarm_testbed::{Begin, Programs, Share, run_share};
 
 #[derive(Args)]
@@ -14,7 +15,7 @@ use patchswarm_testbed::{Begin, Programs, Share, run_share};
 pub(crate) struct FleetArgs {
     /// Run one share of the launch, on the machines that this file lists; see docs/lab.md
     #[arg(long, value_name = "FILE", requires_all = ["machine", "keep"])]
-    #[arg(conflicts_with_all = ["net", "path"])]
+    #[arg(conflicts_with = "path")]
     pub(crate) fleet: Option<PathBuf>,
     /// This machine's place in the list, from 0
     #[arg(long, value_name = "N", requires = "fleet")]
@@ -32,14 +33,20 @@ pub(crate) struct FleetArgs {
 
 impl FleetArgs {
     /// Runs the share, leaves its summary in `keep`, and tells whether its own records held.
-    pub(crate) fn run(&self, scenario: Scenario, programs: &Programs, keep: &Path) -> Result<bool> {
+    pub(crate) fn run(
+        &self,
+        scenario: Scenario,
+        programs: &Programs,
+        net: Mode,
+        keep: &Path,
+    ) -> Result<bool> {
         let (path, machine) = self.fleet.as_ref().zip(self.machine).context("give --machine")?;
         let begin = match self.start.map(Duration::try_from_secs_f64) {
             _ if self.resume => Begin::Resume,
             start => Begin::At(start.context("give --start, or --resume")??),
         };
         let (fleet, disks) = (Fleet::load(path)?, self.disks.clone());
-        let share = Share { fleet, machine, keep: keep.into(), disks, begin };
+        let share = Share { fleet, machine, net, keep: keep.into(), disks, begin };
         let folder = run_share(&Plan::draw(&scenario), programs, &share)?;
 
         let summary = ShareSummary::of(&folder, scenario, share.fleet, machine)?;

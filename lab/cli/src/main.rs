@@ -59,7 +59,7 @@ struct RunArgs {
     /// Ship the whole game to every player, whatever version they have
     #[arg(long)]
     no_deltas: bool,
-    /// How links are imposed [default: loopback if it can impose the scenario, else kernel]
+    /// How links are imposed [default: loopback in a fleet or if it can impose the scenario, else kernel]
     #[arg(long, value_name = "loopback|kernel")]
     net: Option<Mode>,
     /// Work in this new folder and leave it [default: a temporary one, under TMPDIR]
@@ -115,7 +115,7 @@ fn run(args: &RunArgs) -> Result<bool> {
     let lab = std::env::current_exe().context("cannot find this program's own path")?;
     let programs = Programs { peer: lab.with_file_name("patchswarm"), attacker: lab };
     if let (Some(_), Some(keep)) = (&args.share.fleet, &args.keep) {
-        return args.share.run(scenario, &programs, keep);
+        return args.share.run(scenario, &programs, args.net.unwrap_or(Mode::Loopback), keep);
     }
     let plan = Plan::draw(&scenario);
     let options = Options {

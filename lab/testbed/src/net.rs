@@ -9,6 +9,7 @@ mod kernel;
 mod loopback;
 mod namespace;
 mod port_mapping;
+mod trunk;
 
 use std::net::SocketAddrV4;
 use std::process::Command;
@@ -17,7 +18,7 @@ use std::str::FromStr;
 use anyhow::{Result, bail};
 use patchswarm_scenario::{PeerIndex, Plan};
 
-pub(crate) use hosts::Hosts;
+pub(crate) use hosts::{Hosts, machines_of};
 pub use kernel::KernelNet;
 pub use loopback::Loopback;
 

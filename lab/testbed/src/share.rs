@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use patchswarm_scenario::{Fleet, Plan, RunFolder};
 
 use crate::launch::Launch;
-use crate::net::{Hosts, Network};
+use crate::net::{Hosts, KernelNet, Mode, Network, machines_of};
 use crate::stage::{self, Stage};
 use crate::{Programs, sys, work_folder};
 use journal::Journal;
@@ -30,6 +30,8 @@ pub struct Share {
     pub fleet: Fleet,
     /// This one's number.
     pub machine: usize,
+    /// [`Mode::Loopback`] puts the peers on the machines' own addresses, and imposes nothing.
+    pub net: Mode,
     /// Where the records and the timeline go. This disk must not lose writes.
     pub keep: PathBuf,
     /// Where the peers' outputs and state go, if elsewhere. This disk may lose power.
@@ -49,25 +51,34 @@ pub enum Begin {
 
 /// Runs this machine's peers until the deadline or a signal, whichever is first. No machine knows
 /// when the others' players have saved, so a signal is a proper end.
+///
+/// Like [`run`](crate::run), it must be called before any thread is started.
 pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunFolder> {
     programs.check()?;
     sys::raise_open_file_limit()?;
-    let hosts = Arc::new(Hosts::build(plan, &share.fleet, share.machine)?);
+    let (machines, own) = (machines_of(&share.fleet)?, share.machine);
+    ensure!(own < machines.len(), "--machine must be from 0 to {}", machines.len() - 1);
+    let network: Arc<dyn Network> = match share.net {
+        Mode::Loopback => Arc::new(Hosts::build(plan, &share.fleet, &machines, own)?),
+        Mode::Kernel => {
+            Arc::new(KernelNet::build_share(plan, &machines, &share.fleet.place(plan), own)?)
+        }
+    };
     let plan = &share.fleet.declare(plan);
     let disks = share.disks.as_ref().unwrap_or(&share.keep);
     let folder = RunFolder::new(&share.keep).with_disks(disks);
     ensure!(plan.mirrors.is_empty(), "a launch on several machines can have no mirror");
-    let stage = Stage::new(plan, programs, folder.clone(), hosts.clone());
+    let stage = Stage::new(plan, programs, folder.clone(), network.clone());
 
     let (journal, past, time) = match share.begin {
         Begin::At(start) => {
             work_folder::make_empty(&share.keep)?;
             work_folder::make_empty(disks)?;
-            work_folder::check_room(disks, stage::disk_needed(plan, &*hosts))?;
+            work_folder::check_room(disks, stage::disk_needed(plan, &*network))?;
             stage.set().context("cannot set up the run")?;
             // What the harness furnished must not be what a power cut takes.
             rustix::fs::syncfs(File::open(disks)?)?;
-            let time = CommonTime::agree(&hosts.machines, share.machine, start)?;
+            let time = CommonTime::agree(&machines, own, start)?;
             let (journal, past) = Journal::create(&folder, time.release_us())?;
             let early_us = time.release_us().checked_sub(sys::now_us());
             let early_us = early_us.context("the start has passed; give a later --start")?;
@@ -78,12 +89,12 @@ pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunF
             let over = fs::exists(folder.timeline())?;
             ensure!(!over, "this share has ended; there is nothing to resume");
             let (journal, past) = Journal::reopen(&folder)?;
-            let time = CommonTime::keep(&hosts.machines, share.machine, past.timeline.release_us)?;
+            let time = CommonTime::keep(&machines, own, past.timeline.release_us)?;
             (journal, past, time)
         }
     };
-    let peers = (0..plan.peers.len()).filter(|&peer| hosts.is_here(peer)).count();
-    eprintln!("machine {} of {} runs {peers} peers", share.machine, hosts.machines.len());
+    let peers = (0..plan.peers.len()).filter(|&peer| network.is_here(peer)).count();
+    eprintln!("machine {} of {} runs {peers} peers", share.machine, machines.len());
     let vigil = Vigil::new(journal, time, &past);
     let (timeline, _) = Launch::of_share(&stage, vigil, past)?.run()?;
     folder.save(plan, &timeline).context("cannot write the timeline")?;

@@ -2,7 +2,7 @@
 //! to make namespaces from a thread, so they do nothing unless run as root.
 
 use std::io::ErrorKind;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::time::{Duration, Instant};
 
 use nix::sys::socket::{setsockopt, sockopt};
@@ -132,6 +132,36 @@ fn cone_nats_can_be_punched_and_symmetric_ones_cannot() {
     assert_eq!(world.receive(4), None);
     world.sockets[0].send_to(b"reply", seen[0]).unwrap();
     assert!(world.receive(4).is_some());
+}
+
+#[test]
+fn nats_delay_and_cuts_hold_between_the_machines_of_a_fleet() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("SKIPPED: this test needs root");
+    }
+    let rest = "[[link]]\nsites = ['main', 'far']\nrtt_ms = 200
+        [[fault]]\nat_s = 1\nkind = 'partition'\ngroup = 'g1'";
+    let plan = plan(&["site = 'far'\nnat = 'cone'"], rest);
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let machines = [202, 203].map(|net| SocketAddrV4::new([127, net, high, low].into(), 7400));
+    let [server, home] = [0, 1].map(|own| {
+        let net = KernelNet::build_share(&plan, &machines, &[0, 1], own).unwrap();
+        assert!(net.is_here(own) && !net.is_here(1 - own));
+        let socket = net.on(own, || UdpSocket::bind(net.listen_address(own))).unwrap();
+        socket.set_read_timeout(Some(SILENCE)).unwrap();
+        World { net, sockets: vec![socket] }
+    });
+    let carry = |from: &World, to: &World, peer| {
+        from.send(0, peer, &[0; 1472]);
+        to.receive(0)
+    };
+    assert_eq!(carry(&server, &home, 1), None);
+    let start = Instant::now();
+    assert_eq!(carry(&home, &server, 0), Some(server.net.public_address(1).into()));
+    assert!(carry(&server, &home, 1).is_some());
+    assert!(start.elapsed() >= Duration::from_millis(200));
+    server.net.set_cut(0, true).unwrap();
+    assert_eq!(carry(&home, &server, 0), None);
 }
 
 #[test]

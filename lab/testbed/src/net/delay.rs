@@ -26,57 +26,68 @@ const LANE_MBIT: f64 = 500.0;
 const LANES_MAX: usize = 16;
 
 /// Packets moved in one direction before the other gets its turn.
-const BATCH: usize = 64;
+pub(super) const BATCH: usize = 64;
 
 /// 150 MB a lane, or over two seconds of its traffic. Beyond that it drops.
 const HELD_PACKETS_MAX: usize = 100_000;
 
 /// How soon an idle lane notices that it should stop.
-const IDLE_WAIT: Duration = Duration::from_millis(100);
+pub(super) const IDLE_WAIT: Duration = Duration::from_millis(100);
 
 /// A wire is not meant to wait behind the peers for a core.
 const NICENESS: i32 = -10;
 
-const MTU: usize = 1500;
+pub(super) const MTU: usize = 1500;
 
-/// One link's delay and loss, in both directions, until dropped.
-pub(super) struct DelayLine {
+/// What the kernel holds for a lane that is waiting for a core.
+pub(super) const BACKLOG_PACKETS: usize = 10_000;
+
+/// Threads that move packets, until this is dropped.
+#[derive(Default)]
+pub(super) struct Wires {
     stop: Arc<AtomicBool>,
-    lanes: Vec<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
-impl DelayLine {
-    /// What the kernel holds for a lane that is waiting for a core.
-    pub(super) const BACKLOG_PACKETS: usize = 10_000;
-
-    /// Makes `device` in the calling thread's namespace, for up to `mbit` of
-    /// traffic. The kernel keeps each flow in one lane, and so in order.
-    pub(super) fn start(device: &str, link: &Link, mbit: f64, seed: u64) -> Result<Self> {
-        let mut line = Self { stop: Arc::default(), lanes: Vec::new() };
-        for number in 0..((mbit / LANE_MBIT).ceil() as usize).clamp(1, LANES_MAX) {
-            let mut rng = ChaCha8Rng::seed_from_u64(seed);
-            rng.set_stream(number as u64);
-            let lane = Lane {
-                tun: sys::open_tun_queue(device)?,
-                delay: Duration::from_secs_f64(link.rtt_ms / 2e3),
-                loss: link.loss_percent / 100.0,
-                rng,
-                held: VecDeque::new(),
-            };
-            let stop = line.stop.clone();
-            line.lanes.push(std::thread::spawn(move || lane.run(&stop)));
-        }
-        Ok(line)
+impl Wires {
+    /// Calls `step` again and again. It may wait for up to [`IDLE_WAIT`].
+    pub(super) fn spawn(&mut self, mut step: impl FnMut() + Send + 'static) {
+        let stop = self.stop.clone();
+        self.threads.push(std::thread::spawn(move || {
+            sys::set_thread_niceness(NICENESS);
+            while !stop.load(Ordering::Relaxed) {
+                step();
+            }
+        }));
     }
 }
 
-impl Drop for DelayLine {
+impl Drop for Wires {
     fn drop(&mut self) {
         self.stop.store(true, Ordering::Relaxed);
-        for lane in self.lanes.drain(..) {
-            let _ = lane.join();
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
         }
     }
+}
+
+/// Makes `device` in the calling thread's namespace, with one link's delay and loss for up to
+/// `mbit` of traffic. The kernel keeps each flow in one lane, and so in order.
+pub(super) fn start(device: &str, link: &Link, mbit: f64, seed: u64) -> Result<Wires> {
+    let mut wires = Wires::default();
+    for number in 0..((mbit / LANE_MBIT).ceil() as usize).clamp(1, LANES_MAX) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(number as u64);
+        let mut lane = Lane {
+            tun: sys::open_tun_queue(device)?,
+            delay: Duration::from_secs_f64(link.rtt_ms / 2e3),
+            loss: link.loss_percent / 100.0,
+            rng,
+            held: VecDeque::new(),
+        };
+        wires.spawn(move || lane.step());
+    }
+    Ok(wires)
 }
 
 struct Lane {
@@ -89,17 +100,14 @@ struct Lane {
 }
 
 impl Lane {
-    fn run(mut self, stop: &AtomicBool) {
-        sys::set_thread_niceness(NICENESS);
-        while !stop.load(Ordering::Relaxed) {
-            self.take_in();
-            self.let_out();
-            let until_due = |(due, _): &(Instant, _)| due.saturating_duration_since(Instant::now());
-            let wait = self.held.front().map_or(IDLE_WAIT, until_due).min(IDLE_WAIT);
-            let timeout = Timespec { tv_sec: 0, tv_nsec: wait.subsec_nanos().into() };
-            // An interrupted wait only means going round early.
-            let _ = poll(&mut [PollFd::new(&self.tun, PollFlags::IN)], Some(&timeout));
-        }
+    fn step(&mut self) {
+        self.take_in();
+        self.let_out();
+        let until_due = |(due, _): &(Instant, _)| due.saturating_duration_since(Instant::now());
+        let wait = self.held.front().map_or(IDLE_WAIT, until_due).min(IDLE_WAIT);
+        let timeout = Timespec { tv_sec: 0, tv_nsec: wait.subsec_nanos().into() };
+        // An interrupted wait only means going round early.
+        let _ = poll(&mut [PollFd::new(&self.tun, PollFlags::IN)], Some(&timeout));
     }
 
     fn take_in(&mut self) {

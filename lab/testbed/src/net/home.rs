@@ -59,14 +59,14 @@ pub(super) struct Home {
 }
 
 impl Home {
-    /// The home of this number in `subnet`, with nothing plugged in yet.
-    pub(super) fn new(nat: Nat, subnet: Ipv4Addr, number: usize) -> Result<Self> {
-        let host = |subnet: Ipv4Addr| Ipv4Addr::from_bits(subnet.to_bits() + 1 + number as u32);
+    /// A home with nothing plugged in yet.
+    pub(super) fn new(nat: Nat, public: Ipv4Addr) -> Result<Self> {
+        let private = Ipv4Addr::from_bits(PRIVATE_SUBNET.to_bits() | public.to_bits() & 0xffff);
         Ok(Self {
             machine: Namespace::new(&[])?,
             router: Namespace::new(&[FORWARD])?,
-            local: host(if nat == Nat::None { subnet } else { PRIVATE_SUBNET }),
-            public: host(subnet),
+            local: if nat == Nat::None { public } else { private },
+            public,
         })
     }
 

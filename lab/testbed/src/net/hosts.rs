@@ -10,34 +10,31 @@ use super::{Loopback, Network};
 
 /// Where every peer of a launch is, as one of its machines sees it.
 pub(crate) struct Hosts {
-    /// Each machine's own port.
-    pub(crate) machines: Vec<SocketAddrV4>,
     peers: Vec<SocketAddrV4>,
     here: Ipv4Addr,
 }
 
 impl Hosts {
     /// Refuses a plan that needs more than rate limits.
-    pub(crate) fn build(plan: &Plan, fleet: &Fleet, machine: usize) -> Result<Self> {
+    pub(crate) fn build(
+        plan: &Plan,
+        fleet: &Fleet,
+        machines: &[SocketAddrV4],
+        own: usize,
+    ) -> Result<Self> {
         let refused = Loopback::beyond_rates(plan).join(", ");
         ensure!(
             refused.is_empty(),
-            "a fleet cannot impose {refused}; take that out of the scenario. \
-             Delay, loss and partitions can be imposed from outside and declared in the fleet file"
+            "without --net kernel a fleet cannot impose {refused}; give every machine that option"
         );
-        let count = fleet.hosts.len();
-        ensure!(machine < count, "--machine must be from 0 to {}", count - 1);
-        let address = |host: &String| resolve(host, fleet.first_port);
-        let machines: Vec<_> = fleet.hosts.iter().map(address).collect::<Result<_>>()?;
-
-        let mut ports = vec![fleet.first_port; count];
+        let mut ports = vec![fleet.first_port; machines.len()];
         let take_ports = |home: usize| {
             let port = ports[home].checked_add(2).filter(|&port| port < u16::MAX);
             ports[home] = port.context("the ports ran out; add machines, or lower first_port")?;
             Ok(SocketAddrV4::new(*machines[home].ip(), ports[home]))
         };
         let peers = fleet.place(plan).into_iter().map(take_ports).collect::<Result<_>>()?;
-        Ok(Self { here: *machines[machine].ip(), machines, peers })
+        Ok(Self { here: *machines[own].ip(), peers })
     }
 }
 
@@ -68,6 +65,11 @@ impl Network for Hosts {
     fn set_cut(&self, _: usize, _: bool) -> Result<()> {
         Ok(())
     }
+}
+
+/// Each machine's own port.
+pub(crate) fn machines_of(fleet: &Fleet) -> Result<Vec<SocketAddrV4>> {
+    fleet.hosts.iter().map(|host| resolve(host, fleet.first_port)).collect()
 }
 
 fn resolve(host: &str, port: u16) -> Result<SocketAddrV4> {
