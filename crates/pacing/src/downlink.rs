@@ -209,9 +209,10 @@ impl Downlink {
         let senders: f64 =
             self.links.values().map(|link| weight((link.rate / full).min(1.0))).sum();
         let burst_time = if ceiling.is_some() { PLAYING_BURST_TIME } else { BURST_TIME };
-        self.cap = wanted.map(|wanted| Cap {
-            rate: (wanted / senders.max(1.0)).max(RATE_MIN),
-            burst: (wanted * burst_time).max(2.0 * PACKET),
+        self.cap = wanted.map(|wanted| {
+            let rate = (wanted / senders.max(1.0)).max(RATE_MIN);
+            // Senders refuse a burst that takes over a second to earn, as one of hundreds would.
+            Cap { rate, burst: (wanted * burst_time).clamp(2.0 * PACKET, rate) }
         });
         if let Some((round, cap)) = self.rounds.back_mut().zip(self.cap) {
             round.cap = cap.rate;

@@ -151,3 +151,14 @@ fn playing_mode_follows_a_downlink_that_shrinks_or_grows() {
         assert!((0.4..0.8).contains(&used) && queue < 0.002, "{used} {queue} at {mbit}");
     }
 }
+
+/// A sender closes the link of a receiver whose burst is above its rate.
+#[test]
+fn the_cap_is_valid_with_hundreds_of_senders() {
+    let mut model = Model::new(100.0, &[(1.0, 0.02); 400]);
+    for _ in 0..20 {
+        model.run(0.1);
+        assert!(model.downlink.cap().is_none_or(|cap| cap.burst <= cap.rate));
+    }
+    assert!(model.downlink.cap().is_some());
+}
