@@ -1,11 +1,12 @@
-//! One identity with its own socket, and its link to the origin.
+//! One identity with its own socket, and its link to a server.
 
-use std::net::Ipv4Addr;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
 use patchswarm_net::{self as net, Config, Event, Events, Network};
 use patchswarm_protocol::wire::{self, Hello, Lane, Message};
+use patchswarm_trust::PeerId;
 
 use crate::load::SEEDER_UPLINK;
 use crate::stage::Stage;
@@ -17,16 +18,20 @@ pub(crate) struct Caller {
     network: Network,
     events: Events,
     hello: Hello,
+    server: (PeerId, SocketAddr),
     link: Option<u64>,
+    /// Why the last link ended, as far as the server said.
+    pub(crate) ending: String,
 }
 
 impl Caller {
+    /// It calls the origin.
     pub(crate) async fn new(stage: &Arc<Stage>, seeder: bool) -> Result<Self> {
         let (identity, ticket) = stage.account(seeder);
         let (network, events) = Network::bind(Config {
             secret: identity.to_bytes(),
             alpn: wire::alpn(&stage.manifest),
-            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            listen: (stage.address.ip(), 0).into(),
             up_limit: seeder.then_some(SEEDER_UPLINK),
             down_limit: None,
             frame_max: LANES.map(|lane| lane.frame_max(&stage.manifest)),
@@ -37,7 +42,32 @@ impl Caller {
         })
         .await?;
         let hello = Hello { ticket: Some(ticket), seeder, isolated: false, ..Hello::default() };
-        Ok(Self { stage: stage.clone(), network, events, hello, link: None })
+        let server = (stage.manifest.terms().origins[0].key, stage.address);
+        let (stage, ending) = (stage.clone(), String::new());
+        Ok(Self { stage, network, events, hello, server, link: None, ending })
+    }
+
+    pub(crate) fn calling(self, server: (PeerId, SocketAddr)) -> Self {
+        Self { server, ..self }
+    }
+
+    /// In bits a second.
+    pub(crate) fn limit(&self, up: Option<u64>, down: Option<u64>) {
+        self.network.set_limits(up, down);
+    }
+
+    /// Known even to a caller that reads nothing.
+    pub(crate) fn is_linked(&self) -> bool {
+        self.link.is_some_and(|link| self.network.connection(link).is_some())
+    }
+
+    /// Begins a frame of the greatest length in each lane but Control.
+    pub(crate) fn send_long_frames(&self) {
+        for lane in [Lane::Evidence, Lane::Bulk] {
+            let frame = vec![0; lane.frame_max(&self.stage.manifest)].into();
+            self.link
+                .inspect(|&link| self.network.send(link, net::Lane::ALL[lane as usize], frame));
+        }
     }
 
     /// Gives up the link that it has, if any.
@@ -45,12 +75,16 @@ impl Caller {
         if let Some(link) = self.link.take() {
             self.network.close(link);
         }
-        let origin = self.stage.manifest.terms().origins[0].key;
-        self.network.dial(origin.0, net::Address { direct: Some(self.stage.address), home: None });
+        self.ending = "no goodbye".into();
+        let (key, address) = self.server;
+        self.network.dial(key.0, net::Address { direct: Some(address), home: None });
     }
 
     pub(crate) fn send(&self, message: &Message) {
         if let Some(link) = self.link {
+            if let Message::Request(request) = message {
+                self.network.expect(link, request.blocks.into());
+            }
             self.network.send(link, net::Lane::ALL[message.lane() as usize], message.encode());
         }
     }
@@ -64,7 +98,13 @@ impl Caller {
                     self.send(&Message::Hello(self.hello.clone()));
                 }
                 Event::Frame { link, lane, bytes } if self.link == Some(link) => {
-                    return Message::decode(LANES[lane as usize], &bytes).ok();
+                    let message = Message::decode(LANES[lane as usize], &bytes).ok();
+                    match &message {
+                        Some(Message::Goodbye(why)) => self.ending = format!("{why:?}"),
+                        Some(_) => {}
+                        None => self.ending = "garbage".into(),
+                    }
+                    return message;
                 }
                 Event::Closed { link } if self.link == Some(link) => return None,
                 Event::DialFailed { .. } => return None,

@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_trust::{LOG_PAGE_LEN, PeerId, Proof};
@@ -23,7 +23,6 @@ pub(crate) struct Docket {
     numbers: HashMap<PeerId, usize>,
     /// For each forwarder, the culprits that it has proofs for.
     known: Vec<Vec<PeerId>>,
-    /// When the key that showed them up was first heard.
     opened_at: OnceLock<Instant>,
 }
 
@@ -40,11 +39,20 @@ impl Docket {
         let numbers = proofs.iter().map(|proof| proof.signer).zip(0..).collect();
         Self { proofs, numbers, known, opened_at: OnceLock::new() }
     }
+
+    /// When the key that showed the culprits up was first heard.
+    pub(crate) fn key_at(&self) -> Option<Instant> {
+        self.opened_at.get().copied()
+    }
+
+    pub(crate) fn since_key(&self) -> Option<Duration> {
+        self.key_at().map(|at| at.elapsed())
+    }
 }
 
 /// Some of the docket's culprits.
 #[derive(Default)]
-struct Culprits {
+pub(crate) struct Culprits {
     by_number: Vec<bool>,
     count: usize,
 }
@@ -52,6 +60,11 @@ struct Culprits {
 impl Culprits {
     fn contains(&self, number: usize) -> bool {
         self.by_number.get(number) == Some(&true)
+    }
+
+    /// Says whether these were the last that it lacked.
+    pub(crate) fn insert_all(&mut self, numbers: impl Iterator<Item = usize>) -> bool {
+        numbers.filter(|&number| self.insert(number)).count() > 0 && self.count == CULPRITS
     }
 
     /// Says whether it is news.
@@ -156,8 +169,7 @@ impl Evidence {
             _ => {}
         }
         if before < self.shut_out.count && self.shut_out.count == docket.proofs.len() {
-            let took = docket.opened_at.get().map(Instant::elapsed);
-            tally.note(|phase| phase.all_listed.extend(took));
+            tally.note(|phase| phase.all_listed.extend(docket.since_key()));
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use anyhow::Result;
 use patchswarm_protocol::wire::{Message, StampReply, Status, Tally as Convicted};
 use patchswarm_trust::Digest;
 use rand::RngExt;
@@ -26,12 +27,12 @@ pub(crate) struct Cue {
     pub(crate) docket: Option<Arc<Docket>>,
 }
 
-pub(crate) struct Forwarder {
-    pub(crate) number: usize,
-    pub(crate) stage: Arc<Stage>,
-    pub(crate) tally: Tally,
-    pub(crate) cue: watch::Receiver<Cue>,
-    pub(crate) batches_asks: bool,
+struct Forwarder {
+    number: usize,
+    stage: Arc<Stage>,
+    tally: Tally,
+    cue: watch::Receiver<Cue>,
+    batches_asks: bool,
 }
 
 /// What lasts as long as one link.
@@ -45,8 +46,24 @@ struct Session {
     status_at: Option<Instant>,
 }
 
+/// Starts so many, on the current runtime.
+pub(crate) async fn start(
+    count: usize,
+    stage: &Arc<Stage>,
+    tally: &Tally,
+    cue: &watch::Sender<Cue>,
+    batches_asks: bool,
+) -> Result<()> {
+    for number in 0..count {
+        let caller = Caller::new(stage, true).await?;
+        let (stage, tally, cue) = (stage.clone(), tally.clone(), cue.subscribe());
+        tokio::spawn(Forwarder { number, stage, tally, cue, batches_asks }.run(caller));
+    }
+    Ok(())
+}
+
 impl Forwarder {
-    pub(crate) async fn run(self, mut caller: Caller) {
+    async fn run(self, mut caller: Caller) {
         // Forwarders batch at the same pace, but not in step.
         let offset = rand::rng().random();
         sleep(BATCH_GAP.mul_f64(offset)).await;
@@ -71,7 +88,7 @@ impl Forwarder {
                     message = caller.next() => match message {
                         Some(message) => self.hear(&caller, message, &mut session, &mut evidence),
                         None => {
-                            self.lose(&session);
+                            if session.admitted { self.tally.note(|phase| phase.lose_link(&caller.ending, session.seals.len())); }
                             sleep(INTERVAL / 2).await;
                             break;
                         }
@@ -79,14 +96,6 @@ impl Forwarder {
                 }
             }
         }
-    }
-
-    /// A seal that was never answered counts as answered infinitely late.
-    fn lose(&self, session: &Session) {
-        self.tally.note(|phase| {
-            phase.links_lost += u64::from(session.admitted);
-            phase.stamps.extend(session.seals.iter().map(|_| Duration::MAX));
-        });
     }
 
     fn send_batch(&self, caller: &Caller, session: &mut Session, evidence: &mut Evidence) {
@@ -152,7 +161,7 @@ impl Forwarder {
     }
 }
 
-fn status() -> Status {
+pub(crate) fn status() -> Status {
     let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Status {
         wall_ms: wall.as_millis() as u64,
