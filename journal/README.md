@@ -44,6 +44,7 @@ At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performan
 - [What recoding buys](what-coding-buys.md)
 - [Where held blocks wait](where-held-blocks-wait.md)
 - [Three controllers and one scheduler](three-controllers.md), which extends [Congestion control](congestion-control.md)
+- [BBR under the pacer](bbr-under-the-pacer.md)
 - [Patching the QUIC library](patching-quic.md)
 - [What it costs to open a link](opening-a-link.md)
 - [The mesh on slow uplinks](slow-uplinks.md)

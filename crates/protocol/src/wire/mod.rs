@@ -1,4 +1,4 @@
-//! The messages that neighbours exchange. docs/protocol.md says when each is sent.
+//! The messages that neighbours exchange. docs/protocol/messages.md says when each is sent.
 
 mod cost;
 mod framing;

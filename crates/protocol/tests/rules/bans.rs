@@ -8,7 +8,7 @@ use patchswarm_trust::KeyRelease;
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, keyed_player};
 
-/// The longest ban that docs/protocol.md allows.
+/// The longest ban that the specification allows.
 const BAN_INTERVALS_MAX: u32 = 16;
 
 /// The attacker goes on with its misconduct until that costs it the link, several times over.

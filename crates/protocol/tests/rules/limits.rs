@@ -8,7 +8,7 @@ use patchswarm_trust::{Digest, PeerId};
 use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST, ORIGIN, keyed_player};
 
-/// The limits that docs/protocol.md declares. With blocks of 1 MiB, the first is a count too.
+/// The limits that the specification declares. With blocks of 1 MiB, the first is a count too.
 const REQUESTED_MIB_MAX: usize = 32;
 const OPEN_GENERATIONS_MAX: usize = 256;
 const SPARES_MAX: usize = 96;

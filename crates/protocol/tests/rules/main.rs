@@ -1,4 +1,4 @@
-//! Attacks on the eleven rules of docs/protocol.md, each against one real node.
+//! Attacks on the eleven rules of docs/protocol/security.md, each against one real node.
 //!
 //! Rules 3, 4 and 6 are about formats, and are tested in `patchswarm-trust`. `scripts/remove-rules`
 //! removes each rule in turn, and shows that its test then fails. Whatever a test asserts, the rig's
