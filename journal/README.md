@@ -1,15 +1,23 @@
 # The journal
 
-One entry for each key decision: the problem and how we knew, what was tried and its figures, what
-failed, and where we guessed wrong. A design that lost is still in the history, at the commit that its
-entry names.
+Each entry records one decision: the problem and how we knew of it, the options with their figures, what failed, and where we guessed
+wrong. A design that lost is still in the history, at the commit that its entry names.
 
-## The baseline
+**Start with [the decisions that stand today](decisions.md).** The other entries describe the system as it was when they were written, and
+one that a later entry has replaced says so at its top. [Earlier measurements](earlier-measurements.md) has the results of past builds.
 
-Later versions are measured against **`6719d21`**, the first commit on which both `launch-100` and
-`ten-colluders` were run to the end on real processes. `launch-100` kept every promise on three seeds.
-`ten-colluders` did on two, and missed the expulsion deadline on the third, with the machine saturated.
-At `40d826f` it passed on that seed too. [docs/performance.md](../docs/performance.md) has the comparison.
+Older entries use some words that [the glossary](../docs/protocol/glossary.md) has since replaced.
+
+| an older entry says | we now say |
+| --- | --- |
+| relay, of a peer that passes on stamps or evidence; follower | parent, or forwarder; child |
+| bar; mute | ban; probation |
+| remote peer | isolated peer |
+| a peer's key | its peer id |
+| notice; to vouch | log entry; to list |
+| case; inquest | accusation; refetching a generation that failed its hash |
+| held block | unchecked block |
+| a ticket's rank | its priority |
 
 ## Safety
 

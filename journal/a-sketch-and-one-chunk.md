@@ -1,5 +1,7 @@
 # Accusing with a sketch and one chunk
 
+> **Partly replaced.** Sketches stand, but [One log of culprits](one-log-of-culprits.md) changed when and to whom they are sent.
+
 ## The problem
 
 Simulated `kestrel-200` with four `rejoin` attackers broke promise 4a on both seeds that we tried, though its links and its share of attackers are
@@ -37,7 +39,7 @@ burst, timed just before the key, cost an interval more. Both attacks are now te
 | whole blocks (`1569cca`) | 1.27 | 1.28 | **2.87** | 1.81 | **2.09** | 1.41 |
 | sketches (`8cb4626`) | 1.12 | 1.16 | 1.08 | 1.04 | 1.05 | 1.14 |
 
-`kestrel-200` itself now takes 1.07 to 1.19 intervals on seeds 1 to 3. [On real processes](../docs/performance.md#sketches-handshakes-and-returning-keys) the old build broke 4a in two runs of three, and the new in none.
+`kestrel-200` itself now takes 1.07 to 1.19 intervals on seeds 1 to 3. [On real processes](earlier-measurements.md#sketches-handshakes-and-returning-keys) the old build broke 4a in two runs of three, and the new in none.
 
 The 69 random launches that had expelled late, each run with three other random streams, failed 144 times before and 103 after. Most of the rest have
 a relay that lacks the generation. The lab's colluders claim every generation, and so were sent only excerpts.

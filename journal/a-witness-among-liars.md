@@ -1,5 +1,7 @@
 # A witness among liars
 
+> **Replaced** by [Accusing with a sketch and one chunk](a-sketch-and-one-chunk.md) and [One log of culprits](one-log-of-culprits.md). A witness still asks twice as many neighbours in each round.
+
 `surrounded` broke promise 4a in one of its runs on real processes: the injectors were expelled after 2.18 key intervals.
 
 The records showed why. Only the two surrounded players had received bad blocks, and their checks failed on time. Each then

@@ -1,5 +1,7 @@
 # Congestion control
 
+> **Partly replaced.** The one pacer stands. [Three controllers and one scheduler](three-controllers.md) changed its timestamps, its windows and the control of the downlink.
+
 **The problem.** A peer is not told its link's speed. It uploads all the time, in bursts of about
 100 ms, to a few of its two dozen neighbours. The uplink must be full, because the score is set by
 it, and its queue must be short, because stamps, keys and proofs wait in it, and so does the

@@ -59,7 +59,7 @@ The same two commits by turns, `--net kernel`, seeds 1 to 3, on an idle machine 
 | with `flood` | 1.41, 1.44, 1.52\* | 1.16, 1.18, 1.60\* |
 | its overhead | 4.1 to 4.5% | 0.6 to 0.9% |
 
-A star marks the runs in which a player took over 52 MiB, the sign of [the slow runs](../docs/performance.md#the-misses) that we put down
+A star marks the runs in which a player took over 52 MiB, the sign of [the slow runs](earlier-measurements.md#the-misses) that we put down
 to the one disk. We did not watch the disk. The later commit had three such runs of six and the earlier two, so **these runs
 cannot show that `launch-100` is no worse**. The others show the gain against flooders.
 

@@ -1,5 +1,7 @@
 # Everyone finishes
 
+> **Partly replaced.** The rations gave way to [One log of culprits](one-log-of-culprits.md), and the rule for probation to [One table of conduct](one-table-of-conduct.md).
+
 ## The problem
 
 In 11 of 10,000 [random launches](what-the-simulator-found.md) (`98d2a0d`) a player never saved. We traced them all, and seed 700275, by

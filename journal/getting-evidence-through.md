@@ -1,5 +1,7 @@
 # Getting evidence through a slow relay
 
+> **Replaced** by [One log of culprits](one-log-of-culprits.md) and [One loop that dials](one-dial-loop.md).
+
 ## The problem
 
 About 2.3% of [the random launches](what-the-simulator-found.md) expelled or refused late, and two rounds of local fixes had not moved that.

@@ -1,6 +1,6 @@
 # Judging a record
 
-[A later entry](a-checker-that-can-fail.md) replaces what this one says about witnesses, paths and suspensions.
+> **Partly replaced.** [A checker that can fail](a-checker-that-can-fail.md) has the present rules for witnesses, paths and suspensions.
 
 **Problem.** One checker must serve thousands of small simulated launches, real runs with hundreds of megabytes of records, and
 10,000 peers on machines that share no disk. It must also be hard to satisfy by accident. [docs/record.md](../docs/record.md) has

@@ -1,6 +1,6 @@
 # Players behind NAT
 
-*This was the first design. [Symmetric NATs](symmetric-nats.md) replaced its first contact through the relay.*
+> **Partly replaced.** First contact through the relay gave way to the design in [Symmetric NATs](symmetric-nats.md).
 
 **The problem.** Most players sit behind a home router, and must still be dialled, with no outside
 service. iroh punches holes, given a relay for first contact and each side's outside address. Left

@@ -1,6 +1,6 @@
 # Noticing a wrong clock
 
-The mechanisms below were replaced: see [Judging clocks by round trips](clocks-by-round-trip.md).
+> **Replaced** by [Judging clocks by round trips](clocks-by-round-trip.md).
 
 ## The problem
 

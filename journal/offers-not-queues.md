@@ -1,6 +1,6 @@
 # Who asks, and when: offers instead of request queues
 
-**Replaced by [standing credit](standing-credit.md).**
+> **Replaced** by [Standing credit](standing-credit.md).
 
 ## The problem
 

@@ -32,7 +32,7 @@ the system. The system's part is in [offers-not-queues.md](offers-not-queues.md)
 | `ten-colluders`: score (before: a quiet machine of another make) | 1.61 | 1.17 |
 
 The "after" also has cheaper handshakes and fewer wake-ups; see
-[cpu-per-gigabyte.md](cpu-per-gigabyte.md). [docs/performance.md](../docs/performance.md) has alternating runs.
+[cpu-per-gigabyte.md](cpu-per-gigabyte.md). [Earlier measurements](earlier-measurements.md) has alternating runs.
 
 ## The slow runs that remained
 

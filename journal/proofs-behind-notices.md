@@ -1,5 +1,7 @@
 # Getting the proof out behind its notice
 
+> **Replaced** by [One log of culprits](one-log-of-culprits.md).
+
 ## The problem
 
 In 5 of 10,000 [random launches](what-the-simulator-found.md) a suspension lapsed (4b), or its proof was not fetched in 16 intervals (3b).

@@ -1,6 +1,6 @@
 # Culprits that come back under new keys
 
-This rule has been replaced: see [one table of conduct](one-table-of-conduct.md).
+> **Replaced** by [One table of conduct](one-table-of-conduct.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Stamps, keys and tags through neighbours
 
+> **Partly replaced.** The notices of the last section gave way to [One log of culprits](one-log-of-culprits.md).
+
 ## The problem
 
 Every peer needs a stamp, a key and some tag pages every interval. Four origins cannot keep 250,000

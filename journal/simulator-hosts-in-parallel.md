@@ -1,5 +1,7 @@
 # The simulator runs hosts side by side
 
+> **Partly replaced.** [A faster simulator](a-faster-simulator.md) later put a keyed hash in place of the signatures.
+
 **The problem.** The simulator is for tuning as well as for finding faults, so it has to run `kestrel-1k`, with
 three million blocks, while someone waits. Every block is really signed and verified, and a seed must still
 decide the whole run.

@@ -1,5 +1,7 @@
 # The mesh on slow uplinks
 
+> **Partly replaced.** Its rules for dialling gave way to [One loop that dials](one-dial-loop.md).
+
 ## The problem
 
 `kestrel-1k` gives a fifth of its players 0.5 Mbit/s up. That is 62 KB a second, and a handshake is

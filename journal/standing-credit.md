@@ -43,7 +43,7 @@ A sender therefore mixes nothing for a link for T/2 after a cancellation. The la
 ## Measured
 
 Seconds for a patch whose bound is 25.2 s, on real processes. The old figures are single runs at `5455195`, and a dash means unfinished after 100 s.
-[docs/performance.md](../docs/performance.md) has today's, on more paths.
+[Earlier measurements](earlier-measurements.md) has later ones, on more paths.
 
 | Mbit/s, ms, loss | TCP with BBR | offers | standing credit, first run |
 | --- | --- | --- | --- |

@@ -1,5 +1,7 @@
 # The last percent of the random launches
 
+> **Partly replaced.** Its fixes to the spreading of evidence gave way to [One log of culprits](one-log-of-culprits.md), and those to dialling to [One loop that dials](one-dial-loop.md).
+
 ## The problem
 
 After [the work on evidence](getting-evidence-through.md), 86 of 10,000 random launches still expelled late or left a proof unfetched. We timed each miss's steps

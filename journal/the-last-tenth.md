@@ -1,5 +1,7 @@
 # Idle uplinks, restarts and far sources
 
+> **Partly replaced.** Its changes to offers and to the windows of links gave way to [Standing credit](standing-credit.md).
+
 ## The problem
 
 Launches shaped like Kestrel's scored 1.28 to 1.48, against a target of 1.35. We counted every peer's bytes, second by second, in
@@ -41,7 +43,7 @@ Simulated, on seeds that we had not used, 11 and 12. The later commit has other 
 | `ten-colluders` | 1.168, 1.165 | 1.162, 1.166 |
 | `few-fast` | 2.12, 2.07 | 2.06, 2.10 |
 
-[Real processes](../docs/performance.md#idle-uplinks-restarts-and-far-sources) agree when the machine is quiet.
+[Real processes](earlier-measurements.md#idle-uplinks-restarts-and-far-sources) agree when the machine is quiet.
 
 ## Why 10,000 are slower than 1,000
 

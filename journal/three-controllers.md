@@ -42,7 +42,7 @@ percentile, at 6/40 Mbit/s players of a 20-peer launch on real processes, one fi
 | acts on the latest reading | 54/136 | 1.17 | 1.26 to 1.29 |
 | and counts a bursty sender for more | 39/119, 33/109 | 1.16 | 1.25 to 1.27 |
 | and leaves headroom until the mean queue is 8 ms (`258c0d1`) | 21/100, 27/107 | **1.21, 1.23** | **1.35** |
-| **the same for a mean of 25 ms** | see [performance](../docs/performance.md) | 1.16 to 1.17 | 1.25 to 1.27 |
+| **the same for a mean of 25 ms** | see [performance](earlier-measurements.md) | 1.16 to 1.17 | 1.25 to 1.27 |
 
 The middle rows were local edits, and the fourth's ping is of a slightly different weighting. The wait is the main job, so we chose the last row.
 **No variant brings the 99th percentile under 60 ms, and nor did the old build.** Some 100 ms buffer fills for over 1% of a 30 s download. Traces show

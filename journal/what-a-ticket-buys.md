@@ -1,5 +1,7 @@
 # What a ticket buys
 
+> **Partly replaced.** The attacks stand, but offers gave way to [Standing credit](standing-credit.md), and the rule on noise to [One table of conduct](one-table-of-conduct.md).
+
 ## The problem
 
 Our attackers forged, flooded and lied, and were cut for it. None tried to do harm with messages that are each in order. So

@@ -30,7 +30,7 @@ The rest, up to 2.4, was probably processor time: those runs shared the machine 
 
 ## What we changed
 
-Commits dc765c7 and e0c4d70. [The figures](../docs/performance.md#late-wake-ups-last-keys-and-players-who-stay) suggest a gain of 0.02 in
+Commits dc765c7 and e0c4d70. [The figures](earlier-measurements.md#late-wake-ups-last-keys-and-players-who-stay) suggest a gain of 0.02 in
 `launch-100` and about 0.1 with long keys, and none that is clear in the other scores.
 
 **The last blocks are decoded as they come,** once the download should end before the next key, if they are at most a third of the patch.

@@ -1,5 +1,7 @@
 # Who is served next
 
+> **Partly replaced.** The rule stands, but [Equal waits, leeches and fast uplinks](equal-waits.md) changed its curve and its range.
+
 ## The problem
 
 The score is the slowest 1%. In `launch-100` a slow player needs its downlink full from its first

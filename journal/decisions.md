@@ -1,0 +1,108 @@
+# The decisions that stand today
+
+These twelve decisions shape the system. Each links to the entries that give the problem, the options and the measurements. [The
+glossary](../docs/protocol/glossary.md) explains the terms. A score is the slowest 1%'s wait over the least that the links allow,
+and the scores here are from the trial that decided each question, so they are not [today's](../docs/performance.md).
+
+## 1. Origins publish masked tags, and no tag travels with a block
+
+In most homomorphic MAC schemes a block carries its own tag, so an attacker can spoil the tag of a good block and get an honest
+peer blamed. We have the origins sign the tags of the source blocks instead, and each receiver computes the tag that a block
+should have. The tags are masked until their key is disclosed, because bare tags of a known file would let anyone forge. The price
+is that every origin must tag the whole patch again for every key.
+
+[Masked tags in signed pages](mac-and-tag-pages.md)
+
+## 2. A nonce, and not a clock, shows that a key was still secret
+
+TESLA relies on synchronised clocks, and a paused or frozen machine would then accept forgeries. Our peers have an origin sign a
+fresh nonce. Nonces are batched in Merkle trees on their way up through the swarm, so an origin's work does not grow with the
+number of players. Clocks are still checked, but no block's safety depends on that.
+
+[Stamps, keys and tags through neighbours](sealing-through-neighbours.md), [Judging clocks by round
+trips](clocks-by-round-trip.md)
+
+## 3. Only a proof expels, and a proof is 3 KB
+
+A failed MAC could be the fault of an origin's disk, and a whole block is too large to send to everyone. We interleave the source
+blocks, so that 32 bytes of a block depend on just one KiB of the patch. A proof is then two chunks and their hash paths, and
+needs only the manifest to verify. A witness on a slow uplink sends a sketch and one chunk, and not the block.
+
+[A proof is one column](proofs-of-one-column.md), [Accusing with a sketch and one chunk](a-sketch-and-one-chunk.md)
+
+## 4. Expulsions spread as a signed log, and proofs are fetched on demand
+
+When every peer fetched every proof, that was 5% of all that a player received in a launch of 10,000, and expulsions were late.
+Origins now sign the culprits' ids into logs, at 32 bytes each. A player fetches a proof only if that culprit calls it. This
+replaced twelve ways of spreading an expulsion with two.
+
+[One log of culprits](one-log-of-culprits.md)
+
+## 5. Identities cost a ticket, and all other misconduct costs a temporary ban
+
+An expulsion means nothing if a new identity is free, so the studio issues one ticket to an account. Stalling, flooding and
+useless blocks leave no proof, so they lead only to a ban that ends. A peer keeps one record and one budget of bytes for each
+identity, which reconnecting does not reset.
+
+[What a free key buys](what-a-free-key-buys.md), [What thousands of tickets can do](many-tickets.md), [One table of
+conduct](one-table-of-conduct.md)
+
+## 6. Unchecked blocks wait in the output file
+
+A fast player receives hundreds of megabytes between two keys. Holding them in memory took five times the memory and saved no
+time, and a cap on that memory cut the speed to a small fraction. Each block therefore waits in the part of the file that its
+generation will occupy, and is decoded in place.
+
+[Where held blocks wait](where-held-blocks-wait.md), [Saving the output](saving-the-output.md)
+
+## 7. Uplinks go to whoever is furthest behind
+
+The aim is the slowest players' wait. Serving those who expect the longest wait took a simulated launch from about 1.40 to 1.15,
+and cost the median player a second or two. This rule, and not the coding, is where most of our lead over BitTorrent comes from.
+Coding pays when seeders are scarce.
+
+[Who is served next](who-is-served-next.md), [Equal waits, leeches and fast uplinks](equal-waits.md), [What recoding
+buys](what-coding-buys.md)
+
+## 8. Receivers keep requests queued at senders, and say what they already have
+
+We first had senders offer their free capacity, which needed an estimate of every round trip and failed on long paths. Now each
+link has a credit that grows with what it delivers. A request also describes the blocks that the receiver has, so that the sender
+never mixes a useless one.
+
+[Standing credit](standing-credit.md), [Avoiding useless blocks](useless-blocks.md)
+
+## 9. One pacer controls the whole uplink
+
+A peer sends to each of its two dozen neighbours only now and then, so a congestion controller for each connection never learns
+the uplink's speed. One pacer finds it from one-way delays, keeps the queue short, and lets keys and evidence overtake blocks on
+all links. The QUIC library's own BBR did worse when we tried it.
+
+[Congestion control](congestion-control.md), [Three controllers and one scheduler](three-controllers.md), [BBR under the
+pacer](bbr-under-the-pacer.md)
+
+## 10. The studio's own servers get players through NATs
+
+No outside service is used. Origins introduce players to each other over UDP, and permit a rationed port scan when one of the two
+is behind a symmetric NAT. Relays are a last resort, since they spend the studio's bandwidth. So is a web mirror, which serves the
+players whom the swarm cannot.
+
+[Symmetric NATs](symmetric-nats.md), [Blocked UDP, port mapping and housemates](other-home-networks.md), [When to turn to a web
+mirror](web-mirrors.md)
+
+## 11. A release is one patch, of which each player fetches a part
+
+A release holds the whole build and a delta from each older version. Making them one patch lets all their players share tickets,
+keys, expulsions and neighbours. The updater knows each piece of the game by its hash, so installing, updating, repairing and
+resuming are the same operation.
+
+[Updating an installed game](updates.md)
+
+## 12. The protocol does no I/O, and an outside checker judges every run
+
+The same state machine runs in the product and in a simulator that replays from a seed. A checker that knows the true patch judges
+the records of both against the promises. We test the tests as well, by removing rules and building subtly broken peers, which
+must then be caught.
+
+[What the random launches found](what-the-simulator-found.md), [A checker that can fail](a-checker-that-can-fail.md), [Do the
+tests guard the eleven rules?](the-eleven-rules.md), [An independent check](an-independent-check.md)
