@@ -1,92 +1,20 @@
-//! The command line. The comments on its items are the help text.
+//! The options of the commands that run a peer. The comments on these items are the help text.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use clap::{Args, Parser, Subcommand};
-use clap_complete::Shell;
+use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
     Error, Goal, Limits, Manifest, Manners, Options, Part, files, load_manifest, peer_key,
 };
 use patchswarm_trust::PeerId;
+use patchswarm_update::Release;
 
 use crate::http::HttpArgs;
 use crate::log::LogArgs;
-use crate::publish::PublishArgs;
-use crate::release::{ReleaseArgs, payloads_url};
-use crate::serve;
-use crate::statements::{AmendArgs, WithdrawArgs};
-use crate::update::{UpdateArgs, VerifyArgs};
-
-/// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
-#[derive(Debug, Parser)]
-#[command(name = "patchswarm", version)]
-pub struct Cli {
-    #[command(subcommand)]
-    pub(crate) command: Command,
-}
-
-#[derive(Debug, Subcommand)]
-pub(crate) enum Command {
-    /// Compress a game's build, make deltas from older ones, and sign it all with new keys
-    Release(ReleaseArgs),
-    /// Install, update or repair a game; exits 0 only once it is verified and synced
-    Update(UpdateArgs),
-    /// Name each file of an installed game that is wrong or missing, and change nothing
-    Verify(VerifyArgs),
-    /// Hash and sign a patch, and make the keys for its launch
-    Publish(PublishArgs),
-    /// Run one of the servers that the manifest lists
-    Origin(OriginArgs),
-    /// Serve a patch that you already have
-    Seed(SeedArgs),
-    /// Download a patch; exits 0 only once it is verified and synced
-    Get(GetArgs),
-    /// Add or move origins and mirrors during a launch
-    Amend(AmendArgs),
-    /// Stop everyone from fetching or serving a patch, for good; nothing is deleted
-    Withdraw(WithdrawArgs),
-    /// Print the peer key of a state folder, making one if need be
-    Identity {
-        /// The state folder
-        #[arg(long, value_name = "DIR")]
-        state: PathBuf,
-    },
-    /// Print a ticket that admits one peer to one patch's swarm
-    Ticket {
-        /// The patch's manifest
-        manifest: PathBuf,
-        /// What `patchswarm identity` printed on the peer
-        peer_key: PeerId,
-        /// The admission.key that `publish` wrote
-        #[arg(long, value_name = "FILE")]
-        key: PathBuf,
-        /// Vouch that the peer is a seeder, so that origins keep room for it and players seek it
-        #[arg(long)]
-        seeder: bool,
-    },
-    /// Work with the proofs on which peers are expelled
-    #[command(subcommand)]
-    Evidence(EvidenceCommand),
-    /// Print a script that completes this command in a shell
-    Completions {
-        /// The shell
-        shell: Shell,
-    },
-}
-
-#[derive(Debug, Subcommand)]
-pub(crate) enum EvidenceCommand {
-    /// Check a proof and name the culprit
-    Verify {
-        /// The patch's manifest
-        manifest: PathBuf,
-        /// A file from a peer's STATE/evidence/
-        proof: PathBuf,
-    },
-}
+use crate::payloads;
 
 #[derive(Debug, Args)]
 pub(crate) struct OriginArgs {
@@ -217,7 +145,7 @@ impl SeedArgs {
     }
 
     fn with_others(&self, mut first: Options) -> Result<Vec<Options>, Error> {
-        serve::find_payloads(&mut first);
+        payloads::find_payloads(&mut first);
         let tickets: Vec<_> = self
             .also_ticket
             .iter()
@@ -225,7 +153,7 @@ impl SeedArgs {
             .collect::<Result<_, _>>()?;
         let mut all = vec![first];
         for public in &self.also {
-            let mut other = serve::beside(&all[0], public)?;
+            let mut other = payloads::beside(&all[0], public)?;
             if !tickets.is_empty() {
                 let peer = peer_key(&other.state)?;
                 let fitting = tickets.iter().find(|it| it.verify(&other.manifest, &peer).is_ok());
@@ -260,7 +188,8 @@ impl PeerArgs {
         default_state: PathBuf,
     ) -> Result<Options, Error> {
         let is_release = manifest.index().is_some();
-        let mirror = |url: &String| if is_release { payloads_url(url) } else { url.clone() };
+        let mirror =
+            |url: &String| if is_release { Release::payloads_url(url) } else { url.clone() };
         Ok(Options {
             manifest,
             publisher: self.publisher,
@@ -314,11 +243,6 @@ pub(crate) fn parse_contact(text: &str) -> Result<Contact, &'static str> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_options_are_consistent() {
-        Cli::definition().debug_assert();
-    }
 
     #[test]
     fn rates_may_be_fractional_but_not_absurd() {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use patchswarm_runtime::Error;
+use patchswarm_runtime::{Code, Error};
 use patchswarm_trust::{ManifestError, ProofError, StatementError};
 
 #[derive(Debug, thiserror::Error)]
@@ -59,49 +59,27 @@ pub(crate) enum Failure {
 impl Failure {
     /// Launchers rely on these numbers, which docs/commands.md lists.
     pub(crate) fn exit_code(&self) -> u8 {
+        self.code() as u8
+    }
+
+    fn code(&self) -> Code {
         match self {
-            Self::Runtime(error) => exit_code(error),
-            Self::Update(error) => crate::update::exit_code(error),
-            Self::Differs { .. } => 5,
+            Self::Runtime(error) => error.code(),
+            Self::Update(error) => error.code(),
+            Self::Differs { .. } => Code::Conflict,
             Self::Publish {
                 reason: ManifestError::Read(_) | ManifestError::SizeChanged(_),
                 ..
-            } => 1,
-            Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => 2,
-            Self::NotAnIssuer(_) => 4,
-            Self::WouldOverwrite(_) => 5,
-            Self::Http { .. } => 7,
-            Self::Statement(_) | Self::NoSuchServer(_) => 2,
-            Self::OriginKeyTaken(_) => 5,
-            Self::NobodyTold(_) => 7,
-            Self::Unfinished | Self::Cancelled => 9,
-            Self::Proof { .. } => 10,
+            } => Code::System,
+            Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
+            Self::NotAnIssuer(_) => Code::Credentials,
+            Self::WouldOverwrite(_) => Code::Conflict,
+            Self::Http { .. } => Code::Network,
+            Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
+            Self::OriginKeyTaken(_) => Code::Conflict,
+            Self::NobodyTold(_) => Code::Network,
+            Self::Unfinished | Self::Cancelled => Code::Stopped,
+            Self::Proof { .. } => Code::BadProof,
         }
-    }
-}
-
-pub(crate) fn exit_code(error: &Error) -> u8 {
-    match error {
-        Error::File { .. } | Error::HeldOpen { .. } | Error::System(_) | Error::Moved(_) => 1,
-        Error::Listing { .. }
-        | Error::Unlistable(_)
-        | Error::ReservedName(_)
-        | Error::CannotShare => 2,
-        Error::Manifest { .. } | Error::WrongPublisher { .. } | Error::UnpinnedUrl(_) => 3,
-        Error::KeyOrTicketFile { .. }
-        | Error::IdentityDamaged(_)
-        | Error::NotAnOrigin(_)
-        | Error::NoTicket(_)
-        | Error::BadTicket { .. } => 4,
-        Error::WrongSize { .. }
-        | Error::Mismatch(_)
-        | Error::Unrepairable { .. }
-        | Error::OutputChanged(_)
-        | Error::OutputTaken(_) => 5,
-        Error::StateInUse(_) | Error::OutputInUse(_) => 6,
-        Error::Network(_) | Error::Fetch { .. } => 7,
-        Error::Statement { .. } | Error::NoAddress => 3,
-        Error::Withdrawn(_) => 11,
-        Error::NoSpace { .. } | Error::DiskFull { .. } => 8,
     }
 }

@@ -3,12 +3,14 @@
 //! docs/commands.md is its manual.
 
 mod args;
+mod command;
 mod environment;
 mod failure;
 mod http;
 mod log;
 mod offline;
 mod orders;
+mod payloads;
 mod publish;
 mod release;
 mod screen;
@@ -20,8 +22,10 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches};
 
-pub use args::{Cli, GetArgs};
-use args::{Command, EvidenceCommand, OriginArgs};
+pub use args::GetArgs;
+use args::OriginArgs;
+pub use command::Cli;
+use command::{Command, EvidenceCommand};
 use screen::Voice;
 
 impl Cli {

@@ -42,7 +42,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     let public = args.launch.out.join("public");
     let builds: Vec<_> = args.from.iter().chain([&args.build]).map(PathBuf::as_path).collect();
     let mut launch = Launch::prepare(&args.launch, public.join(Release::MANIFEST), &builds)?;
-    launch.terms.mirrors.iter_mut().for_each(|url| *url = payloads_url(url));
+    launch.terms.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let recipe = Recipe {
         build: args.build.clone(),
@@ -74,14 +74,6 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         }
     }
     launch.print_files()
-}
-
-/// A release's mirror may be given as the address of the public folder.
-pub(crate) fn payloads_url(mirror: &str) -> String {
-    match mirror.ends_with(Release::PAYLOADS) || mirror.contains('?') {
-        true => mirror.into(),
-        false => format!("{}/{}", mirror.trim_end_matches('/'), Release::PAYLOADS),
-    }
 }
 
 /// A progress bar or, without a terminal, a line for each tenth of a task.

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use clap::Args;
 use indicatif::HumanBytes;
-use patchswarm_runtime::{self as runtime, Manifest, Part, load_manifest};
+use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
-use patchswarm_update::{Error, Options, Phase, Problem, Release, Report, Updater, installed};
+use patchswarm_update::{Error, Options, Phase, Problem, Release, Report, Updater, load_manifest};
 use serde_json::json;
 
 use crate::args::PeerArgs;
@@ -56,7 +56,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let UpdateArgs { install, linger, allow_older, max_disk: disk_max, .. } = args;
     args.peer.log.install();
     runtime::share_one_heap();
-    let manifest = load(&args.peer.manifest, args.peer.publisher, install)?;
+    let manifest = load_manifest(&args.peer.manifest, args.peer.publisher, install)?;
     let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
     let mut peer = args.peer.options_for(manifest, part, Options::default_state(install))?;
     let monitor = args.peer.http.start(&mut peer)?;
@@ -89,7 +89,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
 }
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
-    let release = Release::new(load(&args.manifest, args.publisher, &args.install)?)?;
+    let release = Release::new(load_manifest(&args.manifest, args.publisher, &args.install)?)?;
     let faults = patchswarm_update::verify(&release, &args.install)?;
     let (install, version) = (args.install.clone(), release.index().version.clone());
     for fault in &faults {
@@ -109,17 +109,6 @@ pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
         (paths, _) => return Err(Failure::Differs { install, paths }),
     };
     answer(line)
-}
-
-/// An install that has been pinned once stays so, which also makes plain HTTP safe for it.
-fn load(location: &Path, pinned: Option<PeerId>, install: &Path) -> Result<Manifest, Error> {
-    let recorded = installed(install)?.filter(|it| it.pinned).map(|it| it.publisher);
-    load_manifest(location, pinned.or(recorded)).map_err(|error| match error {
-        runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {
-            Error::OtherPublisher { signer, pinned: recorded }
-        }
-        other => other.into(),
-    })
 }
 
 fn show(screen: &mut Screen, report: &Report, install: &Path) {
@@ -157,23 +146,4 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
     };
     screen.show_json(report);
     screen.show_line(&line);
-}
-
-/// The numbers that docs/commands.md lists, for all but the peer's own errors.
-pub(crate) fn exit_code(error: &Error) -> u8 {
-    match error {
-        Error::Runtime(error) => crate::failure::exit_code(error),
-        Error::BuildChanged(_) | Error::ReadOnly(_) => 1,
-        Error::Unreleasable { .. } | Error::TooManyDeltas | Error::Manifest(_) => 2,
-        Error::NotARelease
-        | Error::Format(_)
-        | Error::NeverMatches
-        | Error::OtherPublisher { .. }
-        | Error::OtherProduct { .. }
-        | Error::Older { .. } => 3,
-        Error::InTheWay(_) => 5,
-        Error::InstallInUse(_) | Error::FileInUse { .. } => 6,
-        Error::NoSpace { .. } => 8,
-        Error::Stopped => 9,
-    }
 }

@@ -35,6 +35,6 @@ pub use event::{Event, Events};
 pub use iroh::endpoint::Connection;
 pub use nap::runtime;
 pub use network::{BindError, Network};
-pub use panics::abort_on_fatal_panics;
+pub use panics::{abort_on_fatal_panics, is_contained_panic};
 pub use patchswarm_pacing::Lane;
 pub use probe::Found;

@@ -12,7 +12,7 @@ use std::{
 pub fn abort_on_fatal_panics() {
     let (print, contained) = (panic::take_hook(), AtomicU64::new(0));
     panic::set_hook(Box::new(move |panic| {
-        if !noq_proto::is_containing_panics() {
+        if !is_contained_panic() {
             print(panic);
             process::abort();
         }
@@ -22,4 +22,9 @@ pub fn abort_on_fatal_panics() {
             tracing::warn!(count, %panic, "dropped a link on a bug in QUIC; please report it");
         }
     }));
+}
+
+/// For a panic hook: whether the QUIC library is about to catch this panic, at the cost of one link.
+pub fn is_contained_panic() -> bool {
+    noq_proto::is_containing_panics()
 }

@@ -8,6 +8,8 @@ use patchswarm_trust::{
     ListingError, ManifestError, ParseError, PeerId, StatementError, VerifyError,
 };
 
+use crate::Code;
+
 /// A failure that ends a peer. None of them loses what has been downloaded.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
@@ -123,6 +125,39 @@ pub enum Error {
     ReservedName(PathBuf),
     #[error("the system refused a resource: {0}; check its limits on threads and open files")]
     System(io::Error),
+}
+
+impl Error {
+    /// Its kind, for a program to act on.
+    pub fn code(&self) -> Code {
+        match self {
+            Self::File { .. } | Self::HeldOpen { .. } | Self::System(_) | Self::Moved(_) => {
+                Code::System
+            }
+            Self::Listing { .. }
+            | Self::Unlistable(_)
+            | Self::ReservedName(_)
+            | Self::CannotShare => Code::Usage,
+            Self::Manifest { .. } | Self::WrongPublisher { .. } | Self::UnpinnedUrl(_) => {
+                Code::Manifest
+            }
+            Self::KeyOrTicketFile { .. }
+            | Self::IdentityDamaged(_)
+            | Self::NotAnOrigin(_)
+            | Self::NoTicket(_)
+            | Self::BadTicket { .. } => Code::Credentials,
+            Self::WrongSize { .. }
+            | Self::Mismatch(_)
+            | Self::Unrepairable { .. }
+            | Self::OutputChanged(_)
+            | Self::OutputTaken(_) => Code::Conflict,
+            Self::StateInUse(_) | Self::OutputInUse(_) => Code::InUse,
+            Self::Network(_) | Self::Fetch { .. } => Code::Network,
+            Self::Statement { .. } | Self::NoAddress => Code::Manifest,
+            Self::Withdrawn(_) => Code::Withdrawn,
+            Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
+        }
+    }
 }
 
 /// Says which file an I/O error is about.

@@ -1,14 +1,14 @@
 //! Small files: manifests, keys and tickets, and writing them so that a crash leaves no half.
 
-use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use patchswarm_trust::{Identity, Manifest, Ticket};
 
 pub use crate::error::FileContext;
+pub use crate::paths::with_suffix;
 use crate::{Error, platform};
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file
@@ -60,13 +60,6 @@ pub fn write_durably(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), 
     write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", path)?;
     patiently(|| fs::rename(&draft, path)).to("write", path)?;
     sync_folder_of(path)
-}
-
-/// `path` with `suffix` added to its name, after any extension and in place of a last `/`.
-pub fn with_suffix(path: &Path, suffix: &str) -> PathBuf {
-    let mut name = OsString::from(path.components().as_path());
-    name.push(suffix);
-    name.into()
 }
 
 /// Like [`write_durably`] as far as a kill goes, but it never waits for the disk.

@@ -41,6 +41,7 @@
 //! payloads. Whatever waits for the disk to sync runs on a thread of its own.
 
 mod clock;
+mod code;
 mod controls;
 mod courier;
 mod driver;
@@ -49,8 +50,10 @@ pub mod files;
 mod host;
 pub mod listing;
 mod location;
+mod opened;
 mod options;
 mod patch;
+mod paths;
 mod peer;
 mod platform;
 mod record;
@@ -61,6 +64,7 @@ mod state;
 mod totals;
 mod workers;
 
+pub use code::Code;
 pub use controls::Controls;
 pub use courier::{Exchange, exchange_statements};
 pub use driver::backlog::Backlog;
@@ -70,10 +74,10 @@ pub use location::{is_url, load_manifest, statement_location};
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::Selected;
 pub use patchswarm_mirror::{Goal, Reason as MirrorReason};
-pub use patchswarm_net::{abort_on_fatal_panics, raise_descriptor_limit};
+pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
-pub use peer::{Ending, Peer};
-pub use report::{Report, Status};
+pub use peer::Peer;
+pub use report::{Ending, Report, Status};
 pub use stall::Stall;
 pub use state::{amended_manifest, peer_key, proofs, share_identity};
 pub use totals::Totals;

@@ -8,9 +8,10 @@ use patchswarm_protocol::{Machine, Node, Now, Settings};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
+use crate::opened::Build;
 use crate::report::Reports;
-use crate::start::{self, Build};
-use crate::{Controls, Error, Options, Part, Report, host};
+use crate::start;
+use crate::{Controls, Ending, Error, Options, Part, Report, host};
 
 /// How long the end waits for a sync or a name lookup that cannot be interrupted. Nothing rests
 /// on their finishing, since a peer may be killed at any instant anyway.
@@ -22,15 +23,6 @@ pub struct Peer {
     controls: Controls,
     reports: mpsc::Receiver<Report>,
     thread: Option<JoinHandle<Result<Ending, Error>>>,
-}
-
-/// How a peer ended, if not with an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// A player's output is verified and synced.
-    Saved,
-    /// It was stopped, with no output.
-    Stopped,
 }
 
 impl Peer {

@@ -76,6 +76,15 @@ pub enum Report {
     TurnedAway { expelled: bool },
 }
 
+/// How a peer ended, if not with an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// A player's output is verified and synced.
+    Saved,
+    /// It was stopped, with no output.
+    Stopped,
+}
+
 /// Where a peer stands.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Status {

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use patchswarm_net::Network;
-use patchswarm_protocol::{Event, Machine, Now, Progress, Settings, Stored};
+use patchswarm_protocol::{Event, Progress, Settings, Stored};
 use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 
 use crate::clock::Clock;
 use crate::driver::{Driver, joined};
+use crate::opened::{Build, Opened};
 use crate::patch::{Attempt, Custody, Download, Found, GiveUp, Selected, Source, Verified};
 use crate::record::Record;
 use crate::report::Reports;
@@ -18,21 +18,6 @@ use crate::state::{Kept, State};
 use crate::{Controls, Ending, Error, Options, Part, Report, platform};
 
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
-
-/// Makes the state machine that the peer runs.
-pub(crate) type Build = Box<dyn FnOnce(Settings, Now, &Network) -> Box<dyn Machine> + Send>;
-
-/// All that a peer has on disk, opened and checked.
-pub(crate) struct Opened {
-    pub(crate) settings: Settings,
-    pub(crate) state: Arc<State>,
-    pub(crate) kept: Kept,
-    pub(crate) custody: Custody,
-    /// Present if the output is already saved.
-    pub(crate) verified: Option<Verified>,
-    pub(crate) clock: Clock,
-    pub(crate) record: Record,
-}
 
 pub(crate) async fn run(
     options: Options,

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use patchswarm_runtime::Code;
 use patchswarm_trust::{ManifestError, PeerId};
 
 use crate::format::{DELTAS_MAX, FormatError};
@@ -67,4 +68,25 @@ pub enum Error {
     NoSpace { install: PathBuf, needed_mib: u64, free_mib: u64 },
     #[error("stopped before the update was done; run the same command again to resume")]
     Stopped,
+}
+
+impl Error {
+    /// Its kind, for a program to act on.
+    pub fn code(&self) -> Code {
+        match self {
+            Self::Runtime(error) => error.code(),
+            Self::BuildChanged(_) | Self::ReadOnly(_) => Code::System,
+            Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
+            Self::NotARelease
+            | Self::Format(_)
+            | Self::NeverMatches
+            | Self::OtherPublisher { .. }
+            | Self::OtherProduct { .. }
+            | Self::Older { .. } => Code::Manifest,
+            Self::InTheWay(_) => Code::Conflict,
+            Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
+            Self::NoSpace { .. } => Code::NoSpace,
+            Self::Stopped => Code::Stopped,
+        }
+    }
 }

@@ -1,13 +1,13 @@
 //! Makes releases of a game, and brings an installed game to one, downloading only what changed.
 //!
 //! ```no_run
-//! use patchswarm_runtime::load_manifest;
-//! use patchswarm_update::{Options, Report, Updater};
+//! use patchswarm_update::{Options, Report, Updater, load_manifest};
 //!
 //! # const STUDIO_KEY: &str = "";
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let publisher = Some(STUDIO_KEY.parse()?);
-//! let manifest = load_manifest("https://example.com/release.manifest".as_ref(), publisher)?;
+//! let url = "https://example.com/release.manifest";
+//! let manifest = load_manifest(url.as_ref(), publisher, "game".as_ref())?;
 //! let mut options = Options::new(manifest, "game".into());
 //! options.peer.publisher = publisher;
 //!
@@ -40,6 +40,7 @@
 mod error;
 pub mod format;
 mod install;
+mod location;
 mod make;
 mod platform;
 mod release;
@@ -48,6 +49,7 @@ mod updater;
 
 pub use error::Error;
 pub use install::{Fault, Installed, Phase, Problem, Report, installed, verify};
+pub use location::load_manifest;
 pub use make::{Recipe, Watcher, name_of};
 pub use release::Release;
 pub use updater::{Options, Updater};

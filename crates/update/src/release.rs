@@ -27,6 +27,14 @@ impl Release {
         Ok(Self { manifest, index })
     }
 
+    /// The URL of the payloads on a mirror, which may be given as that of the public folder.
+    pub fn payloads_url(mirror: &str) -> String {
+        match mirror.ends_with(Self::PAYLOADS) || mirror.contains('?') {
+            true => mirror.into(),
+            false => format!("{}/{}", mirror.trim_end_matches('/'), Self::PAYLOADS),
+        }
+    }
+
     /// What the swarm knows of it.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest

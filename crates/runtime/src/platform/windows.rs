@@ -181,7 +181,7 @@ pub(crate) fn sync_file_system(_folder: &File) -> io::Result<bool> {
 /// A folder cannot be locked, and a file's lock would keep out the game and our own other handles.
 /// So a file beside the output is locked.
 pub(crate) fn lock_for(_path: &Path, output: &Path) -> io::Result<File> {
-    let path = crate::files::with_suffix(output, ".patchswarm-lock");
+    let path = crate::paths::with_suffix(output, ".patchswarm-lock");
     let mut options = File::options();
     options.write(true).create(true).truncate(false).custom_flags(FILE_FLAG_DELETE_ON_CLOSE);
     options.open(path)

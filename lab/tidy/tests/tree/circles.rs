@@ -10,11 +10,9 @@ use crate::imports::{self, Use};
 
 /// Crates that still have circles. This list may only shrink.
 const TANGLED: &[&str] = &[
-    "crates/cli",
     "crates/coding",
     "crates/net",
     "crates/protocol",
-    "crates/runtime",
     "crates/trust",
     "lab/attack",
     "lab/scenario",

@@ -1,0 +1,91 @@
+//! The commands. The comments on these items are the help text.
+
+use std::path::PathBuf;
+
+use clap::{Parser, Subcommand};
+use clap_complete::Shell;
+use patchswarm_trust::PeerId;
+
+use crate::args::{GetArgs, OriginArgs, SeedArgs};
+use crate::publish::PublishArgs;
+use crate::release::ReleaseArgs;
+use crate::statements::{AmendArgs, WithdrawArgs};
+use crate::update::{UpdateArgs, VerifyArgs};
+
+/// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
+#[derive(Debug, Parser)]
+#[command(name = "patchswarm", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub(crate) command: Command,
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Compress a game's build, make deltas from older ones, and sign it all with new keys
+    Release(ReleaseArgs),
+    /// Install, update or repair a game; exits 0 only once it is verified and synced
+    Update(UpdateArgs),
+    /// Name each file of an installed game that is wrong or missing, and change nothing
+    Verify(VerifyArgs),
+    /// Hash and sign a patch, and make the keys for its launch
+    Publish(PublishArgs),
+    /// Run one of the servers that the manifest lists
+    Origin(OriginArgs),
+    /// Serve a patch that you already have
+    Seed(SeedArgs),
+    /// Download a patch; exits 0 only once it is verified and synced
+    Get(GetArgs),
+    /// Add or move origins and mirrors during a launch
+    Amend(AmendArgs),
+    /// Stop everyone from fetching or serving a patch, for good; nothing is deleted
+    Withdraw(WithdrawArgs),
+    /// Print the peer key of a state folder, making one if need be
+    Identity {
+        /// The state folder
+        #[arg(long, value_name = "DIR")]
+        state: PathBuf,
+    },
+    /// Print a ticket that admits one peer to one patch's swarm
+    Ticket {
+        /// The patch's manifest
+        manifest: PathBuf,
+        /// What `patchswarm identity` printed on the peer
+        peer_key: PeerId,
+        /// The admission.key that `publish` wrote
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// Vouch that the peer is a seeder, so that origins keep room for it and players seek it
+        #[arg(long)]
+        seeder: bool,
+    },
+    /// Work with the proofs on which peers are expelled
+    #[command(subcommand)]
+    Evidence(EvidenceCommand),
+    /// Print a script that completes this command in a shell
+    Completions {
+        /// The shell
+        shell: Shell,
+    },
+}
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum EvidenceCommand {
+    /// Check a proof and name the culprit
+    Verify {
+        /// The patch's manifest
+        manifest: PathBuf,
+        /// A file from a peer's STATE/evidence/
+        proof: PathBuf,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_options_are_consistent() {
+        Cli::definition().debug_assert();
+    }
+}

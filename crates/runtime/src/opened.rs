@@ -1,0 +1,26 @@
+//! What a peer's loop is started with.
+
+use std::sync::Arc;
+
+use patchswarm_net::Network;
+use patchswarm_protocol::{Machine, Now, Settings};
+
+use crate::clock::Clock;
+use crate::patch::{Custody, Verified};
+use crate::record::Record;
+use crate::state::{Kept, State};
+
+/// Makes the state machine that the peer runs.
+pub(crate) type Build = Box<dyn FnOnce(Settings, Now, &Network) -> Box<dyn Machine> + Send>;
+
+/// All that a peer has on disk, opened and checked.
+pub(crate) struct Opened {
+    pub(crate) settings: Settings,
+    pub(crate) state: Arc<State>,
+    pub(crate) kept: Kept,
+    pub(crate) custody: Custody,
+    /// Present if the output is already saved.
+    pub(crate) verified: Option<Verified>,
+    pub(crate) clock: Clock,
+    pub(crate) record: Record,
+}

@@ -1,0 +1,24 @@
+//! Reading a release's manifest for an install.
+
+use std::path::Path;
+
+use patchswarm_runtime::{self as runtime, Manifest, PeerId};
+
+use crate::{Error, installed};
+
+/// Like [`runtime::load_manifest`], for the game in `install`.
+///
+/// An install that has been pinned once stays so, which also makes plain HTTP safe for it.
+pub fn load_manifest(
+    location: &Path,
+    pinned: Option<PeerId>,
+    install: &Path,
+) -> Result<Manifest, Error> {
+    let recorded = installed(install)?.filter(|it| it.pinned).map(|it| it.publisher);
+    runtime::load_manifest(location, pinned.or(recorded)).map_err(|error| match error {
+        runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {
+            Error::OtherPublisher { signer, pinned: recorded }
+        }
+        other => other.into(),
+    })
+}
