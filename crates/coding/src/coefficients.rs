@@ -5,7 +5,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::GENERATION_BLOCKS;
-use crate::kernel::Kernel;
 
 /// One weight for each block of a generation.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,21 +26,9 @@ impl Coefficients {
         random
     }
 
-    /// The inner product.
-    pub fn dot(&self, other: &Self) -> u8 {
-        Kernel::chosen().dot(&[self.0], &[other.0])
-    }
-
     /// Whether every weight is zero.
     pub fn is_zero(&self) -> bool {
         *self == Self::default()
-    }
-
-    /// The sum of `weights[j] * rows[j]` over at most 32 rows: the vector of the block that
-    /// [`recode`](crate::recode) makes with the same weights.
-    pub fn combine(weights: &Coefficients, rows: &[Coefficients]) -> Self {
-        assert!(rows.len() <= GENERATION_BLOCKS, "more rows than weights");
-        Kernel::chosen().combine(weights, rows)
     }
 }
 

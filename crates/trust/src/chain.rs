@@ -7,23 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::domain::Derive;
 use crate::ids::random_bytes;
-use crate::{MacKey, Manifest, PatchId, VerifyError};
+use crate::{ChainId, Manifest, PatchId, VerifyError};
 
 /// Bounds the hashing that a false key can cause. At 5 s a key a chain lasts over five hours,
 /// and then its origin draws another.
 pub const CHAIN_LEN_MAX: u32 = 4096;
-
-/// A chain's name, and the commitment to its keys.
-///
-/// Anyone can make up a chain and put an origin's number on it. It is that origin's only if a
-/// verified stamp or tag page names it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ChainId {
-    /// The origin's place in the manifest.
-    pub origin: u8,
-    /// The start of the hash of key 1. Only a second preimage would hurt, so 128 bits are enough.
-    pub anchor: [u8; 16],
-}
 
 /// All the keys of a chain, disclosed or not. Only its origin has this, and never stores it.
 pub struct Chain {
@@ -139,21 +127,10 @@ impl Key {
         })
     }
 
-    /// Derives the MAC's matrices and the key to the masks.
-    pub fn expand(&self, manifest: &Manifest) -> MacKey {
-        MacKey::new(manifest, &self.release())
-    }
-
     fn secret_at(&self, index: u32) -> [u8; 32] {
         (index + 1..=self.index)
             .rev()
             .fold(self.secret, |secret, at| step(self.patch, self.chain.origin, at, &secret))
-    }
-}
-
-impl fmt::Display for ChainId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}:{}", self.origin, hex::encode(self.anchor))
     }
 }
 

@@ -15,6 +15,7 @@
 
 mod block;
 mod chain;
+mod chain_id;
 mod domain;
 mod error;
 mod excerpt;
@@ -43,7 +44,8 @@ mod time;
 mod tree;
 
 pub use block::{Block, SignedHeader};
-pub use chain::{CHAIN_LEN_MAX, Chain, ChainId, Key, KeyRelease};
+pub use chain::{CHAIN_LEN_MAX, Chain, Key, KeyRelease};
+pub use chain_id::ChainId;
 pub use error::{ParseError, VerifyError};
 pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};
 pub use generation::Generation;

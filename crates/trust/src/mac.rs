@@ -7,7 +7,7 @@ use rand::CryptoRng;
 
 use crate::domain::Derive;
 use crate::ids::random_bytes;
-use crate::{ChainId, KeyRelease, Layout, Manifest, Page};
+use crate::{ChainId, Key, KeyRelease, Layout, Manifest};
 
 /// A chain's key, expanded so that it can tag blocks and unmask pages.
 pub struct MacKey {
@@ -23,8 +23,15 @@ pub struct MacKey {
 /// tag of a mix is the same mix of the tags. A change to either, or to the generation, shows.
 pub struct PrivateMac(Secrets);
 
+impl Key {
+    /// Derives the MAC's matrices and the key to the masks.
+    pub fn expand(&self, manifest: &Manifest) -> MacKey {
+        MacKey::new(manifest, &self.release())
+    }
+}
+
 impl MacKey {
-    pub(crate) fn new(manifest: &Manifest, key: &KeyRelease) -> Self {
+    fn new(manifest: &Manifest, key: &KeyRelease) -> Self {
         let KeyRelease { chain, index, secret } = key;
         let material: [&[u8]; _] =
             [&manifest.id().0, &[chain.origin], &chain.anchor, &index.to_le_bytes(), secret];
@@ -53,11 +60,12 @@ impl MacKey {
         self.secrets.mac.tag(block)
     }
 
-    /// The tags of the source blocks of the page's generation, if the page is for this key.
-    pub fn unmask(&self, page: &Page) -> Option<[Tag; GENERATION_BLOCKS]> {
-        let id = page.id();
-        ((id.chain, id.index) == (self.chain, self.index))
-            .then(|| self.secrets.toggle_masks(id.generation, page.signed().masked))
+    pub(crate) fn unmasked(
+        &self,
+        generation: u32,
+        tags: [Tag; GENERATION_BLOCKS],
+    ) -> [Tag; GENERATION_BLOCKS] {
+        self.secrets.toggle_masks(generation, tags)
     }
 
     pub(crate) fn masked_tags(&self, generation: u32, bytes: &[u8]) -> [Tag; GENERATION_BLOCKS] {

@@ -79,6 +79,15 @@ fn message(manifest: &Manifest, id: PageId, masked: &[Tag; GENERATION_BLOCKS]) -
         .field(masked.map(|tag| tag.0).as_flattened())
 }
 
+impl MacKey {
+    /// The tags of the source blocks of the page's generation, if the page is for this key.
+    pub fn unmask(&self, page: &Page) -> Option<[Tag; GENERATION_BLOCKS]> {
+        let id = page.id();
+        ((id.chain, id.index) == (self.chain(), self.index()))
+            .then(|| self.unmasked(id.generation, page.signed().masked))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

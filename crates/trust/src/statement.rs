@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::domain::{Kind, Message};
-use crate::{Identity, Manifest, Signature, TermsError};
+use crate::{PatchId, PeerId, Signature, TermsError};
 
 /// The first bytes of a statement's file.
 const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
@@ -11,7 +11,7 @@ const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
 /// Room for a sentence or two.
 const REASON_LEN_MAX: usize = 500;
 
-/// The publisher's signed word, as it travels. [`Manifest::amended`] checks it.
+/// The publisher's signed word, as it travels. [`Manifest::amended`](crate::Manifest::amended) checks it.
 ///
 /// A peer keeps only the one statement that [outranks](Self::outranks) all it has seen, so the
 /// order in which they arrive, and any replay, make no difference.
@@ -63,11 +63,6 @@ impl Statement {
     /// The most bytes that a valid statement's file can have.
     pub const LEN_MAX: usize = 32 << 10;
 
-    /// Signs a change.
-    pub fn issue(manifest: &Manifest, publisher: &Identity, change: Change) -> Self {
-        Self { signature: publisher.sign(&change.message(manifest)), change }
-    }
-
     /// Whether this would take the place of the statement that a peer `holds`. It costs little, so
     /// a replay never gets as far as its signature.
     pub fn outranks(&self, holds: Option<&Self>) -> bool {
@@ -94,8 +89,8 @@ impl Statement {
         }
     }
 
-    pub(crate) fn verify(&self, manifest: &Manifest) -> Result<(), StatementError> {
-        let signed = manifest.publisher().verify(&self.change.message(manifest), &self.signature);
+    pub(crate) fn verify(&self, patch: PatchId, publisher: PeerId) -> Result<(), StatementError> {
+        let signed = publisher.verify(&self.change.message(patch), &self.signature);
         signed.map_err(|_| StatementError::Signature)?;
         match &self.change {
             // It is printed on players' terminals.
@@ -110,9 +105,9 @@ impl Statement {
 }
 
 impl Change {
-    fn message(&self, manifest: &Manifest) -> Message {
+    pub(crate) fn message(&self, patch: PatchId) -> Message {
         let change = postcard::to_stdvec(self).expect("a statement is plain data");
-        Message::new(Kind::Statement, manifest.id()).field(change)
+        Message::new(Kind::Statement, patch).field(change)
     }
 }
 

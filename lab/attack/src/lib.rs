@@ -14,12 +14,14 @@ mod loyalty;
 mod null_space;
 mod pace;
 mod patch;
+mod plot;
 mod server;
 mod stage;
 mod sybil;
 mod tactics;
 
 pub use abuse::Abuse;
-pub use attacker::{Attacker, Plot};
+pub use attacker::Attacker;
 pub use coven::{Coven, FolderCoven, Lore, MemoryCoven, Note};
+pub use plot::Plot;
 pub use sybil::{Sybil, SybilPlot};

@@ -7,6 +7,8 @@
 
 mod audit;
 mod bound;
+mod cut;
+mod draw;
 mod file;
 mod fleet;
 mod folder;
@@ -15,11 +17,13 @@ mod patch;
 mod plan;
 mod reach;
 mod schedule;
+mod step;
 pub mod timeline;
 mod validate;
 
 pub use audit::{Audit, Challenge, ORPHAN_INTERVALS};
 pub use bound::{Bound, Jump};
+pub use cut::Cut;
 pub use file::{
     ArriveShape, AttackKind, Fault, FaultKind, Group, Link, Nat, PortMapping, Role, Scenario,
 };
@@ -27,8 +31,8 @@ pub use fleet::{Fleet, Partition};
 pub use folder::RunFolder;
 pub use patch::Patch;
 pub use plan::{Attack, Peer, Plan, Starvation};
-pub use reach::{Crossing, Cut};
-pub use schedule::{Action, Step, Stop};
+pub use reach::Crossing;
+pub use step::{Action, Step, Stop};
 pub use timeline::Timeline;
 pub use validate::ScenarioError;
 

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::host::File;
+use crate::file::File;
 use crate::net::Map;
 use crate::scale::Scale;
 use crate::{Options, keys};
@@ -64,7 +64,7 @@ impl Launch {
         };
         let terms = Terms {
             origins: plan.origins().map(origin).collect(),
-            mirrors: crate::host::mirrors::urls(&plan),
+            mirrors: plan.mirrors.iter().map(|mirror| format!("http://{}/", mirror.name)).collect(),
             admission: admission.id(),
             open: options.open,
             key_interval: Duration::from_micros(plan.key_interval_us),

@@ -2,6 +2,7 @@
 //! network. The same seed gives the same run. docs/simulator.md says what is modelled.
 
 mod command;
+mod file;
 mod host;
 mod keep;
 mod keys;

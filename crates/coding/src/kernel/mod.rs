@@ -27,6 +27,7 @@ mod weights;
 
 use std::sync::LazyLock;
 
+use crate::{Coefficients, GENERATION_BLOCKS};
 use lanes::Task;
 
 /// Names a slower kernel to use, to measure how an older processor would fare.
@@ -106,5 +107,19 @@ impl Kernel {
             InstructionSet::Neon => unsafe { neon::run(task) },
             InstructionSet::Portable => portable::run(task),
         }
+    }
+}
+
+impl Coefficients {
+    /// The inner product.
+    pub fn dot(&self, other: &Self) -> u8 {
+        Kernel::chosen().dot(&[self.0], &[other.0])
+    }
+
+    /// The sum of `weights[j] * rows[j]` over at most 32 rows: the vector of the block that
+    /// [`recode`](crate::recode) makes with the same weights.
+    pub fn combine(weights: &Coefficients, rows: &[Coefficients]) -> Self {
+        assert!(rows.len() <= GENERATION_BLOCKS, "more rows than weights");
+        Kernel::chosen().combine(weights, rows)
     }
 }

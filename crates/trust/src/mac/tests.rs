@@ -1,6 +1,7 @@
 use patchswarm_coding::{Span, recode};
 
 use super::*;
+use crate::Page;
 use crate::TagPage;
 use crate::fixture::{ORIGINS, Patch, SHAPES, flipped, identity, rng};
 

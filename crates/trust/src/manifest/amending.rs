@@ -16,7 +16,7 @@ impl Manifest {
         if !statement.outranks(self.statement()) {
             return Ok(self.clone());
         }
-        statement.verify(self)?;
+        statement.verify(self.id(), self.publisher())?;
         let mut terms = self.terms().clone();
         if let Change::Servers { origins, mirrors, .. } = &statement.change {
             let known = self.0.body.terms.origins.len()..=self.origin_keys().count();
@@ -67,4 +67,11 @@ pub(super) fn spare_key(
 ) -> Identity {
     let fields = [&publisher.to_bytes()[..], &admission.0, &file.0, &[index]];
     Identity::from_bytes(&Derive::SpareOrigin.hash(&fields))
+}
+
+impl Statement {
+    /// Signs a change.
+    pub fn issue(manifest: &Manifest, publisher: &Identity, change: Change) -> Self {
+        Self { signature: publisher.sign(&change.message(manifest.id())), change }
+    }
 }

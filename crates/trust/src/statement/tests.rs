@@ -1,4 +1,5 @@
 use super::*;
+use crate::Manifest;
 use crate::fixture::{ADMISSION, ORIGINS, PUBLISHER, Patch, STRANGER, alterations, identity};
 use crate::{Chain, Digest, NoncePath, ORIGINS_MAX, Stamp};
 

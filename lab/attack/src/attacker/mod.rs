@@ -5,9 +5,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 
-use patchswarm_protocol::store::Disk;
 use patchswarm_protocol::wire::{Address, Contact, Hello, Message, Status, Tally};
 use patchswarm_protocol::{Input, LinkId, Machine, Node, Now, Output, Settings, Time};
 use patchswarm_scenario::AttackKind;
@@ -18,27 +16,10 @@ use crate::dialler::Dialler;
 use crate::link::{Link, Maker, Side};
 use crate::stage::Stage;
 use crate::tactics::Tactics;
-use crate::{Abuse, Coven, Note, loyalty, server};
+use crate::{Abuse, Note, Plot, loyalty, server};
 
 /// Fine enough to hit the edge of a key interval.
 const TICKS_PER_INTERVAL: u32 = 25;
-
-/// What an attacker is to do, and what it knows.
-#[derive(Clone)]
-pub struct Plot {
-    /// The attack.
-    pub kind: AttackKind,
-    /// It behaves honestly until then.
-    pub from: Time,
-    /// Bad blocks or messages a second; `None` is as many as it can.
-    pub per_s: Option<f64>,
-    /// Decides its choices, together with its key.
-    pub seed: u64,
-    /// The true patch. Only ever read.
-    pub patch: Arc<dyn Disk>,
-    /// Its colluders.
-    pub coven: Arc<dyn Coven>,
-}
 
 /// A hostile peer.
 pub struct Attacker {

@@ -1,5 +1,7 @@
 //! An attacker against one scripted victim, which takes every offer and never objects.
 
+use std::sync::Arc;
+
 use std::time::Duration;
 
 use patchswarm_protocol::wire::{CloseReason, Request};

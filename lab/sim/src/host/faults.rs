@@ -6,8 +6,9 @@ use patchswarm_scenario::timeline::{Ending, Event, Moment};
 use patchswarm_scenario::{Action, Role, Stop};
 
 use super::Host;
-use super::disk::{File, State};
+use super::disk::State;
 use super::process::Halt;
+use crate::file::File;
 use crate::time::MICROSECOND;
 
 impl Host {

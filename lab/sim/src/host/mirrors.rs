@@ -37,11 +37,6 @@ struct Flow {
     moved_at: Nanos,
 }
 
-/// The manifest's list.
-pub(crate) fn urls(plan: &Plan) -> Vec<String> {
-    plan.mirrors.iter().map(|mirror| format!("http://{}/", mirror.name)).collect()
-}
-
 impl Mirrors {
     /// `None` if the launch has no mirror. `now` is the true time and the peer's.
     pub(super) fn new(launch: &Launch, host: PeerIndex, now: (Nanos, Time)) -> Option<Self> {

@@ -7,8 +7,8 @@ use patchswarm_protocol::store::{Job, Outcome, Scratch, Store};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::disk::File;
 use super::processor::{Processor, cost, with_signatures};
+use crate::file::File;
 use crate::launch::Launch;
 use crate::time::{Agenda, MICROSECOND, MILLISECOND, Nanos};
 

@@ -13,6 +13,7 @@ use patchswarm_trust::PeerId;
 use rand::RngExt;
 
 use super::connect::Route;
+use super::introduction::{Signal, Way};
 use super::link::State;
 use super::packet::Body;
 use super::{Due, Net};
@@ -61,21 +62,6 @@ struct Meeting {
     own: Option<PeerId>,
     peer: PeerId,
     is_answered: bool,
-}
-
-pub(super) enum Signal {
-    Offer { number: LinkId, callee: PeerId, home: u8, may_scan: bool },
-    Permit { number: LinkId, home: u8, way: Way },
-}
-
-#[derive(Clone, Copy)]
-pub(super) enum Way {
-    Punch,
-    /// The probe that hits, if any does.
-    Scan(Option<usize>),
-    /// It would take a scan, and one end has no room for that now.
-    Busy,
-    Relay,
 }
 
 impl Net {

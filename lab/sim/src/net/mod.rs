@@ -4,6 +4,7 @@
 
 mod connect;
 mod downlink;
+mod introduction;
 mod lane;
 mod line;
 mod link;

@@ -34,7 +34,7 @@ pub(crate) struct Packet {
 
 pub(super) enum Body {
     Call(Box<Call>),
-    Meeting(Box<super::meeting::Signal>),
+    Meeting(Box<super::introduction::Signal>),
     /// For an origin to pass on.
     Relayed(Box<Packet>),
     /// For the link that the receiver knows by this number.

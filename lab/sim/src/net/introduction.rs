@@ -1,0 +1,19 @@
+//! What introducers and peers send each other to arrange a meeting.
+
+use patchswarm_protocol::LinkId;
+use patchswarm_trust::PeerId;
+
+pub(super) enum Signal {
+    Offer { number: LinkId, callee: PeerId, home: u8, may_scan: bool },
+    Permit { number: LinkId, home: u8, way: Way },
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Way {
+    Punch,
+    /// The probe that hits, if any does.
+    Scan(Option<usize>),
+    /// It would take a scan, and one end has no room for that now.
+    Busy,
+    Relay,
+}
