@@ -1,4 +1,4 @@
-//! The tree along which seals go up, and keys, pages and notices come down.
+//! The tree along which seals go up, and keys, pages and logs come down.
 
 use patchswarm_scenario::Role;
 use rayon::prelude::*;
