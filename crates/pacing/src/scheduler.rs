@@ -5,7 +5,7 @@ mod fair;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use self::fair::FairQueue;
 use crate::{Cap, PACKET};
@@ -49,6 +49,8 @@ pub struct Sent {
 pub struct Scheduler {
     /// For Control and Evidence, the links with something to send, in the order of their turns.
     turns: [VecDeque<u64>; 2],
+    /// The links and lanes that are in `turns`.
+    queued: BTreeSet<(u64, Lane)>,
     bulk: FairQueue,
     /// Bytes that Evidence and Bulk may send on the terms of the lane above.
     owed: [f64; 2],
@@ -58,8 +60,7 @@ impl Scheduler {
     /// The link has something to send in this lane.
     pub fn wake(&mut self, link: u64, lane: Lane) {
         match self.turns.get_mut(lane as usize) {
-            Some(turns) if turns.contains(&link) => {}
-            Some(turns) => turns.push_back(link),
+            Some(turns) => turns.extend(self.queued.insert((link, lane)).then_some(link)),
             None => self.bulk.wake(link),
         }
     }
@@ -67,7 +68,11 @@ impl Scheduler {
     /// The link has nothing to send in this lane after all.
     pub fn sleep(&mut self, link: u64, lane: Lane) {
         match self.turns.get_mut(lane as usize) {
-            Some(turns) => turns.retain(|&other| other != link),
+            Some(turns) if self.queued.remove(&(link, lane)) => {
+                // It is nearly always the one whose turn it was.
+                turns.iter().position(|&other| other == link).map(|at| turns.remove(at));
+            }
+            Some(_) => {}
             None => self.bulk.sleep(link),
         }
     }
@@ -111,14 +116,15 @@ impl Scheduler {
         lowest: Lane,
         mut ready: impl FnMut(u64, Lane) -> bool,
     ) -> Option<(u64, Lane)> {
+        self.bulk.release(now);
         for &lane in &Lane::ALL[..=lowest as usize] {
             if self.owed.get(lane as usize).is_some_and(|&owed| owed >= PACKET) {
-                match self.first(now, Lane::ALL[lane as usize + 1], &mut ready) {
+                match self.first(Lane::ALL[lane as usize + 1], &mut ready) {
                     Some(turn) => return Some(turn),
                     None => self.owed[lane as usize] = 0.0,
                 }
             }
-            if let Some(turn) = self.first(now, lane, &mut ready) {
+            if let Some(turn) = self.first(lane, &mut ready) {
                 return Some(turn);
             }
         }
@@ -133,25 +139,22 @@ impl Scheduler {
             let was_owed = self.owed[above] >= PACKET;
             self.owed[above] = if was_owed { self.owed[above] - bytes } else { 0.0 };
         }
-        let Some(turns) = self.turns.get_mut(index) else { return self.bulk.sent(now, link, sent) };
-        if let Some(at) = turns.iter().position(|&other| other == link) {
-            turns.remove(at);
+        if lane == Lane::Bulk {
+            return self.bulk.sent(now, link, sent);
         }
-        turns.extend(sent.has_more.then_some(link));
+        self.sleep(link, lane);
+        if sent.has_more {
+            self.wake(link, lane);
+        }
         if self.is_waiting(Lane::ALL[index + 1]) {
             self.owed[index] += bytes * OWED_PER_BYTE[index];
         }
     }
 
-    fn first(
-        &self,
-        now: f64,
-        lane: Lane,
-        ready: &mut impl FnMut(u64, Lane) -> bool,
-    ) -> Option<(u64, Lane)> {
+    fn first(&self, lane: Lane, ready: &mut impl FnMut(u64, Lane) -> bool) -> Option<(u64, Lane)> {
         let link = match self.turns.get(lane as usize) {
             Some(turns) => turns.iter().copied().find(|&link| ready(link, lane)),
-            None => self.bulk.in_order(now).find(|&link| ready(link, lane)),
+            None => self.bulk.in_order().find(|&link| ready(link, lane)),
         };
         Some((link?, lane))
     }

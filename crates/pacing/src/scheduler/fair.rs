@@ -22,6 +22,9 @@ pub(super) struct FairQueue {
     links: BTreeMap<u64, Link>,
     /// Those with something to send, by the virtual time at which their frames end.
     waiting: BTreeSet<(u64, u64)>,
+    /// Those that their caps hold back meanwhile, by [`Link::rests_until`]. A seeder may have
+    /// thousands, so they stay out of the search for the next turn.
+    resting: BTreeSet<(u64, u64)>,
     virtual_now: u64,
 }
 
@@ -35,8 +38,8 @@ struct Link {
     cap: Option<Cap>,
     /// When what it has sent would have left, at its cap.
     paid_until: f64,
-    /// It has used up a burst, and waits until it has earned the next.
-    rests_until: f64,
+    /// It has used up a burst, and waits until it has earned the next. See [`sortable`].
+    rests_until: Option<u64>,
 }
 
 impl Link {
@@ -51,8 +54,10 @@ impl FairQueue {
         let now = self.virtual_now;
         let (link, _) = self.take(id);
         link.start = link.start.max(now.saturating_sub(CATCH_UP.max(link.cost)));
-        let end = link.end();
-        self.waiting.insert((end, id));
+        match (link.rests_until, link.end()) {
+            (Some(until), _) => self.resting.insert((until, id)),
+            (None, end) => self.waiting.insert((end, id)),
+        };
     }
 
     pub(super) fn sleep(&mut self, id: u64) {
@@ -82,17 +87,26 @@ impl FairQueue {
     }
 
     pub(super) fn is_waiting(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.waiting.is_empty() || !self.resting.is_empty()
+    }
+
+    /// Ends the rests that are over.
+    pub(super) fn release(&mut self, now: f64) {
+        while let Some(&(_, id)) = self.resting.first().filter(|it| it.0 <= sortable(now)) {
+            let (link, _) = self.take(id);
+            link.rests_until = None;
+            let end = link.end();
+            self.waiting.insert((end, id));
+        }
     }
 
     /// The links that have something to send and may, the most deserving first.
-    pub(super) fn in_order(&self, now: f64) -> impl Iterator<Item = u64> {
-        self.waiting.iter().map(|&(_, id)| id).filter(move |id| self.links[id].rests_until <= now)
+    pub(super) fn in_order(&self) -> impl Iterator<Item = u64> {
+        self.waiting.iter().map(|&(_, id)| id)
     }
 
     pub(super) fn next_release(&self, now: f64) -> Option<f64> {
-        let times = self.waiting.iter().map(|(_, id)| self.links[id].rests_until);
-        times.filter(|&time| time > now).min_by(f64::total_cmp)
+        self.resting.range((sortable(now) + 1, 0)..).next().map(|it| f64::from_bits(it.0))
     }
 
     pub(super) fn sent(&mut self, now: f64, id: u64, sent: Sent) {
@@ -102,7 +116,7 @@ impl FairQueue {
             let earliest = now - burst_time - LATENESS;
             link.paid_until = link.paid_until.max(earliest) + sent.bytes as f64 / cap.rate;
             if link.paid_until >= now - LATENESS.min(burst_time / 2.0) {
-                link.rests_until = link.paid_until + burst_time;
+                link.rests_until = Some(sortable(link.paid_until + burst_time));
             }
         }
         link.has_begun = !sent.ends_frame;
@@ -124,14 +138,22 @@ impl FairQueue {
             has_begun: false,
             cap: None,
             paid_until: f64::MIN,
-            rests_until: f64::MIN,
+            rests_until: None,
         })
     }
 
     /// Takes a link out of the order, and says whether it was there.
     fn take(&mut self, id: u64) -> (&mut Link, bool) {
-        let end = self.link(id).end();
-        let was_waiting = self.waiting.remove(&(end, id));
+        let link = self.link(id);
+        let was_waiting = match (link.rests_until, link.end()) {
+            (Some(until), _) => self.resting.remove(&(until, id)),
+            (None, end) => self.waiting.remove(&(end, id)),
+        };
         (self.link(id), was_waiting)
     }
+}
+
+/// A time as a key. The bits of a float that is not negative sort as the float does.
+fn sortable(seconds: f64) -> u64 {
+    seconds.max(0.0).to_bits()
 }
