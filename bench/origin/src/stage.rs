@@ -1,7 +1,7 @@
 //! The patch and its keys.
 
 use std::fs::{self, File};
-use std::io::{BufReader, Write};
+use std::io::{BufReader, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
@@ -30,6 +30,7 @@ pub(crate) struct Stage {
     pub(crate) manifest: Manifest,
     pub(crate) address: SocketAddr,
     admission: Identity,
+    first_generation: Vec<u8>,
 }
 
 impl Stage {
@@ -59,7 +60,9 @@ impl Stage {
         let manifest = Manifest::publish(patch, layout, terms, &publisher)?;
         fs::write(folder.join("patch.manifest"), manifest.to_bytes())?;
         fs::write(folder.join("origin.key"), origin.to_text())?;
-        Ok(Self { manifest, address, admission })
+        let mut first_generation = vec![0; manifest.layout().padded_len(0)];
+        File::open(folder.join("patch.bin"))?.read_exact(&mut first_generation)?;
+        Ok(Self { manifest, address, admission, first_generation })
     }
 
     pub(crate) fn account(&self, seeder: bool) -> (Identity, Ticket) {
@@ -79,7 +82,7 @@ impl Stage {
         };
         let (header, ticket) = sign();
         let header = header.with_ticket(Arc::new(ticket));
-        let first = Proof::build(&self.manifest, &header, &payload, &vec![0; layout.padded_len(0)]);
+        let first = Proof::build(&self.manifest, &header, &payload, &self.first_generation);
         let first = first.context("a wrong block gave no proof")?.proof().clone();
         let another = |_| {
             let (header, ticket) = sign();
