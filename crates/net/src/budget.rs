@@ -61,6 +61,11 @@ impl Budget {
         self.bucket.set_rate(self.estimator.rate());
     }
 
+    /// In bits a second.
+    pub(crate) fn speed(&self) -> u64 {
+        (self.bucket.rate() * 8.0) as u64
+    }
+
     /// Whether the configured limit sets the rate, and not a guess.
     pub(crate) fn is_at_limit(&self) -> bool {
         self.estimator.is_at_limit()

@@ -179,6 +179,11 @@ impl Network {
         self.0.host.pacer().assume_uplink(speed);
     }
 
+    /// The present estimate of the uplink, or its limit. In bits a second.
+    pub fn uplink_speed(&self) -> u64 {
+        self.0.host.pacer().uplink_speed()
+    }
+
     /// Starts a dial, which ends in one `Linked`, or in one `DialFailed` after 3 s at most. Among
     /// many dials at once, it may first wait up to a second for its turn, and as long again for
     /// room on the uplink, without which it fails. Finding a path to a peer behind NAT comes before

@@ -72,6 +72,10 @@ impl Pacer {
         self.budget.assume(speed);
     }
 
+    pub(crate) fn uplink_speed(&self) -> u64 {
+        self.budget.speed()
+    }
+
     /// Starts serving a link. Its outbox comes back when the link should be closed. Its Bulk frames
     /// may be as long as `frame_len`.
     pub(crate) fn add(

@@ -62,6 +62,9 @@ pub enum Input {
     Recalled(LinkId, usize),
     /// A link's round trip has been measured, or has changed by a quarter.
     RoundTrip(LinkId, Duration),
+    /// How many neighbours our machine and uplink can serve, if not [`crate::Role::links_max`]. If it
+    /// falls, those that we have may stay.
+    Places(usize),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.

@@ -55,6 +55,7 @@ mod options;
 mod patch;
 mod paths;
 mod peer;
+pub mod places;
 mod platform;
 mod record;
 mod report;

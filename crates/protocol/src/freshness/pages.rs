@@ -3,7 +3,7 @@
 mod cache;
 mod sent;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use patchswarm_trust::{ChainId, Page, PageId, TagPage};
@@ -53,7 +53,7 @@ struct Asked {
     /// Nobody, if we are making the page ourselves.
     of: Vec<LinkId>,
     tries: usize,
-    waiters: Vec<LinkId>,
+    waiters: BTreeSet<LinkId>,
 }
 
 /// Where a missing page can come from.
@@ -203,10 +203,7 @@ impl Pages {
         if (ours || near) && self.asked.len() < self.capacity {
             self.fetch(cx, id, upstream);
         }
-        if let Some(asked) = self.asked.get_mut(&id).filter(|asked| !asked.waiters.contains(&link))
-        {
-            asked.waiters.push(link);
-        }
+        self.asked.entry(id).and_modify(|asked| _ = asked.waiters.insert(link));
     }
 
     /// Says whether any page was new.

@@ -1,6 +1,6 @@
 //! Which neighbours lead to an origin. A neighbour's claim gets it a try; only stamps keep it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_trust::ChainId;
 
@@ -17,8 +17,16 @@ const PLAYER_HOP: u8 = 3;
 /// Longer routes are loops counting upwards.
 const DISTANCE_MAX: u8 = 64;
 
+/// Untried routes that are ranked: all of a player's, and the nearest of a seeder's thousands.
+const RANKED_MAX: usize = 64;
+
 #[derive(Default)]
-pub(crate) struct Routes(BTreeMap<LinkId, Route>);
+pub(crate) struct Routes {
+    links: BTreeMap<LinkId, Route>,
+    /// Those that claim a route, nearest first, and those that have ever brought us a stamp.
+    by_distance: BTreeSet<(u8, LinkId)>,
+    stampers: BTreeSet<LinkId>,
+}
 
 struct Route {
     role: Role,
@@ -73,24 +81,29 @@ impl Routes {
             missed_stamp: None,
             missed_pages: None,
         };
-        self.0.insert(link, route);
+        self.by_distance.extend(route.distance.map(|distance| (distance, link)));
+        self.links.insert(link, route);
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
-        self.0.remove(&link);
+        let distance = self.links.remove(&link).and_then(|route| route.distance);
+        distance.map(|distance| self.by_distance.remove(&(distance, link)));
+        self.stampers.remove(&link);
     }
 
     pub(crate) fn advertised(&mut self, link: LinkId, distance: Option<u8>) {
-        let Some(route) = self.0.get_mut(&link) else { return };
+        let Some(route) = self.links.get_mut(&link) else { return };
         match route.role {
             // An origin that speaks again is back, and no forwarder's claim should outrank it.
             Role::Origin => route.missed_stamp = None,
             role => {
                 // A player that says it is as near as a seeder could be only wants our seals.
                 let least = hop(role);
+                route.distance.map(|old| self.by_distance.remove(&(old, link)));
                 route.distance = distance
                     .filter(|&distance| distance < DISTANCE_MAX)
                     .map(|distance| distance.max(least));
+                self.by_distance.extend(route.distance.map(|new| (new, link)));
             }
         }
     }
@@ -100,26 +113,34 @@ impl Routes {
         if cx.role == Role::Origin {
             return Some(0);
         }
-        let proven = self.0.values().filter(|route| route.is_proven(cx));
+        let proven =
+            self.stampers.iter().map(|link| &self.links[link]).filter(|it| it.is_proven(cx));
         Some(proven.filter_map(|route| route.distance).min()? + hop(cx.role))
     }
 
     /// Neighbours that claim a route, best first.
     pub(crate) fn ranked(&self, cx: &Context) -> Vec<LinkId> {
-        let mut ranked: Vec<_> =
-            self.0.iter().filter(|(_, route)| route.distance.is_some()).collect();
-        ranked.sort_by_cached_key(|(_, route)| {
-            (route.failed_at(cx), route.distance, !route.is_proven(cx))
+        let mut untried = 0;
+        let nearest = self.by_distance.iter().map(|(_, link)| link).take_while(|link| {
+            untried += usize::from(self.links[link].failed_at(cx).is_none());
+            untried <= RANKED_MAX
         });
-        ranked.into_iter().map(|(&link, _)| link).collect()
+        let stampers = self.stampers.iter().filter(|link| self.links[link].distance.is_some());
+        let mut ranked: Vec<_> = nearest.chain(stampers).copied().collect();
+        ranked.sort_by_cached_key(|link| {
+            let route = &self.links[link];
+            (route.failed_at(cx), route.distance, !route.is_proven(cx), *link)
+        });
+        ranked.dedup();
+        ranked
     }
 
     pub(crate) fn origins(&self) -> Vec<LinkId> {
-        self.0.keys().copied().filter(|&link| self.is_origin(link)).collect()
+        self.by_distance.range(..(1, LinkId(0))).map(|&(_, link)| link).collect()
     }
 
     pub(crate) fn is_origin(&self, link: LinkId) -> bool {
-        self.0.get(&link).is_some_and(|route| route.role == Role::Origin)
+        self.links.get(&link).is_some_and(|route| route.role == Role::Origin)
     }
 
     /// Where the next seal goes: to origins, or to neighbours that are `nearer_than` this.
@@ -131,84 +152,86 @@ impl Routes {
         third_opinion: bool,
     ) -> Vec<LinkId> {
         let mut ranked = self.ranked(cx);
-        ranked.retain(|link| self.0[link].distance < Some(nearer_than.max(1)));
-        let Some(best) = ranked.first().map(|link| &self.0[link]) else { return Vec::new() };
+        ranked.retain(|link| self.links[link].distance < Some(nearer_than.max(1)));
+        let Some(best) = ranked.first().map(|link| &self.links[link]) else { return Vec::new() };
         // A second parent that is no nearer than we are might be sealing through us.
         let ours = best.distance.map(|distance| distance + hop(cx.role));
-        let nearer = ranked.iter().filter(|link| self.0[link].distance < ours);
+        let nearer = ranked.iter().filter(|link| self.links[link].distance < ours);
         let lone_origin = best.role == Role::Origin && cx.manifest.terms().origins.len() == 1;
         let count = if lone_origin { 1 } else { PARENTS + usize::from(third_opinion) };
         let mut parents: Vec<LinkId> = nearer.take(count).copied().collect();
         // Trying out a better claim must not cost us the route that works.
-        if !parents.iter().any(|link| self.0[link].is_proven(cx)) {
-            parents.extend(ranked.iter().find(|link| self.0[link].is_proven(cx)));
+        if !parents.iter().any(|link| self.links[link].is_proven(cx)) {
+            parents.extend(ranked.iter().find(|link| self.links[link].is_proven(cx)));
         }
         parents
     }
 
     /// Neighbours that have lately brought us stamps, of this chain or of any, best first.
     pub(crate) fn suppliers(&self, cx: &Context, chain: Option<ChainId>) -> Vec<LinkId> {
-        let mut suppliers = self.having(cx, chain, |route| &route.supplies);
+        let mut suppliers = self.having(cx, self.stampers.iter(), chain, |route| &route.supplies);
         suppliers.sort_by_key(|link| {
-            (self.0[link].failed_at(cx), self.0[link].distance.unwrap_or(u8::MAX))
+            (self.links[link].failed_at(cx), self.links[link].distance.unwrap_or(u8::MAX))
         });
         suppliers
     }
 
     /// Neighbours that have lately had stamps through us, of this chain or of any.
     pub(crate) fn children(&self, cx: &Context, chain: Option<ChainId>) -> Vec<LinkId> {
-        self.having(cx, chain, |route| &route.follows)
+        self.having(cx, self.links.keys(), chain, |route| &route.follows)
     }
 
     pub(crate) fn is_child(&self, cx: &Context, link: LinkId) -> bool {
-        self.0.get(&link).is_some_and(|route| route.follows.live(cx).next().is_some())
+        self.links.get(&link).is_some_and(|route| route.follows.live(cx).next().is_some())
     }
 
     /// Whether this neighbour claims a shorter route than ours, or any if we have none.
     pub(crate) fn is_nearer(&self, cx: &Context, link: LinkId) -> bool {
-        let theirs = self.0.get(&link).and_then(|route| route.distance);
+        let theirs = self.links.get(&link).and_then(|route| route.distance);
         theirs.is_some_and(|theirs| self.distance(cx).is_none_or(|ours| theirs < ours))
     }
 
     pub(super) fn supplied(&mut self, cx: &Context, link: LinkId, chain: ChainId) {
-        if let Some(route) = self.0.get_mut(&link) {
+        if let Some(route) = self.links.get_mut(&link) {
             route.supplies.note(cx, chain);
+            self.stampers.insert(link);
             route.missed_stamp = None;
         }
     }
 
     /// Says whether the neighbour is new to this chain.
     pub(super) fn followed(&mut self, cx: &Context, link: LinkId, chain: ChainId) -> bool {
-        self.0.get_mut(&link).is_some_and(|route| route.follows.note(cx, chain))
+        self.links.get_mut(&link).is_some_and(|route| route.follows.note(cx, chain))
     }
 
     pub(super) fn missed_stamp(&mut self, cx: &Context, link: LinkId) {
-        if let Some(route) = self.0.get_mut(&link) {
+        if let Some(route) = self.links.get_mut(&link) {
             route.missed_stamp = Some(cx.now);
         }
     }
 
     pub(super) fn missed_pages(&mut self, cx: &Context, link: LinkId) {
-        if let Some(route) = self.0.get_mut(&link) {
+        if let Some(route) = self.links.get_mut(&link) {
             route.missed_pages = Some(cx.now);
         }
     }
 
     /// When it last kept a page from us, if that was lately.
     pub(super) fn missed_pages_at(&self, cx: &Context, link: LinkId) -> Option<Time> {
-        self.0.get(&link)?.missed_pages.filter(|&at| cx.now - at < cx.interval * 2)
+        self.links.get(&link)?.missed_pages.filter(|&at| cx.now - at < cx.interval * 2)
     }
 
-    fn having(
+    fn having<'a>(
         &self,
         cx: &Context,
+        links: impl Iterator<Item = &'a LinkId>,
         chain: Option<ChainId>,
         side: fn(&Route) -> &Recent,
     ) -> Vec<LinkId> {
         let has = |route: &Route| {
             side(route).live(cx).any(|live| chain.is_none_or(|chain| chain == live))
         };
-        self.0.iter().filter(|(_, route)| has(route)).map(|(&link, _)| link).collect()
+        links.copied().filter(|link| has(&self.links[link])).collect()
     }
 }
 

@@ -1,6 +1,6 @@
 //! The nonce exchange that proves a key was still secret when a block arrived.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use patchswarm_trust::{ChainId, Digest, NonceBatch, NoncePath, Stamp};
@@ -37,7 +37,7 @@ const MARGIN: Duration = Duration::from_millis(15);
 
 pub(crate) struct Seals {
     /// Children's seals that wait for the next batch.
-    waiting: Vec<(LinkId, Digest)>,
+    waiting: BTreeMap<LinkId, Vec<Digest>>,
     /// Oldest first.
     batches: VecDeque<Batch>,
     sent_at: Option<Time>,
@@ -69,7 +69,7 @@ impl Seals {
     pub(crate) fn new() -> Self {
         let round_trip = Duration::from_millis(50);
         Self {
-            waiting: Vec::new(),
+            waiting: BTreeMap::new(),
             batches: VecDeque::new(),
             sent_at: None,
             retry: false,
@@ -91,9 +91,8 @@ impl Seals {
     }
 
     pub(crate) fn forward(&mut self, link: LinkId, seal: Digest) {
-        if self.waiting.iter().filter(|(from, _)| *from == link).count() < SEALS_PER_LINK {
-            self.waiting.push((link, seal));
-        }
+        let seals = self.waiting.entry(link).or_default();
+        seals.extend((seals.len() < SEALS_PER_LINK).then_some(seal));
     }
 
     /// A neighbour with a route has turned up, or our clocks may have slipped.
@@ -103,7 +102,7 @@ impl Seals {
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
-        self.waiting.retain(|(from, _)| *from != link);
+        self.waiting.remove(&link);
         self.batches.iter_mut().for_each(|batch| batch.parents.retain(|parent| *parent != link));
     }
 
@@ -264,7 +263,9 @@ impl Seals {
 
     fn close_batch(&mut self, cx: &mut Context) -> Batch {
         (self.sent_at, self.retry, self.stranded) = (Some(cx.now), false, false);
-        let members = std::mem::take(&mut self.waiting);
+        let waiting = std::mem::take(&mut self.waiting).into_iter();
+        let members: Vec<_> =
+            waiting.flat_map(|(link, seals)| seals.into_iter().map(move |it| (link, it))).collect();
         let nonce = Nonce::draw(cx);
         let leaves: Vec<Digest> =
             [nonce.value()].into_iter().chain(members.iter().map(|&(_, seal)| seal)).collect();

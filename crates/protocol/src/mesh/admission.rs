@@ -45,6 +45,8 @@ impl Mesh {
         let link =
             Link::new(cx.now, peer, Address { direct: seen_at, home: None }, dialled, isolated);
         self.links.insert(id, link);
+        self.by_peer.insert((peer, id));
+        self.strangers.insert(id);
         let hello = Hello {
             ticket: self.ticket.clone(),
             seeder: cx.role == Role::Seeder,
@@ -72,20 +74,17 @@ impl Mesh {
         // We dial again while a path is down, and all those dials get through when it returns.
         let got_through = |link: &Link| {
             let fresh = if link.role.is_some() { cx.interval } else { cx.interval / 2 };
-            link.peer == peer && link.dialled && cx.now - link.heard_at < fresh
+            link.dialled && cx.now - link.heard_at < fresh
         };
-        if dialled && self.links.values().any(got_through) {
+        if dialled && self.links_to(&peer).any(|(_, link)| got_through(link)) {
             return Some(CloseReason::Rewiring);
         }
         // It dialled us meanwhile, and has a hello on that link only. Changing would lose what is
         // under way there.
-        let is_new =
-            |link: &&mut Link| link.role.is_some() && cx.now - link.opened_at < cx.interval;
-        if dialled
-            && let Some(link) =
-                self.links.values_mut().filter(is_new).find(|link| link.peer == peer)
-        {
-            link.chosen = true;
+        let is_new = |link: &Link| link.role.is_some() && cx.now - link.opened_at < cx.interval;
+        let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
+        if let Some(id) = crossed.map(|(id, _)| id) {
+            self.update(id, |link| link.chosen = true);
             return Some(CloseReason::Rewiring);
         }
         if !dialled && !self.make_room_for_caller(cx, &peer) {
@@ -139,6 +138,7 @@ impl Mesh {
             return None;
         }
         self.links.get_mut(&id)?.role = Some(role);
+        self.strangers.remove(&id);
         self.links.get_mut(&id)?.is_near = self.dialler.linked(cx, &peer) == Some(Want::Near);
         self.origins.record(cx.now, &peer, Outcome::Linked);
         if role != Role::Origin {
@@ -161,7 +161,7 @@ impl Mesh {
     /// Keeps one link to a peer, and says whether that is the new one.
     fn settle_duplicate(&mut self, cx: &mut Context, new: LinkId) -> bool {
         let Link { peer, dialled, .. } = self.links[&new];
-        let Some((old, link)) = self.admitted().find(|(_, link)| link.peer == peer) else {
+        let Some((old, link)) = self.links_to(&peer).find(|(_, link)| link.role.is_some()) else {
             return true;
         };
         // Otherwise the peer has restarted, or has given the old link up.
@@ -179,12 +179,12 @@ impl Mesh {
     /// a round trip: strangers cannot hold the places by waiting, and would have to replace all of
     /// them in that time.
     fn make_room_for_caller(&mut self, cx: &mut Context, peer: &PeerId) -> bool {
-        let waiting = self.links.iter().filter(|(_, link)| link.role.is_none() && !link.dialled);
-        if waiting.clone().filter(|(_, link)| link.peer == *peer).count() >= CALLS_PER_KEY {
+        let waiting: Vec<_> = self.waiting().collect();
+        if waiting.iter().filter(|(_, link)| link.peer == *peer).count() >= CALLS_PER_KEY {
             return false;
         }
-        if waiting.clone().count() >= cx.role.links_max() / 2
-            && let Some((&oldest, _)) = waiting.min_by_key(|(_, link)| link.opened_at)
+        if waiting.len() >= cx.role.links_max() / 2
+            && let Some(&(oldest, _)) = waiting.iter().min_by_key(|(_, link)| link.opened_at)
         {
             self.close(cx, oldest, CloseReason::Rewiring);
         }

@@ -37,7 +37,7 @@ impl Mesh {
 
     /// The transport lost the link. That comes without a goodbye when the peer has exited.
     pub(crate) fn closed(&mut self, cx: &mut Context, id: LinkId) {
-        if let Some(link) = self.links.get(&id).filter(|it| self.links_to(&it.peer).len() == 1) {
+        if let Some(link) = self.links.get(&id).filter(|it| self.links_to(&it.peer).count() == 1) {
             self.directory.left(&link.peer);
         }
         self.forget(cx, id, None);
@@ -62,7 +62,7 @@ impl Mesh {
 
     /// The same, for a peer that may have changed links or left since the fault.
     pub(crate) fn cut_peer(&mut self, cx: &mut Context, peer: PeerId, fault: Fault) {
-        let links = self.links_to(&peer);
+        let links = self.ids_of(&peer);
         if links.is_empty() {
             cx.conduct.punish(cx.now, peer, fault, false);
         }
@@ -72,7 +72,7 @@ impl Mesh {
     pub(crate) fn expel(&mut self, cx: &mut Context, culprit: PeerId) {
         self.book.remove(&culprit);
         self.directory.left(&culprit);
-        for id in self.links_to(&culprit) {
+        for id in self.ids_of(&culprit) {
             self.close(cx, id, CloseReason::Expelled);
         }
         cx.conduct.expelled(cx.now, &culprit);
@@ -85,13 +85,16 @@ impl Mesh {
 
     fn forget(&mut self, cx: &mut Context, id: LinkId, ban: Option<(Fault, Duration)>) {
         let Some(link) = self.links.remove(&id) else { return };
+        self.by_peer.remove(&(link.peer, id));
+        self.strangers.remove(&id);
+        self.guests.remove(&id);
         if link.dialled && link.role.is_none() {
             self.dialler.ended(&link.peer);
         }
         if link.role.is_some() {
             self.departed.push(id);
             cx.conduct.set_idle(cx.now, link.peer, link.idle);
-            if self.admitted().next().is_none() && cx.now - link.opened_at > cx.interval {
+            if self.count() == 0 && cx.now - link.opened_at > cx.interval {
                 // Every link goes at once after a freeze, though by our clock we have only just dialled.
                 self.origins.call_again(false);
             }
@@ -119,13 +122,12 @@ impl Mesh {
             false => (cx.interval + SLACK, long_idle(cx)),
         };
         // Far from the origins, an idle link may be the only one that will carry a proof.
-        let keeps_all =
-            self.admitted().count() <= LINKS_MIN || (self.is_isolated(cx) && !self.is_crowded(cx));
+        let keeps_all = self.count() <= LINKS_MIN || (self.is_isolated(cx) && !self.is_crowded(cx));
         if cx.now - self.rewired_at < pause || keeps_all {
             return;
         }
         self.rewired_at = cx.now;
-        let spent = |link: &Link| match needs.blocks {
+        let spent = |id: &LinkId, link: &Link| match needs.blocks {
             true if needs.starved => link.dialled && cx.now - link.gave_at > idle,
             true => link.dialled && cx.now - link.gave_at.max(link.took_at) > idle,
             // Two peers that both have everything only take up each other's room. But a guest
@@ -133,11 +135,12 @@ impl Mesh {
             false => {
                 cx.role == Role::Player
                     && link.whole
-                    && !link.is_guest
+                    && !self.guests.contains(id)
                     && cx.now - link.gave_at > idle
             }
         };
-        let candidates = self.admitted().filter(|(_, l)| l.role != Some(Role::Origin) && spent(l));
+        let candidates =
+            self.admitted().filter(|(id, l)| l.role != Some(Role::Origin) && spent(id, l));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
             self.close(cx, id, CloseReason::Rewiring);
         }

@@ -38,8 +38,6 @@ pub(super) struct Link {
     /// How many neighbours it last said were waiting for its blocks.
     pub(super) takers: u8,
     pub(super) opened_at: Time,
-    /// It has one of the places that are kept for peers whom no origin answers.
-    pub(super) is_guest: bool,
     /// How much longer its key has held a place than it has used one, on this link and before.
     pub(super) idle: Duration,
     /// The same for every link, except at a source.
@@ -81,7 +79,6 @@ impl Link {
             whole: false,
             takers: u8::MAX,
             opened_at: now,
-            is_guest: false,
             idle: Duration::ZERO,
             priority: Priority::default(),
             heard_at: now,

@@ -36,6 +36,11 @@ const LINKS_MIN: usize = 6;
 
 pub(crate) struct Mesh {
     links: BTreeMap<LinkId, Link>,
+    /// The same links by peer, those that have shown no ticket yet, and those of guests. A seeder
+    /// has too many to search at each call, or for each culprit.
+    by_peer: BTreeSet<(PeerId, LinkId)>,
+    strangers: BTreeSet<LinkId>,
+    guests: BTreeSet<LinkId>,
     book: Book,
     /// Empty but at an origin.
     directory: Directory,
@@ -50,6 +55,8 @@ pub(crate) struct Mesh {
     evictions: Allowance,
     rewired_at: Time,
     charged_at: Time,
+    /// The most neighbours that we keep, besides guests and these extra ones.
+    pub(crate) places: usize,
     /// Links beyond the usual, for a player with a fast line.
     extra_links: usize,
 }
@@ -80,6 +87,9 @@ impl Mesh {
         }
         Self {
             links: BTreeMap::new(),
+            by_peer: BTreeSet::new(),
+            strangers: BTreeSet::new(),
+            guests: BTreeSet::new(),
             book,
             directory,
             dialler: Dialler::new(),
@@ -91,6 +101,7 @@ impl Mesh {
             evictions: Allowance::default(),
             rewired_at: cx.now,
             charged_at: cx.now,
+            places: cx.role.links_max(),
             extra_links: 0,
         }
     }
@@ -155,6 +166,11 @@ impl Mesh {
         self.admitted().map(|(id, _)| id)
     }
 
+    /// How many neighbours there are.
+    pub(crate) fn count(&self) -> usize {
+        self.links.len() - self.strangers.len()
+    }
+
     /// Neighbours first: they are the likeliest to be there after a restart.
     pub(crate) fn contacts(&self) -> Vec<Contact> {
         let (linked, mut seen) = (self.links.values().filter_map(Link::contact), BTreeSet::new());
@@ -212,23 +228,30 @@ impl Mesh {
     }
 
     fn is_crowded(&self, cx: &Context) -> bool {
-        self.admitted().count() >= cx.role.links_max() * 3 / 4
+        self.count() >= cx.role.links_max() * 3 / 4
     }
 
     /// Those who have dialled us, and have not been let in yet.
     pub(crate) fn callers(&self) -> impl Iterator<Item = PeerId> {
-        self.links
-            .values()
-            .filter(|link| !link.dialled && link.role.is_none())
-            .map(|link| link.peer)
+        self.waiting().map(|(_, link)| link.peer)
+    }
+
+    /// Their links.
+    fn waiting(&self) -> impl Iterator<Item = (LinkId, &Link)> {
+        self.strangers.iter().map(|id| (*id, &self.links[id])).filter(|(_, link)| !link.dialled)
     }
 
     fn admitted(&self) -> impl Iterator<Item = (LinkId, &Link)> {
         self.links.iter().filter(|(_, link)| link.role.is_some()).map(|(&id, link)| (id, link))
     }
 
-    fn links_to(&self, peer: &PeerId) -> Vec<LinkId> {
-        self.links.iter().filter(|(_, link)| link.peer == *peer).map(|(&id, _)| id).collect()
+    fn links_to(&self, peer: &PeerId) -> impl Iterator<Item = (LinkId, &Link)> {
+        let range = self.by_peer.range((*peer, LinkId(0))..=(*peer, LinkId(u64::MAX)));
+        range.map(|(_, id)| (*id, &self.links[id]))
+    }
+
+    fn ids_of(&self, peer: &PeerId) -> Vec<LinkId> {
+        self.links_to(peer).map(|(id, _)| id).collect()
     }
 
     fn update(&mut self, id: LinkId, change: impl FnOnce(&mut Link)) {

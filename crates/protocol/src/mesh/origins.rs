@@ -83,16 +83,17 @@ impl Mesh {
     /// keep back the evidence. So it links to everyone in reach before it needs them.
     pub(super) fn is_isolated(&self, cx: &Context) -> bool {
         let is_live_origin = |link: &Link| link.role == Some(Role::Origin) && link.is_live(cx);
+        let origins = cx.manifest.terms().origins.iter();
         cx.role != Role::Origin
             && cx.now - self.origins.started_at > cx.interval / 8
             && !self.origins.any_is_full()
-            && !self.links.values().any(is_live_origin)
+            && !origins.flat_map(|it| self.links_to(&it.key)).any(|(_, link)| is_live_origin(link))
     }
 
     /// The origin to dial now, if we lack one and it is due.
     pub(super) fn next_origin(&mut self, cx: &mut Context, needs: Needs) -> Option<(PeerId, u8)> {
         self.origins.keep_up(cx);
-        let is_alone = self.admitted().next().is_none();
+        let is_alone = self.count() == 0;
         let urgent = cx.role == Role::Origin || needs.route || is_alone || self.is_isolated(cx);
         let is_linked = |origin: &Origin| {
             // If we paused in the handshake, the origin has given the link up and will never greet us.
@@ -100,8 +101,7 @@ impl Mesh {
                 Some(_) => cx.interval * 3 / 2,
                 None => self.dialler.patience.max(cx.interval / 2),
             };
-            let mut links = self.links.values().filter(|link| link.peer == origin.peer);
-            links.any(|link| cx.now - link.heard_at < silence_max(link))
+            self.links_to(&origin.peer).any(|(_, link)| cx.now - link.heard_at < silence_max(link))
         };
         // A starved peer may be surrounded by attackers, and only an origin would name anyone else.
         let counts = |origin: &&Origin| {
@@ -124,7 +124,7 @@ impl Mesh {
         // Few peers' clocks are in dispute, and they have only an interval to find out.
         let crowd = match needs.time || cx.role == Role::Origin || !urgent {
             true => 1,
-            false => (self.admitted().count() / super::LINKS_MIN).clamp(1, CROWD_MAX) as u32,
+            false => (self.count() / super::LINKS_MIN).clamp(1, CROWD_MAX) as u32,
         };
         let urgency = if urgent { Urgency::Urgent } else { Urgency::Calm };
         let due = self.origins.all.iter().position(|origin| {

@@ -48,8 +48,8 @@ impl Priority {
 }
 
 impl Role {
-    /// The most neighbours that a peer keeps. A source's uplink is worth some thirty players'. A
-    /// player whose line proves to be worth many may keep up to twice as many.
+    /// The most neighbours that a peer keeps at first. A player whose line proves to be worth many
+    /// may keep up to twice as many, and a seeder as many as [`crate::Input::Places`] says.
     pub const fn links_max(self) -> usize {
         match self {
             Self::Origin => 256,
@@ -62,20 +62,19 @@ impl Role {
 impl Mesh {
     /// Whether the new link may stay, perhaps at another's cost.
     pub(super) fn find_place(&mut self, cx: &mut Context, new: LinkId, role: Role) -> bool {
-        let guests = self.admitted().filter(|(_, link)| link.is_guest).count();
+        let guests = self.guests.len();
         let wants_guest_place = self.links[&new].isolated && !self.links[&new].chosen;
         if wants_guest_place && guests < GUESTS_MAX {
-            self.update(new, |link| link.is_guest = true);
+            self.guests.insert(new);
             return true;
         }
-        if self.admitted().count() - guests < cx.role.links_max() + self.extra_links {
+        if self.count() - guests < self.places + self.extra_links {
             return true;
         }
         let mut leaver = self.who_gives_way(cx, new, role);
         if leaver.is_none() && wants_guest_place && self.queue.has_turn(cx, self.links[&new].peer) {
-            let guests = self.admitted().filter(|(_, link)| link.is_guest);
-            leaver = guests.min_by_key(|(_, link)| link.opened_at).map(|(id, _)| id);
-            self.update(new, |link| link.is_guest = true);
+            leaver = self.guests.iter().copied().min_by_key(|id| self.links[id].opened_at);
+            self.guests.insert(new);
         }
         leaver.inspect(|&id| self.close(cx, id, CloseReason::Full)).is_some()
     }
@@ -84,21 +83,22 @@ impl Mesh {
     /// surround us.
     fn who_gives_way(&mut self, cx: &Context, new: LinkId, role: Role) -> Option<LinkId> {
         let caller = &self.links[&new];
-        let may_go = |link: &Link| match link.role {
-            _ if link.chosen || link.is_guest => false,
+        let may_go = |id, link: &Link| match link.role {
+            _ if link.chosen || self.guests.contains(id) => false,
             Some(Role::Player) => true,
             // An origin's links are the top of every route, so it keeps most of them for seeders.
             Some(Role::Seeder) => cx.role != Role::Origin,
             _ => false,
         };
-        let candidates = || self.links.iter().filter(|(_, link)| may_go(link));
+        let candidates = || self.links.iter().filter(|(id, link)| may_go(*id, link));
         let uselessness = |&(&id, link): &(&LinkId, &Link)| (link.idle, link.priority, Reverse(id));
         let (&idlest, Link { idle, .. }) = candidates().max_by_key(uselessness)?;
 
-        let seeders = self.admitted().filter(|(_, link)| link.role == Some(Role::Seeder)).count();
+        let seeders =
+            || self.admitted().filter(|(_, link)| link.role == Some(Role::Seeder)).count();
         let is_promoted = cx.role == Role::Origin
             && role == Role::Seeder
-            && seeders < cx.role.links_max() * 3 / 4;
+            && seeders() < cx.role.links_max() * 3 / 4;
         let is_entitled = caller.chosen || role == Role::Origin || is_promoted;
         if is_entitled || *idle > caller.idle * 2 + IDLE_GRACE {
             return Some(idlest);

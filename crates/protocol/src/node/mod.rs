@@ -120,7 +120,7 @@ impl Node {
             verified_bytes,
             checked_bytes,
             unchecked_bytes: waiting + self.gate.spare_bytes(&self.cx),
-            links: self.mesh.neighbours().count() as u32,
+            links: self.mesh.count() as u32,
             expelled: self.evidence.culprits.count_shut_out(),
             key_age_ms: self.keyring.key_age(&self.cx).map(|age| age.as_millis() as u64),
             refused: self.clock.is_refused(),
@@ -176,6 +176,7 @@ impl Node {
                 self.mesh.set_round_trip(link, time);
                 self.download.set_round_trip(link, time);
             }
+            Input::Places(places) => self.mesh.places = places,
             Input::DownlinkFull => self.download.downlink_full(cx),
             Input::HomeChanged(home) => {
                 self.mesh.set_home(home);

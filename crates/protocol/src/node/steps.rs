@@ -213,7 +213,7 @@ impl Node {
             key,
             convicted: self.evidence.culprits.tally(),
             expected_wait_ms: self.expected_wait_ms(),
-            takers: takers.count().try_into().unwrap_or(u8::MAX),
+            takers: takers.take(u8::MAX.into()).count() as u8,
             serving: self.is_serving(),
             home: self.mesh.home(),
         }

@@ -26,7 +26,7 @@ pub(super) struct Picker<'a> {
     pub(super) inventory: &'a Inventory,
     pub(super) suppliers: &'a BTreeMap<LinkId, Supplier>,
     /// For each generation, the sum of the ranks of neighbours that hold part of the patch.
-    pub(super) supply: &'a [u16],
+    pub(super) supply: &'a [u32],
     /// A generation that the hash gate wants from one sender only.
     pub(super) reserved: Option<u32>,
     /// If it is set, only our own part of the patch is picked.
@@ -61,7 +61,7 @@ impl Picker<'_> {
         }
         let helped = unfinished().filter_map(|(&generation, partial)| {
             let blocks = self.gain(supplier, generation, partial);
-            let scarce = self.supply[generation as usize] <= u16::from(partial.filled());
+            let scarce = self.supply[generation as usize] <= u32::from(partial.filled());
             (blocks > 0).then_some(((scarce, partial.covered()), Pick { generation, blocks }))
         });
         let Some(((scarce, _), started)) = helped.max_by_key(|&(key, _)| key) else {

@@ -3,7 +3,7 @@
 
 mod outlet;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_coding::{Coefficients, Span};
 use patchswarm_trust::PeerId;
@@ -23,20 +23,24 @@ use crate::{BlockId, Event, Fault, LinkId};
 pub(super) const REQUESTS_MAX: usize = 256;
 
 /// Memory for blocks that are mixed and have not left: at a player, at a source, and for one link.
-/// Each link may have two blocks besides, so that those who do not read hold up nobody else.
+/// Each link may have a block or two besides, so that those who do not read hold up nobody else.
 const LOADED_MIB: (usize, usize, usize) = (12, 128, 12);
 
 pub(crate) struct Upload {
     pub(crate) shares: Shares,
     outlets: BTreeMap<LinkId, Outlet>,
+    /// The sum of their [`Outlet::loaded`].
+    loaded: u32,
+    /// Those that may need a mix. A seeder has too many links to look at all after each input.
+    stirred: BTreeSet<LinkId>,
     first_copy: FirstCopy,
     warm: Warm,
 }
 
 impl Upload {
     pub(crate) fn new(cx: &mut Context) -> Self {
-        let (shares, outlets, warm) = Default::default();
-        Self { shares, outlets, first_copy: FirstCopy::new(cx), warm }
+        let (shares, outlets, loaded, stirred, warm) = Default::default();
+        Self { shares, outlets, loaded, stirred, first_copy: FirstCopy::new(cx), warm }
     }
 
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
@@ -47,11 +51,11 @@ impl Upload {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.shares.unlinked(link);
-        self.outlets.remove(&link);
+        self.loaded -= self.outlets.remove(&link).map_or(0, |outlet| outlet.loaded());
     }
 
     pub(crate) fn is_busy(&self) -> bool {
-        self.outlets.values().any(|outlet| outlet.loaded() > 0)
+        self.loaded > 0
     }
 
     /// Whether this neighbour has asked for blocks that we have not sent it yet.
@@ -65,6 +69,7 @@ impl Upload {
             return cx.blame(link, Fault::Flood);
         }
         outlet.requests.push_back(request);
+        self.stirred.insert(link);
     }
 
     pub(crate) fn cancelled(&mut self, cx: &mut Context, link: LinkId) {
@@ -72,19 +77,24 @@ impl Upload {
     }
 
     pub(crate) fn recalled(&mut self, cx: &mut Context, link: LinkId, blocks: usize) {
-        self.outlets.entry(link).and_modify(|outlet| outlet.recalled(cx, blocks));
+        self.outlets.entry(link).and_modify(|outlet| self.loaded -= outlet.recalled(cx, blocks));
     }
 
     pub(crate) fn block_left(&mut self, cx: &mut Context, link: LinkId, inventory: &Inventory) {
         if let Some(outlet) = self.outlets.get_mut(&link)
             && outlet.block_left(cx.now)
         {
+            self.loaded -= 1;
+            self.stirred.insert(link);
             self.shares.block_left(cx, outlet.peer, can_be_repaid(cx, inventory));
         }
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context, inventory: &Inventory) {
-        self.outlets.values_mut().for_each(|outlet| outlet.age(cx.now));
+        for (&link, outlet) in &mut self.outlets {
+            outlet.age(cx.now);
+            self.stirred.extend(outlet.is_running_out().then_some(link));
+        }
         self.shares.tick(cx, can_be_repaid(cx, inventory));
     }
 
@@ -103,6 +113,8 @@ impl Upload {
         let blocks = weights.len() as u8;
         let Some(outlet) = self.outlets.get_mut(&link) else { return rotted };
         outlet.mixing -= u32::from(blocks);
+        self.loaded -= u32::from(blocks);
+        self.stirred.insert(link);
         match mixed {
             _ if outlet.is_recalling => outlet.fall_short(cx, generation, blocks),
             Mixed::Signed { signed, from_disk } if serving => {
@@ -119,6 +131,7 @@ impl Upload {
                 };
                 let ids = signed.iter().map(|(_, header)| BlockId::from(header)).collect();
                 cx.report(Event::Send { to: outlet.peer, inputs, blocks: ids });
+                self.loaded += u32::from(blocks);
                 signed.into_iter().for_each(|(block, _)| outlet.send(cx, block));
                 self.hint(cx, link);
             }
@@ -130,17 +143,18 @@ impl Upload {
 
     /// Mixes for every link that is about to run out.
     pub(crate) fn advance(&mut self, cx: &mut Context, serving: bool, inventory: &Inventory) {
-        if !self.outlets.values().any(Outlet::is_running_out) {
-            return;
-        }
         let (player, source, one_link) = LOADED_MIB;
         let budget = cx.blocks_in_mib(if cx.is_source() { source } else { player });
-        let mut free = budget.saturating_sub(self.outlets.values().map(Outlet::loaded).sum());
-        for (&link, outlet) in &mut self.outlets {
+        // The second block spares a link the wait for a mix, but thousands of them would take 500 MiB.
+        let assured = if self.outlets.len() as u32 > budget { 1 } else { 2 };
+        for link in std::mem::take(&mut self.stirred) {
+            let Some(outlet) = self.outlets.get_mut(&link) else { continue };
             while outlet.is_running_out() {
-                let room = free.min(cx.blocks_in_mib(one_link).saturating_sub(outlet.loaded()));
+                let most = (outlet.loaded() + budget.saturating_sub(self.loaded))
+                    .min(cx.blocks_in_mib(one_link));
+                let room = most.max(assured).saturating_sub(outlet.loaded());
                 if let Some(order) = outlet.next_batch(room) {
-                    free = free.saturating_sub(order.weights.len() as u32);
+                    self.loaded += order.weights.len() as u32;
                     cx.work(Task::Mix(order));
                     continue;
                 }
@@ -154,7 +168,10 @@ impl Upload {
                         let order = Order { link, generation, epoch, inputs, weights };
                         outlet.planned = (found > 0).then_some(order);
                     }
-                    Stock::Busy => break,
+                    Stock::Busy => {
+                        self.stirred.insert(link);
+                        break;
+                    }
                     Stock::Out => {}
                 }
                 outlet.requests.pop_front();

@@ -1,7 +1,7 @@
 //! Standing requests: what they cost the sender, and in what order they are served.
 
-use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::{Input, Role};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
@@ -34,6 +34,23 @@ fn takers_that_do_not_read_keep_nobody_waiting() {
     }
     rig.link(HONEST);
     assert_eq!(rig.serve(&[HONEST], 60).len(), 60);
+}
+
+#[test]
+fn two_thousand_takers_that_do_not_read_pin_one_block_each_beside_the_common_budget() {
+    const BLOCKS_IN_BUDGET: usize = 128 * 4;
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(1), Role::Seeder, 256 << 10);
+    rig.give(Input::Places(2001));
+    for name in 10..2010 {
+        assert!(rig.link(name));
+        rig.ask(name, 32);
+        rig.sent.retain(|(_, message)| matches!(message, Message::Block(_)));
+    }
+    assert!((2000..=2000 + BLOCKS_IN_BUDGET).contains(&rig.sent.len()), "{}", rig.sent.len());
+    assert!(rig.link(HONEST));
+    assert_eq!(rig.serve(&[HONEST], 5).len(), 5);
+    (3000..3010).for_each(|name| _ = rig.link(name));
+    assert_eq!(rig.node.progress().links, 2001);
 }
 
 #[test]

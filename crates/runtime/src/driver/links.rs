@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, PoisonError, RwLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
@@ -13,14 +14,11 @@ use tokio::task::JoinSet;
 
 use super::backlog::Backlog;
 use super::{BATCH_MAX, joined};
-use crate::{Error, Host, Options};
+use crate::workers::cores;
+use crate::{Error, Host, Options, places};
 
 /// In the order of [`net::Lane::ALL`].
 const LANES: [Lane; 3] = [Lane::Control, Lane::Evidence, Lane::Bulk];
-
-/// Connections for each neighbour that the protocol may keep. The rest are handshakes, links that
-/// have shown no ticket yet, and those being turned away.
-const LINKS_PER_NEIGHBOUR: usize = 3;
 
 /// An origin looks through this many events for seals in a turn, and takes this many other inputs.
 const ORIGIN_TURN: (usize, usize) = (4096, 32);
@@ -47,6 +45,8 @@ pub(super) struct Links {
     /// Origins only.
     backlog: Option<Backlog>,
     sent: u64,
+    /// What that was when the places were last worked out.
+    sent_before: u64,
     received: u64,
     /// Bytes of all but blocks, sent and received, since they were last taken.
     control: [u64; 2],
@@ -76,7 +76,7 @@ impl Links {
             listen: options.listen.unwrap_or_else(|| default_listen(listed, origins)),
             up_limit: options.limits.up,
             down_limit: options.limits.down,
-            links_max: settings.role.links_max() * LINKS_PER_NEIGHBOUR,
+            links_max: connections_max(settings.role),
             fills_wide_links: settings.role != Role::Player,
             serve_relay: banned_from_relay
                 .clone()
@@ -105,6 +105,7 @@ impl Links {
             banned_from_relay,
             backlog: is_origin.then(Backlog::default),
             sent: 0,
+            sent_before: 0,
             received: 0,
             control: [0; 2],
         })
@@ -138,6 +139,13 @@ impl Links {
     /// Likewise.
     pub(super) fn received(&self) -> u64 {
         self.received
+    }
+
+    /// A seeder's places, if it has `links` and has had them for the `span` since the last call.
+    pub(super) fn places(&mut self, links: usize, span: Duration) -> Input {
+        let sent = self.sent - std::mem::replace(&mut self.sent_before, self.sent);
+        let used = sent as f64 * 8.0 / span.as_secs_f64();
+        Input::Places(places::for_seeder(self.network.uplink_speed() as f64, used, links, cores()))
     }
 
     /// For an origin, what the control plane has cost since the last call.
@@ -298,6 +306,12 @@ impl Links {
     }
 }
 
+/// Besides the neighbours there are handshakes, links that have shown no ticket yet, and those being
+/// turned away. An eighth of all is kept for our own dials.
+fn connections_max(role: Role) -> usize {
+    places::most(role, cores()) + 2 * role.links_max().max(places::most(role, cores()) / 6)
+}
+
 /// For a player of this patch, with no limits.
 pub(crate) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
     let origins = &manifest.terms().origins;
@@ -308,7 +322,7 @@ pub(crate) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
         up_limit: None,
         down_limit: None,
         frame_max: LANES.map(|lane| lane.frame_max(manifest)),
-        links_max: Role::Player.links_max() * LINKS_PER_NEIGHBOUR,
+        links_max: connections_max(Role::Player),
         fills_wide_links: false,
         relays: origins.iter().map(|origin| origin.address.clone()).collect(),
         serve_relay: None,

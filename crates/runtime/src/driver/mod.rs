@@ -228,6 +228,10 @@ impl Driver {
             self.limit_mirrors();
             self.watch_for_stall();
             self.sample();
+            if self.role == Role::Seeder {
+                let links = self.machine.node().progress().links as usize;
+                self.inputs.push(self.links.places(links, TICK));
+            }
             self.saving.tick(self.machine.node())?;
             self.keeper.sent_bytes = self.sent_in_all();
             self.keeper.tick(now, || self.machine.node().contacts());

@@ -60,6 +60,11 @@ impl Host {
         let now = (self.now, self.clocks.read(self.now).monotonic);
         process.mirrors = Mirrors::new(&self.launch, self.index, now);
         process.net.inputs.extend(self.state.proofs.keys().copied().map(Input::ProofSynced));
+        let planned = &self.launch.plan.peers[self.index];
+        if planned.role == patchswarm_scenario::Role::Seeder {
+            let places = patchswarm_runtime::places::when_full(planned.up_mbit * 1e6);
+            process.net.inputs.extend([Input::Places(places)]);
+        }
         self.carry_out(&mut process);
         if self.state.saved {
             self.announce_save(&mut process);

@@ -33,7 +33,7 @@ const DEMERITS_MAX: u32 = 48;
 pub(crate) struct Download {
     suppliers: BTreeMap<LinkId, Supplier>,
     /// See [`super::picker::Picker::supply`].
-    supply: Vec<u16>,
+    supply: Vec<u32>,
     speed: Meter,
     /// When the downlink was last found full.
     full_at: Option<Time>,
@@ -85,7 +85,7 @@ impl Download {
         let was_whole = std::mem::take(&mut supplier.whole);
         if was_whole {
             supplier.ranks = vec![FULL; self.supply.len()];
-            self.supply.iter_mut().for_each(|supply| *supply += u16::from(FULL));
+            self.supply.iter_mut().for_each(|supply| *supply += u32::from(FULL));
         }
         supplier.ranks.resize(self.supply.len(), 0);
         for &(generation, rank) in ranks {
@@ -97,7 +97,7 @@ impl Download {
                 supplier.drained.remove(&generation);
             }
             let supply = &mut self.supply[generation as usize];
-            *supply = *supply - u16::from(std::mem::replace(old, rank)) + u16::from(rank);
+            *supply = *supply - u32::from(std::mem::replace(old, rank)) + u32::from(rank);
         }
         supplier.dry = false;
         was_whole
@@ -256,7 +256,7 @@ impl Download {
     fn forget_ranks(&mut self, link: LinkId) {
         let Some(supplier) = self.suppliers.get_mut(&link) else { return };
         for (supply, rank) in self.supply.iter_mut().zip(std::mem::take(&mut supplier.ranks)) {
-            *supply -= u16::from(rank);
+            *supply -= u32::from(rank);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{LinkId, Output, Time};
 /// still wait. That covers a mix that has to wait for a worker, or for the disk.
 const AHEAD: Duration = Duration::from_millis(200);
 
-/// It may always have this many: one that is leaving, and the next.
+/// It wants at least this many: one that is leaving, and the next.
 const LOADED_MIN: u32 = 2;
 
 pub(super) struct Outlet {
@@ -59,7 +59,6 @@ impl Outlet {
 
     /// The next part of what is planned, if memory has `room` for so many more blocks.
     pub(super) fn next_batch(&mut self, room: u32) -> Option<Order> {
-        let room = room.max(LOADED_MIN.saturating_sub(self.loaded()));
         let size = room.min(LOADED_MIN.max(self.left.count())) as usize;
         let planned = self.planned.as_mut().filter(|_| size > 0)?;
         let order = match planned.weights.len().checked_sub(size) {
@@ -101,13 +100,14 @@ impl Outlet {
         }
     }
 
-    /// The transport has dropped so many of the newest blocks.
-    pub(super) fn recalled(&mut self, cx: &mut Context, blocks: usize) {
+    /// The transport has dropped so many of the newest blocks. Returns how many there were.
+    pub(super) fn recalled(&mut self, cx: &mut Context, blocks: usize) -> u32 {
         (self.is_recalling, self.rests_until) = (false, Some(cx.now + cx.interval / 2));
         let dropped = Vec::from(self.sent.split_off(self.sent.len().saturating_sub(blocks)));
         for run in dropped.chunk_by(u32::eq).flat_map(|run| run.chunks(u8::MAX.into())) {
             self.fall_short(cx, run[0], run.len() as u8);
         }
+        dropped.len() as u32
     }
 
     pub(super) fn fall_short(&self, cx: &mut Context, generation: u32, blocks: u8) {
