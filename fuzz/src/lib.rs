@@ -1,5 +1,6 @@
 //! What the fuzz targets check. Each `run` panics on a finding; docs/testing.md lists the oracles.
 
+pub mod channel;
 pub mod formats;
 pub mod node;
 pub mod proof;

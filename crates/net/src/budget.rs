@@ -7,7 +7,7 @@ use patchswarm_pacing::{Sample, Uplink};
 use crate::{
     Lane,
     bucket::{Bucket, LIMIT_DEPTH, LINK_DEPTH, bytes_per_second},
-    wire::{self, Echo, PACKET_PAYLOAD},
+    wire::{DATAGRAM_MAX, Echo, PACKET_HEADERS, PACKET_PAYLOAD},
 };
 
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
@@ -15,10 +15,8 @@ const CHUNK_TIME: Duration = Duration::from_millis(5);
 /// The same while a configured limit sets the rate. The link is then faster than that, so a chunk
 /// keeps Control waiting for less, and both ends wake for fewer of them.
 const CHUNK_TIME_AT_LIMIT: Duration = Duration::from_millis(25);
-/// Packets that iroh hands to the kernel in one call.
-const BATCH: usize = 10;
-/// Four full send batches.
-const CHUNK_PACKETS_MAX: usize = 4 * BATCH;
+/// Nearly as many as one system call can send.
+const CHUNK_PACKETS_MAX: usize = 40;
 /// Control may overdraw the bucket by this much, so that it never waits for a timer. Bulk repays.
 const CONTROL_OVERDRAFT: Duration = Duration::from_millis(80);
 /// The most debt that traffic beyond our control runs up while the rate is only a guess. Neither a
@@ -31,7 +29,7 @@ const HANDSHAKE_BYTES: f64 = 2_700.0;
 pub(crate) struct Budget {
     estimator: Uplink,
     bucket: Bucket,
-    /// Bytes paid for when they were handed to QUIC, which the meter has not yet seen leave.
+    /// Bytes that were paid for, and that the meter has not yet counted.
     prepaid: usize,
     /// Bulk data waits until then, while the queue runs dry.
     draining_until: Option<Instant>,
@@ -81,7 +79,7 @@ impl Budget {
         (self.estimator.own_queue() * 1e3) as u8
     }
 
-    /// Brings the budget up to date. Takes what QUIC has sent and lost since the last call.
+    /// Brings the budget up to date. Takes what was sent and lost since the last call.
     pub(crate) fn advance(&mut self, metered: usize, lost: usize, now: Instant) {
         let owed = self.bucket.debt_at(now);
         self.bucket.take(metered.saturating_sub(self.prepaid));
@@ -142,22 +140,20 @@ impl Budget {
         self.bucket.debt() > (CONTROL_OVERDRAFT + self.handshake_time()) * 2
     }
 
-    pub(crate) fn pay(&mut self, stream_bytes: usize) {
-        let cost = wire::size_on_link(stream_bytes);
-        self.bucket.take(cost);
-        self.prepaid += cost;
+    /// Takes bytes with all their headers, before the meter has counted them.
+    pub(crate) fn pay(&mut self, bytes: usize) {
+        self.bucket.take(bytes);
+        self.prepaid += bytes;
     }
 
     fn chunk_time(&self) -> Duration {
         if self.is_at_limit() { CHUNK_TIME_AT_LIMIT } else { CHUNK_TIME }
     }
 
-    /// A whole number of packets, so that no chunk ends in a nearly empty one, and if possible of
-    /// send batches, so that none ends in a system call for little.
+    /// A whole number of packets, so that no chunk ends in a nearly empty one.
     pub(crate) fn chunk_size(&self) -> usize {
         let bytes = (self.bucket.rate() * self.chunk_time().as_secs_f64()) as usize;
-        let packets = (bytes / wire::size_on_link(PACKET_PAYLOAD)).clamp(1, CHUNK_PACKETS_MAX);
-        PACKET_PAYLOAD * if packets < BATCH { packets } else { packets - packets % BATCH }
+        PACKET_PAYLOAD * (bytes / (DATAGRAM_MAX + PACKET_HEADERS)).clamp(1, CHUNK_PACKETS_MAX)
     }
 
     /// The echo on our own clock, unless it is impossible.

@@ -7,16 +7,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use patchswarm_pacing::Lane;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use crate::{Home, Lane};
-
-/// Bytes of each lane's frames that may wait for the owner. Beyond this the lane is not read, and
-/// flow control stops the senders. 2 MiB covers a 40 ms stall at 50 MB/s.
-const WAITING_BYTES_MAX: usize = 2 << 20;
-
-/// What a waiting frame costs besides its bytes, so that empty frames are not free.
-const FRAME_OVERHEAD: usize = 128;
+use crate::{
+    bell::{Bell, Receipt},
+    config::Home,
+};
 
 /// The bits of a link's number above these name its swarm.
 const SERIAL_BITS: u32 = 48;
@@ -92,7 +89,7 @@ pub enum Event {
 }
 
 /// An event, with the room that it holds until the owner takes it.
-type Waiting = (Event, Option<OwnedSemaphorePermit>);
+type Waiting = (Event, (Option<OwnedSemaphorePermit>, Option<Receipt>));
 
 /// The stream of a network's events.
 #[derive(Debug)]
@@ -111,19 +108,17 @@ impl Events {
 }
 
 /// The sending end. The channel has no limit of its own because each kind of event has one: frames
-/// hold bytes of a budget, `Closed` holds its link's place, those about paths are timed, and the
+/// hold their link's credit, `Closed` holds its link's place, those about paths are timed, and the
 /// rest answer a call by the owner.
 #[derive(Clone, Debug)]
 pub(crate) struct Reporter(Arc<RwLock<Vec<Swarm>>>);
 
-/// One of the swarms that share the port. Each has its own budgets, so that a slow owner holds up
-/// no other.
+/// One of the swarms that share the port. A slow owner holds up no other's links.
 #[derive(Debug)]
 struct Swarm {
     /// Absent once it has left.
     alpn: Option<Vec<u8>>,
     sender: mpsc::UnboundedSender<Waiting>,
-    budgets: [Arc<Semaphore>; 3],
 }
 
 impl Reporter {
@@ -134,9 +129,8 @@ impl Reporter {
     /// Adds a swarm, and returns its number.
     pub(crate) fn join(&self, alpn: Vec<u8>) -> (usize, Events) {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let budgets = Lane::ALL.map(|_| Arc::new(Semaphore::new(WAITING_BYTES_MAX)));
         let mut swarms = self.0.write().unwrap_or_else(PoisonError::into_inner);
-        swarms.push(Swarm { alpn: Some(alpn), sender, budgets });
+        swarms.push(Swarm { alpn: Some(alpn), sender });
         (swarms.len() - 1, Events(receiver))
     }
 
@@ -166,6 +160,11 @@ impl Reporter {
         self.swarms()[swarm].send(event, None);
     }
 
+    /// For a dial that got as far as a number for its link.
+    pub(crate) fn report_failed_dial(&self, link: u64, peer: [u8; 32]) {
+        self.report_to(swarm_of(link), Event::DialFailed { peer });
+    }
+
     pub(crate) fn report_holding(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
         match event {
             Event::Linked { link, .. }
@@ -180,12 +179,10 @@ impl Reporter {
         }
     }
 
-    /// Waits until the lane's budget has room for the frame.
-    pub(crate) async fn report_frame(&self, link: u64, lane: Lane, bytes: Bytes) {
-        let cost = (bytes.len() + FRAME_OVERHEAD).min(WAITING_BYTES_MAX) as u32;
-        let budget = self.swarms()[swarm_of(link)].budgets[lane as usize].clone();
-        let room = budget.acquire_many_owned(cost).await;
-        self.report_holding(Event::Frame { link, lane, bytes }, room.ok());
+    /// The `bell` hears when the owner has taken it.
+    pub(crate) fn report_frame(&self, link: u64, lane: Lane, bytes: Bytes, bell: &Arc<Bell>) {
+        let room = (None, Some(Receipt(bell.clone(), (link, lane, bytes.len()))));
+        self.swarms()[swarm_of(link)].sender.send((Event::Frame { link, lane, bytes }, room)).ok();
     }
 
     fn swarms(&self) -> RwLockReadGuard<'_, Vec<Swarm>> {
@@ -196,7 +193,7 @@ impl Reporter {
 impl Swarm {
     fn send(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
         // An owner that dropped its `Events` no longer cares.
-        self.sender.send((event, room)).ok();
+        self.sender.send((event, (room, None))).ok();
     }
 }
 

@@ -90,14 +90,12 @@ impl Feedback {
         Some(wait)
     }
 
-    /// The neighbour wants an echo. Returns whether it gets one at once.
-    pub(crate) fn on_asked(&mut self, now: Instant) -> bool {
-        let answers = self.answered_at.is_none_or(|at| now - at >= ANSWER_INTERVAL);
-        if answers {
+    /// The neighbour wants an echo.
+    pub(crate) fn on_asked(&mut self, now: Instant) {
+        if self.answered_at.is_none_or(|at| now - at >= ANSWER_INTERVAL) {
             self.answered_at = Some(now);
             self.owes_note = true;
         }
-        answers
     }
 
     /// An echo came. Returns whether we had asked for one.

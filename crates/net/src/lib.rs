@@ -1,34 +1,39 @@
 //! The transport: it moves opaque frames between peers and knows nothing of the protocol.
 //!
-//! A link is one QUIC connection, on iroh, with three [`Lane`]s each way. All links share
+//! A link is a QUIC connection, on iroh, and beside it a [`channel`] with three [`Lane`]s each way.
+//! All links share
 //! one pacer, so that urgent frames overtake bulk data on the whole uplink and not just within a
 //! link. It runs the controllers of `patchswarm_pacing`, which keep both ends' queues short. Peers
 //! behind NAT find each other with the origins' help. No outside service is ever contacted.
 
+mod bell;
 mod bucket;
 mod budget;
+pub mod channel;
 mod config;
 mod descriptors;
 mod endpoint;
 mod event;
 mod feedback;
 mod host;
-mod inbound;
+mod lines;
 mod link;
+mod linked;
 mod meter;
 mod nap;
 mod nat;
 mod network;
-mod outbox;
 mod pacer;
 mod panics;
 mod probe;
 mod room;
+mod route;
+mod sending;
 mod shunned;
 mod throttle;
-mod window;
 pub mod wire;
 
+pub use channel::Traffic;
 pub use config::{Address, Config, Home, RelayService};
 pub use descriptors::raise_descriptor_limit;
 pub use event::{Event, Events};

@@ -1,30 +1,18 @@
-//! A link's life, from its handshake to its `Closed` event.
+//! Opens links: dials, and answers callers.
 
 use std::{
-    convert::Infallible,
-    future::pending,
-    net::SocketAddr,
     pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures_util::StreamExt;
 use iroh::{
     EndpointAddr, PublicKey,
     endpoint::{ConnectOptions, Connection, Incoming, IncomingAddr, QuicTransportConfig},
 };
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{sleep, timeout},
-};
+use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{
-    Address, Event, Lane, endpoint,
-    host::{Host, Line},
-    inbound, nat,
-    outbox::Outbox,
-};
+use crate::{Address, Event, endpoint, host::Host, lines::Line, linked::run, nat};
 
 /// Time for three tries at a handshake. There are always other peers to dial.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
@@ -38,10 +26,6 @@ const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// Callers are answered this far apart. A crowd's handshakes, all at once, would hold up every
 /// established link for as long as they take.
 const ANSWER_GAP: Duration = Duration::from_millis(1);
-/// How long a closing link waits for its last Control frames to be acknowledged.
-pub(crate) const FLUSH_MAX: Duration = Duration::from_millis(500);
-/// A neighbour that opens and closes paths at will causes at most one event in this long.
-const RELAYED_PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address: Address) {
     let connected = || async {
@@ -96,7 +80,7 @@ async fn connect(
 
 /// The endpoint's own settings count every packet against the internet line.
 fn local_transport(host: &Host) -> QuicTransportConfig {
-    endpoint::transport(&host.config, host.meter(Line::Local).clone())
+    endpoint::transport(host.lines.meter(Line::Local).clone())
 }
 
 async fn room_for_handshake(host: &Host) {
@@ -193,51 +177,4 @@ async fn handshake(host: &Host, incoming: Incoming, line: Line) -> Option<Connec
         }
     };
     timeout(HANDSHAKE_MAX, accepting.ok()?).await.ok()?.ok()
-}
-
-async fn run(host: &Host, connection: Connection, line: Line, place: OwnedSemaphorePermit) {
-    let serial = host.next_serial(line);
-    let Some(link) = host.reporter.link_number(connection.alpn(), serial) else { return };
-    let (outbox, frame_len) =
-        (Outbox::new(connection.clone()), host.config.frame_max[Lane::Bulk as usize]);
-    let closing = host.pacer_of(link).add(link, outbox, frame_len);
-    host.reporter.report(Event::Linked {
-        link,
-        peer: *connection.remote_id().as_bytes(),
-        seen_at: seen_at(&connection),
-        dialled: connection.side().is_client(),
-    });
-    if line == Line::Local {
-        host.reporter.report(Event::Local { link });
-    }
-    host.pacer_of(link).report_round_trip(link, Instant::now());
-    tokio::select! {
-        () = inbound::read_link(host, link, &connection) => host.pacer_of(link).close(link),
-        never = report_relaying(host, link, &connection) => match never {},
-        Ok(mut outbox) = closing => {
-            timeout(FLUSH_MAX, outbox.flush_control()).await.ok();
-            connection.close(0u32.into(), b"");
-        }
-    }
-    host.reporter.report_holding(Event::Closed { link }, Some(place));
-}
-
-async fn report_relaying(host: &Host, link: u64, connection: &Connection) -> Infallible {
-    let (mut snapshots, mut reported) = (connection.paths_stream(), false);
-    let mut _direct = None;
-    while let Some(paths) = snapshots.next().await {
-        let relayed =
-            !paths.is_empty() && paths.iter().all(|path| nat::is_relayed(path.remote_addr()));
-        _direct = paths.iter().any(|path| !path.is_relay()).then(|| host.nat.count_direct_link());
-        if std::mem::replace(&mut reported, relayed) != relayed {
-            host.reporter.report(Event::Relayed { link, relayed });
-            sleep(RELAYED_PAUSE).await;
-        }
-    }
-    pending().await
-}
-
-/// Where the neighbour's packets come from, unless through a relay.
-pub(crate) fn seen_at(connection: &Connection) -> Option<SocketAddr> {
-    connection.paths().iter().find_map(|path| nat::socket_address(path.remote_addr()))
 }

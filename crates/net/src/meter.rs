@@ -1,72 +1,73 @@
-//! Counts what QUIC really sends, and wakes the pacer.
+//! Counts the bytes that really leave, QUIC's among them.
 
 use std::{
+    any::Any,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    task::Wake,
+    time::Instant,
 };
 
-use tokio::sync::Notify;
+use iroh::endpoint::{Controller, ControllerFactory};
 
-/// Shared by the pacer and every connection's congestion controller. It takes no lock, because
-/// controllers run under their connection's lock, which the pacer takes under its own.
+use crate::wire::PACKET_HEADERS;
+
+/// QUIC sends only a handshake and a few small packets, so its window never needs to change.
+const QUIC_WINDOW: u64 = 48_000;
+
+/// Bytes on the link, with headers, acknowledgements, handshakes and retransmissions.
 #[derive(Debug, Default)]
-pub(crate) struct Meter {
-    /// Bytes on the link, with headers, acknowledgements, handshakes and retransmissions.
-    pub(crate) sent: Counter,
-    /// Those of them that QUIC has declared lost.
-    pub(crate) lost: Counter,
-    /// Those of them that have been acknowledged.
-    pub(crate) delivered: Counter,
-    /// Acknowledgements received, which use the downlink but are never read from a lane.
-    pub(crate) acks: Counter,
-    /// Bytes that all paths have sent and not had acknowledged.
-    pub(crate) in_flight: AtomicUsize,
-    wake_on_send: AtomicBool,
-    wake: Notify,
-}
+pub(crate) struct Meter(AtomicUsize);
 
 impl Meter {
-    pub(crate) fn on_sent(&self, bytes: usize) {
-        self.sent.add(bytes);
-        if self.wake_on_send.swap(false, Relaxed) {
-            self.wake_pacer();
-        }
-    }
-
-    /// Asks for one wake-up when any connection next sends.
-    pub(crate) fn wake_on_send(&self) {
-        self.wake_on_send.store(true, Relaxed);
-    }
-
-    pub(crate) fn wake_pacer(&self) {
-        self.wake.notify_one();
-    }
-
-    pub(crate) async fn woken(&self) {
-        self.wake.notified().await;
-    }
-}
-
-/// Lets a stream that flow control has blocked wake the pacer.
-impl Wake for Meter {
-    fn wake(self: Arc<Self>) {
-        self.wake_pacer();
-    }
-}
-
-#[derive(Debug, Default)]
-pub(crate) struct Counter(AtomicUsize);
-
-impl Counter {
-    pub(crate) fn add(&self, amount: usize) {
-        self.0.fetch_add(amount, Relaxed);
+    pub(crate) fn add(&self, bytes: usize) {
+        self.0.fetch_add(bytes, Relaxed);
     }
 
     /// What was added since the last call.
     pub(crate) fn take(&self) -> usize {
         self.0.swap(0, Relaxed)
+    }
+}
+
+/// A path's congestion controller is the one hook that sees all that QUIC sends.
+impl ControllerFactory for Meter {
+    fn build(self: Arc<Self>, _: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(Metered { meter: self, mtu })
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Metered {
+    meter: Arc<Meter>,
+    mtu: u16,
+}
+
+impl Controller for Metered {
+    fn on_sent(&mut self, _: Instant, bytes: u64, _: u64) {
+        self.meter.add(bytes as usize + bytes.div_ceil(self.mtu.into()) as usize * PACKET_HEADERS);
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: bool, _: u64, _: u64) {}
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu;
+    }
+
+    fn window(&self) -> u64 {
+        QUIC_WINDOW
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        QUIC_WINDOW
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
     }
 }

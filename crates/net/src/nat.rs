@@ -36,7 +36,10 @@ use std::{
     },
 };
 
-use iroh::{TransportAddr, endpoint::transports::FourTuple};
+use iroh::{
+    TransportAddr,
+    endpoint::{Connection, transports::FourTuple},
+};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -52,10 +55,7 @@ pub(crate) use self::{
     call::locate, lodging::lodge, mapping::Mapping, ports::Ports, relay::Relay,
     resolver::SystemResolver, surroundings::ipv6_beside, tunnel::attend,
 };
-use crate::{
-    BindError,
-    host::{Host, Line},
-};
+use crate::{BindError, host::Host, lines::Line};
 
 /// Signals that wait to be read. More are dropped, as a socket would drop them.
 const SIGNALS_MAX: usize = 4096;
@@ -133,21 +133,29 @@ impl Drop for DirectLink<'_> {
     }
 }
 
-/// Starts answering signals, and looking for a home.
-pub(crate) fn start(host: &Arc<Host>, tasks: &mut JoinSet<()>) {
+/// Starts answering signals, and looking for a home. Returns the function that takes signals in.
+pub(crate) fn start(
+    host: &Arc<Host>,
+    tasks: &mut JoinSet<()>,
+) -> impl Fn(&FourTuple, &[u8]) + use<> {
     let (sender, signals) = mpsc::channel(SIGNALS_MAX);
-    host.endpoint.on_other_datagrams(move |path, bytes| {
-        Signal::decode(bytes).map(|signal| sender.try_send((path, signal)).ok());
-    });
     tasks.spawn(switchboard::run(host.clone(), signals));
     if !host.config.is_origin() {
         tasks.spawn(home::keep(host.clone()));
+    }
+    move |path, bytes| {
+        Signal::decode(bytes).map(|signal| sender.try_send((path.clone(), signal)).ok());
     }
 }
 
 /// Whether a third party carries the path's packets.
 pub(crate) fn is_relayed(path: &TransportAddr) -> bool {
     path.is_relay() && !tunnel::is_tunnel(path)
+}
+
+/// Where the neighbour's packets come from, unless through a relay.
+pub(crate) fn seen_at(connection: &Connection) -> Option<SocketAddr> {
+    connection.paths().iter().find_map(|path| socket_address(path.remote_addr()))
 }
 
 /// The other end of a path, unless the path is a relay's.

@@ -11,12 +11,14 @@ use futures_util::future::OptionFuture;
 use tokio::{runtime::Handle, task::JoinSet, time::timeout};
 
 use crate::{
-    Address, Config, Connection, Events, Lane, endpoint,
+    Address, Config, Connection, Events, Lane, Traffic, endpoint,
     event::Reporter,
-    host::{Host, Line},
+    host::Host,
+    lines::{Line, Lines},
     link,
-    meter::Meter,
     nat::{self, Mapping, Nat, Ports, Relay},
+    pacer::FLUSH_MAX,
+    sending,
 };
 
 /// How long shutting down waits for neighbours to hear of it. Those that miss it time out.
@@ -70,10 +72,11 @@ struct Running {
 impl Network {
     /// Starts listening, on the current tokio runtime.
     pub async fn bind(config: Config) -> Result<(Self, Events), BindError> {
-        let meter = Arc::new(Meter::default());
+        let reporter = Reporter::new();
+        let lines = Arc::new(Lines::new(&reporter, config.fills_wide_links));
         let ports = Ports::new(config.listen.ip());
         let nat = Nat::new(&config.relays, ports.clone())?;
-        let endpoint = endpoint::bind(&config, meter.clone(), ports).await?;
+        let endpoint = endpoint::bind(&config, lines.meter(Line::Internet).clone(), ports).await?;
         let local_addr = endpoint.bound_sockets().first().copied().unwrap_or(config.listen);
         let relay = config.serve_relay.clone().map(|it| Relay::bind(it, endpoint.id(), local_addr));
         let relay = match relay.transpose() {
@@ -83,15 +86,17 @@ impl Network {
             }
             relay => relay?,
         };
-        let reporter = Reporter::new();
         let (swarm, events) = reporter.join(config.alpn.clone());
-        let host = Arc::new(Host::new(endpoint, config, nat, reporter, meter));
+        let host = Arc::new(Host::new(endpoint, config, nat, reporter, lines.clone()));
         let mut tasks = JoinSet::new();
         for line in Line::ALL {
-            tasks.spawn(host.clone().pace(line));
+            tasks.spawn(sending::pace(lines.clone(), line, host.endpoint.clone()));
         }
         tasks.spawn(link::listen(host.clone()));
-        nat::start(&host, &mut tasks);
+        let on_signal = nat::start(&host, &mut tasks);
+        host.endpoint.on_other_datagrams(move |from, datagrams| {
+            lines.receive(from, datagrams, |signal| on_signal(from, signal));
+        });
         if let Some(relay) = &relay {
             tasks.spawn(nat::attend(host.clone(), local_addr, relay.visitors()));
         }
@@ -137,7 +142,7 @@ impl Network {
     /// Replaces [`Config::up_limit`] and [`Config::down_limit`].
     pub fn set_limits(&self, up: Option<u64>, down: Option<u64>) {
         Line::ALL.into_iter().for_each(|line| self.0.host.pacer_on(line).set_limit(up));
-        self.0.host.throttle().set_limit(down, Instant::now());
+        self.0.host.lines.set_down_limit(down);
     }
 
     /// Whether to use only half of the line each way, so that a game's packets meet no queue.
@@ -200,6 +205,11 @@ impl Network {
     /// Queues a frame. The link is closed instead if the lane already holds 1 MiB of Control, or
     /// 16 MiB of Evidence or Bulk.
     pub fn send(&self, link: u64, lane: Lane, frame: Bytes) {
+        self.send_parts(link, lane, [frame, Bytes::new()]);
+    }
+
+    /// Like [`send`](Self::send), for a frame that is one part followed by another.
+    pub fn send_parts(&self, link: u64, lane: Lane, frame: [Bytes; 2]) {
         self.0.host.pacer_of(link).send(link, lane, frame);
     }
 
@@ -214,7 +224,7 @@ impl Network {
     }
 
     /// Makes room for so many Bulk frames that the owner has asked the neighbour for, or forgets
-    /// that many if the number is negative. Without this a link brings at most 1 MiB a round trip.
+    /// that many if the number is negative. Without this a link brings about 64 KiB a round trip.
     pub fn expect(&self, link: u64, frames: isize) {
         self.0.host.pacer_of(link).expect(link, frames);
     }
@@ -226,7 +236,7 @@ impl Network {
 
     /// About how many bytes wait in a lane, for a caller with more to send than a lane holds.
     pub fn queued(&self, link: u64, lane: Lane) -> usize {
-        self.0.host.pacer_of(link).outbox(link).map_or(0, |outbox| outbox.queued(lane))
+        self.0.host.pacer_of(link).channel(link).map_or(0, |channel| channel.queued(lane))
     }
 
     /// Stops reading the link, briefly flushes Control, and closes. `Closed` follows.
@@ -239,10 +249,25 @@ impl Network {
         self.0.host.shunned().add(address, std::time::Instant::now());
     }
 
-    /// A link's QUIC connection, for statistics and for tests that break the rules of
-    /// [`wire`](crate::wire). Evidence names its stream only when first used.
+    /// A link's QUIC connection, which knows its paths and why it closed.
     pub fn connection(&self, link: u64) -> Option<Connection> {
-        self.0.host.pacer_of(link).outbox(link).map(|outbox| outbox.connection().clone())
+        self.0.host.connections().get(&link).cloned()
+    }
+
+    /// What the link has carried, apart from QUIC's own packets.
+    pub fn traffic(&self, link: u64) -> Option<Traffic> {
+        self.0.host.pacer_of(link).channel(link).map(|channel| channel.traffic())
+    }
+
+    /// For tests that break the rules of [`wire`](crate::wire): seals these bytes as one packet's
+    /// parts, if they fit, and sends it once, unpaced.
+    pub fn send_raw(&self, link: u64, parts: &[u8]) {
+        self.0.host.pacer_of(link).send_raw(link, parts);
+    }
+
+    /// For such tests too: never again gives the link more credit.
+    pub fn stop_reading(&self, link: u64) {
+        self.0.host.pacer_of(link).stop_reading(link);
     }
 
     /// Closes every link as `close` does, and stops listening. Takes under a second.
@@ -255,13 +280,14 @@ impl Network {
         if let others @ [_, ..] = &host.reporter.alpns()[..] {
             return host.endpoint.set_alpns(others.to_vec());
         }
-        let connections = Line::ALL.map(|line| host.pacer_on(line).close_all()).concat();
+        let connections = host.connections().clone();
+        connections.keys().for_each(|&link| self.close(link));
         let flushed = async {
-            for connection in connections {
+            for connection in connections.values() {
                 connection.closed().await;
             }
         };
-        timeout(link::FLUSH_MAX, flushed).await.ok();
+        timeout(FLUSH_MAX, flushed).await.ok();
         let relay = self.0.relay.lock().ok().and_then(|mut relay| relay.take());
         let stop_relay = OptionFuture::from(relay.map(Relay::shutdown));
         let mapping = self.0.mapping.lock().ok().and_then(|mut mapping| mapping.take());
@@ -275,7 +301,8 @@ impl Network {
 impl Drop for Running {
     fn drop(&mut self) {
         for line in Line::ALL {
-            self.host.pacer_on(line).close_all();
+            let mut pacer = self.host.pacer_on(line);
+            pacer.links().into_iter().for_each(|link| pacer.remove(link));
         }
     }
 }

@@ -1,62 +1,133 @@
-//! The one pacer that all links share. It decides whose chunk goes next, and when.
+//! The one pacer that all links share. It holds their channels, and decides whose packets go next,
+//! and when. It has no socket, and nothing in it looks at every link but a sweep once a second.
 
 mod incoming;
 mod pump;
 
 use std::{
-    collections::BTreeMap,
-    sync::Arc,
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use patchswarm_pacing::{Downlink, Scheduler};
-use tokio::sync::oneshot;
+use iroh::endpoint::transports::FourTuple;
+use patchswarm_pacing::{Downlink, Lane, Scheduler};
+use tokio::sync::{Notify, oneshot};
 
-use self::incoming::Incoming;
+pub(crate) use self::pump::Outgoing;
 use crate::{
-    Connection, Event, Lane, budget::Budget, event::Reporter, feedback::Feedback, meter::Meter,
-    outbox::Outbox, room::Pools,
+    bell::Bell,
+    budget::Budget,
+    channel::{Channel, Path, Traffic},
+    event::{Event, Reporter},
+    feedback::Feedback,
+    meter::Meter,
+    room::{Pools, Room},
+    route::Route,
+    throttle::Throttle,
 };
+
+/// How long a closing link waits for its last Control frames to be acknowledged.
+pub(crate) const FLUSH_MAX: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pacer {
     links: BTreeMap<u64, Link>,
+    /// Each channel's link, by the id in its packets.
+    ids: HashMap<u32, u64>,
+    /// Each link that waits for a time.
+    timers: BTreeSet<(Instant, u64)>,
+    sweep_at: Instant,
+    /// When the pump will run if nobody rings.
+    pump_at: Option<Instant>,
     scheduler: Scheduler,
     budget: Budget,
     downlink: Downlink,
     pools: Pools,
+    /// What all links have sent and not had acknowledged, and the limit on that.
+    unacknowledged: (usize, usize),
+    /// Bytes that channels have found lost, and delivered, since the budget was last told.
+    lost: usize,
+    delivered: usize,
+    /// For Evidence and Bulk: frames that came faster than the configured limit, each until its time.
+    late: VecDeque<(Instant, u64, Lane, Bytes)>,
+    /// Packets that were written between pumps.
+    written: Vec<Outgoing>,
     /// Probes go round the links; this one was the last.
     probed: u64,
-    meter: Arc<Meter>,
-    reporter: Reporter,
+    shared: Shared,
+}
+
+/// What a pacer has in common with other tasks. Each may be used under the pacer's lock.
+#[derive(Clone)]
+pub(crate) struct Shared {
+    pub(crate) meter: Arc<Meter>,
+    pub(crate) bell: Arc<Bell>,
+    pub(crate) throttle: Arc<Mutex<Throttle>>,
+    pub(crate) reporter: Reporter,
 }
 
 struct Link {
-    outbox: Outbox,
+    channel: Channel,
+    route: Route,
     feedback: Feedback,
+    room: Room,
     opened_at: Instant,
-    incoming: Incoming,
-    /// Gives the outbox back to the link's task, which closes the link.
-    hand_back: oneshot::Sender<Outbox>,
+    /// Once it is closing: when it stops waiting for Control to be acknowledged.
+    closes_at: Option<Instant>,
+    /// Whether its frames earn new credit. Only tests say no.
+    gives_credit: bool,
+    told: Told,
+    /// Has the link's task send a QUIC ping.
+    ping_quic: Arc<Notify>,
+    /// Dropping this has the link's task close the connection.
+    _keeps_open: oneshot::Sender<()>,
+}
+
+/// What others have last been told of a link.
+#[derive(Default)]
+struct Told {
+    is_awake: [bool; 3],
+    timer: Option<Instant>,
+    unacknowledged: usize,
+    traffic: Traffic,
+    /// Received bytes, for the downlink's controller.
+    received: u64,
+    round_trip: Duration,
+    round_trip_at: Option<Instant>,
+}
+
+/// What the pacer asks of a link's task.
+pub(crate) struct Orders {
+    pub(crate) ping_quic: Arc<Notify>,
+    pub(crate) close: oneshot::Receiver<()>,
 }
 
 impl Pacer {
-    pub(crate) fn new(meter: Arc<Meter>, reporter: Reporter, now: Instant) -> Self {
+    pub(crate) fn new(shared: Shared, unacknowledged_max: usize, now: Instant) -> Self {
         Self {
             links: BTreeMap::new(),
+            ids: HashMap::new(),
+            timers: BTreeSet::new(),
+            sweep_at: now,
+            pump_at: None,
             scheduler: Scheduler::default(),
+            budget: Budget::new(now),
             downlink: Downlink::default(),
             pools: Pools::default(),
-            budget: Budget::new(now),
+            unacknowledged: (0, unacknowledged_max),
+            lost: 0,
+            delivered: 0,
+            late: VecDeque::new(),
+            written: Vec::new(),
             probed: 0,
-            meter,
-            reporter,
+            shared,
         }
     }
 
     pub(crate) fn set_limit(&mut self, limit: Option<u64>) {
         self.budget.set_limit(limit, Instant::now());
-        self.meter.wake_pacer();
+        self.shared.bell.ring();
     }
 
     pub(crate) fn set_playing(&mut self, is_playing: bool, now: Instant) {
@@ -68,66 +139,106 @@ impl Pacer {
         self.downlink.ceiling(self.budget.seconds(now))
     }
 
-    pub(crate) fn assume_uplink(&mut self, speed: u64) {
-        self.budget.assume(speed);
-    }
-
     pub(crate) fn uplink_speed(&self) -> u64 {
         self.budget.speed()
     }
 
-    /// Starts serving a link. Its outbox comes back when the link should be closed. Its Bulk frames
-    /// may be as long as `frame_len`.
+    pub(crate) fn assume_uplink(&mut self, speed: u64) {
+        self.budget.assume(speed);
+    }
+
+    /// Starts serving a link, and reports the `opening` events before any other. `None` in the rare
+    /// case that another channel has the same id.
     pub(crate) fn add(
         &mut self,
         link: u64,
-        outbox: Outbox,
-        frame_len: usize,
-    ) -> oneshot::Receiver<Outbox> {
-        let (hand_back, handed_back) = oneshot::channel();
-        self.links.insert(
-            link,
-            Link {
-                outbox,
-                feedback: Feedback::default(),
-                opened_at: Instant::now(),
-                incoming: Incoming::new(frame_len),
-                hand_back,
-            },
-        );
+        (channel, route, room): (Channel, Route, Room),
+        opening: impl IntoIterator<Item = Event>,
+    ) -> Option<Orders> {
+        (*self.ids.entry(channel.id()).or_insert(link) == link).then_some(())?;
+        let (ping_quic, (_keeps_open, close)) = (Arc::new(Notify::new()), oneshot::channel());
+        let (opened_at, told, feedback) = (Instant::now(), Told::default(), Feedback::default());
+        let orders = Orders { ping_quic: ping_quic.clone(), close };
+        let (closes_at, gives_credit) = (None, true);
+        let state = Link {
+            channel,
+            route,
+            feedback,
+            room,
+            opened_at,
+            closes_at,
+            gives_credit,
+            told,
+            ping_quic,
+            _keeps_open,
+        };
+        self.links.insert(link, state);
+        opening.into_iter().for_each(|event| self.shared.reporter.report(event));
+        self.report_round_trip(link, opened_at);
         // The neighbour should see a base delay before any bulk data queues.
         self.probe_link(link, false);
-        handed_back
+        Some(orders)
     }
 
+    /// Stops reading the link, and ends it once Control has arrived, or after [`FLUSH_MAX`].
     pub(crate) fn close(&mut self, link: u64) {
-        if let Some(state) = self.links.remove(&link) {
-            self.scheduler.remove(link);
-            state.incoming.room.close(&mut self.pools);
-            state.hand_back.send(state.outbox).ok();
-        }
+        self.late.retain(|&(_, other, ..)| other != link);
+        self.change(link, |state| {
+            state.closes_at.get_or_insert(Instant::now() + FLUSH_MAX);
+        });
     }
 
-    pub(crate) fn close_all(&mut self) -> Vec<Connection> {
-        let mut connections = Vec::new();
-        while let Some((&link, state)) = self.links.first_key_value() {
-            connections.push(state.outbox.connection().clone());
+    /// Ends the link at once, and reports what it has brought.
+    pub(crate) fn remove(&mut self, link: u64) {
+        let Some(Link { channel, room, told, .. }) = self.links.remove(&link) else { return };
+        self.ids.remove(&channel.id());
+        told.timer.map(|at| self.timers.remove(&(at, link)));
+        self.scheduler.remove(link);
+        self.unacknowledged.0 -= told.unacknowledged;
+        room.close(&mut self.pools);
+        for (_, _, lane, bytes) in self.late.iter().filter(|&&(_, other, ..)| other == link) {
+            self.shared.reporter.report_frame(link, *lane, bytes.clone(), &self.shared.bell);
+        }
+        self.late.retain(|&(_, other, ..)| other != link);
+    }
+
+    pub(crate) fn links(&self) -> Vec<u64> {
+        self.links.keys().copied().collect()
+    }
+
+    pub(crate) fn channel(&self, link: u64) -> Option<&Channel> {
+        self.links.get(&link).map(|state| &state.channel)
+    }
+
+    pub(crate) fn send(&mut self, link: u64, lane: Lane, frame: [Bytes; 2]) {
+        let is_full = self.change(link, |state| {
+            state.closes_at.is_none() && state.channel.push(lane, frame).is_err()
+        });
+        if is_full == Some(true) {
+            tracing::debug!(link, ?lane, "closing a link whose queue is full");
             self.close(link);
         }
-        connections
     }
 
-    pub(crate) fn outbox(&self, link: u64) -> Option<&Outbox> {
-        self.links.get(&link).map(|state| &state.outbox)
-    }
-
-    pub(crate) fn send(&mut self, link: u64, lane: Lane, frame: Bytes) {
+    /// Sends a packet of exactly these parts, outside the budget.
+    pub(crate) fn send_raw(&mut self, link: u64, parts: &[u8]) {
         let Some(state) = self.links.get_mut(&link) else { return };
-        if state.outbox.push(lane, frame).is_err() {
-            tracing::debug!(link, ?lane, "closing a link whose queue is full");
-            return self.close(link);
-        }
-        self.give_turn(link, lane);
+        let batch = state.channel.write_raw(parts, Instant::now());
+        self.written.extend(batch.map(|batch| Outgoing { link, path: state.route.path(), batch }));
+        self.shared.bell.ring();
+    }
+
+    pub(crate) fn stop_reading(&mut self, link: u64) {
+        self.change(link, |state| state.gives_credit = false);
+    }
+
+    /// QUIC has these paths open, and has chosen the first.
+    pub(crate) fn set_paths(&mut self, link: u64, paths: Vec<FourTuple>, path: Path) {
+        self.change(link, |state| {
+            if state.route.set_open(paths) {
+                state.channel.change_path(path, Instant::now());
+            }
+        });
     }
 
     pub(crate) fn set_share(&mut self, link: u64, share: f64) {
@@ -137,16 +248,9 @@ impl Pacer {
     }
 
     pub(crate) fn recall(&mut self, link: u64) {
-        let Some(Link { outbox, .. }) = self.links.get_mut(&link) else { return };
-        self.reporter.report(Event::Recalled { link, frames: outbox.recall() });
-        if outbox.is_empty(Lane::Bulk) {
-            self.scheduler.sleep(link, Lane::Bulk);
+        if let Some(frames) = self.change(link, |state| state.channel.recall(Lane::Bulk)) {
+            self.shared.reporter.report(Event::Recalled { link, frames });
         }
-    }
-
-    fn give_turn(&mut self, link: u64, lane: Lane) {
-        self.scheduler.wake(link, lane);
-        self.meter.wake_pacer();
     }
 
     /// See [`Budget::is_at_limit`].
@@ -161,14 +265,18 @@ impl Pacer {
 
     /// See [`Budget::begin_handshake`].
     pub(crate) fn begin_handshake(&mut self, now: Instant) -> Result<(), Duration> {
-        self.budget.advance(self.meter.sent.take(), self.meter.lost.take(), now);
+        self.advance_budget(now);
         self.budget.begin_handshake()
     }
 
     /// Whether answering another caller would keep Control from the links that we have.
     pub(crate) fn is_swamped(&mut self, now: Instant) -> bool {
-        self.budget.advance(self.meter.sent.take(), self.meter.lost.take(), now);
+        self.advance_budget(now);
         self.budget.is_swamped()
+    }
+
+    fn advance_budget(&mut self, now: Instant) {
+        self.budget.advance(self.shared.meter.take(), std::mem::take(&mut self.lost), now);
     }
 
     /// Sends the time to the next `count` links.
@@ -181,9 +289,69 @@ impl Pacer {
     }
 
     fn probe_link(&mut self, link: u64, wants_echo: bool) {
-        if let Some(state) = self.links.get_mut(&link) {
-            state.feedback.probe(wants_echo);
-            self.give_turn(link, Lane::Control);
+        self.change(link, |state| state.feedback.probe(wants_echo));
+    }
+
+    fn change<T>(&mut self, link: u64, change: impl FnOnce(&mut Link) -> T) -> Option<T> {
+        let result = change(self.links.get_mut(&link)?);
+        self.settle(link);
+        Some(result)
+    }
+
+    /// Follows every change to a link. Brings the scheduler, the timers and the totals up to date,
+    /// and has the pump run if that is now needed sooner.
+    fn settle(&mut self, link: u64) {
+        let (total, most) = &mut self.unacknowledged;
+        // Neighbours that pin the common part still leave each link something.
+        let own_part = (2 * *most / self.links.len().max(1)).min(1 << 20);
+        let Some(state) = self.links.get_mut(&link) else { return };
+        if state.closes_at.is_some() && state.channel.is_delivered(Lane::Control) {
+            return self.remove(link);
+        }
+        let Link { channel, told, .. } = state;
+        let (own, traffic) = (channel.unacknowledged(), channel.traffic());
+        *total = *total + own - std::mem::replace(&mut told.unacknowledged, own);
+        channel.set_has_memory(*total < *most || own < own_part);
+        let before = std::mem::replace(&mut told.traffic, traffic);
+        self.shared.meter.add((traffic.sent_bytes - before.sent_bytes) as usize);
+        self.lost += (traffic.lost_bytes - before.lost_bytes) as usize;
+        self.delivered += (traffic.delivered_bytes - before.delivered_bytes) as usize;
+
+        let mut is_sooner = false;
+        for lane in Lane::ALL {
+            let wants_turn = state.wants_turn(lane);
+            match (
+                std::mem::replace(&mut state.told.is_awake[lane as usize], wants_turn),
+                wants_turn,
+            ) {
+                (false, true) => (self.scheduler.wake(link, lane), is_sooner = true).0,
+                (true, false) => self.scheduler.sleep(link, lane),
+                _ => {}
+            }
+        }
+        let timer = [state.channel.deadline(), state.closes_at].into_iter().flatten().min();
+        let before = std::mem::replace(&mut state.told.timer, timer);
+        if timer != before {
+            before.map(|at| self.timers.remove(&(at, link)));
+            self.timers.extend(timer.map(|at| (at, link)));
+        }
+        if is_sooner || timer.is_some_and(|at| self.pump_at.is_some_and(|pump_at| at < pump_at)) {
+            self.ring();
+        }
+    }
+
+    fn ring(&mut self) {
+        if self.pump_at.take().is_some() {
+            self.shared.bell.ring();
+        }
+    }
+}
+
+impl Link {
+    fn wants_turn(&self, lane: Lane) -> bool {
+        match lane {
+            Lane::Control => self.channel.is_ready(lane) || self.feedback.owes_note(),
+            _ => self.channel.is_ready(lane) && self.closes_at.is_none(),
         }
     }
 }

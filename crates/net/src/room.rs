@@ -1,17 +1,17 @@
 //! How much a neighbour may have on its way to us, which is also the memory that it can pin.
 //!
 //! A long path needs room for a round trip's worth of frames, and the owner knows how many it has
-//! asked for. So room follows its requests. QUIC cannot take back room once it is granted: a link
-//! therefore holds its part of the common pool until it has used it, or closes.
+//! asked for. So room follows its requests. Credit is never taken back: a link therefore holds its
+//! part of the common pool until it has used it, or closes.
 
-use iroh::endpoint::{Connection, VarInt};
+use patchswarm_pacing::Lane;
 
-use crate::Lane;
+use crate::wire::{FIRST_CREDIT, frame_cost};
 
-/// Every link has this much without asking: 84 Mbit/s over 100 ms.
-pub(crate) const BASE: usize = 1 << 20;
-/// Keeps Bulk frames that are not read yet from blocking Control.
-const CONTROL_MARGIN: usize = 128 << 10;
+/// Each lane's window once the link has brought a whole frame.
+const OPEN: [usize; 3] = [128 << 10, 128 << 10, FIRST_CREDIT];
+/// Evidence's and Bulk's once the owner has asked it for anything: 84 Mbit/s over 100 ms.
+const BASE: usize = 1 << 20;
 /// Bytes beyond the base that all neighbours share, and that those whom the owner trusts share.
 const POOLS: [usize; 2] = [32 << 20, 96 << 20];
 
@@ -23,11 +23,11 @@ pub(crate) struct Pools([usize; 2]);
 pub(crate) struct Room {
     /// Bulk frames that the owner waits for.
     expected: usize,
-    /// Frames of room beyond the base.
+    /// Bytes of room beyond the base.
     extra: usize,
     is_trusted: bool,
-    /// Nothing is granted before the link's first whole frame.
     is_open: bool,
+    was_asked: bool,
     frame_len: usize,
 }
 
@@ -41,27 +41,29 @@ impl Room {
     }
 
     /// The owner waits for so many frames more, or fewer.
-    pub(crate) fn expect(&mut self, frames: isize, pools: &mut Pools, connection: &Connection) {
+    pub(crate) fn expect(&mut self, frames: isize, pools: &mut Pools) {
         self.expected = self.expected.saturating_add_signed(frames);
+        self.was_asked |= frames > 0;
         let pool = usize::from(self.is_trusted);
-        let free = (POOLS[pool] - pools.0[pool]) / self.frame_len;
-        let more = self.wanted().saturating_sub(self.extra).min(free);
-        if more > 0 {
-            self.extra += more;
-            pools.0[pool] += more * self.frame_len;
-            self.grant(connection);
+        let more = self.wanted().saturating_sub(self.extra).min(POOLS[pool] - pools.0[pool]);
+        self.extra += more;
+        pools.0[pool] += more;
+    }
+
+    /// The owner has taken a frame.
+    pub(crate) fn on_frame(&mut self, lane: Lane, len: usize, pools: &mut Pools) {
+        self.is_open = true;
+        if lane == Lane::Bulk {
+            self.expected = self.expected.saturating_sub(1);
+            self.release(self.extra.saturating_sub(self.wanted()).min(frame_cost(len)), pools);
         }
     }
 
-    /// A whole frame has been read.
-    pub(crate) fn on_frame(&mut self, is_bulk: bool, pools: &mut Pools, connection: &Connection) {
-        self.expected = self.expected.saturating_sub(is_bulk.into());
-        let shrinks = is_bulk && self.extra > self.wanted();
-        if shrinks {
-            self.release(1, pools);
-        }
-        if shrinks || !std::mem::replace(&mut self.is_open, true) {
-            self.grant(connection);
+    pub(crate) fn windows(&self) -> [usize; 3] {
+        match (self.was_asked, self.is_open) {
+            (true, _) => [OPEN[0], BASE, BASE + self.extra],
+            (false, true) => OPEN,
+            (false, false) => [FIRST_CREDIT; 3],
         }
     }
 
@@ -69,20 +71,13 @@ impl Room {
         self.release(self.extra, pools);
     }
 
-    fn release(&mut self, frames: usize, pools: &mut Pools) {
-        self.extra -= frames;
-        pools.0[usize::from(self.is_trusted)] -= frames * self.frame_len;
+    fn release(&mut self, bytes: usize, pools: &mut Pools) {
+        self.extra -= bytes;
+        pools.0[usize::from(self.is_trusted)] -= bytes;
     }
 
-    /// QUIC announces new room only an eighth at a time, hence the quarter to spare.
+    /// Credit is told only now and then, hence the quarter to spare.
     fn wanted(&self) -> usize {
-        (self.expected * 5 / 4).saturating_sub(BASE / self.frame_len)
-    }
-
-    fn grant(&self, connection: &Connection) {
-        let bytes = BASE + self.extra * self.frame_len;
-        let streams = Lane::ALL.len() + bytes / self.frame_len;
-        connection.set_max_concurrent_uni_streams(VarInt::from_u32(streams as u32));
-        connection.set_receive_window(VarInt::from_u32((bytes + CONTROL_MARGIN) as u32));
+        (self.expected * frame_cost(self.frame_len) * 5 / 4).saturating_sub(BASE)
     }
 }

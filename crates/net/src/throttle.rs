@@ -1,15 +1,16 @@
-//! The configured limit on what all links bring in. Senders are asked to keep to it, and what comes
-//! faster all the same is read late.
+//! The configured limit on what all links bring in. Senders are asked to keep to it. What comes
+//! faster all the same is handed on late, or dropped, as a real link would do.
 
 use std::time::{Duration, Instant};
 
-use crate::{
-    bucket::{Bucket, LIMIT_DEPTH, bytes_per_second},
-    wire,
-};
+use patchswarm_pacing::Lane;
 
-/// A packet that holds only an acknowledgement, with its headers.
-const ACK_SIZE: usize = 80;
+use crate::bucket::{Bucket, LIMIT_DEPTH, bytes_per_second};
+
+/// With this much queue, packets of Evidence and Bulk are dropped.
+const QUEUE_MAX: Duration = Duration::from_millis(500);
+/// Control passes the queue, unless this much is owed: then it is a flood.
+const CONTROL_OVERDRAFT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Throttle(Option<Bucket>);
@@ -19,12 +20,19 @@ impl Throttle {
         self.0 = limit.map(|limit| Bucket::new(bytes_per_second(limit), now));
     }
 
-    /// Queues bytes behind all earlier ones, as a real link would. Returns how long they wait.
-    pub(crate) fn admit(&mut self, stream_bytes: usize, acks: usize, now: Instant) -> Duration {
+    /// The least urgent lane whose packets get in, if any do.
+    pub(crate) fn lowest_lane(&self, now: Instant) -> Option<Lane> {
+        match self.0.as_ref().map_or(Duration::ZERO, |bucket| bucket.debt_at(now)) {
+            debt if debt < QUEUE_MAX => Some(Lane::Bulk),
+            debt => (debt < CONTROL_OVERDRAFT).then_some(Lane::Control),
+        }
+    }
+
+    /// Queues bytes, headers included, behind all earlier ones. Returns how long they wait.
+    pub(crate) fn admit(&mut self, bytes: usize, now: Instant) -> Duration {
         let Some(bucket) = &mut self.0 else { return Duration::ZERO };
-        bucket.take(acks * ACK_SIZE);
         bucket.fill(now, LIMIT_DEPTH);
-        bucket.take(wire::size_on_link(stream_bytes));
+        bucket.take(bytes);
         bucket.debt()
     }
 

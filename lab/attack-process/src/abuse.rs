@@ -1,4 +1,4 @@
-//! The flooder's misuse of the transport, written straight to QUIC streams.
+//! The flooder's misuse of the transport, in packets that it writes itself.
 
 mod false_queue;
 mod idle_callers;
@@ -7,10 +7,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use patchswarm_attack::Abuse;
-use patchswarm_net::wire::Note;
-use patchswarm_net::{Address, Config, Connection, Event, Events, Lane, Network};
+use patchswarm_net::wire::{Note, PACKET_PAYLOAD, Part, Piece};
+use patchswarm_net::{Address, Config, Event, Events, Lane, Network};
 use patchswarm_protocol::wire::Contact;
 use patchswarm_protocol::{LinkId, wire};
 use patchswarm_runtime::Limits;
@@ -30,8 +30,14 @@ const CROWD: usize = 128;
 /// One more than a victim allows a key, so that both of its limits are pressed.
 const CALLS_PER_KEY: usize = 5;
 
-/// Empty chunks sent at a time, and the pause after them.
-const EMPTY_CHUNKS: (usize, Duration) = (2048, Duration::from_millis(10));
+/// Notes in a packet, packets sent at a time, and the pause after them.
+const NOTES: (usize, usize, Duration) = (128, 16, Duration::from_millis(10));
+
+/// A frame number that the attacker's own transport has not reached.
+const UNUSED_FRAME: u32 = 1_000;
+
+/// A raw packet may be lost, so one that should end the link is repeated this often.
+const REPEAT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Abuser {
     tools: Arc<Tools>,
@@ -43,7 +49,7 @@ struct Tools {
     manifest: Arc<Manifest>,
     frame_max: [usize; 3],
     deeds: Deeds,
-    /// Raw streams bypass the pacer, so they take turns at this rate in bits a second instead.
+    /// Raw packets bypass the pacer, so they take turns at this rate in bits a second instead.
     up_limit: Mutex<Option<u64>>,
     /// One crowd at a time.
     crowding: Mutex<()>,
@@ -51,6 +57,24 @@ struct Tools {
     idling: Mutex<()>,
     /// Their `HOST:PORT`.
     origins: Vec<String>,
+}
+
+#[derive(Clone)]
+struct Link {
+    network: Network,
+    number: u64,
+}
+
+impl Link {
+    fn is_open(&self) -> bool {
+        self.network.traffic(self.number).is_some()
+    }
+
+    fn send(&self, parts: &[u8]) -> Result<()> {
+        ensure!(self.is_open(), "the link has closed");
+        self.network.send_raw(self.number, parts);
+        Ok(())
+    }
 }
 
 impl Abuser {
@@ -76,14 +100,17 @@ impl Abuser {
 
     /// Runs until the victim hangs up, which is how every abuse ends and so is no error.
     pub(crate) fn start(&mut self, link: LinkId, abuse: Abuse) {
-        let Some(connection) = self.tools.network.connection(link.0) else { return };
+        let link = Link { network: self.tools.network.clone(), number: link.0 };
+        if !link.is_open() {
+            return;
+        }
         let (tools, rng) = (self.tools.clone(), ChaCha8Rng::from_rng(&mut self.rng));
         // A flooder also besieges the relays, whichever abuse it has drawn for this link.
         if !matches!(abuse, Abuse::FalseQueue(_)) {
             let tools = tools.clone();
             tokio::spawn(async move { tools.idle_at_relays().await.ok() });
         }
-        tokio::spawn(async move { tools.abuse(connection, abuse, rng).await.ok() });
+        tokio::spawn(async move { tools.abuse(link, abuse, rng).await.ok() });
     }
 }
 
@@ -104,39 +131,37 @@ pub(crate) fn stranger_config(manifest: &Manifest, secret: [u8; 32], ip: IpAddr)
 }
 
 impl Tools {
-    /// On a link of our own only the evidence lane is free: the attacker has no use for it there.
-    async fn abuse(
-        self: Arc<Self>,
-        link: Connection,
-        abuse: Abuse,
-        mut rng: ChaCha8Rng,
-    ) -> Result<()> {
+    async fn abuse(self: Arc<Self>, link: Link, abuse: Abuse, mut rng: ChaCha8Rng) -> Result<()> {
         let lane = Lane::Evidence;
         match abuse {
             Abuse::Oversized => {
-                self.write(&link, lane, "flood: oversized frame", frame(u32::MAX, &[0; 64])).await
+                self.deeds.add("flood: oversized frame", 1);
+                loop {
+                    link.send(&piece(lane, (1 << 24) - 1, 0, 64))?;
+                    sleep(REPEAT).await;
+                }
             }
             Abuse::HalfSent => self.half_send(&link, lane).await,
             Abuse::Garbage => {
                 let mut noise = vec![0; rng.random_range(1..=self.frame_max[lane as usize])];
                 rng.fill_bytes(&mut noise);
-                let bytes = frame(noise.len() as u32, &noise);
-                self.write(&link, lane, "flood: frame of noise", bytes).await
+                link.network.send(link.number, lane, noise.into());
+                self.deeds.add("flood: frame of noise", 1);
+                Ok(())
             }
             Abuse::EmptyChunks => {
-                let note = Note { wants_echo: true, ..Note::default() }.encode();
+                let note = Part::Note(Note { wants_echo: true, ..Note::default() });
+                let notes = note.to_vec().repeat(NOTES.0);
                 loop {
-                    self.pay_for(&link, note.len() * EMPTY_CHUNKS.0).await;
-                    for _ in 0..EMPTY_CHUNKS.0 {
-                        link.send_datagram_wait(note.clone()).await?;
-                    }
+                    self.pay_for(&link, notes.len() * NOTES.1).await;
+                    (0..NOTES.1).try_for_each(|_| link.send(&notes))?;
                     self.deeds.add("flood: notes that ask for echoes", 1);
-                    sleep(EMPTY_CHUNKS.1).await;
+                    sleep(NOTES.2).await;
                 }
             }
             Abuse::StopReading => {
                 // The victim may still send what it has been granted, and then never more.
-                link.set_receive_window(0u32.into());
+                link.network.stop_reading(link.number);
                 self.deeds.add("flood: requests without reading", 1);
                 Ok(())
             }
@@ -145,26 +170,20 @@ impl Tools {
         }
     }
 
-    async fn half_send(&self, link: &Connection, lane: Lane) -> Result<()> {
+    /// Sends all but the last byte of the longest frame.
+    async fn half_send(&self, link: &Link, lane: Lane) -> Result<()> {
         let len = self.frame_max[lane as usize];
-        let bytes = frame(len as u32, &vec![0; len - 1]);
-        self.write(link, lane, "flood: half-sent frame", bytes).await
-    }
-
-    /// Opens the lane and writes `bytes`, leaving it open.
-    async fn write(&self, link: &Connection, lane: Lane, deed: &str, bytes: Vec<u8>) -> Result<()> {
-        let mut stream = link.open_uni().await?;
-        stream.write_all(&[lane as u8]).await?;
-        self.pay_for(link, bytes.len()).await;
-        stream.write_all(&bytes).await?;
-        self.deeds.add(deed, 1);
-        link.closed().await;
+        self.pay_for(link, len).await;
+        for offset in (0..len - 1).step_by(PACKET_PAYLOAD) {
+            link.send(&piece(lane, len, offset, PACKET_PAYLOAD.min(len - 1 - offset)))?;
+        }
+        self.deeds.add("flood: half-sent frame", 1);
         Ok(())
     }
 
-    async fn pay_for(&self, link: &Connection, bytes: usize) {
+    async fn pay_for(&self, link: &Link, bytes: usize) {
         let turn = self.up_limit.lock().await;
-        if let Some(limit) = turn.filter(|_| link.close_reason().is_none()) {
+        if let Some(limit) = turn.filter(|_| link.is_open()) {
             sleep(Duration::from_secs_f64(bytes as f64 * 8.0 / limit as f64)).await;
         }
     }
@@ -196,8 +215,7 @@ impl Tools {
             match event {
                 Event::Linked { link, .. } => {
                     self.deeds.add("flood: connection without a ticket", 1);
-                    let Some(link) = crowd.connection(link) else { continue };
-                    // The transport has already opened Control.
+                    let link = Link { network: crowd.clone(), number: link };
                     for lane in [Lane::Evidence, Lane::Bulk] {
                         let (tools, link) = (self.clone(), link.clone());
                         senders.spawn(async move { tools.half_send(&link, lane).await });
@@ -212,7 +230,8 @@ impl Tools {
     }
 }
 
-/// The start of a frame of `len` bytes.
-fn frame(len: u32, body: &[u8]) -> Vec<u8> {
-    [&len.to_be_bytes(), body].concat()
+/// So many zeros of a frame of `len` bytes.
+fn piece(lane: Lane, len: usize, offset: usize, zeros: usize) -> Vec<u8> {
+    let (frame_len, offset, bytes) = (len as u32, offset as u32, &vec![0; zeros]);
+    Part::Piece(Piece { lane, frame: UNUSED_FRAME, frame_len, offset, bytes }).to_vec()
 }

@@ -35,12 +35,19 @@ struct Driver {
     endpoints: BTreeMap<PeerId, Endpoint>,
     /// The attacker's name for each endpoint's links, and back.
     ids: BTreeMap<(PeerId, u64), LinkId>,
-    links: BTreeMap<LinkId, (u64, Option<Connection>)>,
+    links: BTreeMap<LinkId, Link>,
     last_link: u64,
     events: mpsc::UnboundedSender<(PeerId, net::Event)>,
     deeds: Deeds,
     /// What has been added to `deeds` so far.
     counted: BTreeMap<String, u64>,
+}
+
+struct Link {
+    number: u64,
+    connection: Option<Connection>,
+    /// By its channel, as of the last frame either way.
+    sent_bytes: u64,
 }
 
 struct Endpoint {
@@ -93,8 +100,8 @@ pub(crate) async fn attack(args: &AttackerArgs, options: Options) -> Result<()> 
             driver.obey(own, output).await?;
         }
     }
-    while let Some((_, (_, connection))) = driver.links.pop_first() {
-        driver.count_bytes(connection);
+    while let Some((_, link)) = driver.links.pop_first() {
+        driver.count_bytes(link);
     }
     driver.write_deeds()
 }
@@ -149,20 +156,23 @@ impl Driver {
                 self.last_link += 1;
                 let id = LinkId(self.last_link);
                 self.ids.insert((own, link), id);
-                self.links.insert(id, (link, endpoint.network.connection(link)));
+                let connection = endpoint.network.connection(link);
+                self.links.insert(id, Link { number: link, connection, sent_bytes: 0 });
                 self.handle(own, Input::Linked { link: id, peer: PeerId(peer), seen_at, dialled });
             }
             net::Event::Frame { link, lane, bytes } => {
                 if let Some(&id) = self.ids.get(&(own, link))
                     && let Ok(message) = Message::decode(LANES[lane as usize], &bytes)
                 {
+                    self.sample_bytes(own, id);
                     self.handle(own, Input::Message(id, message));
                 }
             }
             net::Event::Closed { link } => {
                 let Some(id) = self.ids.remove(&(own, link)) else { return };
-                let connection = self.links.remove(&id).and_then(|(_, connection)| connection);
-                self.count_bytes(connection);
+                if let Some(link) = self.links.remove(&id) {
+                    self.count_bytes(link);
+                }
                 self.handle(own, Input::Closed(id));
                 self.release(own);
             }
@@ -172,7 +182,7 @@ impl Driver {
     }
 
     async fn obey(&mut self, own: PeerId, output: Output) -> Result<()> {
-        let on_link = |id| Some((&self.endpoints.get(&own)?.network, self.links.get(&id)?.0));
+        let on_link = |id| Some((&self.endpoints.get(&own)?.network, self.links.get(&id)?.number));
         match output {
             Output::Dial(peer, address) => self.dial(own, peer, address.direct).await?,
             Output::DialOrigin(index) => {
@@ -184,6 +194,7 @@ impl Driver {
                 if let Some((network, link)) = on_link(id) {
                     network.send(link, net::Lane::ALL[message.lane() as usize], message.encode());
                 }
+                self.sample_bytes(own, id);
             }
             Output::Close(id) => on_link(id).into_iter().for_each(|(net, link)| net.close(link)),
             _ => {}
@@ -236,9 +247,17 @@ impl Driver {
         }
     }
 
-    fn count_bytes(&self, connection: Option<Connection>) {
-        let bytes = connection.map_or(0, |connection| connection.stats().udp_tx.bytes);
-        self.deeds.add("bytes sent under all keys", bytes);
+    fn sample_bytes(&mut self, own: PeerId, id: LinkId) {
+        if let Some((endpoint, link)) = self.endpoints.get(&own).zip(self.links.get_mut(&id))
+            && let Some(traffic) = endpoint.network.traffic(link.number)
+        {
+            link.sent_bytes = traffic.sent_bytes;
+        }
+    }
+
+    fn count_bytes(&self, link: Link) {
+        let by_quic = link.connection.map_or(0, |connection| connection.stats().udp_tx.bytes);
+        self.deeds.add("bytes sent under all keys", by_quic + link.sent_bytes);
     }
 
     fn write_deeds(&mut self) -> Result<()> {

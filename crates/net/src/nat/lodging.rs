@@ -14,9 +14,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     introducers::{Introducer, ask, register},
+    seen_at,
     signal::{Kind, Request},
 };
-use crate::{host::Host, link::seen_at};
+use crate::host::Host;
 
 /// Our link keeps the router open, and ends when the seeder restarts, so renewals can be rare.
 const RENEWAL: Duration = Duration::from_secs(20);

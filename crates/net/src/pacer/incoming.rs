@@ -1,14 +1,18 @@
-//! What the pacer learns from the other direction: notes, and frames that have arrived.
+//! Receiving: packets, and what the pacer learns from their notes.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::PoisonError,
+    time::{Duration, Instant},
+};
 
-use patchswarm_pacing::Sample;
+use iroh::endpoint::transports::FourTuple;
+use patchswarm_pacing::{Lane, Sample};
 
-use super::{Link, Pacer};
+use super::{Link, Outgoing, Pacer};
 use crate::{
-    Event, Lane,
-    room::Room,
-    wire::{Note, PACKET_HEADERS},
+    channel::Arrival,
+    event::Event,
+    wire::{Note, Part},
 };
 
 /// Links asked for their word on a doubtful queue: with the one that reported it, a quorum.
@@ -18,51 +22,116 @@ const ROUND_TRIP_EVERY: Duration = Duration::from_millis(200);
 /// A sender may excuse this many milliseconds of a note's wait as its own uplink's.
 const OWN_QUEUE_MAX: u8 = 60;
 
-pub(super) struct Incoming {
-    pub(super) room: Room,
-    /// Bytes on the wire that the downlink's controller has been told of.
-    counted: u64,
-    /// As it was last reported, and when it was last looked up.
-    round_trip: Duration,
-    looked_at: Option<Instant>,
-}
-
-impl Incoming {
-    pub(super) fn new(frame_len: usize) -> Self {
-        Self { room: Room::new(frame_len), counted: 0, round_trip: Duration::ZERO, looked_at: None }
-    }
-}
-
 impl Pacer {
     pub(crate) fn expect(&mut self, link: u64, frames: isize) {
-        if let Some(Link { incoming, outbox, .. }) = self.links.get_mut(&link) {
-            incoming.room.expect(frames, &mut self.pools, outbox.connection());
+        if let Some(Link { room, channel, gives_credit: true, .. }) = self.links.get_mut(&link) {
+            room.expect(frames, &mut self.pools);
+            channel.set_windows(room.windows());
+            // The request that follows will carry the new credit, so the pump can wait for it.
         }
     }
 
     pub(crate) fn trust(&mut self, link: u64) {
-        self.links.entry(link).and_modify(|state| state.incoming.room.trust());
+        self.links.entry(link).and_modify(|state| state.room.trust());
     }
 
-    pub(crate) fn on_frame(&mut self, link: u64, lane: Lane) {
-        if let Some(Link { incoming, outbox, .. }) = self.links.get_mut(&link) {
-            incoming.room.on_frame(lane == Lane::Bulk, &mut self.pools, outbox.connection());
+    /// Whose packets start with this id.
+    pub(crate) fn link_of(&self, id: u32) -> Option<u64> {
+        self.ids.get(&id).copied()
+    }
+
+    /// Reads one link's packets, which came together.
+    pub(crate) fn receive<'a>(
+        &mut self,
+        link: u64,
+        from: &FourTuple,
+        packets: impl Iterator<Item = &'a mut [u8]>,
+        now: Instant,
+    ) {
+        let Some(Link { channel, route, .. }) = self.links.get_mut(&link) else { return };
+        let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(lowest) = throttle.lowest_lane(now) else { return };
+        let (mut arrivals, before) = (Vec::new(), channel.traffic().received_bytes);
+        let outcome = packets.into_iter().try_fold(false, |has_newest, packet| {
+            Ok(channel.receive(packet, lowest, now, &mut arrivals)? || has_newest)
+        });
+        let wait = throttle.admit((channel.traffic().received_bytes - before) as usize, now);
+        let limit = throttle.state(now);
+        drop(throttle);
+        if outcome == Ok(true)
+            && let Some(token) = route.on_packet(from, now)
+        {
+            let parts = Part::Challenge(token).to_vec();
+            let (batch, path) = (channel.write_raw(&parts, now), from.clone().into());
+            self.written.extend(batch.map(|batch| Outgoing { link, path, batch }));
+            self.ring();
+        }
+        for arrival in arrivals {
+            self.on_arrival(link, arrival, (wait, limit), now);
+        }
+        match outcome {
+            Ok(_) => self.settle(link),
+            Err(misuse) => self.on_misuse(link, &misuse),
         }
     }
 
-    /// Learns from a note that arrived at `now`. The `limit` is [`Throttle::state`].
+    /// `throttled` is the wait under the configured limit, and [`Throttle::state`].
     ///
     /// [`Throttle::state`]: crate::throttle::Throttle::state
-    pub(crate) fn on_note(
+    fn on_arrival(
         &mut self,
         link: u64,
-        note: &Note,
-        limit: Option<(f64, f64)>,
+        arrival: Arrival,
+        (wait, limit): (Duration, Option<(f64, f64)>),
         now: Instant,
     ) {
+        let Some(state) = self.links.get_mut(&link) else { return };
+        match arrival {
+            Arrival::Frame(..) if state.closes_at.is_some() => {}
+            Arrival::Frame(lane, bytes)
+                if lane == Lane::Control || (wait.is_zero() && self.late.is_empty()) =>
+            {
+                self.shared.reporter.report_frame(link, lane, bytes, &self.shared.bell);
+            }
+            Arrival::Frame(lane, bytes) => {
+                self.late.push_back((now + wait, link, lane, bytes));
+                self.ring();
+            }
+            Arrival::Note(note) => self.on_note(link, &note, limit, now),
+            // Our address has changed, and the other end's QUIC must learn that too.
+            Arrival::Challenged => state.ping_quic.notify_one(),
+            Arrival::Response(token) => {
+                // What went to the old address is lost, and the answer to a ping shows that.
+                if state.route.on_response(token) {
+                    state.channel.ping();
+                }
+            }
+        }
+    }
+
+    /// Frees the room of the frames that the owner has taken, and reports those whose time has come.
+    pub(super) fn take_receipts(&mut self, now: Instant) {
+        for (link, lane, len) in self.shared.bell.take_receipts() {
+            let Some(Link { room, channel, gives_credit: true, .. }) = self.links.get_mut(&link)
+            else {
+                continue;
+            };
+            room.on_frame(lane, len, &mut self.pools);
+            channel.on_taken(lane, len);
+            channel.set_windows(room.windows());
+            self.settle(link);
+        }
+        while self.late.front().is_some_and(|&(at, ..)| at <= now)
+            && let Some((_, link, lane, bytes)) = self.late.pop_front()
+        {
+            self.shared.reporter.report_frame(link, lane, bytes, &self.shared.bell);
+        }
+    }
+
+    fn on_note(&mut self, link: u64, note: &Note, limit: Option<(f64, f64)>, now: Instant) {
         self.report_round_trip(link, now);
         let (links, seconds) = (self.links.len(), self.budget.seconds(now));
-        let Some(Link { outbox, feedback, opened_at, incoming, .. }) = self.links.get_mut(&link)
+        let Some(Link { channel, feedback, opened_at, told, .. }) = self.links.get_mut(&link)
         else {
             return;
         };
@@ -71,20 +140,19 @@ impl Pacer {
         if let Some(wait) = feedback.on_note(times, seconds, now) {
             let own = Duration::from_millis(note.own_queue.min(OWN_QUEUE_MAX).into());
             let wait = wait.saturating_sub(own).as_secs_f64();
-            self.downlink.waited(link, wait, incoming.round_trip.as_secs_f64());
+            self.downlink.waited(link, wait, told.round_trip.as_secs_f64());
         }
-        let answers = note.wants_echo && feedback.on_asked(now);
+        if note.wants_echo {
+            feedback.on_asked(now);
+        }
         if let Some(sample) = note.echo.and_then(|echo| self.budget.sample(link, echo, now)) {
-            let stats = outbox.connection().stats();
-            let lossy = feedback.is_lossy(seconds, stats.udp_tx.datagrams, stats.lost_packets);
+            let traffic = channel.traffic();
+            let lossy = feedback.is_lossy(seconds, traffic.sent_packets, traffic.lost_packets);
             let link_age = (now - *opened_at).as_secs_f64();
             let sample = Sample { asked: feedback.on_echo(), lossy, link_age, ..sample };
             if self.budget.on_sample(sample, links, now) {
                 self.probe(WITNESSES, true);
             }
-        }
-        if answers {
-            self.give_turn(link, Lane::Control);
         }
         if self.downlink.is_due(seconds) {
             self.advance_downlink(seconds, limit);
@@ -92,34 +160,29 @@ impl Pacer {
     }
 
     /// Tells the owner a link's round trip, if that is news.
-    pub(crate) fn report_round_trip(&mut self, link: u64, now: Instant) {
-        let Some(Link { incoming, outbox, .. }) = self.links.get_mut(&link) else { return };
-        if incoming.looked_at.is_some_and(|at| now - at < ROUND_TRIP_EVERY) {
+    pub(super) fn report_round_trip(&mut self, link: u64, now: Instant) {
+        let Some(Link { channel, told, .. }) = self.links.get_mut(&link) else { return };
+        if told.round_trip_at.is_some_and(|at| now - at < ROUND_TRIP_EVERY) {
             return;
         }
-        incoming.looked_at = Some(now);
-        let paths = outbox.connection().paths();
-        let Some(time) = paths.iter().max_by_key(|path| path.is_selected()).map(|it| it.rtt())
-        else {
-            return;
-        };
-        if time.abs_diff(incoming.round_trip) > incoming.round_trip / 4 {
-            incoming.round_trip = time;
-            self.reporter.report(Event::RoundTrip { link, time });
+        told.round_trip_at = Some(now);
+        let time = channel.round_trip();
+        if time.abs_diff(told.round_trip) > told.round_trip / 4 {
+            told.round_trip = time;
+            self.shared.reporter.report(Event::RoundTrip { link, time });
         }
     }
 
-    /// Counts packets as they arrive, not as they are read: a stream waits for its lost ones.
+    /// Counts packets as they arrive, not frames: a frame waits for its lost ones.
     fn advance_downlink(&mut self, seconds: f64, limit: Option<(f64, f64)>) {
         for link in self.downlink.senders().collect::<Vec<_>>() {
-            let Some(Link { incoming, outbox, .. }) = self.links.get_mut(&link) else { continue };
-            let received = outbox.connection().stats().udp_rx;
-            let total = received.bytes + received.datagrams * PACKET_HEADERS as u64;
-            let before = std::mem::replace(&mut incoming.counted, total);
-            self.downlink.received(link, total.saturating_sub(before) as usize);
+            let Some(Link { channel, told, .. }) = self.links.get_mut(&link) else { continue };
+            let total = channel.traffic().received_bytes;
+            let before = std::mem::replace(&mut told.received, total);
+            self.downlink.received(link, (total - before) as usize);
         }
         if self.downlink.advance(seconds, limit) {
-            self.reporter.report(Event::DownlinkFull);
+            self.shared.reporter.report(Event::DownlinkFull);
         }
     }
 }

@@ -1,108 +1,158 @@
 //! Sending: the scheduler names a link and a lane whenever the uplink's budget has room.
 
 use std::{
-    task::{Context, Waker},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::Sent;
+use iroh::endpoint::transports::FourTuple;
+use patchswarm_pacing::{Lane, Sent};
 
 use super::{Link, Pacer};
 use crate::{
-    Event, Lane,
-    outbox::Readiness,
-    wire::{self, Note, PACKET_PAYLOAD},
+    channel::{Batch, Misuse},
+    event::Event,
+    wire::{Note, PACKET_PAYLOAD},
 };
 
 /// On a fast uplink, several chunks share a wake-up.
 const SLEEP_MIN: Duration = Duration::from_millis(3);
-/// How often blocked lanes are looked at even if nothing wakes the pacer, to find stalls.
-const BLOCKED_RECHECK: Duration = Duration::from_millis(250);
-/// A packet with only a note in it, and its acknowledgement.
+/// A packet with only a note in it, and its share of an acknowledgement.
 const PROBE_COST: usize = 160;
-/// What QUIC adds to a datagram.
-const DATAGRAM_FRAME: usize = 2;
+/// How often every link is inspected.
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+/// A pump stops after this many bytes. They are then sent while they are still in the cache and
+/// their notes' times are true, and other tasks get their turn.
+const PUMP_MAX: usize = 512 << 10;
+
+/// Packets, and where they go.
+pub(crate) struct Outgoing {
+    pub(crate) link: u64,
+    pub(crate) path: Arc<FourTuple>,
+    pub(crate) batch: Batch,
+}
 
 impl Pacer {
-    /// Sends all that may go now, and says how soon to call again if nothing wakes the meter.
-    pub(crate) fn pump(&mut self, now: Instant) -> Option<Duration> {
-        self.budget.advance(self.meter.sent.take(), self.meter.lost.take(), now);
-        self.budget.on_acknowledged(self.meter.delivered.take(), now);
+    /// Writes what may go now, and says when to call again if the bell does not ring.
+    pub(crate) fn pump(&mut self, now: Instant, out: &mut Vec<Outgoing>) -> Instant {
+        self.pump_at = None;
+        out.append(&mut self.written);
+        self.take_receipts(now);
+        self.sweep(now);
+        let due: Vec<_> = self.timers.range(..=(now, u64::MAX)).map(|&(_, link)| link).collect();
+        due.iter().for_each(|&link| self.on_time(link, now));
+
+        self.advance_budget(now);
+        self.budget.on_acknowledged(std::mem::take(&mut self.delivered), now);
         if self.scheduler.is_waiting(Lane::Bulk) && self.budget.drain(now) {
             // One chunk's worth of neighbours get to see the path with no queue on it.
             self.probe(self.budget.chunk_size() / PROBE_COST / 2, false);
         }
-        let waker = Waker::from(self.meter.clone());
-        let cx = &mut Context::from_waker(&waker);
-        let mut blocked = Vec::new();
-        while let Some((link, lane)) = self.next_turn(&mut blocked, now, cx) {
-            self.send_chunk(link, lane, now, cx);
+        let mut bytes = 0;
+        while bytes < PUMP_MAX
+            && let Some((link, lane)) = self.next_turn(now)
+        {
+            bytes += self.send_chunk(link, lane, now, out);
         }
-        for &(link, lane, _) in blocked.iter().filter(|(.., why)| *why == Readiness::Stalled) {
-            tracing::debug!(link, ?lane, "closing a link that takes nothing");
-            self.close(link);
+        // After the chunks, which may have carried what was due.
+        for link in due {
+            self.change(link, |Link { channel, route, .. }| {
+                let batch = channel.write_due(now);
+                out.extend(batch.map(|batch| Outgoing { link, path: route.path(), batch }));
+            });
         }
-        if !blocked.is_empty() {
-            self.meter.wake_on_send();
-        }
+        *self.pump_at.insert(if bytes < PUMP_MAX { self.next_pump(now) } else { now })
+    }
 
+    fn next_pump(&self, now: Instant) -> Instant {
         let seconds = self.budget.seconds(now);
         let is_waiting = |&lane: &Lane| self.scheduler.is_waiting(lane);
         let budget = Lane::ALL.into_iter().filter(is_waiting).map(|it| self.budget.wait(it, now));
         let cap =
             self.scheduler.next_release(seconds).map(|at| Duration::from_secs_f64(at - seconds));
-        let recheck = (!blocked.is_empty()).then_some(BLOCKED_RECHECK);
-        let waits = budget.filter(|wait| !wait.is_zero()).chain(cap).chain(recheck);
-        waits.min().map(|wait| wait.max(SLEEP_MIN))
+        let turn = budget.filter(|wait| !wait.is_zero()).chain(cap).min();
+        let turn = turn.map(|wait| now + wait.max(SLEEP_MIN));
+        let others = [self.timers.first().map(|it| it.0), self.late.front().map(|it| it.0), turn];
+        others.into_iter().flatten().fold(self.sweep_at, Instant::min)
     }
 
-    /// Lanes that are found to be `blocked` are passed over for the rest of this pump.
-    fn next_turn(
-        &mut self,
-        blocked: &mut Vec<(u64, Lane, Readiness)>,
-        now: Instant,
-        cx: &mut Context,
-    ) -> Option<(u64, Lane)> {
+    fn sweep(&mut self, now: Instant) {
+        if now < self.sweep_at {
+            return;
+        }
+        self.sweep_at = now + SWEEP_EVERY;
+        for link in self.links() {
+            if let Some(Err(misuse)) = self.change(link, |state| state.channel.inspect(now)) {
+                self.on_misuse(link, &misuse);
+            }
+        }
+    }
+
+    pub(super) fn on_misuse(&mut self, link: u64, &Misuse(reason): &Misuse) {
+        tracing::debug!(link, reason, "closing a misused link");
+        self.remove(link);
+    }
+
+    fn on_time(&mut self, link: u64, now: Instant) {
+        let Some(state) = self.links.get_mut(&link) else { return };
+        if state.closes_at.is_some_and(|at| at <= now) {
+            return self.remove(link);
+        }
+        // The other end may have closed the link, and QUIC's goodbye been lost.
+        if state.channel.on_time(now) {
+            state.ping_quic.notify_one();
+        }
+        self.settle(link);
+    }
+
+    fn next_turn(&mut self, now: Instant) -> Option<(u64, Lane)> {
         let has_room = |&lane: &Lane| self.budget.wait(lane, now).is_zero();
         let lowest = Lane::ALL.into_iter().take_while(has_room).last()?;
-        self.scheduler.next(self.budget.seconds(now), lowest, |link, lane| {
-            if blocked.iter().any(|&(other, its_lane, _)| (other, its_lane) == (link, lane)) {
-                return false;
-            }
-            let Some(state) = self.links.get_mut(&link) else { return false };
-            match state.outbox.readiness(lane, now, cx) {
-                Readiness::Ready => true,
-                why => {
-                    blocked.push((link, lane, why));
-                    false
-                }
-            }
-        })
+        self.scheduler.next(self.budget.seconds(now), lowest, |_, _| true)
     }
 
-    fn send_chunk(&mut self, link: u64, lane: Lane, now: Instant, cx: &mut Context) {
-        let Some(Link { outbox, feedback, .. }) = self.links.get_mut(&link) else { return };
-        let mut note_len = 0;
-        if (outbox.queued(lane) > 0 || feedback.owes_note())
-            && let Some(note) = feedback.note(self.budget.is_at_limit(), now)
-        {
+    /// Returns the bytes that it takes on the link.
+    fn send_chunk(
+        &mut self,
+        link: u64,
+        lane: Lane,
+        now: Instant,
+        out: &mut Vec<Outgoing>,
+    ) -> usize {
+        let state = self.links.get_mut(&link).expect("the scheduler forgets a link with us");
+        let Link { channel, feedback, route, .. } = state;
+        let note = feedback.note(self.budget.is_at_limit(), now).map(|note| {
             let (sent, own_queue) = (self.budget.wire_time(now), self.budget.own_queue());
-            let datagram = Note { sent, own_queue, cap: self.downlink.cap(), ..note }.encode();
-            note_len = datagram.len() + DATAGRAM_FRAME;
-            // A neighbour that takes no notes goes without.
-            outbox.connection().send_datagram(datagram).ok();
-        }
+            Note { sent, own_queue, cap: self.downlink.cap(), ..note }
+        });
         let burst = if lane == Lane::Bulk { self.scheduler.burst(link) } else { usize::MAX };
-        let size = self.budget.chunk_size().min(burst - burst % PACKET_PAYLOAD);
-        let cut = outbox.cut(lane, size - note_len, cx);
-        let stream_bytes = cut.stream_bytes + note_len;
-        feedback.on_sent(stream_bytes);
-        self.budget.pay(stream_bytes);
-        if cut.ends_frame && lane == Lane::Bulk {
-            self.reporter.report(Event::Sent { link });
+        let packets = self.budget.chunk_size().min(burst) / PACKET_PAYLOAD;
+        let path = route.path();
+        // Chunks that follow each other on a link share a system call.
+        let can_follow = |last: &mut Outgoing| {
+            last.link == link && last.batch.room() >= packets && Arc::ptr_eq(&last.path, &path)
+        };
+        let mut batch = out.pop_if(can_follow).map_or_else(|| channel.batch(), |last| last.batch);
+        let before = batch.size_on_link();
+        let ends_frame = channel.write(lane, packets, note, &mut batch, now);
+        let bytes = batch.size_on_link() - before;
+        let probe = (lane == Lane::Bulk).then(|| channel.write_probe(now)).flatten();
+        let batches = [batch].into_iter().chain(probe);
+        out.extend(batches.map(|batch| Outgoing { link, path: path.clone(), batch }));
+
+        feedback.on_sent(bytes);
+        self.budget.pay(bytes);
+        if ends_frame && lane == Lane::Bulk {
+            self.shared.reporter.report(Event::Sent { link });
         }
-        let (bytes, has_more) = (wire::size_on_link(stream_bytes), !outbox.is_empty(lane));
-        let sent = Sent { bytes, ends_frame: cut.ends_frame, has_more };
+        let has_more = state.wants_turn(lane);
+        if state.closes_at.is_some() && !has_more {
+            state.channel.ping();
+        }
+        state.told.is_awake[lane as usize] = has_more;
+        let sent = Sent { bytes, ends_frame, has_more };
         self.scheduler.sent(self.budget.seconds(now), link, lane, sent);
+        self.settle(link);
+        bytes
     }
 }

@@ -2,80 +2,90 @@
 
 use std::time::Duration;
 
-use patchswarm_net::{Config, Event, Lane};
-use tokio::time::timeout;
+use patchswarm_net::{
+    Config, Event, Lane,
+    wire::{Ack, Part, Piece},
+};
+use tokio::time::{sleep, timeout};
 
 use crate::peer::{FRAME_MAX, Peer, config, pattern};
 
-/// A stream that announces a frame of `len` bytes, and goes on with `sent` bytes.
-fn stream(lane: Lane, len: usize, sent: usize) -> Vec<u8> {
-    [&[lane as u8][..], &(len as u32).to_be_bytes(), &vec![0; sent]].concat()
+/// Sooner than a half-sent frame would close the link.
+const AT_ONCE: Duration = Duration::from_secs(12);
+
+/// The first `sent` bytes of a frame of `len`.
+fn piece(lane: Lane, frame: usize, len: usize, sent: usize) -> Vec<u8> {
+    let (frame, frame_len, bytes) = (frame as u32, len as u32, &vec![0; sent]);
+    Part::Piece(Piece { lane, frame, frame_len, offset: 0, bytes }).to_vec()
 }
 
-async fn assert_closed_for(streams: &[Vec<u8>]) {
+async fn assert_closed_for(packets: &[Vec<u8>]) {
     let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
     let (link, theirs) = a.link(&mut b).await;
-    let connection = a.network.connection(link).unwrap();
-    let mut open = Vec::new();
-    for bytes in streams {
-        let mut stream = connection.open_uni().await.unwrap();
-        // The link may be closed before a long stream has been written.
-        _ = stream.write_all(bytes).await;
-        open.push(stream);
-    }
+    packets.iter().for_each(|parts| a.network.send_raw(link, parts));
     let is_news = |event: &Event| !matches!(event, Event::DownlinkFull | Event::RoundTrip { .. });
     let next = b.wait(|event| Some(event).filter(is_news));
     assert_eq!(next.await, Event::Closed { link: theirs });
 }
 
 #[tokio::test]
-async fn malformed_streams_close_the_link() {
-    // No frame is left half sent, since that would close the link by itself in the end.
-    assert_closed_for(&[vec![Lane::ALL.len() as u8]]).await;
-    for lane in [Lane::Control, Lane::Evidence] {
-        assert_closed_for(&[vec![lane as u8], vec![lane as u8]]).await;
-    }
+async fn malformed_packets_close_the_link_at_once() {
+    let never_sent = Ack { delay: Duration::ZERO, ranges: vec![900..901, 0..1] };
+    let mut cases = vec![
+        // An unknown kind of part, and a note with unknown flags.
+        vec![vec![0xf8, 0]],
+        vec![vec![5 << 3, 6, 0x80, 0, 0, 0, 0, 0]],
+        vec![Part::Ack(never_sent).to_vec()],
+    ];
     for lane in Lane::ALL {
-        let len = FRAME_MAX[lane as usize] + 1;
-        assert_closed_for(&[stream(lane, len, len)]).await;
+        cases.push(vec![piece(lane, 0, FRAME_MAX[lane as usize] + 1, 1)]);
+        cases.push(vec![piece(lane, 0, 4, 5)]);
+        cases.push(vec![piece(lane, 0, 4, 1), piece(lane, 0, 5, 1)]);
+        cases.push(vec![piece(lane, 1 << 14, 1, 1)]);
+    }
+    for packets in cases {
+        timeout(AT_ONCE, assert_closed_for(&packets)).await.expect("it was not closed for this");
     }
 }
 
 #[tokio::test]
-async fn a_malformed_note_or_a_second_frame_in_a_bulk_stream_closes_the_link() {
-    for is_note in [true, false] {
-        let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
-        let (link, theirs) = a.link(&mut b).await;
-        let connection = a.network.connection(link).unwrap();
-        let mut bulk = connection.open_uni().await.unwrap();
-        match is_note {
-            true => connection.send_datagram(vec![0x80; 6].into()).unwrap(),
-            false => bulk.write_all(&stream(Lane::Bulk, 4, 5)).await.unwrap(),
-        }
-        b.expect(Event::Closed { link: theirs }).await;
+async fn quic_takes_no_streams_or_datagrams() {
+    let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
+    let (link, _) = a.link(&mut b).await;
+    let connection = a.network.connection(link).unwrap();
+    assert!(connection.send_datagram(pattern(1)).is_err());
+    tokio::select! {
+        _ = connection.open_uni() => panic!("a stream opened"),
+        _ = connection.open_bi() => panic!("a stream opened"),
+        () = sleep(Duration::from_millis(300)) => {}
     }
 }
 
 #[tokio::test]
 async fn a_half_sent_frame_times_out() {
-    assert_closed_for(&[stream(Lane::Bulk, 100, 50)]).await;
+    // The second is whole, but waits for one that never comes.
+    let cases = [[piece(Lane::Bulk, 0, 100, 50)], [piece(Lane::Control, 1, 1, 1)]];
+    tokio::join!(assert_closed_for(&cases[0]), assert_closed_for(&cases[1]));
 }
 
 #[tokio::test]
 async fn a_neighbour_can_leave_only_as_many_frames_half_sent_as_it_was_asked_for() {
-    for asked in [0, 100] {
+    for asked in [0, 80] {
         let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
         let (link, theirs) = a.link(&mut b).await;
         b.network.expect(theirs, asked as isize);
-        a.network.send(link, Lane::Control, pattern(1));
-        let (connection, len) = (a.network.connection(link).unwrap(), FRAME_MAX[2]);
-        let mut open = Vec::new();
-        while let Ok(Ok(mut half)) = timeout(Duration::from_secs(2), connection.open_uni()).await {
-            half.write_all(&stream(Lane::Bulk, len, 1)).await.unwrap();
-            open.push(half);
-            assert!(open.len() <= (asked * 5 / 4).max((1 << 20) / len) + 2);
+        let (len, most) = (FRAME_MAX[2], asked * 5 / 4 + 1);
+        for frame in 0..=most {
+            // It is still listened to, and has by now been told its credit.
+            b.network.send(theirs, Lane::Control, pattern(1));
+            a.frame().await;
+            a.network.send_raw(link, &piece(Lane::Bulk, frame, len, 1));
+            if frame < most {
+                a.network.send(link, Lane::Control, pattern(1));
+                b.frame().await;
+            }
         }
-        assert!(!open.is_empty());
+        timeout(AT_ONCE, b.expect(Event::Closed { link: theirs })).await.expect("it stayed open");
     }
 }
 

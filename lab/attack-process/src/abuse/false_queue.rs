@@ -4,13 +4,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use patchswarm_net::wire::Note;
-use patchswarm_net::{Address, Connection, Event, Lane};
+use patchswarm_net::wire::{Note, Part};
+use patchswarm_net::{Address, Event, Lane};
 use patchswarm_protocol::wire::Contact;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::Tools;
+use super::{Link, Tools, piece};
 
 /// As many as a victim lets one key have without a ticket.
 const CALLS: usize = 4;
@@ -24,7 +24,7 @@ const GROWTH: Duration = Duration::from_millis(35);
 const PAUSE: Duration = Duration::from_millis(15);
 
 /// Enough to outweigh the small messages of honest links, and to last as long as the connection.
-const CHUNK_LEN: u16 = 64;
+const CHUNK_LEN: usize = 64;
 
 /// Our times run this far ahead of the transport's own, so that they set the victim's base.
 const LEAD: Duration = Duration::from_secs(10);
@@ -33,7 +33,7 @@ impl Tools {
     /// Goes on for as long as the attacker's own `link` to the victim does.
     pub(super) async fn show_false_queue(
         &self,
-        link: &Connection,
+        link: &Link,
         victim: Contact,
         secret: [u8; 32],
     ) -> Result<()> {
@@ -43,13 +43,17 @@ impl Tools {
         (0..CALLS).for_each(|_| stranger.dial(victim.peer.0, address));
         let mut liars = JoinSet::new();
         while let Some(event) = events.recv().await
-            && link.close_reason().is_none()
+            && link.is_open()
         {
             match event {
                 Event::Linked { link, .. } => {
                     self.deeds.add("tease: connection that shows a false queue", 1);
                     let frame_len = self.frame_max[Lane::Bulk as usize];
-                    liars.extend(stranger.connection(link).map(|link| lie(link, epoch, frame_len)));
+                    liars.spawn(lie(
+                        Link { network: stranger.clone(), number: link },
+                        epoch,
+                        frame_len,
+                    ));
                 }
                 Event::DialFailed { .. } | Event::Closed { .. } => {
                     sleep(PAUSE * 10).await;
@@ -63,17 +67,14 @@ impl Tools {
     }
 }
 
-async fn lie(link: Connection, epoch: Instant, frame_len: usize) -> Result<()> {
-    let mut stream = link.open_uni().await?;
-    stream
-        .write_all(&[&[Lane::Bulk as u8][..], &(frame_len as u32).to_be_bytes()].concat())
-        .await?;
+async fn lie(link: Link, epoch: Instant, frame_len: usize) -> Result<()> {
     let mut lead = LEAD;
-    loop {
+    for offset in (0..frame_len - CHUNK_LEN).step_by(CHUNK_LEN) {
         let sent = (epoch.elapsed() + lead).as_micros() as u32;
-        link.send_datagram(Note { sent, ..Note::default() }.encode())?;
-        stream.write_all(&[0; CHUNK_LEN as usize]).await?;
+        let note = Part::Note(Note { sent, ..Note::default() }).to_vec();
+        link.send(&[note, piece(Lane::Bulk, frame_len, offset, CHUNK_LEN)].concat())?;
         lead = (lead - GROWTH).max(LEAD - QUEUE);
         sleep(PAUSE).await;
     }
+    Ok(())
 }

@@ -125,6 +125,8 @@ impl<'a> Peer<'a> {
             Event::Linked { link, peer, .. } => {
                 self.links.insert(link, self.indices[&peer]);
                 self.outcome.linked_s = now;
+                // Any request earns a link the usual room.
+                self.network.expect(link, 1);
             }
             Event::DialFailed { peer } => {
                 self.outcome.failures += 1;
@@ -174,8 +176,7 @@ impl<'a> Peer<'a> {
     }
 
     fn counters(&self) -> Result<Counters> {
-        let connections = self.links.keys().filter_map(|&link| self.network.connection(link));
-        Counters::read(connections.map(|connection| connection.stats()))
+        Counters::read(self.links.keys().filter_map(|&link| self.network.traffic(link)))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::{Context, Result};
-use iroh::endpoint::ConnectionStats;
+use patchswarm_net::Traffic;
 use serde::{Deserialize, Serialize};
 
 use super::Options;
@@ -41,7 +41,7 @@ pub(super) struct Counters {
 }
 
 impl Counters {
-    pub(super) fn read(links: impl Iterator<Item = ConnectionStats>) -> Result<Self> {
+    pub(super) fn read(links: impl Iterator<Item = Traffic>) -> Result<Self> {
         let number = |path: &str, label: &str| -> Option<f64> {
             let text = fs::read_to_string(path).ok()?;
             text.split_once(label)?.1.split_whitespace().next()?.parse().ok()
@@ -51,12 +51,10 @@ impl Counters {
             peak_rss_mib: number("/proc/self/status", "VmHWM:").context("no RSS")? / 1024.0,
             ..Self::default()
         };
-        for stats in links {
-            let (packets, lost) = (stats.udp_tx.datagrams as f64, stats.lost_packets as f64);
-            counters.packets += packets;
-            counters.lost_packets += lost;
-            counters.link_bytes +=
-                stats.udp_tx.bytes as f64 - stats.lost_bytes as f64 + 42.0 * (packets - lost);
+        for traffic in links {
+            counters.packets += traffic.sent_packets as f64;
+            counters.lost_packets += traffic.lost_packets as f64;
+            counters.link_bytes += (traffic.sent_bytes - traffic.lost_bytes) as f64;
         }
         Ok(counters)
     }

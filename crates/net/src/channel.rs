@@ -1,0 +1,293 @@
+//! One link's frames, carried reliably in sealed packets of our own. It has no socket or clock.
+//!
+//! QUIC opens the link, keeps its paths and closes it. Its streams could carry the frames too, but
+//! at several times the processor time: `journal/packets-beside-quic.md` has the figures.
+
+mod arrivals;
+mod batch;
+mod flight;
+mod inbox;
+mod keys;
+mod outbox;
+mod ranges;
+mod size;
+#[cfg(test)]
+mod tests;
+mod writing;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use patchswarm_pacing::Lane;
+
+use self::{
+    arrivals::{ACK_DELAY, Arrivals},
+    flight::{Flight, Load},
+    inbox::Inbox,
+    keys::{Key, PACKETS_MAX},
+    outbox::Outbox,
+};
+pub use self::{batch::Batch, flight::Traffic, keys::Secret};
+use crate::wire::{self, Note, PACKET_HEADERS, Part};
+
+/// A link that has sent nothing for this long sends a ping, which shows a new address if it has one.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// Credit that has grown by this fraction of its window is worth a packet of its own.
+const CREDIT_ALONE: usize = 4;
+
+/// One end of a link.
+#[derive(Debug)]
+pub struct Channel {
+    sealing: Arc<Key>,
+    opening: Arc<Key>,
+    next_number: u32,
+    sent_at: Instant,
+    outboxes: [Outbox; 3],
+    flight: Flight,
+    /// Whether Evidence and Bulk may begin another frame.
+    has_memory: bool,
+    inboxes: [Inbox; 3],
+    arrivals: Arrivals,
+    /// What the next packet must have in it.
+    owes_credit: bool,
+    owes_ping: bool,
+    owes_response: Option<u64>,
+}
+
+/// What a channel must know of the path that its packets take.
+#[derive(Clone, Copy, Debug)]
+pub struct Path {
+    /// As far as it is known.
+    pub round_trip: Duration,
+    /// The largest UDP payload that is worth trying.
+    pub packet_max: usize,
+}
+
+/// What a packet brought.
+#[derive(Debug, PartialEq)]
+pub enum Arrival {
+    /// A whole frame. It holds credit until [`Channel::on_taken`].
+    Frame(Lane, Bytes),
+    /// A note.
+    Note(Note),
+    /// The other end doubts our address.
+    Challenged,
+    /// The answer to a challenge.
+    Response(u64),
+}
+
+/// Why the link must be closed.
+#[derive(Debug, PartialEq)]
+pub struct Misuse(pub &'static str);
+
+impl Channel {
+    /// Frames may be as long as `frame_max`, by lane.
+    pub fn new(
+        secret: &Secret,
+        is_caller: bool,
+        frame_max: [usize; 3],
+        path: Path,
+        now: Instant,
+    ) -> Self {
+        Self {
+            sealing: Key::new(&secret[usize::from(!is_caller)]),
+            opening: Key::new(&secret[usize::from(is_caller)]),
+            next_number: 0,
+            sent_at: now,
+            outboxes: Lane::ALL.map(Outbox::new),
+            flight: Flight::new(path.round_trip, path.packet_max, now),
+            has_memory: true,
+            inboxes: frame_max.map(Inbox::new),
+            arrivals: Arrivals::default(),
+            owes_credit: false,
+            owes_ping: false,
+            owes_response: None,
+        }
+    }
+
+    /// What the packets for this end start with.
+    pub fn id(&self) -> u32 {
+        self.opening.id
+    }
+
+    /// The totals so far.
+    pub fn traffic(&self) -> Traffic {
+        self.flight.traffic
+    }
+
+    /// The mean round trip, queues included.
+    pub fn round_trip(&self) -> Duration {
+        self.flight.round_trip
+    }
+
+    /// Starts afresh with the round trip, the window and the packet size.
+    pub fn change_path(&mut self, path: Path, now: Instant) {
+        self.flight.change_path(path.round_trip, path.packet_max, now);
+    }
+
+    /// Queues a frame, given in two parts, or hands it back if the lane is full.
+    pub fn push(&mut self, lane: Lane, frame: [Bytes; 2]) -> Result<(), [Bytes; 2]> {
+        self.outboxes[lane as usize].push(frame)
+    }
+
+    /// Drops the lane's frames that have not begun to leave, and says how many there were.
+    pub fn recall(&mut self, lane: Lane) -> usize {
+        self.outboxes[lane as usize].recall()
+    }
+
+    /// The cost of the lane's frames that have not begun to leave.
+    pub fn queued(&self, lane: Lane) -> usize {
+        self.outboxes[lane as usize].queued()
+    }
+
+    /// Whether the other end has every frame of the lane.
+    pub fn is_delivered(&self, lane: Lane) -> bool {
+        self.outboxes[lane as usize].is_delivered()
+    }
+
+    /// The cost of the frames that have begun to leave and are not acknowledged.
+    pub fn unacknowledged(&self) -> usize {
+        self.outboxes.iter().map(Outbox::held).sum()
+    }
+
+    /// The cost of all frames in memory, either way.
+    pub fn held(&self) -> usize {
+        let outgoing = self.outboxes.iter().map(|outbox| outbox.queued() + outbox.held());
+        outgoing.chain(self.inboxes.iter().map(Inbox::held)).sum()
+    }
+
+    /// Says whether Evidence and Bulk may add to what is unacknowledged.
+    pub fn set_has_memory(&mut self, has_memory: bool) {
+        self.has_memory = has_memory;
+    }
+
+    /// Sets how much each lane may bring that the owner has not taken.
+    pub fn set_windows(&mut self, windows: [usize; 3]) {
+        self.inboxes.iter_mut().zip(windows).for_each(|(inbox, window)| inbox.set_window(window));
+    }
+
+    /// The owner has taken a frame of this length.
+    pub fn on_taken(&mut self, lane: Lane, len: usize) {
+        self.inboxes[lane as usize].on_taken(len);
+    }
+
+    /// Asks the other end to acknowledge at once what has been sent.
+    pub fn ping(&mut self) {
+        self.owes_ping = true;
+    }
+
+    /// Reads a packet. Returns whether it was genuine and newer than any other.
+    ///
+    /// One with a piece of a lane below `lowest` is dropped, as a full link would drop it.
+    pub fn receive(
+        &mut self,
+        packet: &mut [u8],
+        lowest: Lane,
+        now: Instant,
+        arrivals: &mut Vec<Arrival>,
+    ) -> Result<bool, Misuse> {
+        let (len, header) = (packet.len(), wire::header(packet));
+        let is_fresh =
+            |&(_, number): &(u32, u32)| number < PACKETS_MAX && !self.arrivals.has(number);
+        let Some((_, number)) = header.filter(is_fresh) else { return Ok(false) };
+        let Some(mut parts) = self.opening.open(packet) else { return Ok(false) };
+        let mut ack_delay = None;
+        while !parts.is_empty() {
+            match Part::decode(&mut parts).ok_or(Misuse("a malformed packet"))? {
+                Part::Piece(piece) => {
+                    let hand_on = |frame| arrivals.push(Arrival::Frame(piece.lane, frame));
+                    let inbox = &mut self.inboxes[piece.lane as usize];
+                    if piece.lane > lowest || !inbox.add(&piece, now, hand_on)? {
+                        // It is not recorded, so it could be replayed. A note alone would do harm.
+                        arrivals.retain(|arrival| !matches!(arrival, Arrival::Note(_)));
+                        return Ok(false);
+                    }
+                    ack_delay.get_or_insert(ACK_DELAY);
+                }
+                Part::Ack(ack) if ack.ranges[0].end > self.next_number => {
+                    return Err(Misuse("an acknowledgement of what was never sent"));
+                }
+                Part::Ack(ack) => {
+                    let (outboxes, owes_credit) = (&mut self.outboxes, &mut self.owes_credit);
+                    self.flight.on_ack(&ack, now, |load, is_delivered| match load {
+                        Load::Piece(span) if is_delivered => {
+                            outboxes[span.lane as usize].on_acknowledged(span);
+                        }
+                        _ if is_delivered => {}
+                        load => resend(load, outboxes, owes_credit),
+                    });
+                }
+                Part::Credit(limits) => {
+                    self.outboxes
+                        .iter_mut()
+                        .zip(limits)
+                        .for_each(|(it, limit)| it.set_credit(limit));
+                    ack_delay.get_or_insert(ACK_DELAY);
+                }
+                Part::Note(note) => arrivals.push(Arrival::Note(note)),
+                Part::Ping(_) => ack_delay = Some(Duration::ZERO),
+                Part::Challenge(token) => {
+                    self.owes_response = Some(token);
+                    arrivals.push(Arrival::Challenged);
+                }
+                Part::Response(token) => arrivals.push(Arrival::Response(token)),
+            }
+        }
+        self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
+        let is_newest = number >= self.arrivals.end();
+        self.arrivals.add(number, ack_delay, now);
+        Ok(is_newest)
+    }
+
+    /// When to call [`on_time`](Self::on_time) and then [`write_due`](Self::write_due).
+    pub fn deadline(&self) -> Option<Instant> {
+        let at_once = self.owes_packet().then_some(self.sent_at);
+        [at_once, self.arrivals.ack_due(), self.flight.deadline()].into_iter().flatten().min()
+    }
+
+    /// Finds losses. Returns true if the other end has left two probes or more unanswered.
+    pub fn on_time(&mut self, now: Instant) -> bool {
+        if self.owes_ping || self.flight.deadline().is_none_or(|at| now < at) {
+            return false;
+        }
+        let (outboxes, owes_credit) = (&mut self.outboxes, &mut self.owes_credit);
+        self.owes_ping = self.flight.on_deadline(now, |load| resend(load, outboxes, owes_credit));
+        self.owes_ping && self.flight.probes > 1
+    }
+
+    /// Looks for slow faults. Call it about once a second.
+    pub fn inspect(&mut self, now: Instant) -> Result<(), Misuse> {
+        self.owes_ping |= now - self.sent_at > SILENCE_MAX;
+        self.flight.shrink();
+        for lane in Lane::ALL {
+            let is_ready = self.is_ready(lane);
+            if self.outboxes[lane as usize].has_stalled(is_ready, now) {
+                return Err(Misuse("a lane takes nothing"));
+            } else if self.inboxes[lane as usize].is_overdue(now) {
+                return Err(Misuse("a frame was left half sent"));
+            }
+        }
+        match self.next_number < PACKETS_MAX {
+            true => Ok(()),
+            false => Err(Misuse("the key is used up")),
+        }
+    }
+
+    fn owes_packet(&self) -> bool {
+        self.owes_ping
+            || self.owes_credit
+            || self.owes_response.is_some()
+            || self.inboxes.iter().any(|inbox| inbox.has_grown(CREDIT_ALONE))
+    }
+}
+
+fn resend(load: Load, outboxes: &mut [Outbox; 3], owes_credit: &mut bool) {
+    match load {
+        Load::Piece(span) => outboxes[span.lane as usize].on_lost(span),
+        Load::Credit => *owes_credit = true,
+        Load::Nothing | Load::Probe => {}
+    }
+}

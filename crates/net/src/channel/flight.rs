@@ -1,0 +1,251 @@
+//! Packets that are sent and not yet acknowledged. It finds losses as RFC 9002 does.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use patchswarm_pacing::{Lane, Window};
+
+use super::{arrivals::ACK_DELAY, outbox::Span, size::PacketSize};
+use crate::wire::{Ack, PACKET_HEADERS};
+
+/// A packet is lost once one that was sent this many later has arrived.
+const REORDERING_MAX: u32 = 3;
+/// Timers are no finer than this.
+const GRANULARITY: Duration = Duration::from_millis(1);
+/// Probes get no rarer than this or two timeouts, so that a path that returns is soon found.
+const PROBE_GAP_MAX: Duration = Duration::from_secs(2);
+/// After so many unanswered probes, the path may be a new one.
+const PROBES_BEFORE_COLLAPSE: u32 = 3;
+/// Records that an idle link keeps room for.
+const IDLE_CAPACITY: usize = 128;
+
+/// What must be sent again if its packet is lost.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Load {
+    Nothing,
+    Piece(Span),
+    Credit,
+    /// The packet tries a larger size. Its loss says nothing of queues.
+    Probe,
+}
+
+/// A packet has a record for each of its loads.
+#[derive(Debug)]
+struct Record {
+    number: u32,
+    sent_at: Instant,
+    /// The packet's length in its last record, and 0 in the others.
+    len: u16,
+    load: Load,
+}
+
+/// Running totals. Bytes are those on the link, with all headers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// Of every packet.
+    pub sent_bytes: u64,
+    /// Of every genuine packet.
+    pub received_bytes: u64,
+    /// Packets that had to be acknowledged.
+    pub sent_packets: u64,
+    /// Those of them that were lost.
+    pub lost_packets: u64,
+    /// Their bytes.
+    pub lost_bytes: u64,
+    /// The bytes of those that were acknowledged.
+    pub delivered_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct Flight {
+    records: VecDeque<Record>,
+    bytes: usize,
+    window: Window,
+    pub(super) size: PacketSize,
+    pub(super) traffic: Traffic,
+    epoch: Instant,
+    /// The round trip: its latest reading, its mean, and its mean deviation.
+    latest: Duration,
+    pub(super) round_trip: Duration,
+    deviation: Duration,
+    /// The number after the highest that has been acknowledged.
+    acked_end: u32,
+    /// Probes since the last acknowledgement.
+    pub(super) probes: u32,
+}
+
+impl Flight {
+    pub(super) fn new(round_trip: Duration, packet_max: usize, now: Instant) -> Self {
+        let (records, bytes, window, traffic, acked_end, probes) = Default::default();
+        let (size, latest, deviation) =
+            (PacketSize::new(packet_max, now), round_trip, round_trip / 2);
+        Self {
+            records,
+            bytes,
+            window,
+            size,
+            traffic,
+            epoch: now,
+            latest,
+            round_trip,
+            deviation,
+            acked_end,
+            probes,
+        }
+    }
+
+    /// Forgets what it has learnt of the old path.
+    pub(super) fn change_path(&mut self, round_trip: Duration, packet_max: usize, now: Instant) {
+        let records = std::mem::take(&mut self.records);
+        let Self { bytes, traffic, epoch, acked_end, .. } = *self;
+        let new = Self::new(round_trip, packet_max, now);
+        *self = Self { records, bytes, traffic, epoch, acked_end, ..new };
+    }
+
+    /// Whether the window has room. Control may overfill it a little, so that it need not wait.
+    pub(super) fn has_room(&self, lane: Lane) -> bool {
+        self.bytes
+            < self.window.size() + if lane == Lane::Control { 2 * self.size.get() } else { 0 }
+    }
+
+    /// Whether one more full packet fills the window.
+    pub(super) fn is_nearly_full(&self) -> bool {
+        self.bytes + self.size.get() >= self.window.size()
+    }
+
+    pub(super) fn add(&mut self, number: u32, load: Load, now: Instant) {
+        self.records.push_back(Record { number, sent_at: now, len: 0, load });
+    }
+
+    /// The packet is complete. It is in flight if anything was added for it.
+    pub(super) fn end_packet(&mut self, number: u32, len: usize) {
+        self.traffic.sent_bytes += (len + PACKET_HEADERS) as u64;
+        if let Some(record) = self.records.back_mut().filter(|record| record.number == number) {
+            record.len = len as u16;
+            self.bytes += len;
+            self.traffic.sent_packets += 1;
+        }
+    }
+
+    /// Gives `settle` each load that has been delivered, or else lost.
+    pub(super) fn on_ack(&mut self, ack: &Ack, now: Instant, mut settle: impl FnMut(Load, bool)) {
+        let end = ack.ranges.first().map_or(0, |range| range.end);
+        let mut ranges = ack.ranges.iter().rev().peekable();
+        let (mut kept, mut bytes, mut newest) = (Vec::new(), 0, None);
+        while self.records.front().is_some_and(|record| record.number < end)
+            && let Some(record) = self.records.pop_front()
+        {
+            while ranges.next_if(|range| range.end <= record.number).is_some() {}
+            if ranges.peek().is_none_or(|range| record.number < range.start) {
+                kept.push(record);
+                continue;
+            }
+            (bytes, newest) = (bytes + usize::from(record.len), Some(record.sent_at));
+            self.retire(&record, true, now);
+            settle(record.load, true);
+        }
+        kept.into_iter().rev().for_each(|record| self.records.push_front(record));
+        self.acked_end = self.acked_end.max(end);
+        if let Some(sent_at) = newest {
+            self.measure((now - sent_at).checked_sub(ack.delay).unwrap_or(now - sent_at));
+            self.window.acknowledged(
+                self.seconds(now),
+                self.latest.as_secs_f64(),
+                bytes,
+                self.bytes,
+            );
+        }
+        let has_lost = self.find_losses(now, |load| settle(load, false));
+        if newest.is_some()
+            && std::mem::take(&mut self.probes) >= PROBES_BEFORE_COLLAPSE
+            && has_lost
+        {
+            self.window.collapse();
+        }
+    }
+
+    /// When the oldest packet counts as lost, or else when to probe.
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        let (oldest, newest) = (self.records.front()?, self.records.back()?);
+        if oldest.number < self.acked_end {
+            return Some(oldest.sent_at + self.reordering_time());
+        }
+        let timeout = self.round_trip + GRANULARITY.max(4 * self.deviation) + ACK_DELAY;
+        let backed_off = timeout * (1 << self.probes.min(8));
+        Some(newest.sent_at + backed_off.min(PROBE_GAP_MAX.max(2 * timeout)))
+    }
+
+    /// At the deadline, gives `resend` what should go again. Returns whether to send a probe.
+    pub(super) fn on_deadline(&mut self, now: Instant, mut resend: impl FnMut(Load)) -> bool {
+        if self.records.front().is_some_and(|oldest| oldest.number < self.acked_end) {
+            self.find_losses(now, resend);
+            return false;
+        }
+        // Waiting for the probe's answer would cost a round trip, so the last pieces go with it.
+        // Their packet stays in flight, empty.
+        self.probes += 1;
+        let pieces = self.records.iter_mut().rev().filter(|it| matches!(it.load, Load::Piece(_)));
+        let mut last = None;
+        for record in pieces.take_while(|it| *last.get_or_insert(it.number) == it.number) {
+            resend(std::mem::replace(&mut record.load, Load::Nothing));
+        }
+        true
+    }
+
+    pub(super) fn shrink(&mut self) {
+        if self.records.is_empty() {
+            self.records.shrink_to(IDLE_CAPACITY);
+        }
+    }
+
+    fn find_losses(&mut self, now: Instant, mut resend: impl FnMut(Load)) -> bool {
+        let (mut bytes, mut newest) = (0, None);
+        while let Some(oldest) = self.records.front()
+            && oldest.number < self.acked_end
+            && (oldest.number + REORDERING_MAX < self.acked_end
+                || oldest.sent_at + self.reordering_time() <= now)
+            && let Some(record) = self.records.pop_front()
+        {
+            if !matches!(record.load, Load::Probe) {
+                (bytes, newest) = (bytes + usize::from(record.len), Some(record.sent_at));
+            }
+            self.retire(&record, false, now);
+            resend(record.load);
+        }
+        newest.inspect(|&at| self.window.lost(self.seconds(now), self.seconds(at), bytes)).is_some()
+    }
+
+    fn retire(&mut self, record: &Record, is_delivered: bool, now: Instant) {
+        let (len, on_link) = (record.len.into(), u64::from(record.len) + PACKET_HEADERS as u64);
+        self.bytes -= len;
+        match record.load {
+            _ if len == 0 => {}
+            Load::Probe => self.size.on_probed(len, is_delivered, now),
+            _ if is_delivered => {
+                self.size.on_acknowledged(len);
+                self.traffic.delivered_bytes += on_link;
+            }
+            _ => {
+                self.size.on_lost(len, record.sent_at, now);
+                self.traffic.lost_bytes += on_link;
+                self.traffic.lost_packets += 1;
+            }
+        }
+    }
+
+    fn measure(&mut self, reading: Duration) {
+        self.deviation = (3 * self.deviation + self.round_trip.abs_diff(reading)) / 4;
+        self.round_trip = (7 * self.round_trip + reading) / 8;
+        self.latest = reading;
+    }
+
+    fn reordering_time(&self) -> Duration {
+        GRANULARITY.max(self.latest.max(self.round_trip) * 9 / 8)
+    }
+
+    fn seconds(&self, time: Instant) -> f64 {
+        (time - self.epoch).as_secs_f64()
+    }
+}

@@ -1,0 +1,178 @@
+//! Two channels, joined by a path that loses, repeats and reorders packets, on a made-up clock.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+use crate::wire::{DATAGRAM_MAX, Piece};
+
+const FRAME_MAX: usize = 100_000;
+const STEP: Duration = Duration::from_millis(2);
+const ONE_WAY: Duration = Duration::from_millis(20);
+
+struct Pair {
+    ends: [Channel; 2],
+    /// The frames that each end has been handed, by lane.
+    got: [[Vec<Bytes>; 3]; 2],
+    /// When each arrives, and where.
+    packets: Vec<(Instant, usize, Vec<u8>)>,
+    now: Instant,
+    rng: StdRng,
+    /// The chance that a packet is lost, and likewise repeated or held up.
+    trouble: f64,
+    packet_max: usize,
+}
+
+impl Pair {
+    fn new(seed: u64, trouble: f64) -> Self {
+        let (now, secret) = (Instant::now(), [[1; 32], [2; 32]]);
+        let path = Path { round_trip: 2 * ONE_WAY, packet_max: DATAGRAM_MAX };
+        let ends = [true, false].map(|it| Channel::new(&secret, it, [FRAME_MAX; 3], path, now));
+        let ((got, packets), rng) = (Default::default(), StdRng::seed_from_u64(seed));
+        Self { ends, got, packets, now, rng, trouble, packet_max: DATAGRAM_MAX }
+    }
+
+    fn push(&mut self, from: usize, lane: Lane, len: usize) -> Bytes {
+        let frame: Bytes = (0..len).map(|_| self.rng.random::<u8>()).collect();
+        let head = self.rng.random_range(0..=len.min(2_000));
+        self.ends[from].push(lane, [frame.slice(..head), frame.slice(head..)]).unwrap();
+        frame
+    }
+
+    fn written(&mut self, from: usize) -> Vec<Vec<u8>> {
+        let (end, now, mut batches) = (&mut self.ends[from], self.now, Vec::new());
+        end.on_time(now);
+        for lane in Lane::ALL {
+            while end.is_ready(lane) {
+                let mut batch = end.batch();
+                end.write(lane, 10, None, &mut batch, now);
+                batches.extend([batch].into_iter().chain(end.write_probe(now)));
+            }
+        }
+        batches.extend(end.write_due(now));
+        assert!(end.deadline().is_none_or(|at| at > now), "the pump would spin");
+        batches.into_iter().flat_map(packets).collect()
+    }
+
+    fn receive(&mut self, to: usize, mut packet: Vec<u8>) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        self.ends[to].receive(&mut packet, Lane::Bulk, self.now, &mut arrivals).unwrap();
+        arrivals
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        for (_, to, packet) in self.packets.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
+            for arrival in self.receive(to, packet) {
+                let Arrival::Frame(lane, frame) = arrival else { panic!("{arrival:?}") };
+                self.ends[to].on_taken(lane, frame.len());
+                self.got[to][lane as usize].push(frame);
+            }
+        }
+        for from in 0..2 {
+            for packet in self.written(from) {
+                for chance in [1.0 - self.trouble, self.trouble] {
+                    let held =
+                        self.rng.random_bool(self.trouble) as u32 * self.rng.random_range(0..99);
+                    if packet.len() <= self.packet_max && self.rng.random_bool(chance) {
+                        self.packets.push((now + ONE_WAY + STEP * held, 1 - from, packet.clone()));
+                    }
+                }
+            }
+        }
+    }
+
+    fn finish(&mut self) {
+        let deadline = self.now + Duration::from_secs(300);
+        while self.ends.iter().any(|end| end.held() > 0 || end.deadline().is_some()) {
+            self.step();
+            assert!(self.now < deadline, "the link is stuck");
+        }
+    }
+}
+
+fn packets(batch: Batch) -> Vec<Vec<u8>> {
+    let len = batch.packet_len();
+    batch.seal().chunks(len).map(<[u8]>::to_vec).collect()
+}
+
+#[test]
+fn every_frame_arrives_once_and_whole_whatever_the_path_does() {
+    for seed in 0..24 {
+        let mut pair = Pair::new(seed, [0.0, 0.02, 0.1, 0.3][seed as usize % 4]);
+        let mut sent: [[Vec<Bytes>; 3]; 2] = Default::default();
+        for _ in 0..150 {
+            let (from, lane) = (pair.rng.random_range(0..2), pair.rng.random_range(0..3));
+            let most = [0, 50, 3_000, FRAME_MAX][pair.rng.random_range(0..4)];
+            let len = pair.rng.random_range(0..=most);
+            sent[1 - from][lane].push(pair.push(from, Lane::ALL[lane], len));
+            pair.step();
+        }
+        pair.finish();
+        sent.iter_mut().chain(&mut pair.got).for_each(|lanes| lanes[Lane::Bulk as usize].sort());
+        assert!(sent == pair.got, "seed {seed}");
+        let lost = pair.ends[0].traffic().lost_packets;
+        assert_eq!(lost > 0, pair.trouble > 0.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_narrow_path_is_found_and_so_is_its_widening() {
+    let mut pair = Pair::new(0, 0.0);
+    for (packet_max, found) in [(1_464, 1_464), (1_280, 1_200), (1_400, 1_392), (1_500, 1_472)] {
+        pair.packet_max = packet_max;
+        pair.now += Duration::from_secs(60);
+        (0..20).for_each(|_| drop(pair.push(0, Lane::Bulk, FRAME_MAX)));
+        pair.finish();
+        assert_eq!(pair.ends[0].batch().packet_len(), found);
+    }
+}
+
+#[test]
+fn a_packet_that_is_changed_replayed_or_reflected_brings_nothing() {
+    let mut pair = Pair::new(0, 0.0);
+    let mut note = || {
+        let batch = pair.ends[0].write_raw(&Part::Note(Note::default()).to_vec(), pair.now);
+        packets(batch.unwrap()).remove(0)
+    };
+    let notes: Vec<_> = (0..2_000).map(|_| note()).collect();
+    for bit in 0..notes[0].len() * 8 {
+        let mut changed = notes[0].clone();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(pair.receive(1, changed), []);
+        assert_eq!(pair.receive(1, notes[0][..bit / 8].to_vec()), []);
+    }
+    assert_eq!(pair.receive(0, notes[0].clone()), []);
+    // Every other one, so that the oldest gaps are forgotten.
+    for count in [1, 0] {
+        assert!(notes.iter().step_by(2).all(|it| pair.receive(1, it.clone()).len() == count));
+    }
+}
+
+#[test]
+fn a_frame_of_many_gaps_is_refused_but_can_still_be_completed() {
+    let mut pair = Pair::new(0, 0.0);
+    let mut send = |offset| {
+        let piece = Piece { lane: Lane::Bulk, frame: 0, frame_len: 1_000, offset, bytes: &[7] };
+        let batch = pair.ends[0].write_raw(&Part::Piece(piece).to_vec(), pair.now).unwrap();
+        let mut arrivals = Vec::new();
+        let is_taken = pair.ends[1].receive(&mut batch.seal(), Lane::Bulk, pair.now, &mut arrivals);
+        (is_taken.unwrap(), arrivals)
+    };
+    assert_eq!((1..1_000).step_by(2).filter(|&offset| send(offset).0).count(), 5);
+    let arrivals: Vec<_> = (0..1_000).flat_map(|offset| send(offset).1).collect();
+    assert_eq!(arrivals, [Arrival::Frame(Lane::Bulk, vec![7; 1_000].into())]);
+}
+
+#[test]
+fn a_neighbour_that_acknowledges_nothing_gets_one_window_and_loses_the_link() {
+    let mut pair = Pair::new(0, 0.0);
+    pair.ends[0].outboxes[Lane::Bulk as usize].set_credit(u64::MAX);
+    (0..50).for_each(|_| drop(pair.push(0, Lane::Bulk, FRAME_MAX)));
+    pair.packet_max = 0;
+    let deadline = pair.now + Duration::from_secs(16);
+    while pair.ends[0].inspect(pair.now).is_ok() {
+        pair.step();
+        assert!(pair.now < deadline && pair.ends[0].traffic().sent_bytes < 120_000);
+    }
+}

@@ -1,0 +1,3 @@
+# Packets beside QUIC
+
+Being written.
