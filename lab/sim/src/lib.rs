@@ -27,7 +27,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 pub use command::SimArgs;
-use host::{Remains, Usage};
+use host::{Remains, Traffic, Usage};
 use launch::Launch;
 
 /// What a scenario leaves open.
@@ -100,6 +100,7 @@ pub fn simulate(scenario: &Scenario, options: Options) -> Result<Report> {
     let launch = Arc::new(Launch::new(plan, options)?);
     let (timeline, remains) = world::run(&launch);
     let charged = charges(&launch.plan, &remains);
+    let received = Traffic::sum(remains.iter().map(|host| &host.traffic));
     let (records, deeds): (Vec<_>, Vec<_>) =
         remains.into_iter().map(|host| (host.record, host.deeds)).unzip();
     if let Some(folder) = &launch.options.keep {
@@ -118,7 +119,7 @@ pub fn simulate(scenario: &Scenario, options: Options) -> Result<Report> {
         let Some(attack) = peer.attack else { continue };
         deeds.iter().for_each(|of_run| report.add_deeds(attack.kind, of_run));
     }
-    Ok(Report { charged, ..report })
+    Ok(Report { charged, received, ..report })
 }
 
 fn charges(plan: &Plan, remains: &[Remains]) -> BTreeMap<String, Charged> {

@@ -17,7 +17,7 @@ use serde::Serialize;
 pub use crate::figures::{Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
 pub use moments::Moments;
 pub(crate) use moments::Theme;
-pub use origins::{Charged, OriginLoad};
+pub use origins::{Charged, OriginLoad, Received};
 pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
@@ -115,6 +115,9 @@ pub struct Report {
     /// In a simulation, what each group was charged.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub charged: BTreeMap<String, Charged>,
+    /// In a simulation, what all scored players received, by kind of message.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub received: BTreeMap<String, Received>,
     /// The furthest that two machines' times may be apart, and so the error of any that spans two.
     pub time_error_s: f64,
     /// How each machine of the test bed fared.

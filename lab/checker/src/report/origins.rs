@@ -32,6 +32,15 @@ pub struct Charged {
     pub behind_max_s: f64,
 }
 
+/// The messages of one kind that simulated players received.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Received {
+    /// How many there were.
+    pub messages: u64,
+    /// Their frames' real length.
+    pub bytes: u64,
+}
+
 pub(super) fn loads(swarm: &Swarm) -> Vec<OriginLoad> {
     let load = |origin| {
         let peer = swarm.peers.get(&origin)?;

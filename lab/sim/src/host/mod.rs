@@ -10,6 +10,7 @@ mod process;
 mod processor;
 mod program;
 mod start;
+mod traffic;
 mod workers;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,6 +32,7 @@ use deliveries::Deliveries;
 use disk::State;
 use process::Process;
 pub(crate) use processor::Usage;
+pub(crate) use traffic::Traffic;
 
 pub(crate) struct Host {
     launch: Arc<Launch>,
@@ -60,6 +62,7 @@ pub(crate) struct Host {
     entries: Vec<Entry>,
     deeds: Vec<Deeds>,
     usage: Usage,
+    traffic: Traffic,
 }
 
 /// How often one run of an attacker did each kind of thing, by its own account.
@@ -71,6 +74,7 @@ pub(crate) struct Remains {
     pub(crate) entries: Vec<Entry>,
     pub(crate) deeds: Vec<Deeds>,
     pub(crate) usage: Usage,
+    pub(crate) traffic: Traffic,
 }
 
 impl Host {
@@ -99,6 +103,7 @@ impl Host {
             entries: Vec::new(),
             deeds: Vec::new(),
             usage: Usage::default(),
+            traffic: Traffic::default(),
             launch,
         }
     }
@@ -157,7 +162,8 @@ impl Host {
         let honest = self.launch.plan.peers[self.index].honest();
         let record = Record { lines: self.lines, proofs, erased_proofs: self.erased_proofs };
         let record = if honest { record } else { Record::default() };
-        Remains { record, entries: self.entries, deeds: self.deeds, usage: self.usage }
+        let Self { entries, deeds, usage, traffic, .. } = self;
+        Remains { record, entries, deeds, usage, traffic }
     }
 
     /// Writes to the peer's own record.

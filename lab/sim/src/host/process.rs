@@ -147,6 +147,11 @@ impl Host {
         while let Some(input) = process.processor.next_input(&mut process.net.inputs, now) {
             self.trace("<-", &input);
             self.follow_input(&input);
+            if let Input::Message(_, message) = &input
+                && self.peer().scored
+            {
+                self.traffic.count(message, self.launch.scale.frame_len(message));
+            }
             if matches!(input, Input::Linked { .. }) {
                 process.processor.charge_network(cost::HANDSHAKE, now);
             }
