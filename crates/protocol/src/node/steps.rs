@@ -39,14 +39,12 @@ impl Node {
         if downloading {
             self.download.request(cx, inventory, gate);
         }
-        self.upload.advance(cx, serving, inventory);
-        self.advance_evidence();
-        let cx = &self.cx;
-        if cx.now >= self.timers.status
-            || (announced && cx.now + STATUS_DELAY >= self.timers.status)
-        {
+        // If we have stopped serving, the status that says so must go ahead of our refusals.
+        if cx.now + STATUS_DELAY * u32::from(announced) >= self.timers.status {
             self.send_status();
         }
+        self.upload.advance(&mut self.cx, serving, &self.inventory);
+        self.advance_evidence();
 
         if self.cx.role == Role::Player && self.inventory.is_complete() && !self.saving {
             self.saving = true;

@@ -14,10 +14,10 @@ const STAMP_MAX: usize = 2048;
 const ANSWER_MAX: usize = 384;
 
 impl Message {
-    /// The bytes that this takes from its sender's budget. The block trade has limits of its own.
+    /// The bytes that this takes from its sender's budget. A block must have been asked for.
     pub(crate) fn cost(&self) -> usize {
         match self {
-            Self::Request(_) | Self::Shortfall { .. } | Self::Block(_) => 0,
+            Self::Block(_) => 0,
             _ => MESSAGE_COST + self.encoded_len(),
         }
     }
@@ -25,8 +25,9 @@ impl Message {
     /// The most bytes that this message adds to its receiver's budget with us.
     pub(crate) fn answer_len(&self, manifest: &Manifest) -> usize {
         match self {
-            // The hints, cancellations and further requests that go with a trade.
-            Self::Request(_) | Self::Block(_) | Self::Pages(_) => 3 * MESSAGE_COST,
+            // The hints, shortfalls, cancellations and further requests that go with a trade.
+            Self::Request(_) | Self::Block(_) => 5 * MESSAGE_COST,
+            Self::Pages(_) => 3 * MESSAGE_COST,
             Self::GetPages { generations, .. } => generations.len() * (MESSAGE_COST + PAGE_MAX),
             // An origin may be on its second chain.
             Self::Seal(_) => 2 * manifest.terms().origins.len() * STAMP_MAX,

@@ -1,7 +1,7 @@
 //! Standing requests: what they cost the sender, and in what order they are served.
 
-use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Input, Role};
+use patchswarm_protocol::wire::{Message, Request, Status};
+use patchswarm_protocol::{Fault, Input, Role};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
@@ -108,4 +108,51 @@ fn a_newcomer_is_served_ahead_of_one_whose_wait_is_the_usual() {
     let served = rig.serve(&takers, 40);
     let had = |name| served.iter().filter(|&&taker| taker == name).count();
     assert!(takers[1..].iter().all(|&other| had(takers[0]) > had(other)), "{served:?}");
+}
+
+#[test]
+fn requests_that_bring_no_block_and_shortfalls_of_nothing_cost_the_link() {
+    let floods = [
+        Message::Request(Request { generation: 0, blocks: 1, gaps: Vec::new() }),
+        Message::Shortfall { generation: 0, blocks: 0 },
+    ];
+    for message in floods {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.link(ATTACKER);
+        (0..2000).for_each(|_| rig.say(ATTACKER, message.clone()));
+        assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Flood), "{message:?}");
+    }
+}
+
+#[test]
+fn a_peer_that_stops_serving_says_so_before_it_refuses() {
+    let mut rig = Rig::new(&Launch::of_generations(20), Role::Seeder);
+    rig.link(TAKER);
+    (0..4).for_each(|_| rig.ask(TAKER, 32));
+    rig.take(TAKER, |message| matches!(message, Message::Status(_)).then_some(()));
+    rig.give(Input::Allow { download: true, upload: false });
+    while rig.let_one_leave(|_| true).is_some() {}
+    let serves = rig.take(TAKER, |message| match message {
+        Message::Status(status) => Some(Some(status.serving)),
+        Message::Shortfall { .. } => Some(None),
+        _ => None,
+    });
+    assert_eq!(serves[..2], [Some(false), None]);
+}
+
+#[test]
+fn refusals_are_no_fault_in_a_neighbour_that_has_stopped_serving() {
+    for (serving, fault) in [(false, None), (true, Some(Fault::Useless))] {
+        let mut rig = keyed_player(20);
+        rig.link_holder(HONEST);
+        for _ in 0..8 {
+            rig.say(HONEST, Message::Status(rig.plain_status()));
+            rig.wait(INTERVAL * 3 / 4);
+            rig.say(HONEST, Message::Status(Status { serving, ..rig.plain_status() }));
+            for Request { generation, blocks, .. } in rig.requests(HONEST) {
+                rig.say(HONEST, Message::Shortfall { generation, blocks });
+            }
+        }
+        assert_eq!(rig.fault_of(HONEST), fault);
+    }
 }

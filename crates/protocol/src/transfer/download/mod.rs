@@ -212,7 +212,8 @@ impl Download {
                 return cx.blame(link, Fault::Garbage);
             };
             left -= request.left;
-            if !request.cancelled {
+            // A neighbour that has stopped serving says so first, and then refuses what stands.
+            if !request.cancelled && supplier.serving {
                 supplier.drained.insert(generation, supplier.rank(generation));
                 // A partial holder may truly have nothing new, and is only asked less often. A
                 // whole one has no excuse.
