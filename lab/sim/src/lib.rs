@@ -91,7 +91,7 @@ pub fn simulate(scenario: &Scenario, options: Options) -> Result<Report> {
     let has_udp = plan.peers.iter().all(|peer| !peer.udp_blocked);
     ensure!(has_udp, "the simulator cannot impose udp_blocked; use `run --net kernel`");
     for name in &options.trace {
-        let known = plan.peers.iter().any(|peer| peer.name == *name);
+        let known = plan.peers.iter().any(|peer| host::is_named(&peer.name, name));
         ensure!(
             known,
             "there is no peer \"{name}\" to trace; peers are named GROUP-0, GROUP-1, ..."

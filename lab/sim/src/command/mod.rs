@@ -72,7 +72,7 @@ pub struct SimArgs {
     /// Leave the plan, the timeline and each peer's record in this folder
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
-    /// Print this peer's inputs and outputs on standard error; may be repeated
+    /// Print the inputs and outputs of this peer, group or `all` on standard error; may be repeated
     #[arg(long, value_name = "PEER")]
     trace: Vec<String>,
     /// Where --random writes the scenarios that fail

@@ -10,6 +10,7 @@ mod process;
 mod processor;
 mod program;
 mod start;
+mod trace;
 mod traffic;
 mod workers;
 
@@ -23,6 +24,7 @@ use patchswarm_scenario::{Audit, Peer, PeerIndex, Role, Step};
 use patchswarm_trust::{Identity, Proof};
 use rand_chacha::ChaCha8Rng;
 
+pub(crate) use self::trace::is_named;
 use crate::file::File;
 use crate::launch::{self, Launch};
 use crate::net::Packet;
@@ -94,7 +96,7 @@ impl Host {
             snapshots: BTreeMap::new(),
             process: None,
             runs: 0,
-            traced: launch.options.trace.contains(&peer.name),
+            traced: launch.options.trace.iter().any(|start| is_named(&peer.name, start)),
             outbox: Vec::new(),
             lines: Vec::new(),
             audit: Audit::new(&launch.plan, index),
@@ -176,7 +178,7 @@ impl Host {
 
     /// Writes to the timeline.
     fn witness(&mut self, event: timeline::Event) {
-        self.trace("!!", &event);
+        self.trace("!!", &event, None);
         self.entries.push(Entry { at_us: self.now / MICROSECOND, peer: self.index, event });
     }
 
@@ -184,15 +186,6 @@ impl Host {
         if self.peer().role == Role::Player && self.peer().honest() {
             let hash = self.state.saved.then(|| Bytes32(self.file.hash()));
             self.witness(timeline::Event::Output { moment, hash });
-        }
-    }
-
-    fn trace(&self, direction: &str, what: &impl std::fmt::Debug) {
-        /// Enough for any message but the bytes of its payloads and tags.
-        const WIDTH: usize = 400;
-        if self.traced {
-            let (seconds, what) = (self.now as f64 / 1e9, format!("{what:?}"));
-            eprintln!("{seconds:11.6} {} {direction} {what:.WIDTH$}", self.peer().name);
         }
     }
 }

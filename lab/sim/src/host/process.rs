@@ -145,7 +145,7 @@ impl Host {
     pub(super) fn feed(&mut self, mut process: Box<Process>) {
         let now = self.now;
         while let Some(input) = process.processor.next_input(&mut process.net.inputs, now) {
-            self.trace("<-", &input);
+            self.trace("<-", &input, Some(&process.net));
             self.follow_input(&input);
             if let Input::Message(_, message) = &input
                 && self.peer().scored
@@ -176,7 +176,9 @@ impl Host {
     /// Drains the machine's outputs, and sets its timer.
     pub(super) fn carry_out(&mut self, process: &mut Process) {
         while let Some((own, output)) = process.program.poll() {
-            self.trace("->", &output);
+            if !matches!(output, Output::Send(..)) {
+                self.trace("->", &output, Some(&process.net));
+            }
             self.obey(process, own, output);
         }
         while let Some((link, abuse)) = process.program.poll_abuse() {
@@ -244,6 +246,7 @@ impl Host {
     fn send(&self, process: &mut Process, link: LinkId, message: Message) {
         let (launch, lane) = (&self.launch, message.lane());
         let len = launch.scale.frame_len(&message);
+        self.trace("=>", &(link, len, &message), Some(&process.net));
         let shrunk_by = launch.scale.real.block_len() - launch.scale.small.block_len();
         let len_max =
             lane.frame_max(&launch.manifest) + if lane == Lane::Control { 0 } else { shrunk_by };

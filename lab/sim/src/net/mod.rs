@@ -142,6 +142,10 @@ impl Net {
         self.agenda.add(packet.arrives, Due::Arrival(packet));
     }
 
+    pub(crate) fn host_at(&self, link: LinkId) -> Option<PeerIndex> {
+        self.links.get(&link).map(|link| link.host)
+    }
+
     pub(crate) fn next_at(&self) -> Nanos {
         self.agenda.next_at()
     }
