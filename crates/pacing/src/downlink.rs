@@ -32,6 +32,11 @@ const HEADROOM_MAX: f64 = 0.4;
 const HEADROOM_SLOWNESS: f64 = 1.5;
 /// While there is no queue, at least this much of the capacity is given back each second.
 const HEADROOM_RELEASE: f64 = 0.03;
+/// All of it is given back after this many seconds with no queue at all.
+const QUIET: f64 = 1.0;
+/// The capacity is never put below this part of the best rate seen, whose weight halves in so many
+/// seconds. A queue at a lone sender looks like ours, and we would then measure our own falling cap.
+const PROVEN: (f64, f64) = (0.25, 8.0);
 /// A link that sends this much of its cap is held back by it.
 const CAPPED: f64 = 0.7;
 /// The first step up after the queue vanishes, and the largest. Each step doubles.
@@ -69,6 +74,8 @@ pub struct Downlink {
     rounds: VecDeque<Round>,
     /// Unknown until the link has once been full.
     capacity: Option<f64>,
+    /// The least that it can be, by [`PROVEN`].
+    floor: f64,
     /// When the queue rose above its target, if it is there still.
     standing_since: Option<f64>,
     /// The part of the queue that is another program's, or an error in every link's baseline.
@@ -157,6 +164,12 @@ impl Downlink {
         let old_cap = then.map_or(f64::MAX, |round| round.cap);
         let is_capped = fastest >= CAPPED * old_cap;
 
+        let Round { queue: latest, length, bytes, .. } = self.rounds[self.rounds.len() - 1];
+        self.floor = (self.floor * (-length / PROVEN.1).exp2()).max(total * PROVEN.0).max(RATE_MIN);
+        let mut recent = self.rounds.iter().rev().take_while(|round| now - round.at <= QUIET);
+        if recent.all(|round| round.queue < self.target() / 2.0) {
+            self.headroom = 0.0;
+        }
         let queue = self.standing_queue();
         if queue > self.target() {
             self.measure(now, round_trip);
@@ -171,17 +184,16 @@ impl Downlink {
             // Behind a foreign queue an overflow would not show, so only what has arrived counts.
             let proven = total * if self.foreign > self.target() { 1.0 } else { 2.0 };
             self.capacity =
-                self.capacity.map(|capacity| capacity.min(proven) * (1.0 + self.growth));
+                self.capacity.map(|capacity| capacity.min(proven.max(self.floor)) * (1.0 + self.growth));
         }
 
         let settle_time = SETTLE_TIME.max(2.0 * round_trip);
         // Once the capacity is known, even a queue that has not stood yet is worth acting on.
-        let Round { queue, length, bytes, .. } = self.rounds[self.rounds.len() - 1];
-        let queue = queue - self.foreign;
+        let queue = latest - self.foreign;
         if self.capacity.is_none() && self.rounds.len() > 1 && queue > length {
             // Senders double their rate each round trip until they have a cap, so the first cannot
             // wait. A queue longer than the round shows that the link was busy all through it.
-            self.capacity = Some((bytes / length).max(RATE_MIN));
+            self.capacity = Some((bytes / length).max(self.floor));
         } else if self.capacity.is_some() {
             let error = (queue - QUEUE_MEAN_MAX.max(self.target())) / settle_time;
             let headroom = self.headroom + error * length / (settle_time * HEADROOM_SLOWNESS);
@@ -277,7 +289,7 @@ impl Downlink {
             busy.take_while(|(age, round)| age + 1 < STANDING_ROUNDS || now - round.at < span);
         let (bytes, length) =
             busy.fold((0.0, 0.0), |sum, (_, round)| (sum.0 + round.bytes, sum.1 + round.length));
-        let capacity = (bytes / length).max(RATE_MIN);
+        let capacity = (bytes / length).max(self.floor);
         self.capacity = Some(capacity);
         self.restraint.measured(now, capacity);
         self.standing_since = Some(since);

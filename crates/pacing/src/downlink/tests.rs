@@ -126,6 +126,20 @@ fn a_queue_that_is_not_ours_does_not_starve_us() {
 }
 
 #[test]
+fn a_passing_delay_at_a_lone_sender_is_soon_forgotten() {
+    for (starts_at, lasts) in [(0.3, 0.5), (0.3, 1.4), (3.0, 0.5), (3.0, 1.4)] {
+        let mut model = Model::new(30.0, &[(4.0, 0.02)]);
+        model.run(starts_at);
+        model.standing = 0.1;
+        model.run(lasts);
+        model.standing = 0.0;
+        model.run(3.0);
+        let of_sender = model.run(1.0).0 * 30.0 / 4.0;
+        assert!(of_sender > 0.9, "{of_sender} after {lasts} s from {starts_at} s");
+    }
+}
+
+#[test]
 fn playing_mode_leaves_half_the_downlink_idle_until_it_ends() {
     for starts_at in [0.0, 5.0] {
         let mut model = Model::new(40.0, &[(1000.0, 0.04); 4]);
