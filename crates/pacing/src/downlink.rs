@@ -183,8 +183,9 @@ impl Downlink {
             (self.growth, self.grown_at) = ((self.growth * 2.0).clamp(GROWTH.0, GROWTH.1), now);
             // Behind a foreign queue an overflow would not show, so only what has arrived counts.
             let proven = total * if self.foreign > self.target() { 1.0 } else { 2.0 };
-            self.capacity =
-                self.capacity.map(|capacity| capacity.min(proven.max(self.floor)) * (1.0 + self.growth));
+            self.capacity = self
+                .capacity
+                .map(|capacity| capacity.min(proven.max(self.floor)) * (1.0 + self.growth));
         }
 
         let settle_time = SETTLE_TIME.max(2.0 * round_trip);

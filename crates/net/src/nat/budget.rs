@@ -29,8 +29,12 @@ const SYMMETRIC: Limits = Limits { most: 2048, usual: PORTS, needed: PORTS };
 
 /// How long a router remembers an unanswered datagram. This is Linux's default.
 const MAPPING_LIFE: Duration = Duration::from_secs(30);
-/// The time between probes, over all scans: 2,000 a second, or a megabit.
+/// The least time between probes, over all scans: 2,000 a second, or a megabit.
 const PROBE_GAP: Duration = Duration::from_micros(500);
+/// A probe's size on the wire.
+const PROBE_BITS: f64 = 560.0;
+/// No scan begins while those under way are expected to take this long, since all would time out.
+const BACKLOG_MAX: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Budget {
@@ -40,6 +44,8 @@ pub(super) struct Budget {
     /// What the scans under way are still expected to open.
     reserved: Count,
     free_at: Option<Instant>,
+    /// The time between probes that leaves half of the uplink to the links.
+    uplink_gap: Duration,
 }
 
 /// Mappings, by our end of the call.
@@ -72,12 +78,19 @@ impl Count {
 }
 
 impl Budget {
+    /// The uplink is now thought to carry this many bits a second.
+    pub(super) fn on_uplink(&mut self, speed: u64) -> &mut Self {
+        self.uplink_gap = Duration::from_secs_f64(2.0 * PROBE_BITS / speed.max(1) as f64);
+        self
+    }
+
     /// Whether a scan may begin, behind our `own` kind of NAT.
     pub(super) fn has_room(&mut self, now: Instant, side: Side, own: Kind) -> bool {
         self.expire(now);
         let expected = Count([0, 1].map(|side| self.open.0[side] + self.reserved.0[side]));
         let limits = Limits::behind(own);
-        expected.allows(side, limits.needed, limits)
+        let backlog = self.time_for(self.reserved.0.iter().sum());
+        backlog < BACKLOG_MAX && expected.allows(side, limits.needed, limits)
     }
 
     pub(super) fn begin(&mut self, side: Side, own: Kind) -> Reservation {
@@ -100,13 +113,17 @@ impl Budget {
         *self.reserved.of(reservation.side) -= covered;
         *self.open.of(reservation.side) += probes;
         let at = self.free_at.map_or(now, |free_at| free_at.max(now));
-        self.free_at = Some(at + PROBE_GAP * probes as u32);
+        self.free_at = Some(at + self.time_for(probes));
         self.batches.push_back((at, probes, reservation.side));
         Some(at)
     }
 
     pub(super) fn end(&mut self, reservation: Reservation) {
         *self.reserved.of(reservation.side) -= reservation.left;
+    }
+
+    fn time_for(&self, probes: usize) -> Duration {
+        self.uplink_gap.max(PROBE_GAP) * probes as u32
     }
 
     fn expire(&mut self, now: Instant) {
@@ -132,6 +149,19 @@ mod tests {
             budget.end(reservation);
         }
         sent
+    }
+
+    #[test]
+    fn scans_leave_half_of_a_slow_uplink_to_the_links() {
+        let (mut budget, now, speed) = (Budget::default(), Instant::now(), 500_000);
+        let mut scans = Vec::new();
+        while budget.on_uplink(speed).has_room(now, Side::Caller, Kind::Cone) {
+            scans.push(budget.begin(Side::Caller, Kind::Cone));
+        }
+        assert_eq!(scans.len(), 2);
+        budget.take(now, &mut scans[0], 400);
+        let next = budget.take(now, &mut scans[1], 16).unwrap();
+        assert!(400.0 * PROBE_BITS / (next - now).as_secs_f64() < speed as f64 * 0.51);
     }
 
     #[test]

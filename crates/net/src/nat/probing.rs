@@ -80,7 +80,8 @@ impl Attempts {
 impl Side {
     pub(super) fn may_scan(self, host: &Host) -> bool {
         let own = host.nat.introducers.reach().kind;
-        lock(&host.nat.budget).has_room(Instant::now(), self, own)
+        let speed = host.pacer().uplink_speed();
+        lock(&host.nat.budget).on_uplink(speed).has_room(Instant::now(), self, own)
     }
 }
 
@@ -193,7 +194,8 @@ async fn scan(
     let (mut pause, mut due) = (BATCH_PAUSE.0, Instant::now());
     for batch in paths.chunks(BATCH) {
         sleep_until(due.into()).await;
-        let turn = lock(&host.nat.budget).take(Instant::now(), reservation, batch.len())?;
+        let (speed, now) = (host.pacer().uplink_speed(), Instant::now());
+        let turn = lock(&host.nat.budget).on_uplink(speed).take(now, reservation, batch.len())?;
         sleep_until(turn.into()).await;
         for path in batch {
             send(host, path, probe).await;

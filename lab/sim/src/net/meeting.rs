@@ -14,6 +14,7 @@ use rand::RngExt;
 
 use super::connect::Route;
 use super::introduction::{Signal, Way};
+use super::line::Line;
 use super::link::State;
 use super::packet::Body;
 use super::{Due, Net};
@@ -32,6 +33,10 @@ const HIT_ONE_IN: u32 = 336;
 const SCANNED_MAX: usize = 1024;
 const SCAN_MAX: Nanos = 3 * SECOND;
 const BATCH: usize = 16;
+/// All scans together send at most this many Mbit/s, and this share of the uplink.
+const PROBING_MAX: (f64, f64) = (1.12, 0.5);
+/// No scan begins while this much probing is still to be done.
+const BACKLOG_MAX: Nanos = 1500 * MILLISECOND;
 /// The pause after the first batch, and how much longer each later one is.
 const BATCH_PAUSE: (Nanos, Nanos) = (8 * MILLISECOND, MILLISECOND / 2);
 
@@ -44,12 +49,13 @@ const DIRECT_LINKS_ENOUGH: usize = 3;
 /// Round trips to the origin that it takes to connect to its relay.
 const RELAY_ROUND_TRIPS: Nanos = 3;
 
-#[derive(Default)]
 pub(super) struct Meetings {
     /// Our calls that wait for a reply or a path.
     calls: BTreeMap<LinkId, Meeting>,
     /// When each scan began, the mappings that it opened, and our end of its call.
     scans: VecDeque<(Nanos, usize, Side)>,
+    /// Paces the probes.
+    probing: Line,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -91,16 +97,16 @@ impl Net {
                 } else {
                     self.way_to(from, may_scan, now)
                 };
-                let detour = 2 * detour + if home == asked { 0 } else { ASK_ALL_AFTER };
+                let held_up = self.pay_for_probes(from, way, Side::Callee, now);
+                let detour = 2 * detour + held_up + if home == asked { 0 } else { ASK_ALL_AFTER };
                 let permit = Body::Meeting(Box::new(Signal::Permit { number, home, way }));
                 self.transmit(from, permit, SIGNAL_LEN, detour, now);
-                self.pay_for_probes(from, way, Side::Callee, now);
             }
             Signal::Permit { number, home, way } => {
                 self.meetings.calls.get_mut(&number)?.is_answered = true;
                 let (after, route) = self.outcome(from, home, way, now);
-                self.agenda.add(now + after, Due::Met(number, route));
-                self.pay_for_probes(from, way, Side::Caller, now);
+                let held_up = self.pay_for_probes(from, way, Side::Caller, now);
+                self.agenda.add(now + after + held_up, Due::Met(number, route));
             }
         }
         Some(())
@@ -148,13 +154,14 @@ impl Net {
         let scans = &mut self.meetings.scans;
         scans.retain(|&(at, ..)| now - at < MAPPING_LIFE);
         let held = |by: Side| scans.iter().filter(|it| it.2 == by).map(|it| it.1).sum::<usize>();
-        held(Side::Caller) + held(Side::Callee) + needed <= most
+        self.meetings.probing.queue(now) < BACKLOG_MAX
+            && held(Side::Caller) + held(Side::Callee) + needed <= most
             && (side == Side::Caller || held(Side::Callee) + needed <= most * 3 / 4)
     }
 
-    /// A scan goes on for a round trip after it has hit.
-    fn pay_for_probes(&mut self, other: PeerIndex, way: Way, side: Side, now: Nanos) {
-        let Way::Scan(hit) = way else { return };
+    /// A scan goes on for a round trip after it has hit. Returns how much the pacing holds it up.
+    fn pay_for_probes(&mut self, other: PeerIndex, way: Way, side: Side, now: Nanos) -> Nanos {
+        let Way::Scan(hit) = way else { return 0 };
         let ends_after =
             hit.map_or(SCAN_MAX, time_for_probes) + 2 * self.map.path(self.host, other).delay;
         let most =
@@ -162,7 +169,12 @@ impl Net {
         let batches = (1..=most).step_by(BATCH).take_while(|&it| time_for_probes(it) <= ends_after);
         let probes = batches.count() * BATCH;
         self.meetings.scans.push_back((now, probes, side));
-        self.uplink.line.take(probes * PROBE_LEN, now);
+        let mut left_at = now;
+        for _ in 0..probes / BATCH {
+            left_at = self.meetings.probing.take(BATCH * PROBE_LEN, now);
+            self.agenda.add(left_at, Due::Probes(BATCH * PROBE_LEN));
+        }
+        left_at.saturating_sub(now + ends_after)
     }
 
     /// A call has its path, or will get none.
@@ -211,6 +223,11 @@ impl Net {
 }
 
 impl Meetings {
+    pub(super) fn new(up_mbit: f64) -> Self {
+        let probing = Line::new(PROBING_MAX.0.min(up_mbit * PROBING_MAX.1));
+        Self { calls: BTreeMap::new(), scans: VecDeque::new(), probing }
+    }
+
     pub(super) fn forget(&mut self, peer: PeerId) {
         self.calls.retain(|_, meeting| meeting.peer != peer);
     }

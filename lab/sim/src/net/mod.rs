@@ -82,6 +82,8 @@ enum Due {
     Unanswered(LinkId),
     /// That call has found a path, or has given up.
     Met(LinkId, Option<connect::Route>),
+    /// So many bytes of a scan leave.
+    Probes(usize),
     /// Nobody has the key that was dialled.
     DialFailure(PeerId),
     /// The dial with this number no longer keeps the next from starting.
@@ -122,7 +124,7 @@ impl Net {
             handshakes: VecDeque::new(),
             shunned: Default::default(),
             home_relay: None,
-            meetings: Default::default(),
+            meetings: meeting::Meetings::new(peer.up_mbit),
             relaying: Default::default(),
             uplink: Uplink::new(peer.up_mbit),
             downlink: Downlink::new(peer.down_mbit, map.plan.buffer_us),
@@ -169,6 +171,7 @@ impl Net {
             Due::Forward(packet) => self.forward(packet, now),
             Due::Unanswered(number) => self.end_meeting_if_unanswered(number, now),
             Due::Met(number, route) => self.end_meeting(number, route, now),
+            Due::Probes(len) => _ = self.uplink.line.take(len, now),
             Due::DialFailure(peer) => self.inputs.push_back(Input::DialFailed(peer)),
             Due::StartDials => self.start_dials(now),
             Due::StartHandshakes => self.start_handshakes(now),
