@@ -41,13 +41,15 @@ impl File {
         std::mem::take(&mut self.contents().traffic)
     }
 
-    /// Flips bits, where something has been written. Says whether there was such a place.
+    /// Changes bytes, where something has been written. Says whether there was such a place.
     pub(crate) fn rot(&self, seed: u64) -> bool {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let bytes = &mut self.contents().bytes;
         let written: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
         for _ in 0..ROTTEN_BYTES.min(written.len()) {
-            bytes[written[rng.random_range(0..written.len())]] ^= 1 << rng.random_range(0..8);
+            // A flipped bit could be flipped back, and that would look like the peer's own repair.
+            let byte = &mut bytes[written[rng.random_range(0..written.len())]];
+            *byte = *byte % u8::MAX + 1;
         }
         !written.is_empty()
     }
