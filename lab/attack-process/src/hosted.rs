@@ -52,8 +52,8 @@ impl Hosted {
 
 impl Machine for Hosted {
     fn handle(&mut self, now: Now, input: Input) {
-        if let (Input::Linked { peer, dialled: true, .. }, Some(calls)) = (&input, &self.calls) {
-            calls.add(*peer);
+        if let Some(calls) = &mut self.calls {
+            calls.follow(&input);
         }
         self.attacker.handle(now, input);
         while let Some((link, abuse)) = self.attacker.poll_abuse() {
