@@ -15,6 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
+pub(crate) const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_patchswarm");
 
 /// Only ever reached by a hang, however slow the machine.
@@ -183,6 +184,13 @@ impl Process {
     pub(crate) fn expect(&mut self, name: &str) -> Value {
         self.wait_until(|event| event["event"] == name)
             .unwrap_or_else(|| panic!("it ended without {name}, after {:?}", self.seen.last()))
+    }
+
+    /// Waits for a line of plain text that starts so, and returns the rest of it.
+    pub(crate) fn expect_line(&mut self, start: &str) -> String {
+        let line = self.wait_until(|line| line.as_str().is_some_and(|it| it.starts_with(start)));
+        let line = line.unwrap_or_else(|| panic!("it ended without {start:?}: {:?}", self.end()));
+        line.as_str().unwrap()[start.len()..].trim().into()
     }
 
     /// Waits until this much is decoded, and returns how much is.

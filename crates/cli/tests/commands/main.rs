@@ -6,6 +6,7 @@ mod bad_input;
 mod damage;
 mod dashboard;
 mod downloads;
+mod embedding;
 mod evidence;
 mod folders;
 mod harness;

@@ -7,12 +7,13 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::downloads::received_at_saves;
+use crate::embedding::Launcher;
 use crate::folders::{folder_launch, tree};
-use crate::harness::{Launch, MIB, Process, SLOWLY};
+use crate::harness::{Launch, MIB, Process, ROOT, SLOWLY};
 use crate::updates;
 use crate::web::Nginx;
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const BUILT: &str = "target/cross/x86_64-pc-windows-gnu/quick";
 
 fn wine(launch: &Launch, program: &str, line: &str) -> Process {
     let mut command = Command::new(format!("{ROOT}/scripts/wine"));
@@ -22,7 +23,7 @@ fn wine(launch: &Launch, program: &str, line: &str) -> Process {
 }
 
 fn start(launch: &Launch, line: &str) -> Process {
-    let program = format!("{ROOT}/target/cross/x86_64-pc-windows-gnu/quick/patchswarm.exe");
+    let program = format!("{ROOT}/{BUILT}/patchswarm.exe");
     wine(launch, &program, &format!("{line} --json --listen 127.0.0.1:0"))
 }
 
@@ -45,6 +46,17 @@ fn assert_has_the_files(launch: &Launch, name: &str) {
     let files =
         |name| tree(&launch.path(name)).into_iter().map(|(path, it)| (path, it.map(|it| it.0)));
     assert!(files(name).eq(files("patch")), "{name} is not the patch");
+}
+
+fn released_without_links() -> Launch {
+    let launch = updates::released("");
+    // Windows lets only developers make links.
+    for build in ["v1", "v2", "game"] {
+        fs::remove_file(launch.path(&format!("{build}/link"))).unwrap();
+    }
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    launch
 }
 
 #[test]
@@ -140,13 +152,7 @@ fn a_mirror_is_used_when_no_origin_runs() {
 #[test]
 #[ignore = "needs scripts/test-emulated"]
 fn a_game_is_updated_and_installed() {
-    let launch = updates::released("");
-    // Windows lets only developers make links.
-    for build in ["v1", "v2", "game"] {
-        fs::remove_file(launch.path(&format!("{build}/link"))).unwrap();
-    }
-    fs::remove_dir_all(launch.path("pub2")).unwrap();
-    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    let launch = released_without_links();
     let _origin = updates::origin(&launch, "");
     for install in ["game", "fresh"] {
         start(&launch, &format!("update {} --install {install}", updates::MANIFEST))
@@ -154,4 +160,15 @@ fn a_game_is_updated_and_installed() {
         updates::assert_holds(&launch, install, "v2");
     }
     assert_eq!(launch.read("game/save"), b"mine");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn the_c_launcher_works_from_the_archive() {
+    let launcher = Launcher::build("windows", format!("{ROOT}/{BUILT}").as_ref(), "c for windows")
+        .run_as(&[&format!("{ROOT}/scripts/wine")], "bin/launcher.exe");
+    let launch = released_without_links();
+    wine(&launch, launcher.path("bin/patchswarm.exe").to_str().unwrap(), "-V").expect_success();
+    launcher.assert_gets_a_patch_and_obeys_the_keyboard();
+    launcher.assert_updates_a_game_of_its_own_publisher(&launch);
 }

@@ -39,7 +39,7 @@ fn circles(root_file: &Path) -> Vec<String> {
 #[test]
 fn no_modules_use_each_other_in_a_circle() {
     let mut faults = Vec::new();
-    for group in ["bench", "crates", "lab"] {
+    for group in ["bench", "bindings", "crates", "lab"] {
         for entry in fs::read_dir(Path::new(ROOT).join(group)).unwrap().map(Result::unwrap) {
             let name = format!("{group}/{}", entry.file_name().display());
             let roots = ["src/lib.rs", "src/main.rs"].map(|file| entry.path().join(file));

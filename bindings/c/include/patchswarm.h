@@ -1,0 +1,253 @@
+// patchswarm's C interface: downloads a patch, or updates a game, on threads of its own.
+// docs/launcher.md is the guide. Strings are UTF-8 on every system, and end in a zero byte.
+//
+// Generated from the Rust source by `UPDATE_HEADER=1 cargo test -p patchswarm-c`; do not edit it.
+
+#pragma once
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+// How something ended. The numbers never change, and are also the program's exit codes.
+typedef enum PatchswarmCode {
+  // Done.
+  PATCHSWARM_CODE_OK = 0,
+  // A file could not be read or written, or the system refused something.
+  PATCHSWARM_CODE_SYSTEM = 1,
+  // An option is wrong, or what it names cannot be published.
+  PATCHSWARM_CODE_USAGE = 2,
+  // The manifest is damaged or not the pinned publisher's, or the release does not suit the game.
+  PATCHSWARM_CODE_MANIFEST = 3,
+  // A key, an identity or a ticket is missing, damaged or the wrong one.
+  PATCHSWARM_CODE_CREDENTIALS = 4,
+  // A file does not match the manifest, or is in the way and was left alone.
+  PATCHSWARM_CODE_CONFLICT = 5,
+  // Another peer is using the same folder, or a program has a file open that must change.
+  PATCHSWARM_CODE_IN_USE = 6,
+  // An address cannot be listened on, or a manifest's URL cannot be fetched.
+  PATCHSWARM_CODE_NETWORK = 7,
+  // The disk is full. What was downloaded is kept.
+  PATCHSWARM_CODE_NO_SPACE = 8,
+  // It was stopped or cancelled before it had saved.
+  PATCHSWARM_CODE_STOPPED = 9,
+  // A proof convicts nobody.
+  PATCHSWARM_CODE_BAD_PROOF = 10,
+  // The publisher has withdrawn the patch. Nothing was deleted.
+  PATCHSWARM_CODE_WITHDRAWN = 11,
+  // A bug in patchswarm. Only the C interface reports this; the program aborts instead.
+  PATCHSWARM_CODE_BUG = 12,
+} PatchswarmCode;
+
+// The kinds of event.
+typedef enum PatchswarmKind {
+  // One that a launcher may ignore, or read from its JSON.
+  PATCHSWARM_KIND_OTHER = 0,
+  // The download's progress, about once a second.
+  PATCHSWARM_KIND_PROGRESS = 1,
+  // The progress of work on the disk.
+  PATCHSWARM_KIND_PHASE = 2,
+  // Nothing has moved for a few seconds. The job keeps trying.
+  PATCHSWARM_KIND_STALLED = 3,
+  // The patch or the game is verified and synced, so offer to play. The job may linger.
+  PATCHSWARM_KIND_SAVED = 4,
+  // The last event.
+  PATCHSWARM_KIND_ENDED = 5,
+} PatchswarmKind;
+
+// What a job is doing. Only an update has the last three.
+typedef enum PatchswarmPhase {
+  // The event does not say.
+  PATCHSWARM_PHASE_NONE = 0,
+  // Hashing files.
+  PATCHSWARM_PHASE_CHECKING = 1,
+  // Fetching blocks. The old version of a game can still be played.
+  PATCHSWARM_PHASE_DOWNLOADING = 2,
+  // Making the last of the new files.
+  PATCHSWARM_PHASE_APPLYING = 3,
+  // Rewriting large files where they lie. The game cannot be played until the update ends.
+  PATCHSWARM_PHASE_REWRITING = 4,
+  // Moving the new files into place.
+  PATCHSWARM_PHASE_COMMITTING = 5,
+} PatchswarmPhase;
+
+// A running download or update. Any thread may use it.
+typedef struct PatchswarmJob PatchswarmJob;
+
+// How to run a job. Zero it, and set `size`, `manifest`, `publisher` and `path`. In every other
+// field, zero or NULL means the default.
+typedef struct PatchswarmOptions {
+  // `sizeof(PatchswarmOptions)`, by which the library knows a header of another version.
+  size_t size;
+  // The manifest: a file, an https:// URL or, given a publisher, an http:// URL.
+  const char *manifest;
+  // The key that must have signed it, as `publish` or `release` printed it. Anyone can sign a
+  // manifest, so build this into the launcher.
+  const char *publisher;
+  // Where the patch is to appear or, for an update, the game's folder.
+  const char *path;
+  // The folder for the player's identity and progress. By default it is PATH.state or, for an
+  // update, PATH/.patchswarm/state.
+  const char *state;
+  // The ticket itself, as the studio's account service sent it. An open patch needs none.
+  const char *ticket;
+  // An IP address and a port to listen on. By default, any free port.
+  const char *listen;
+  // The URLs of web mirrors besides the manifest's, with spaces between them.
+  const char *mirrors;
+  // How long to go on serving others after the save. Players who stay make a launch fast.
+  uint64_t linger_s;
+  // See `patchswarm_set_limits`.
+  uint64_t up_bits_per_s;
+  // See `patchswarm_set_limits`.
+  uint64_t down_bits_per_s;
+  // See `patchswarm_set_upload_budget`.
+  uint64_t upload_budget_bytes;
+  // See `patchswarm_set_goal`.
+  uint64_t deadline_s;
+  // See `patchswarm_set_goal`.
+  uint64_t least_bits_per_s;
+  // For an update: the most extra disk to use. By default, all that is free.
+  uint64_t disk_max_bytes;
+  // See `patchswarm_set_playing`.
+  bool playing;
+  // Whether to ask the home router to forward a port, so that more peers can link.
+  bool map_port;
+  // Whether to use the origins' time if this computer's is refused. Its clock is left alone.
+  bool correct_clock;
+  // For a download: whether to overwrite a `path` that is there and does not match.
+  bool repair;
+  // For an update: whether to go back to an older release.
+  bool allow_older;
+} PatchswarmOptions;
+
+// Something that has happened. A field that its kind does not name is zero or empty, never NULL.
+typedef struct PatchswarmEvent {
+  // What it is.
+  enum PatchswarmKind kind;
+  // For `PROGRESS` and `PHASE`: what the job is doing.
+  enum PatchswarmPhase phase;
+  // For `ENDED`: `OK` only if the patch or the game is verified and synced.
+  enum PatchswarmCode code;
+  // For `PROGRESS` and `PHASE`. It falls if blocks turn out to be bad.
+  uint64_t done_bytes;
+  // For `PROGRESS` and `PHASE`.
+  uint64_t total_bytes;
+  // For `PROGRESS`: the recent rate of download.
+  uint64_t bytes_per_s;
+  // For `PROGRESS`: the time left at that rate, or 0 if nobody can say.
+  uint64_t left_s;
+  // Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, and for
+  // `PROGRESS` a few on why nothing moves, for as long as that is so.
+  const char *message;
+  // The whole event, as `patchswarm --json` prints it; docs/commands.md lists the fields.
+  const char *json;
+} PatchswarmEvent;
+
+// What the last update left on record in a game's folder.
+typedef struct PatchswarmInstalled {
+  // Whether the game may be started. It may not if there is none, or it is half updated.
+  bool ready;
+  // The version's name, cut to fit. It is empty if nothing is on record.
+  char version[256];
+} PatchswarmInstalled;
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+// Starts to download the patch at `options->manifest` to `options->path`, or resumes that.
+//
+// It returns at once, and fails only if the options are malformed or no thread can be had. Every
+// other failure comes in the job's last event.
+//
+// # Safety
+//
+// `options` and its strings must be valid during the call. `*job` is set, to NULL on a failure.
+enum PatchswarmCode patchswarm_get(const struct PatchswarmOptions *options,
+                                   struct PatchswarmJob **job);
+
+// Starts to install, update or repair the game in the folder `options->path`, or resumes that.
+//
+// # Safety
+//
+// As for `patchswarm_get`.
+enum PatchswarmCode patchswarm_update(const struct PatchswarmOptions *options,
+                                      struct PatchswarmJob **job);
+
+// Waits up to `timeout_ms` for the job's next event, and returns whether it filled in `*event`.
+//
+// With a timeout of 0 it never blocks, so a window's own loop can call it. Once the job has ended,
+// it gives the last event again. A job never waits for its events to be read, but leaves out
+// progress while they pile up.
+//
+// # Safety
+//
+// `job` must not have been freed. The event's strings last until the next call for this job, or
+// until it is freed.
+bool patchswarm_next_event(const struct PatchswarmJob *job,
+                           uint32_t timeout_ms,
+                           struct PatchswarmEvent *event);
+
+// Stops the job if it still runs, waits until it has let go of its files, and frees it.
+//
+// # Safety
+//
+// `job` must be NULL or live, and no other call may be using it.
+void patchswarm_free(struct PatchswarmJob *job);
+
+// Writes the key for which the studio's account service must issue a ticket, as 64 hexadecimal
+// digits and a zero byte. If the state folder has no identity yet, this makes one.
+//
+// # Safety
+//
+// `state` must be a string, and `key` must have room for 65 bytes.
+enum PatchswarmCode patchswarm_peer_key(const char *state, char *key);
+
+// Says which version a game's folder holds. It hashes nothing, so a launcher can ask at every start.
+//
+// # Safety
+//
+// `path` must be a string, and `installed` must have room for the answer.
+enum PatchswarmCode patchswarm_installed(const char *path,
+                                         struct PatchswarmInstalled *installed);
+
+// Why the last call on this thread that returns a `PatchswarmCode` failed, and what to do. The
+// string lasts until the next such call.
+const char *patchswarm_last_error(void);
+
+// Fetches and serves no more blocks. Links stay up, so that resuming is quick.
+void patchswarm_pause(const struct PatchswarmJob *job);
+
+// Undoes `patchswarm_pause`.
+void patchswarm_resume(const struct PatchswarmJob *job);
+
+// Replaces both limits on the rate. 0 lifts one, and one below 10,000 counts as that.
+void patchswarm_set_limits(const struct PatchswarmJob *job,
+                           uint64_t up_bits_per_s,
+                           uint64_t down_bits_per_s);
+
+// Turns playing mode on or off. In it the job spares the line, so that a game's ping stays low.
+void patchswarm_set_playing(const struct PatchswarmJob *job, bool playing);
+
+// Stops serving blocks to others, or starts again. The download goes on.
+void patchswarm_set_uploading(const struct PatchswarmJob *job, bool uploading);
+
+// Replaces the most that the job may send for this patch, in all its runs. 0 lifts that.
+void patchswarm_set_upload_budget(const struct PatchswarmJob *job, uint64_t bytes);
+
+// Has web mirrors make up whatever the swarm falls short of this deadline, which counts from now,
+// or of this rate. 0 leaves either out.
+void patchswarm_set_goal(const struct PatchswarmJob *job,
+                         uint64_t deadline_s,
+                         uint64_t least_bits_per_s);
+
+// Ends the job, which then sends its last event. The next start resumes.
+void patchswarm_stop(const struct PatchswarmJob *job);
+
+// Ends the job, and deletes an unfinished download. What is saved stays.
+void patchswarm_cancel(const struct PatchswarmJob *job);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus

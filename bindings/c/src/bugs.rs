@@ -1,0 +1,72 @@
+//! Keeps a bug of ours from ending the launcher.
+//!
+//! The `patchswarm` program aborts on a panic, since a peer that has broken an invariant must not
+//! go on signing blocks, and tokio would let it go on. A library must not abort, so here a panic
+//! stops every job instead. The library has its own copy of Rust's standard library, so its panic
+//! hook is not the launcher's, even if that is written in Rust too.
+
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
+use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
+use std::thread;
+
+use patchswarm_runtime::{Controls, is_contained_panic};
+
+/// The jobs that a panic must stop. Nothing says which of them a thread works for.
+static JOBS: Mutex<Vec<Weak<Fuse>>> = Mutex::new(Vec::new());
+
+thread_local! {
+    static HAS_PANICKED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A job's controls, which any panic uses to stop it.
+pub(crate) struct Fuse {
+    controls: Mutex<Controls>,
+    panic: OnceLock<String>,
+}
+
+impl Fuse {
+    pub(crate) fn new(controls: Controls) -> Arc<Self> {
+        let fuse = Arc::new(Self { controls: Mutex::new(controls), panic: OnceLock::new() });
+        let mut jobs = JOBS.lock().unwrap_or_else(PoisonError::into_inner);
+        jobs.retain(|job| job.strong_count() > 0);
+        jobs.push(Arc::downgrade(&fuse));
+        fuse
+    }
+
+    pub(crate) fn controls(&self) -> MutexGuard<'_, Controls> {
+        self.controls.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// What the first panic since the job's start said.
+    pub(crate) fn panic(&self) -> Option<&str> {
+        self.panic.get().map(String::as_str)
+    }
+}
+
+/// Every call from C, and every job, runs within this. It returns `None` after a panic.
+pub(crate) fn catch<T>(call: impl FnOnce() -> T) -> Option<T> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| panic::set_hook(Box::new(on_panic)));
+    let result = panic::catch_unwind(AssertUnwindSafe(call));
+    HAS_PANICKED.set(false);
+    result.ok()
+}
+
+fn on_panic(panic: &PanicHookInfo) {
+    #[cfg(test)]
+    eprintln!("{panic}");
+    if is_contained_panic() {
+        return;
+    }
+    let jobs = JOBS.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    for job in jobs.iter().filter_map(Weak::upgrade) {
+        job.panic.get_or_init(|| panic.to_string());
+        job.controls().stop();
+    }
+    // A second panic may come from a destructor, as one of noq's does on a poisoned lock, and Rust
+    // would then abort. Losing one thread is the lesser harm.
+    while HAS_PANICKED.replace(true) {
+        thread::park();
+    }
+}

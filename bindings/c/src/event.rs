@@ -1,0 +1,169 @@
+//! What a job tells the launcher.
+
+use std::ffi::{CString, c_char};
+use std::ptr;
+
+use patchswarm_runtime::{self as runtime, Code};
+use patchswarm_update as update;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::failure::{Failure, for_c};
+
+/// Something that has happened. A field that its kind does not name is zero or empty, never NULL.
+#[repr(C)]
+#[derive(Clone, Copy)]
+pub struct Event {
+    /// What it is.
+    pub kind: Kind,
+    /// For `PROGRESS` and `PHASE`: what the job is doing.
+    pub phase: Phase,
+    /// For `ENDED`: `OK` only if the patch or the game is verified and synced.
+    pub code: Code,
+    /// For `PROGRESS` and `PHASE`. It falls if blocks turn out to be bad.
+    pub done_bytes: u64,
+    /// For `PROGRESS` and `PHASE`.
+    pub total_bytes: u64,
+    /// For `PROGRESS`: the recent rate of download.
+    pub bytes_per_s: u64,
+    /// For `PROGRESS`: the time left at that rate, or 0 if nobody can say.
+    pub left_s: u64,
+    /// Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, and for
+    /// `PROGRESS` a few on why nothing moves, for as long as that is so.
+    pub message: *const c_char,
+    /// The whole event, as `patchswarm --json` prints it; docs/commands.md lists the fields.
+    pub json: *const c_char,
+}
+
+/// The kinds of event.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// One that a launcher may ignore, or read from its JSON.
+    Other = 0,
+    /// The download's progress, about once a second.
+    Progress = 1,
+    /// The progress of work on the disk.
+    Phase = 2,
+    /// Nothing has moved for a few seconds. The job keeps trying.
+    Stalled = 3,
+    /// The patch or the game is verified and synced, so offer to play. The job may linger.
+    Saved = 4,
+    /// The last event.
+    Ended = 5,
+}
+
+/// What a job is doing. Only an update has the last three.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// The event does not say.
+    None = 0,
+    /// Hashing files.
+    Checking = 1,
+    /// Fetching blocks. The old version of a game can still be played.
+    Downloading = 2,
+    /// Making the last of the new files.
+    Applying = 3,
+    /// Rewriting large files where they lie. The game cannot be played until the update ends.
+    Rewriting = 4,
+    /// Moving the new files into place.
+    Committing = 5,
+}
+
+/// An event that owns its strings.
+pub(crate) struct Told {
+    /// Its pointers are set only in the copy that is lent.
+    event: Event,
+    message: CString,
+    json: CString,
+}
+
+// SAFETY: The pointers in `event` are always null.
+unsafe impl Send for Told {}
+
+const OTHER: Event = Event {
+    kind: Kind::Other,
+    phase: Phase::None,
+    code: Code::Ok,
+    done_bytes: 0,
+    total_bytes: 0,
+    bytes_per_s: 0,
+    left_s: 0,
+    message: ptr::null(),
+    json: ptr::null(),
+};
+
+impl Told {
+    fn new(event: Event, message: &str, json: &impl Serialize) -> Self {
+        // Only a path that is not Unicode can fail.
+        let json = serde_json::to_string(json).unwrap_or_else(|_| "{}".into());
+        Self { event, message: for_c(message), json: for_c(&json) }
+    }
+
+    pub(crate) fn of_peer(report: &runtime::Report) -> Self {
+        let (event, message) = match report {
+            runtime::Report::Progress(at) => {
+                let event = Event {
+                    kind: Kind::Progress,
+                    bytes_per_s: at.bytes_per_s,
+                    left_s: at.left_s.unwrap_or(0),
+                    ..in_phase(Phase::Downloading, at.done_bytes, at.total_bytes)
+                };
+                (event, at.stalled.map_or("", runtime::Stall::summary))
+            }
+            &runtime::Report::Checking { done_bytes, total_bytes } => {
+                (in_phase(Phase::Checking, done_bytes, total_bytes), "")
+            }
+            runtime::Report::Stalled { message, .. } => {
+                (Event { kind: Kind::Stalled, ..OTHER }, message.as_str())
+            }
+            runtime::Report::Saved { .. } => (Event { kind: Kind::Saved, ..OTHER }, ""),
+            _ => (OTHER, ""),
+        };
+        Self::new(event, message, report)
+    }
+
+    pub(crate) fn of_update(report: &update::Report) -> Self {
+        let event = match report {
+            update::Report::Peer(report) => return Self::of_peer(report),
+            &update::Report::Phase { phase, done_bytes, total_bytes } => {
+                in_phase(phase.into(), done_bytes, total_bytes)
+            }
+            update::Report::Saved { .. } => Event { kind: Kind::Saved, ..OTHER },
+            _ => OTHER,
+        };
+        Self::new(event, "", report)
+    }
+
+    pub(crate) fn ended(result: Result<(), Failure>) -> Self {
+        let Failure { code, message } = result.err().unwrap_or(Failure::new(Code::Ok, ""));
+        let json = json!({ "event": "ended", "code": code as u8, "message": message });
+        Self::new(Event { kind: Kind::Ended, code, ..OTHER }, &message, &json)
+    }
+
+    pub(crate) fn kind(&self) -> Kind {
+        self.event.kind
+    }
+
+    /// Its pointers are good for as long as this lives.
+    pub(crate) fn lend(&self) -> Event {
+        Event { message: self.message.as_ptr(), json: self.json.as_ptr(), ..self.event }
+    }
+}
+
+fn in_phase(phase: Phase, done_bytes: u64, total_bytes: u64) -> Event {
+    Event { kind: Kind::Phase, phase, done_bytes, total_bytes, ..OTHER }
+}
+
+impl From<update::Phase> for Phase {
+    fn from(phase: update::Phase) -> Self {
+        match phase {
+            update::Phase::Checking => Self::Checking,
+            update::Phase::Downloading => Self::Downloading,
+            update::Phase::Applying => Self::Applying,
+            update::Phase::Rewriting => Self::Rewriting,
+            update::Phase::Committing => Self::Committing,
+        }
+    }
+}

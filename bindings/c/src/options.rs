@@ -1,0 +1,174 @@
+//! What a job is started with, as C gives it and as we keep it.
+
+use std::ffi::c_char;
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use patchswarm_runtime::{self as runtime, Code, Goal, Limits, Manners, PeerId, Ticket};
+
+use crate::failure::Failure;
+use crate::text;
+
+/// The slowest and the fastest rate that the command line takes, in bits a second.
+const RATE_MIN: u64 = 10_000;
+const RATE_MAX: u64 = 1_000_000_000_000;
+
+/// How to run a job. Zero it, and set `size`, `manifest`, `publisher` and `path`. In every other
+/// field, zero or NULL means the default.
+#[repr(C)]
+pub struct Options {
+    /// `sizeof(PatchswarmOptions)`, by which the library knows a header of another version.
+    pub size: usize,
+    /// The manifest: a file, an https:// URL or, given a publisher, an http:// URL.
+    pub manifest: *const c_char,
+    /// The key that must have signed it, as `publish` or `release` printed it. Anyone can sign a
+    /// manifest, so build this into the launcher.
+    pub publisher: *const c_char,
+    /// Where the patch is to appear or, for an update, the game's folder.
+    pub path: *const c_char,
+    /// The folder for the player's identity and progress. By default it is PATH.state or, for an
+    /// update, PATH/.patchswarm/state.
+    pub state: *const c_char,
+    /// The ticket itself, as the studio's account service sent it. An open patch needs none.
+    pub ticket: *const c_char,
+    /// An IP address and a port to listen on. By default, any free port.
+    pub listen: *const c_char,
+    /// The URLs of web mirrors besides the manifest's, with spaces between them.
+    pub mirrors: *const c_char,
+    /// How long to go on serving others after the save. Players who stay make a launch fast.
+    pub linger_s: u64,
+    /// See `patchswarm_set_limits`.
+    pub up_bits_per_s: u64,
+    /// See `patchswarm_set_limits`.
+    pub down_bits_per_s: u64,
+    /// See `patchswarm_set_upload_budget`.
+    pub upload_budget_bytes: u64,
+    /// See `patchswarm_set_goal`.
+    pub deadline_s: u64,
+    /// See `patchswarm_set_goal`.
+    pub least_bits_per_s: u64,
+    /// For an update: the most extra disk to use. By default, all that is free.
+    pub disk_max_bytes: u64,
+    /// See `patchswarm_set_playing`.
+    pub playing: bool,
+    /// Whether to ask the home router to forward a port, so that more peers can link.
+    pub map_port: bool,
+    /// Whether to use the origins' time if this computer's is refused. Its clock is left alone.
+    pub correct_clock: bool,
+    /// For a download: whether to overwrite a `path` that is there and does not match.
+    pub repair: bool,
+    /// For an update: whether to go back to an older release.
+    pub allow_older: bool,
+}
+
+/// [`Options`], checked and copied.
+pub(crate) struct Request {
+    pub(crate) manifest: PathBuf,
+    pub(crate) publisher: Option<PeerId>,
+    pub(crate) path: PathBuf,
+    pub(crate) linger: Duration,
+    pub(crate) limits: Limits,
+    pub(crate) manners: Manners,
+    pub(crate) mirrors: Vec<String>,
+    pub(crate) disk_max: Option<u64>,
+    pub(crate) repair: bool,
+    pub(crate) allow_older: bool,
+    state: Option<PathBuf>,
+    ticket: Option<Ticket>,
+    listen: Option<SocketAddr>,
+    goal: Goal,
+    map_port: bool,
+    correct_clock: bool,
+}
+
+impl Request {
+    /// # Safety
+    ///
+    /// `options` must be NULL or hold as many bytes as its `size` says, and its strings be valid.
+    pub(crate) unsafe fn read(options: *const Options) -> Result<Self, Failure> {
+        // SAFETY: Every version begins with its size.
+        if options.is_null() || unsafe { options.cast::<usize>().read() } != size_of::<Options>() {
+            return Err(Failure::usage(
+                "set `size` to sizeof(PatchswarmOptions), with the header of this library's version",
+            ));
+        }
+        // SAFETY: It is as large as ours, and the caller promises the rest.
+        unsafe {
+            let options = &*options;
+            let mirrors = text::optional("mirrors", options.mirrors)?.unwrap_or_default();
+            Ok(Self {
+                manifest: text::required("manifest", options.manifest)?.into(),
+                publisher: parsed("publisher", options.publisher, Code::Usage)?,
+                path: text::required("path", options.path)?.into(),
+                linger: Duration::from_secs(options.linger_s),
+                limits: limits(options.up_bits_per_s, options.down_bits_per_s),
+                manners: Manners {
+                    playing: options.playing,
+                    upload_budget: unless_zero(options.upload_budget_bytes),
+                },
+                mirrors: mirrors.split_whitespace().map(mirror).collect::<Result<_, _>>()?,
+                disk_max: unless_zero(options.disk_max_bytes),
+                repair: options.repair,
+                allow_older: options.allow_older,
+                state: text::optional("state", options.state)?.map(PathBuf::from),
+                ticket: parsed("ticket", options.ticket, Code::Credentials)?,
+                listen: parsed("listen", options.listen, Code::Usage)?,
+                goal: goal(options.deadline_s, options.least_bits_per_s),
+                map_port: options.map_port,
+                correct_clock: options.correct_clock,
+            })
+        }
+    }
+
+    /// Sets all that a download and an update have in common.
+    pub(crate) fn over(&self, defaults: runtime::Options) -> runtime::Options {
+        runtime::Options {
+            publisher: self.publisher,
+            state: self.state.clone().unwrap_or(defaults.state),
+            listen: self.listen,
+            ticket: self.ticket.clone(),
+            limits: self.limits,
+            map_port: self.map_port,
+            manners: self.manners,
+            mirrors: self.mirrors.clone(),
+            goal: self.goal,
+            correct_clock: self.correct_clock,
+            ..defaults
+        }
+    }
+}
+
+pub(crate) fn unless_zero(number: u64) -> Option<u64> {
+    (number > 0).then_some(number)
+}
+
+pub(crate) fn limits(up: u64, down: u64) -> Limits {
+    Limits { up: rate(up), down: rate(down) }
+}
+
+pub(crate) fn goal(deadline_s: u64, least_rate: u64) -> Goal {
+    let deadline = unless_zero(deadline_s).map(Duration::from_secs);
+    Goal { deadline, least_rate: rate(least_rate) }
+}
+
+fn rate(bits_per_s: u64) -> Option<u64> {
+    unless_zero(bits_per_s).map(|rate| rate.clamp(RATE_MIN, RATE_MAX))
+}
+
+fn mirror(url: &str) -> Result<String, Failure> {
+    let is_url = patchswarm_trust::is_mirror_url(url);
+    is_url.then(|| url.into()).ok_or_else(|| Failure::usage(format!("{url} is no mirror's URL")))
+}
+
+unsafe fn parsed<T: FromStr<Err: Display>>(
+    name: &str,
+    text: *const c_char,
+    code: Code,
+) -> Result<Option<T>, Failure> {
+    // SAFETY: The caller promises that it is NULL or a string.
+    let parsed = unsafe { text::optional(name, text) }?.map(|text| text.trim().parse());
+    parsed.transpose().map_err(|reason| Failure::new(code, format!("`{name}`: {reason}")))
+}

@@ -1,0 +1,55 @@
+//! What a job's thread does.
+
+use patchswarm_runtime::{self as runtime, Code, Controls, Ending, Part, Peer, files};
+use patchswarm_update::{self as update, Release, Updater};
+
+use crate::event::Told;
+use crate::failure::Failure;
+use crate::job::Owner;
+use crate::options::Request;
+
+pub(crate) type Work = fn(Request, &Owner) -> Result<(), Failure>;
+
+pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
+    let manifest = runtime::load_manifest(&request.manifest, request.publisher)?;
+    let Request { linger, repair, .. } = request;
+    let part = Part::Player { output: request.path.clone(), linger, repair };
+    let state = files::with_suffix(&request.path, ".state");
+    let mut peer = Peer::start(request.over(runtime::Options::new(manifest, part, state)))?;
+    let controls = peer.controls().clone();
+    owner.steer_by(&controls);
+    while let Some(report) = peer.next_report() {
+        owner.tell(Told::of_peer(&report));
+    }
+    match peer.wait()? {
+        Ending::Saved => Ok(()),
+        Ending::Stopped => Err(stopped(&controls)),
+    }
+}
+
+pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure> {
+    let manifest = update::load_manifest(&request.manifest, request.publisher, &request.path)?;
+    request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
+    let defaults = update::Options::new(manifest, request.path.clone());
+    let Request { linger, allow_older, disk_max, .. } = request;
+    let peer = request.over(defaults.peer);
+    let options = update::Options { linger, allow_older, disk_max, peer, ..defaults };
+    let mut updater = Updater::start(options)?;
+    let controls = updater.controls().clone();
+    owner.steer_by(&controls);
+    while let Some(report) = updater.next_report() {
+        owner.tell(Told::of_update(&report));
+    }
+    match updater.wait() {
+        Err(update::Error::Stopped) => Err(stopped(&controls)),
+        ended => Ok(ended?),
+    }
+}
+
+fn stopped(controls: &Controls) -> Failure {
+    let message = match controls.is_cancelled() {
+        true => "cancelled, and the unfinished download is deleted",
+        false => "stopped; the next start resumes",
+    };
+    Failure::new(Code::Stopped, message)
+}

@@ -1,0 +1,50 @@
+// A launcher in one page: it trusts one publisher, shows progress, and obeys the keyboard.
+//
+//   npm install
+//   node launcher.js get|update MANIFEST PUBLISHER PATH [TICKET]
+//
+// A real launcher has the publisher's key built in, and gets its ticket from the studio's accounts.
+
+import { createInterface } from "node:readline";
+import * as patchswarm from "./patchswarm.js";
+
+const KEYS = "type pause, resume, slow, fast, play, idle, stop or cancel, then Enter";
+const [verb, manifest, publisher, path, ticket = null] = process.argv.slice(2);
+const keyboard = createInterface({ input: process.stdin });
+
+function obeyTheKeyboard(job) {
+  const { pause, resume, stop, cancel } = job;
+  const orders = new Map(Object.entries({ pause, resume, stop, cancel }));
+  orders.set("slow", () => job.setLimits(250_000, 500_000));
+  orders.set("fast", () => job.setLimits(0, 0));
+  orders.set("play", () => job.setPlaying(true));
+  orders.set("idle", () => job.setPlaying(false));
+  keyboard.on("line", (line) => (orders.get(line.trim()) ?? (() => console.log(KEYS)))());
+}
+
+function show({ kind, phase, done_bytes, total_bytes, bytes_per_s, message }) {
+  const bytes = `${done_bytes} of ${total_bytes} bytes`;
+  const rate = `${Math.floor(bytes_per_s / 1000)} kB/s`;
+  if (kind === "progress") console.log(`fetched ${bytes}, at ${rate} ${message}`);
+  if (kind === "phase") console.log(`${phase} files: ${bytes}`);
+  if (kind === "stalled") console.log(`stalled: ${message}`);
+  if (kind === "saved") console.log("ready to play");
+}
+
+try {
+  const state = "launcher.state";
+  console.log(`a ticket must be for ${patchswarm.peerKey(state)}\n${KEYS}`);
+  const listen = process.env.LAUNCHER_LISTEN ?? null;
+  // A real launcher stays for as long as it is open.
+  const options = { manifest, publisher, path, ticket, state, listen, linger_s: 1 };
+  const job = verb === "update" ? patchswarm.update(options) : patchswarm.get(options);
+  obeyTheKeyboard(job);
+  for await (const event of job.events()) show(event);
+  if (verb === "update") console.log(`version ${patchswarm.installed(path).version} is installed`);
+} catch (error) {
+  console.error(`error: ${error.message}`);
+  process.exitCode = Number.isInteger(error.code) ? error.code : 1;
+} finally {
+  keyboard.close();
+  process.stdin.destroy();
+}

@@ -1,0 +1,119 @@
+// patchswarm's C interface, for Node and Electron. patchswarm.h describes each field and function.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import koffi from "koffi";
+
+const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended"];
+const PHASES = [null, "checking", "downloading", "applying", "rewriting", "committing"];
+const POLL_MS = 50;
+
+// Where the archive has it, unless PATCHSWARM_LIBRARY says otherwise.
+const shipped = process.platform === "win32" ? "bin/patchswarm_c.dll" : "lib/libpatchswarm_c.so";
+const library = koffi.load(
+  process.env.PATCHSWARM_LIBRARY ?? fileURLToPath(new URL(`../../${shipped}`, import.meta.url)),
+);
+
+const all = (type, names) => Object.fromEntries(names.split(" ").map((name) => [name, type]));
+const OPTIONS = {
+  size: "size_t",
+  ...all("const char *", "manifest publisher path state ticket listen mirrors"),
+  ...all("uint64_t", "linger_s up_bits_per_s down_bits_per_s upload_budget_bytes"),
+  ...all("uint64_t", "deadline_s least_bits_per_s disk_max_bytes"),
+  ...all("bool", "playing map_port correct_clock repair allow_older"),
+};
+const Options = koffi.struct("Options", OPTIONS);
+koffi.struct("Event", {
+  ...all("int", "kind phase code"),
+  ...all("uint64_t", "done_bytes total_bytes bytes_per_s left_s"),
+  ...all("const char *", "message json"),
+});
+koffi.struct("Installed", { ready: "bool", version: "char [256]" });
+koffi.opaque("Job");
+
+const declare = (declaration) => [
+  declaration.match(/patchswarm_(\w+)/)[1],
+  library.func(declaration),
+];
+const c = Object.fromEntries(
+  [
+    "int patchswarm_get(const Options *, _Out_ Job **)",
+    "int patchswarm_update(const Options *, _Out_ Job **)",
+    "bool patchswarm_next_event(Job *, uint32_t, _Out_ Event *)",
+    "void patchswarm_free(Job *)",
+    "int patchswarm_peer_key(const char *, void *)",
+    "int patchswarm_installed(const char *, _Out_ Installed *)",
+    "const char *patchswarm_last_error()",
+    "void patchswarm_pause(Job *)",
+    "void patchswarm_resume(Job *)",
+    "void patchswarm_set_limits(Job *, uint64_t, uint64_t)",
+    "void patchswarm_set_playing(Job *, bool)",
+    "void patchswarm_set_uploading(Job *, bool)",
+    "void patchswarm_set_upload_budget(Job *, uint64_t)",
+    "void patchswarm_set_goal(Job *, uint64_t, uint64_t)",
+    "void patchswarm_stop(Job *)",
+    "void patchswarm_cancel(Job *)",
+  ].map(declare),
+);
+
+/** `code` is a `PatchswarmCode`. */
+const failure = (code, message) => Object.assign(new Error(message), { code });
+
+function check(code) {
+  if (code !== 0) throw failure(code, c.last_error());
+}
+
+class Job {
+  #job;
+
+  constructor(start, options) {
+    // A misspelled `publisher` would otherwise leave the manifest unchecked.
+    const unknown = Object.keys(options).find((name) => !(name in OPTIONS));
+    if (unknown) throw new TypeError(`there is no option ${unknown}`);
+    const job = [null];
+    check(start({ ...options, size: koffi.sizeof(Options) }, job));
+    this.#job = job[0];
+  }
+
+  /** Yields events until the job ends, throws if it failed, and then frees it. Call this once. */
+  async *events() {
+    try {
+      for (;;) {
+        const event = {};
+        if (!c.next_event(this.#job, 0, event)) await sleep(POLL_MS);
+        else if (KINDS[event.kind] !== "ended") {
+          yield { ...event, kind: KINDS[event.kind], phase: PHASES[event.phase] };
+        } else if (event.code === 0) return;
+        else throw failure(event.code, event.message);
+      }
+    } finally {
+      c.free(this.#job);
+      this.#job = null;
+    }
+  }
+
+  pause = () => c.pause(this.#job);
+  resume = () => c.resume(this.#job);
+  setLimits = (upBitsPerS, downBitsPerS) => c.set_limits(this.#job, upBitsPerS, downBitsPerS);
+  setPlaying = (playing) => c.set_playing(this.#job, playing);
+  setUploading = (uploading) => c.set_uploading(this.#job, uploading);
+  setUploadBudget = (bytes) => c.set_upload_budget(this.#job, bytes);
+  setGoal = (deadlineS, leastBitsPerS) => c.set_goal(this.#job, deadlineS, leastBitsPerS);
+  stop = () => c.stop(this.#job);
+  cancel = () => c.cancel(this.#job);
+}
+
+export const get = (options) => new Job(c.get, options);
+export const update = (options) => new Job(c.update, options);
+
+export function peerKey(state) {
+  const key = Buffer.alloc(65);
+  check(c.peer_key(state, key));
+  return key.toString("latin1", 0, 64);
+}
+
+export function installed(path) {
+  const installed = {};
+  check(c.installed(path, installed));
+  return installed;
+}

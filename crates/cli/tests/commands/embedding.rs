@@ -1,0 +1,198 @@
+//! The launchers of docs/launcher.md, each built by the commands on that page, against a real
+//! origin. `scripts/test-embedding` builds the C library and runs these.
+
+use std::io::{PipeWriter, Write};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::{fs, io};
+
+use patchswarm_runtime::files;
+use tempfile::TempDir;
+
+use crate::harness::{BINARY, Launch, MIB, Process, ROOT};
+use crate::updates;
+
+/// An example launcher, built in an archive that `scripts/package` made.
+pub(crate) struct Launcher {
+    folder: TempDir,
+    /// The program, and its first arguments.
+    words: Vec<PathBuf>,
+}
+
+/// Runs the block of commands that the guide marks with this name.
+fn follow_the_guide(name: &str, folder: &Path) -> Command {
+    let guide = fs::read_to_string(format!("{ROOT}/docs/launcher.md")).unwrap();
+    let (_, block) = guide.split_once(&format!("<!-- tested: {name} -->\n```sh\n")).unwrap();
+    let mut shell = Command::new("bash");
+    shell.args(["-euc", block.split_once("```").unwrap().0]).current_dir(folder);
+    shell
+}
+
+#[track_caller]
+fn succeed(command: &mut Command) {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Whether a registry's client could do this. Without a network it cannot, through no fault of ours.
+fn can(line: &str, folder: &Path) -> bool {
+    let ran = Command::new("sh").args(["-c", line]).current_dir(folder).output().unwrap();
+    if !ran.status.success() {
+        eprintln!("SKIPPED: `{line}` failed: {}", String::from_utf8_lossy(&ran.stderr));
+    }
+    ran.status.success()
+}
+
+impl Launcher {
+    /// Packs what is in `built`, unpacks it again, and follows the guide's `block` there.
+    pub(crate) fn build(machine: &str, built: &Path, block: &str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut package = Command::new(format!("{ROOT}/scripts/package"));
+        succeed(package.arg(machine).env("BUILT", built).env("OUT", folder.path()));
+        succeed(&mut follow_the_guide(&format!("unpack {machine}"), folder.path()));
+        let launcher = Self { folder, words: Vec::new() };
+        succeed(&mut follow_the_guide(block, &launcher.path("")));
+        launcher
+    }
+
+    /// A path in the unpacked archive.
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        let mut entries = fs::read_dir(&self.folder).unwrap().map(|entry| entry.unwrap().path());
+        entries.find(|path| path.is_dir()).unwrap().join(name)
+    }
+
+    pub(crate) fn run_as(self, runner: &[&str], program: &str) -> Self {
+        let words = runner.iter().map(PathBuf::from).chain([self.path(program)]).collect();
+        Self { words, ..self }
+    }
+
+    fn start(&self, launch: &Launch, line: &str) -> (Process, PipeWriter) {
+        let (input, keyboard) = io::pipe().unwrap();
+        let mut command = Command::new(&self.words[0]);
+        command.args(&self.words[1..]).args(line.split_whitespace()).stdin(input);
+        command.current_dir(launch.path("")).env("LAUNCHER_LISTEN", "127.0.0.1:0");
+        (Process::spawn(command), keyboard)
+    }
+
+    pub(crate) fn assert_gets_a_patch_and_obeys_the_keyboard(&self) {
+        let launch = Launch::new(16 * MIB, "");
+        let line =
+            format!("get pub/patch.manifest {} out", publisher(&launch, "pub/patch.manifest"));
+        let (mut run, _keyboard) = self.start(&launch, &line);
+        let key = run.expect_line("a ticket must be for ");
+        run.expect_failure(4, "needs a ticket");
+        let ticket = format!("ticket pub/patch.manifest {key} --key pub/admission.key");
+        let line = format!("{line} {}", launch.succeed(&ticket));
+
+        let (mut run, mut keyboard) = self.start(&launch, &line);
+        run.expect_line("stalled: no origin answers");
+        writeln!(keyboard, "cancel").unwrap();
+        run.expect_failure(9, "deleted");
+        assert!(!launch.has("out.partial"));
+
+        let (mut run, mut keyboard) = self.start(&launch, &line);
+        writeln!(keyboard, "pause\nslow").unwrap();
+        fetched(&mut run);
+        let _origin = launch.origin();
+        assert!((0..8).all(|_| fetched(&mut run) == 0));
+        writeln!(keyboard, "resume").unwrap();
+        while fetched(&mut run) == 0 {}
+        // With no limit, the rest would have come by now.
+        assert!((0..3).all(|_| fetched(&mut run) < 2 * MIB));
+        writeln!(keyboard, "stop").unwrap();
+        run.expect_failure(9, "resumes");
+        assert!(launch.has("out.partial") && !launch.has("out"));
+
+        // With that limit, it would take longer than the test waits.
+        let (mut run, mut keyboard) = self.start(&launch, &line);
+        writeln!(keyboard, "slow\nplay").unwrap();
+        fetched(&mut run);
+        writeln!(keyboard, "idle\nfast").unwrap();
+        run.expect_line("ready to play");
+        launch.assert_is_the_patch("out");
+        run.expect_success();
+    }
+
+    pub(crate) fn assert_updates_a_game_of_its_own_publisher(&self, launch: &Launch) {
+        let _origin = updates::origin(launch, "");
+        let update = |signed: &str| {
+            let line = format!("update {} {} game", updates::MANIFEST, publisher(launch, signed));
+            self.start(launch, &line)
+        };
+        update("pub/patch.manifest").0.expect_failure(3, "pinned publisher");
+        let (mut run, _keyboard) = update(updates::MANIFEST);
+        run.expect_line("checking files");
+        run.expect_line("ready to play");
+        assert_eq!(run.expect_line("version "), "v2 is installed");
+        run.expect_success();
+        updates::assert_holds(launch, "game", "v2");
+    }
+}
+
+fn fetched(run: &mut Process) -> usize {
+    run.expect_line("fetched ").split(' ').next().unwrap().parse().unwrap()
+}
+
+fn publisher(launch: &Launch, manifest: &str) -> String {
+    files::read_manifest(&launch.path(manifest)).unwrap().publisher().to_string()
+}
+
+fn on_linux(block: &str) -> Launcher {
+    Launcher::build("linux", Path::new(BINARY).parent().unwrap(), block)
+}
+
+#[test]
+#[ignore = "needs scripts/test-embedding"]
+fn the_c_launcher_works_from_the_archive() {
+    let launcher = on_linux("c").run_as(&[], "bin/launcher");
+    succeed(Command::new(launcher.path("bin/patchswarm")).arg("--version"));
+    let notices = fs::read_to_string(launcher.path("THIRD-PARTY.txt")).unwrap();
+    assert!(["\nnoq-proto 1.", "N0, Inc", "Meta Platforms"].iter().all(|it| notices.contains(it)));
+    launcher.assert_gets_a_patch_and_obeys_the_keyboard();
+    launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
+
+    // A write past this limit raises a signal, which ends any program that has not dealt with it.
+    let limited =
+        launcher.run_as(&["sh", "-c", "ulimit -f 2048; exec \"$0\" \"$@\""], "bin/launcher");
+    let launch = Launch::new(4 * MIB, "--open");
+    let _origin = launch.origin();
+    let line = format!("get pub/patch.manifest {} out", publisher(&launch, "pub/patch.manifest"));
+    limited.start(&launch, &line).0.expect_failure(8, "free some space");
+}
+
+#[test]
+#[ignore = "needs scripts/test-embedding"]
+fn the_node_launcher_works_from_the_archive() {
+    if can("node --version && npm view koffi name", Path::new(ROOT)) {
+        let launcher = on_linux("node").run_as(&["node"], "examples/node/launcher.js");
+        launcher.assert_gets_a_patch_and_obeys_the_keyboard();
+        launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
+    }
+}
+
+#[test]
+#[ignore = "needs scripts/test-embedding"]
+fn a_new_rust_project_needs_only_the_guide() {
+    if !can("cargo fetch --locked", Path::new(ROOT)) {
+        return;
+    }
+    let (project, target) = (TempDir::new().unwrap(), Path::new(env!("CARGO_TARGET_TMPDIR")));
+    let mut build = follow_the_guide("rust", project.path());
+    build.env("PATCHSWARM", ROOT).env("CARGO_TARGET_DIR", target.join("launcher"));
+    succeed(build.env("CARGO_PROFILE_DEV_DEBUG", "false"));
+    // A library that came from the registry would lack our patches.
+    let lock = fs::read_to_string(project.path().join("launcher/Cargo.lock")).unwrap();
+    for name in ["iroh", "iroh-relay", "noq", "noq-proto"] {
+        let copies =
+            lock.split("[[package]]").filter(|it| it.contains(&format!("name = {name:?}")));
+        assert_eq!(copies.map(|it| it.contains("source =")).collect::<Vec<_>>(), [false], "{name}");
+    }
+
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let mut run = Command::new(target.join("launcher/debug/launcher"));
+    run.args(["pub/patch.manifest", &publisher(&launch, "pub/patch.manifest"), "out"]);
+    run.current_dir(launch.path(""));
+    Process::spawn(run).expect_line("ready to play");
+    launch.assert_is_the_patch("out");
+}
