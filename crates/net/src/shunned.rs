@@ -3,35 +3,40 @@
 //! A caller's key is known only after a handshake, which costs a slow uplink a twentieth of a second.
 //! A culprit that keeps calling would take a good part of it.
 
-use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZero;
 use std::time::{Duration, Instant};
+
+use lru::LruCache;
 
 /// Short, because an address may pass to someone else.
 const SHUN_FOR: Duration = Duration::from_secs(60);
 
 /// The oldest is forgiven early rather than let callers grow the list.
-const SHUNNED_MAX: usize = 256;
+const SHUNNED_MAX: NonZero<usize> = NonZero::new(256).unwrap();
 
-#[derive(Default)]
-pub(crate) struct Shunned(VecDeque<(SocketAddr, Instant)>);
+/// Until when each is shunned.
+pub(crate) struct Shunned(LruCache<(IpAddr, u16), Instant>);
+
+impl Default for Shunned {
+    fn default() -> Self {
+        Self(LruCache::sparse(SHUNNED_MAX))
+    }
+}
 
 impl Shunned {
     pub(crate) fn add(&mut self, address: SocketAddr, now: Instant) {
-        if self.0.len() == SHUNNED_MAX {
-            self.0.pop_front();
-        }
-        self.0.push_back((address, now + SHUN_FOR));
+        self.0.put(key(address), now + SHUN_FOR);
     }
 
-    /// The port counts too: many honest players may share the culprit's IP address.
     pub(crate) fn holds(&self, address: SocketAddr, now: Instant) -> bool {
-        let same = |other: &SocketAddr| {
-            other.port() == address.port()
-                && other.ip().to_canonical() == address.ip().to_canonical()
-        };
-        self.0.iter().any(|(shunned, until)| same(shunned) && now < *until)
+        self.0.peek(&key(address)).is_some_and(|&until| now < until)
     }
+}
+
+/// The port counts too: many honest players may share the culprit's IP address.
+fn key(address: SocketAddr) -> (IpAddr, u16) {
+    (address.ip().to_canonical(), address.port())
 }
 
 #[cfg(test)]

@@ -3,11 +3,13 @@
 use std::{
     collections::VecDeque,
     net::IpAddr,
+    num::NonZero,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use iroh::endpoint::transports::FourTuple;
+use lru::LruCache;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -27,7 +29,7 @@ const OFFERS_MAX: usize = 64;
 /// many from one address, and so many in all.
 const TAKEN_MAX: (Duration, usize, usize) = (Duration::from_secs(30), 16, 256);
 /// Attempts that we remember having dealt with.
-const SETTLED_MAX: usize = 256;
+const SETTLED_MAX: NonZero<usize> = NonZero::new(256).unwrap();
 
 struct Switchboard {
     host: Arc<Host>,
@@ -35,7 +37,7 @@ struct Switchboard {
     rendezvous: Option<Rendezvous>,
     offers: VecDeque<AbortOnDropHandle<()>>,
     /// A permit is used once, however often it comes.
-    settled: VecDeque<(Nonce, Settled)>,
+    settled: LruCache<Nonce, Settled>,
     /// Who was behind each offer that we have lately taken.
     taken: VecDeque<(IpAddr, Instant)>,
 }
@@ -52,7 +54,8 @@ pub(super) async fn run(host: Arc<Host>, mut signals: mpsc::Receiver<(FourTuple,
     let service = host.config.serve_relay.as_ref();
     let rendezvous =
         service.map(|it| Rendezvous::new(it.is_origin, rand::random(), Instant::now()));
-    let (offers, settled, taken) = Default::default();
+    let (offers, taken) = Default::default();
+    let settled = LruCache::sparse(SETTLED_MAX);
     let mut board = Switchboard { host, rendezvous, offers, settled, taken };
     while let Some((path, signal)) = signals.recv().await {
         board.handle(path, signal).await;
@@ -101,7 +104,7 @@ impl Switchboard {
 
     fn take_offer(&mut self, from: Introducer, permit: Permit) {
         let (host, nonce) = (self.host.clone(), permit.nonce);
-        let before = self.settled.iter().find(|(old, _)| *old == nonce).map(|(_, was)| *was);
+        let before = self.settled.peek(&nonce).copied();
         let accepted = match before {
             Some(Settled::Replied { to, .. }) if to != from => return,
             Some(Settled::Replied { accepted, .. }) => accepted,
@@ -141,9 +144,8 @@ impl Switchboard {
     }
 
     fn settle(&mut self, nonce: Nonce, how: Settled) {
-        if self.settled.iter().all(|(old, _)| *old != nonce) {
-            self.settled.truncate(SETTLED_MAX - 1);
-            self.settled.push_front((nonce, how));
+        if !self.settled.contains(&nonce) {
+            self.settled.put(nonce, how);
         }
     }
 }

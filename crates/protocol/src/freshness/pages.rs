@@ -1,14 +1,14 @@
 //! Tag pages: fetched ahead of their key for ourselves, and cached and forwarded for children.
 
-mod cache;
 mod sent;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZero;
 use std::time::Duration;
 
+use lru::LruCache;
 use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 
-use self::cache::Cache;
 use self::sent::Sent;
 use super::authority::PAGE_REACH;
 use super::{Authority, Keyring, Routes};
@@ -30,7 +30,8 @@ const ORIGIN_KEYS_AHEAD: usize = 1 + PAGE_REACH as usize;
 const PLAYER_SERVES_MIN: u32 = 96;
 
 pub(crate) struct Pages {
-    cache: Cache,
+    /// The newest. Reading one does not renew it, so no child decides what is kept.
+    cache: LruCache<PageId, Page>,
     /// Bounds both the cache and what children may have us ask for.
     capacity: usize,
     asked: BTreeMap<PageId, Asked>,
@@ -70,7 +71,9 @@ impl Pages {
         let capacity = (all * SOURCE_KEYS_CACHED).max(PLAYER_PAGES_MAX);
         let ahead = if cx.role == Role::Origin { all * ORIGIN_KEYS_AHEAD } else { 0 };
         Self {
-            cache: Cache::new(capacity + ahead),
+            cache: LruCache::sparse(
+                NonZero::new(capacity + ahead).unwrap_or(NonZero::<usize>::MIN),
+            ),
             capacity,
             asked: BTreeMap::new(),
             allowances: BTreeMap::new(),
@@ -89,7 +92,7 @@ impl Pages {
     }
 
     pub(crate) fn get(&self, id: &PageId) -> Option<&Page> {
-        self.cache.get(id)
+        self.cache.peek(id)
     }
 
     /// Asks for a page unless we have it or expect it. Asking again tries another supplier.
@@ -100,7 +103,7 @@ impl Pages {
         let patience =
             if is_late && cx.role == Role::Player { cx.interval / 6 } else { upstream.patience };
         let expected = |asked: &Asked| asked.of.is_empty() || cx.now - asked.at < patience;
-        if self.cache.get(&id).is_some() || before.is_some_and(expected) {
+        if self.cache.contains(&id) || before.is_some_and(expected) {
             return;
         }
         if let Some(authority) = upstream.authority.as_mut().filter(|a| a.owns(id.chain)) {
@@ -129,7 +132,7 @@ impl Pages {
     /// An origin makes the pages that will be asked for after its next key, a few at each tick.
     pub(crate) fn make_ahead(&mut self, cx: &mut Context, authority: &mut Authority) {
         for id in authority.upcoming(cx) {
-            if self.cache.get(&id).is_none() && !self.asked.contains_key(&id) {
+            if !self.cache.contains(&id) && !self.asked.contains_key(&id) {
                 self.make(cx, id, authority);
             }
         }
@@ -177,15 +180,15 @@ impl Pages {
             authority.note_wanted(&generations);
         }
 
-        let cached = self.cache.under(chain, index);
         let (mut found, mut missing) = (Vec::with_capacity(generations.len()), Vec::new());
         for generation in generations {
-            match cached.and_then(|pages| pages.get(&generation)) {
+            let id = PageId { chain, index, generation };
+            match self.cache.peek(&id) {
                 Some(page) if self.sent.is_first(cx, link, page.id()) => {
                     found.push(page.signed().clone())
                 }
                 Some(_) => {}
-                None => missing.push(PageId { chain, index, generation }),
+                None => missing.push(id),
             }
         }
         if !found.is_empty() {
@@ -234,7 +237,7 @@ impl Pages {
                 self.reply(link, page.signed().clone(), due_at);
             }
         }
-        self.cache.insert(page);
+        self.cache.put(page.id(), page);
     }
 
     /// When what is being held back for a batch must go.

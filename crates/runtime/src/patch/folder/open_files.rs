@@ -1,34 +1,26 @@
 //! The files that were used last stay open, since opening one costs far more than reading it.
 
-use std::collections::BTreeMap;
 use std::fs::File;
+use std::num::NonZero;
 use std::sync::Arc;
 
-pub(super) struct OpenFiles {
-    /// By the entry's place in the listing.
-    files: BTreeMap<usize, OpenFile>,
-    /// Those places, by when each was last used.
-    by_use: BTreeMap<u64, usize>,
-    uses: u64,
-    max: usize,
-}
+use lru::LruCache;
+
+/// By the entry's place in the listing.
+pub(super) struct OpenFiles(LruCache<usize, OpenFile>);
 
 struct OpenFile {
     file: Arc<File>,
     writable: bool,
-    used: u64,
 }
 
 impl OpenFiles {
     pub(super) fn new(max: usize) -> Self {
-        Self { files: BTreeMap::new(), by_use: BTreeMap::new(), uses: 0, max }
+        Self(LruCache::sparse(NonZero::new(max).unwrap_or(NonZero::<usize>::MIN)))
     }
 
     pub(super) fn get(&mut self, index: usize, writable: bool) -> Option<Arc<File>> {
-        let open = self.files.get_mut(&index).filter(|open| open.writable || !writable)?;
-        self.uses += 1;
-        self.by_use.remove(&std::mem::replace(&mut open.used, self.uses));
-        self.by_use.insert(self.uses, index);
+        let open = self.0.get(&index).filter(|open| open.writable || !writable)?;
         Some(open.file.clone())
     }
 
@@ -39,19 +31,11 @@ impl OpenFiles {
         file: Arc<File>,
         writable: bool,
     ) -> Option<Arc<File>> {
-        self.uses += 1;
-        self.by_use.insert(self.uses, index);
-        let displaced = match self.files.insert(index, OpenFile { file, writable, used: self.uses })
-        {
-            Some(old) => self.by_use.remove(&old.used).map(|_| old),
-            None if self.files.len() > self.max => self.files.remove(&self.by_use.pop_first()?.1),
-            None => None,
-        };
-        displaced.map(|open| open.file)
+        self.0.push(index, OpenFile { file, writable }).map(|(_, displaced)| displaced.file)
     }
 
     pub(super) fn close_all(&mut self) {
-        *self = Self::new(self.max);
+        self.0.clear();
     }
 }
 
