@@ -9,6 +9,7 @@ use patchswarm_trust::{Identity, Manifest, Ticket};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
+pub use crate::platform::{is_executable, set_executable};
 use crate::{Error, platform};
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file

@@ -4,12 +4,12 @@
 
 use std::hint::black_box;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use patchswarm_coding::{Coefficients, encode, kernel_name};
 use patchswarm_trust::{
-    Block, CHAIN_LEN_MAX, Chain, Digest, Identity, Layout, Manifest, NoncePath, Origin, Proof,
-    Stamp, TagPage, Terms, Ticket,
+    Block, CHAIN_LEN_MAX, Chain, Digest, Identity, Layout, Manifest, NoncePath, Proof, Stamp,
+    TagPage, Terms, Ticket,
 };
 use rand::RngExt;
 
@@ -29,14 +29,7 @@ fn main() {
 }
 
 fn publish(patch: &[u8], block_len: usize, identity: &Identity) -> Manifest {
-    let terms = Terms {
-        origins: vec![Origin { key: identity.id(), address: "localhost:7000".into() }],
-        mirrors: Vec::new(),
-        admission: identity.id(),
-        open: false,
-        key_interval: Duration::from_secs(5),
-        max_skew: Duration::from_millis(500),
-    };
+    let terms = Terms::example(identity.id());
     let layout = Layout::new(patch.len() as u64, block_len).unwrap();
     Manifest::publish(patch, layout, terms, identity).unwrap()
 }

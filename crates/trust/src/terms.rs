@@ -77,6 +77,14 @@ pub enum TermsError {
 }
 
 impl Terms {
+    /// For tests and examples: one origin on this machine, whose key also signs tickets, and times
+    /// of one second.
+    pub fn example(key: PeerId) -> Self {
+        let origins = vec![Origin { key, address: "127.0.0.1:1".into() }];
+        let (key_interval, max_skew) = (Duration::from_secs(1), Duration::from_secs(1));
+        Self { origins, mirrors: Vec::new(), admission: key, open: false, key_interval, max_skew }
+    }
+
     /// Whether every value is in range.
     pub fn check(&self) -> Result<(), TermsError> {
         if !(1..=ORIGINS_MAX).contains(&self.origins.len()) {

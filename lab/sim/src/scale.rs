@@ -76,9 +76,7 @@ mod tests {
     use std::sync::Arc;
 
     use patchswarm_coding::Coefficients;
-    use patchswarm_trust::{
-        Digest, Excerpt, Identity, Manifest, Origin, Proof, Sketch, Terms, Ticket,
-    };
+    use patchswarm_trust::{Digest, Excerpt, Identity, Manifest, Proof, Sketch, Terms, Ticket};
 
     use super::*;
 
@@ -95,14 +93,7 @@ mod tests {
     /// A bad block of this generation, and the evidence against it.
     fn bad_block_and_evidence(layout: Layout, generation: u32) -> [Message; 4] {
         let key = Identity::from_bytes(&Digest::of(b"key").0);
-        let terms = Terms {
-            origins: vec![Origin { key: key.id(), address: "origin:1".into() }],
-            mirrors: Vec::new(),
-            admission: key.id(),
-            open: false,
-            key_interval: std::time::Duration::from_secs(1),
-            max_skew: std::time::Duration::ZERO,
-        };
+        let terms = Terms::example(key.id());
         let patch = vec![0; layout.size() as usize];
         let manifest = Manifest::publish(&patch[..], layout, terms, &key).unwrap();
         let payload = vec![1; layout.block_len_of(generation)].into();

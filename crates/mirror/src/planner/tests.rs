@@ -1,4 +1,4 @@
-use patchswarm_trust::{Identity, Origin, Terms};
+use patchswarm_trust::{Identity, Terms};
 
 use super::*;
 
@@ -14,15 +14,8 @@ struct Bench {
 
 impl Bench {
     fn new(urls: &[&str]) -> Self {
-        let (identity, second) = (Identity::from_bytes(&[1; 32]), Duration::from_secs(1));
-        let terms = Terms {
-            origins: vec![Origin { key: identity.id(), address: "127.0.0.1:1".into() }],
-            mirrors: Vec::new(),
-            admission: identity.id(),
-            open: true,
-            key_interval: second,
-            max_skew: second,
-        };
+        let identity = Identity::from_bytes(&[1; 32]);
+        let terms = Terms { open: true, ..Terms::example(identity.id()) };
         let size = u64::from(GENERATIONS) * GENERATION_LEN;
         let layout = Layout::new(size, 64).unwrap();
         let manifest = Manifest::publish(&vec![0; size as usize][..], layout, terms, &identity);

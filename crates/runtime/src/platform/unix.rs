@@ -113,12 +113,13 @@ pub(crate) fn lock_for(path: &Path, _output: &Path) -> io::Result<File> {
     File::open(path)
 }
 
-pub(crate) fn is_executable(metadata: &Metadata) -> Option<bool> {
+/// `None` on a system whose files have no such mark.
+pub fn is_executable(metadata: &Metadata) -> Option<bool> {
     Some(metadata.mode() & 0o100 != 0)
 }
 
 /// Whoever may read the file may run it, or else nobody may.
-pub(crate) fn set_executable(path: &Path, executable: bool) -> io::Result<()> {
+pub fn set_executable(path: &Path, executable: bool) -> io::Result<()> {
     let mode = path.metadata()?.mode() & 0o7777;
     let wanted = if executable { mode | (mode & 0o444) >> 2 } else { mode & !0o111 };
     if wanted == mode { Ok(()) } else { fs::set_permissions(path, Permissions::from_mode(wanted)) }

@@ -188,11 +188,12 @@ pub(crate) fn lock_for(_path: &Path, output: &Path) -> io::Result<File> {
 }
 
 /// Files here have no such bit.
-pub(crate) fn is_executable(_metadata: &Metadata) -> Option<bool> {
+pub fn is_executable(_metadata: &Metadata) -> Option<bool> {
     None
 }
 
-pub(crate) fn set_executable(_path: &Path, _executable: bool) -> io::Result<()> {
+/// Does nothing here.
+pub fn set_executable(_path: &Path, _executable: bool) -> io::Result<()> {
     Ok(())
 }
 

@@ -219,21 +219,14 @@ fn load_or_make_identity(folder: &Path) -> Result<Identity, Error> {
 mod tests {
     use std::time::Duration;
 
-    use patchswarm_trust::{Layout, Origin, Terms};
+    use patchswarm_trust::{Layout, Terms};
 
     use super::*;
 
     #[test]
     fn the_spare_resume_counts_only_once_the_latest_is_lost() {
         let (identity, second) = (Identity::from_bytes(&[1; 32]), Duration::from_secs(1));
-        let terms = Terms {
-            origins: vec![Origin { key: identity.id(), address: "127.0.0.1:1".into() }],
-            mirrors: Vec::new(),
-            admission: identity.id(),
-            open: true,
-            key_interval: second,
-            max_skew: second,
-        };
+        let terms = Terms { open: true, ..Terms::example(identity.id()) };
         let manifest = Manifest::publish(&[0][..], Layout::new(1, 64).unwrap(), terms, &identity);
         let folder = tempfile::tempdir().unwrap();
         let state = State::open(folder.path(), &manifest.unwrap()).unwrap();

@@ -130,7 +130,7 @@ impl Build {
     }
 
     /// The pieces of the entry at this place.
-    pub fn pieces_of(&self, entry: usize) -> impl Iterator<Item = Piece> {
+    pub(crate) fn pieces_of(&self, entry: usize) -> impl Iterator<Item = Piece> {
         let (size, step) = (self.entries[entry].size(), u64::from(self.piece_len));
         self.entries[entry].hashes().iter().zip(0_u64..).map(move |(&hash, place)| {
             let offset = place * step;

@@ -148,7 +148,7 @@ impl Index {
     }
 
     /// The pieces of `new` that `old` has nowhere, each only the first time that it occurs.
-    pub fn pieces_lacking(new: &Build, old: &Build) -> Vec<Piece> {
+    pub(crate) fn pieces_lacking(new: &Build, old: &Build) -> Vec<Piece> {
         let mut known: HashSet<_> = old.pieces().map(|piece| piece.hash).collect();
         new.pieces().filter(|piece| known.insert(piece.hash)).collect()
     }

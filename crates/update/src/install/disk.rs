@@ -106,7 +106,7 @@ impl Disk {
     }
 
     pub(super) fn set_executable(&self, path: &Path, executable: bool) -> Result<(), Error> {
-        self.change(Change::Write, "change", path, || platform::set_executable(path, executable))
+        self.change(Change::Write, "change", path, || files::set_executable(path, executable))
     }
 
     pub(super) fn make_folder(&self, path: &Path) -> Result<(), Error> {

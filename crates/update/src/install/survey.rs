@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -150,7 +150,7 @@ impl FoundFile {
             modified.map(|at| at.duration_since(UNIX_EPOCH).unwrap_or_else(|it| it.duration()));
         Self {
             len: metadata.len(),
-            executable: platform::is_executable(metadata),
+            executable: files::is_executable(metadata),
             is_rewritable: !metadata.permissions().readonly()
                 && !platform::has_hard_links(metadata),
             pieces: Vec::new(),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::Digest;
 use rayon::prelude::*;
 
@@ -139,7 +139,7 @@ fn kind_of(child: &fs::DirEntry, path: &str) -> Result<Result<Kind, &'static str
     } else if metadata.is_dir() {
         Ok(Kind::Folder)
     } else if metadata.is_file() {
-        let executable = platform::is_executable(&metadata).unwrap_or(false);
+        let executable = files::is_executable(&metadata).unwrap_or(false);
         Ok(Kind::File { len: metadata.len(), executable, pieces: Vec::new() })
     } else {
         Err("is not a file, a folder or a link")

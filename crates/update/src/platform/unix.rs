@@ -1,22 +1,10 @@
 //! Unix. Only Linux can tell who has a file open, or sync a whole file system.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, File, Metadata};
 use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-
-/// `None` where files have no such mark.
-pub(crate) fn is_executable(metadata: &Metadata) -> Option<bool> {
-    Some(metadata.mode() & 0o100 != 0)
-}
-
-/// Whoever may read the file may run it, or else nobody may.
-pub(crate) fn set_executable(path: &Path, executable: bool) -> io::Result<()> {
-    let mode = path.metadata()?.mode() & 0o7777;
-    let wanted = if executable { mode | (mode & 0o444) >> 2 } else { mode & !0o111 };
-    if wanted == mode { Ok(()) } else { fs::set_permissions(path, Permissions::from_mode(wanted)) }
-}
 
 /// Differs once the file has been changed or replaced, whatever was done to its modification time.
 pub(crate) fn change_mark(metadata: &Metadata) -> [u64; 3] {

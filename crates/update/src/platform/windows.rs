@@ -8,14 +8,6 @@ use std::path::{Path, PathBuf};
 
 const ERROR_SHARING_VIOLATION: i32 = 32;
 
-pub(crate) fn is_executable(_metadata: &Metadata) -> Option<bool> {
-    None
-}
-
-pub(crate) fn set_executable(_path: &Path, _executable: bool) -> io::Result<()> {
-    Ok(())
-}
-
 pub(crate) fn change_mark(metadata: &Metadata) -> [u64; 3] {
     [metadata.creation_time(), metadata.last_write_time(), 0]
 }

@@ -28,7 +28,7 @@ impl Loopback {
     }
 
     /// What `plan` has that this network lacks, as a scenario names it.
-    pub fn cannot_impose(plan: &Plan) -> Vec<&'static str> {
+    pub(crate) fn cannot_impose(plan: &Plan) -> Vec<&'static str> {
         let mut lacking = Self::beyond_rates(plan);
         lacking.extend((plan.peers.len() > PEERS_MAX).then_some("this count of peers"));
         lacking

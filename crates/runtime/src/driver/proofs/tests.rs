@@ -1,7 +1,5 @@
-use std::time::Duration;
-
 use patchswarm_coding::Coefficients;
-use patchswarm_trust::{Block, Identity, Layout, Manifest, Origin, Terms, Ticket};
+use patchswarm_trust::{Block, Identity, Layout, Manifest, Terms, Ticket};
 use tempfile::TempDir;
 
 use super::*;
@@ -13,14 +11,7 @@ const PATCH: [u8; 32 * BLOCK_LEN] = [0; _];
 /// An origin that has just been given so many proofs, and the culprits in order.
 fn origin_with(count: usize, folder: &TempDir) -> (Proofs, Vec<PeerId>) {
     let studio = Identity::from_bytes(&[1; 32]);
-    let terms = Terms {
-        origins: vec![Origin { key: studio.id(), address: "127.0.0.1:1".into() }],
-        mirrors: Vec::new(),
-        admission: studio.id(),
-        open: false,
-        key_interval: Duration::from_secs(1),
-        max_skew: Duration::from_secs(1),
-    };
+    let terms = Terms::example(studio.id());
     let layout = Layout::new(PATCH.len() as u64, BLOCK_LEN).unwrap();
     let manifest = Manifest::publish(&PATCH[..], layout, terms, &studio).unwrap();
     let evidence = State::open(folder.path(), &manifest).unwrap().evidence().unwrap();

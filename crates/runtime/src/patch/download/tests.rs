@@ -2,7 +2,7 @@ use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use patchswarm_trust::{Layout, Origin, Terms};
+use patchswarm_trust::{Layout, Terms};
 use tempfile::TempDir;
 
 use super::*;
@@ -23,14 +23,7 @@ impl Bench {
     fn new() -> Self {
         let bytes: Vec<u8> = (0..SIZE).map(|_| rand::random()).collect();
         let identity = Identity::from_bytes(&[1; 32]);
-        let terms = Terms {
-            origins: vec![Origin { key: identity.id(), address: "127.0.0.1:1".into() }],
-            mirrors: Vec::new(),
-            admission: identity.id(),
-            open: true,
-            key_interval: Duration::from_secs(1),
-            max_skew: Duration::from_secs(1),
-        };
+        let terms = Terms { open: true, ..Terms::example(identity.id()) };
         let layout = Layout::new(SIZE as u64, 64).unwrap();
         let manifest = Manifest::publish(&bytes[..], layout, terms, &identity).unwrap();
         Self { folder: TempDir::new().unwrap(), bytes, manifest, identity }

@@ -14,10 +14,9 @@ use std::io;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use patchswarm_runtime::files::FileContext;
-use patchswarm_trust::{Identity, Origin, Terms};
+use patchswarm_trust::{Identity, Terms};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -159,15 +158,7 @@ fn release_as(new: &Tree, from: &[&Tree], publisher: u8, adjust: impl FnOnce(&mu
     let mut recipe =
         Recipe { build, from, product, version, number: 10, level: 3, block_len: Some(64) };
     adjust(&mut recipe);
-    let (key, second) = (identity(0).id(), Duration::from_secs(1));
-    let terms = Terms {
-        origins: vec![Origin { key, address: "127.0.0.1:9".into() }],
-        mirrors: Vec::new(),
-        admission: key,
-        open: true,
-        key_interval: second,
-        max_skew: second,
-    };
+    let terms = Terms { open: true, ..Terms::example(identity(0).id()) };
     let output = work.path().join("payloads");
     let release = recipe.make(&output, terms, &identity(publisher), &|_, _, _| ()).unwrap();
     Made { release, payloads: fs::read(output).unwrap().into(), is_withdrawn: false }
