@@ -26,9 +26,9 @@ use crate::errands::{Done, Errands};
 use crate::inspect::Inspection;
 use crate::machine::{CpuMeter, DiskMeter};
 use crate::process::{News, Process};
-use crate::share::{Past, Vigil};
 use crate::stage::Stage;
 use crate::sys::{self, Remains};
+use crate::vigil::{Past, Vigil};
 
 /// The longest that the loop sleeps, and so the display's pace.
 const TICK_US: u64 = 100_000;

@@ -19,6 +19,7 @@ mod process;
 mod share;
 mod stage;
 mod sys;
+mod vigil;
 mod work_folder;
 
 use std::path::PathBuf;

@@ -2,10 +2,6 @@
 //!
 //! Machines tell each other nothing but the time. All else follows from the seed.
 
-mod journal;
-mod time;
-mod vigil;
-
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -17,11 +13,8 @@ use patchswarm_scenario::{Fleet, Plan, RunFolder};
 use crate::launch::Launch;
 use crate::net::{Hosts, KernelNet, Mode, Network, machines_of};
 use crate::stage::{self, Stage};
+use crate::vigil::{CommonTime, Journal, Vigil};
 use crate::{Programs, sys, work_folder};
-use journal::Journal;
-pub(crate) use journal::Past;
-use time::CommonTime;
-pub(crate) use vigil::Vigil;
 
 /// Which part of a launch to run, and where.
 #[derive(Debug, Clone)]

@@ -12,8 +12,8 @@ use serde::Deserialize;
 
 use super::Launch;
 use crate::disk::unless_missing;
-use crate::share::Vigil;
 use crate::sys;
+use crate::vigil::Vigil;
 
 /// The line with which a peer's record announces a start.
 #[derive(Deserialize)]

@@ -9,8 +9,8 @@ use rustix::process::Signal;
 use super::Launch;
 use crate::disk::Disk;
 use crate::process::Process;
-use crate::share::Vigil;
 use crate::sys;
+use crate::vigil::Vigil;
 
 /// How long a process that is asked to stop may take, before it is killed.
 const GRACE_US: u64 = 5_000_000;

@@ -11,12 +11,9 @@ use anyhow::Result;
 use patchswarm_scenario::{Nat, Peer, seconds};
 
 use super::ipv6;
-use super::namespace::Namespace;
+use super::namespace::{HARDWARE_ADDRESS, Namespace};
 use super::port_mapping::GATEWAY;
 
-/// Every wire has two ends, so all can share one hardware address and one next
-/// hop. With that entry fixed there is no ARP, and no neighbour table to overflow.
-pub(super) const HARDWARE_ADDRESS: &str = "02:00:00:00:00:01";
 const NEXT_HOP: &str = "169.254.0.1";
 
 /// A full packet with its Ethernet header, which is what the shaper charges.
@@ -105,7 +102,7 @@ impl Home {
             ))?;
         }
         if peer.ipv6 {
-            ipv6::wire_home(self, FIREWALL)?;
+            ipv6::wire_home(&self.router, &self.machine, self.public, FIREWALL)?;
         }
         Ok(())
     }

@@ -5,8 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, Result};
 
-use super::home::{HARDWARE_ADDRESS, Home};
-use super::namespace::Namespace;
+use super::namespace::{HARDWARE_ADDRESS, Namespace};
 
 const NEXT_HOP: &str = "fe80::1";
 
@@ -17,12 +16,17 @@ pub(super) fn address(public: Ipv4Addr) -> Ipv6Addr {
 }
 
 /// There is no NAT, but the router's `firewall` lets in only replies.
-pub(super) fn wire_home(home: &Home, firewall: &str) -> Result<()> {
-    let own = address(home.public).to_string();
-    forward(&home.router)?;
-    home.router.nft(&format!("table ip6 home {{ {firewall}\n}}\n"))?;
-    home.router.ip6(&(route("lan", &own) + &route("wan", "default")))?;
-    home.machine.ip6(&(format!("address add {own} dev eth0 nodad\n") + &route("eth0", "default")))
+pub(super) fn wire_home(
+    router: &Namespace,
+    machine: &Namespace,
+    public: Ipv4Addr,
+    firewall: &str,
+) -> Result<()> {
+    let own = address(public).to_string();
+    forward(router)?;
+    router.nft(&format!("table ip6 home {{ {firewall}\n}}\n"))?;
+    router.ip6(&(route("lan", &own) + &route("wan", "default")))?;
+    machine.ip6(&(format!("address add {own} dev eth0 nodad\n") + &route("eth0", "default")))
 }
 
 /// Makes a namespace an IPv6 router.

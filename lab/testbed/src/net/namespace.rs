@@ -82,6 +82,10 @@ impl Namespace {
     }
 }
 
+/// Every wire has two ends, so all can share one hardware address and one next
+/// hop. With that entry fixed there is no ARP, and no neighbour table to overflow.
+pub(super) const HARDWARE_ADDRESS: &str = "02:00:00:00:00:01";
+
 /// Users other than root often lack the system's tools in their PATH.
 pub(super) fn tool_path() -> String {
     std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin"

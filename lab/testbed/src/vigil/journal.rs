@@ -37,14 +37,14 @@ pub(crate) struct Past {
 }
 
 impl Journal {
-    pub(super) fn create(folder: &RunFolder, release_us: u64) -> Result<(Self, Past)> {
+    pub(crate) fn create(folder: &RunFolder, release_us: u64) -> Result<(Self, Past)> {
         let file = File::options().append(true).create_new(true).open(path(folder))?;
         let (journal, wall_lead_us) = (Self(Arc::new(file)), sys::wall_lead_us());
         journal.add(&Line::Release { at_us: release_us, wall_lead_us })?;
         Ok((journal, Past::new(release_us, wall_lead_us)))
     }
 
-    pub(super) fn reopen(folder: &RunFolder) -> Result<(Self, Past)> {
+    pub(crate) fn reopen(folder: &RunFolder) -> Result<(Self, Past)> {
         let path = path(folder);
         let text = fs::read_to_string(&path).with_context(|| {
             format!("cannot read {}; give --resume the --keep of the first start", path.display())

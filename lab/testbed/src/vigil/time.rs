@@ -38,7 +38,7 @@ struct Reading {
 
 impl CommonTime {
     /// Fixes the release at `start` on machine 0's wall clock.
-    pub(super) fn agree(machines: &[SocketAddrV4], own: usize, start: Duration) -> Result<Self> {
+    pub(crate) fn agree(machines: &[SocketAddrV4], own: usize, start: Duration) -> Result<Self> {
         let by_wall_us = start.as_micros() as i64 - sys::wall_lead_us();
         ensure!(by_wall_us > sys::now_us() as i64, "the start has passed; give a later --start");
         if own == 0 {
@@ -54,16 +54,16 @@ impl CommonTime {
     }
 
     /// Goes on with a release that was agreed before.
-    pub(super) fn keep(machines: &[SocketAddrV4], own: usize, release_us: u64) -> Result<Self> {
+    pub(crate) fn keep(machines: &[SocketAddrV4], own: usize, release_us: u64) -> Result<Self> {
         Self::serve(open(machines, own)?, own, release_us, 0)
     }
 
-    pub(super) fn release_us(&self) -> u64 {
+    pub(crate) fn release_us(&self) -> u64 {
         self.release_us
     }
 
     /// The furthest that our times may have been from machine 0's so far.
-    pub(super) fn error_us(&self) -> u64 {
+    pub(crate) fn error_us(&self) -> u64 {
         self.error_us.load(Ordering::Relaxed)
     }
 

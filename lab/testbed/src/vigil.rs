@@ -1,12 +1,16 @@
 //! Notices what is done to this machine from outside: its power, and its wall clock.
 
+mod journal;
+mod time;
+
 use std::io;
 
 use patchswarm_scenario::timeline::{ClockStep, Entry, Machine, Outage};
 
-use super::journal::{Journal, Line, Past};
-use super::time::CommonTime;
 use crate::sys;
+use journal::Line;
+pub(crate) use journal::{Journal, Past};
+pub(crate) use time::CommonTime;
 
 /// How often it looks, and so how closely an outage or a step is dated.
 const LOOK_US: u64 = 50_000;
@@ -23,7 +27,7 @@ pub(crate) struct Vigil {
 }
 
 impl Vigil {
-    pub(super) fn new(journal: Journal, time: CommonTime, past: &Past) -> Self {
+    pub(crate) fn new(journal: Journal, time: CommonTime, past: &Past) -> Self {
         let looked_us = past.lost_us.unwrap_or(time.release_us());
         Self {
             journal,
