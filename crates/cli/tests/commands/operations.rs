@@ -79,7 +79,9 @@ fn a_peer_runs_from_the_environment_and_logs_json() {
 
     let lines =
         Vec::from_iter(log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
-    assert_eq!((code, &lines[0]["peer"]), (Some(0), &peer));
+    // A warning may come first, as when another test has the TCP port of the same number.
+    let started = lines.iter().find(|line| line["message"] == "started").unwrap();
+    assert_eq!((code, &started["peer"]), (Some(0), &peer));
     assert_eq!(lines.last().unwrap()["message"], "stopped");
     assert!(lines.iter().all(|line| line["level"] != "DEBUG" && line["timestamp"].is_string()));
     assert!(launch.has("from-flag") && !launch.has("from-variable"));
