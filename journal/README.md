@@ -76,6 +76,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## For the studio
 
 - [Updating an installed game](updates.md)
+- [A library for any launcher](embedding.md)
 - [How folders are laid out](how-folders-are-laid-out.md)
 - [When to turn to a web mirror](web-mirrors.md)
 - [Windows, and folders of many files](windows.md)
@@ -90,6 +91,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [An independent check](an-independent-check.md)
 - [Do the tests guard the eleven rules?](the-eleven-rules.md)
 - [Attackers](attackers.md)
+- [Circles of imports](import-circles.md)
 - [Judging a record](judging-a-record.md)
 - [A checker that can fail](a-checker-that-can-fail.md)
 - [The test network](test-network.md)

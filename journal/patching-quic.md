@@ -1,5 +1,7 @@
 # Patching the QUIC library
 
+[A later entry](embedding.md) moves to release 1.7, and makes these changes a series of patches.
+
 **The problem.** noq 1.6 writes the acknowledgements of all of a link's paths into one packet, and panics if they
 do not fit. We had found that by reading, and listed it as a risk. It is real: `crates/net/tests/links/gaps.rs`
 opens eight paths, sends one packet in seventy on each, and reads nothing. The victim aborted on the first try,
