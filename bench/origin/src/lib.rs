@@ -16,3 +16,4 @@ pub mod seeder;
 mod stage;
 mod tally;
 mod tree;
+mod usage;

@@ -10,6 +10,7 @@ use patchswarm_trust::PeerId;
 
 use crate::stage::Stage;
 use crate::tally::{Phase, Tally};
+use crate::usage::Usage;
 
 /// How often a process's memory is looked at.
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
@@ -28,17 +29,6 @@ pub(crate) struct Process {
     log: PathBuf,
     /// As of the end of the last phase.
     usage: Usage,
-}
-
-/// Seconds since the process started, from Linux's scheduler.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Usage {
-    pub(crate) all_cpu: f64,
-    /// The thread that answers seals: running, and ready to run but without a core.
-    pub(crate) loop_cpu: f64,
-    pub(crate) loop_starved: f64,
-    /// The most memory of its own in the last phase, which leaves out the page cache.
-    pub(crate) peak_mib: f64,
 }
 
 impl Launcher {

@@ -11,7 +11,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use crate::load::INTERVAL;
-use crate::process::Usage;
+use crate::usage::Usage;
 
 #[derive(Clone, Default)]
 pub(crate) struct Tally(Arc<Mutex<Seen>>);
