@@ -62,16 +62,15 @@ impl Constants {
     }
 }
 
-/// The few constants that others are computed from in another file.
+/// A constant from another file, if all that have this name agree.
 fn imported(name: &str) -> Option<f64> {
-    let file = match name {
-        "FULL" => "crates/protocol/src/transfer/mod.rs",
-        "GENERATION_BLOCKS" => "crates/coding/src/lib.rs",
-        "BLOCK_LEN_MAX" => "crates/trust/src/layout.rs",
-        "CHUNK_LEN" => return Some(1024.0),
-        _ => return None,
-    };
-    Constants::read(&crate::root().join(file)).value(name)
+    if name == "CHUNK_LEN" {
+        return Some(1024.0); // BLAKE3's
+    }
+    let mut files = crate::files("crates", "rs");
+    files.retain(|it| fs::read_to_string(it).unwrap().contains(&format!("const {name}:")));
+    let mut values = files.iter().filter_map(|it| Constants::read(it).value(name));
+    values.next().filter(|first| values.all(|other| other == *first))
 }
 
 fn size_of_type(call: &syn::PathSegment) -> Option<f64> {

@@ -14,6 +14,7 @@ use crate::{assert_none, files, root, short};
 const SPECIFIED: &[&str] = &[
     "crates/protocol/src",
     "crates/trust/src",
+    "crates/net/src/wire.rs",
     "crates/net/src/nat/signal.rs",
     "crates/runtime/src/driver/statements.rs",
 ];
