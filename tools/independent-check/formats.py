@@ -97,7 +97,8 @@ def convict(manifest, data):
     """The key that a proof's file convicts. Raises Invalid otherwise."""
     r = Reader(data, b"patchswarm proof 1\n")
     signer, issuer, seeder, ticket = r.take(32), r.take(32), r.take(1), r.take(64)
-    generation, coefficients, signature, column = r.var(), r.take(32), r.take(64), r.var()
+    generation, coefficients, signature = r.var(), r.take(32), r.take(64)
+    path, column = [r.take(32) for _ in range(r.var())], r.var()
     payload, file = r.opening(), r.opening()
     r.end()
 
@@ -111,7 +112,11 @@ def convict(manifest, data):
         require(file == (b"", []), "an opening of the padding")
     root = tree.climb(*payload, column // 32, length, 0, True)
     require(root, "the payload's opening has the wrong shape")
-    block = b"patchswarm block\n" + manifest.patch + struct.pack("<I", generation) + coefficients + root
+    require(len(path) <= 2, "the batch's path is too long")
+    node = derive("block leaf", coefficients + root + struct.pack("<I", generation))
+    for sibling in path:
+        node = derive("block node", min(node, sibling) + max(node, sibling))
+    block = b"patchswarm block\n" + manifest.patch + node
     require(signed_by(signer, block, signature), "the block is not the signer's")
     true = field.combine(field.vector(coefficients), field.vector(file[0].ljust(1024, b"\0")).reshape(32, 32))
     require(payload[0][32 * (column % 32) :][:32] != true.tobytes(), "the column is right")

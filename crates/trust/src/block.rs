@@ -6,8 +6,10 @@ use bytes::Bytes;
 use patchswarm_coding::Coefficients;
 use serde::{Deserialize, Serialize};
 
-use crate::domain::{Kind, Message};
-use crate::{Digest, Identity, Manifest, PeerId, Signature, Ticket, VerifyError};
+use crate::batch::{BATCH_MAX, Leaf};
+use crate::{
+    BatchSignature, Digest, Identity, Manifest, PeerId, Ticket, VerifiedBatches, VerifyError,
+};
 
 /// A coded block as it travels. The link that it arrives on says who must have signed it.
 ///
@@ -20,7 +22,7 @@ pub struct Block {
     /// The weight of each source block in the payload.
     pub coefficients: Coefficients,
     /// Over the patch, the generation, the coefficients and the payload's hash.
-    pub signature: Signature,
+    pub signature: BatchSignature,
     /// The mix.
     pub payload: Bytes,
 }
@@ -32,7 +34,7 @@ pub struct SignedHeader {
     generation: u32,
     coefficients: Coefficients,
     payload_hash: Digest,
-    signature: Signature,
+    signature: BatchSignature,
     /// Shared by all of the signer's blocks, and so kept until the last of them is judged.
     ticket: Option<Arc<Ticket>>,
 }
@@ -46,17 +48,35 @@ impl Block {
         coefficients: Coefficients,
         payload: Bytes,
     ) -> (Self, SignedHeader) {
-        let payload_hash = Digest::of(&payload);
-        let signature = identity.sign(&message(manifest, generation, &coefficients, payload_hash));
-        let header = SignedHeader {
-            signer: identity.id(),
-            generation,
-            coefficients,
-            payload_hash,
-            signature,
-            ticket: None,
+        Self::sign_all(manifest, identity, generation, vec![(coefficients, payload)]).remove(0)
+    }
+
+    /// Like [`sign`](Self::sign), with one signature for every few blocks.
+    pub fn sign_all(
+        manifest: &Manifest,
+        identity: &Identity,
+        generation: u32,
+        mixes: Vec<(Coefficients, Bytes)>,
+    ) -> Vec<(Self, SignedHeader)> {
+        let hashes = Vec::from_iter(mixes.iter().map(|(_, payload)| Digest::of(payload)));
+        let leaves =
+            mixes.iter().zip(&hashes).map(|(mix, &hash)| Leaf::new(generation, &mix.0, hash));
+        let leaves = Vec::from_iter(leaves);
+        let signatures =
+            leaves.chunks(BATCH_MAX).flat_map(|it| BatchSignature::sign(manifest, identity, it));
+        let signer = identity.id();
+        let signed = |(((coefficients, payload), payload_hash), signature)| {
+            let header = SignedHeader {
+                signer,
+                generation,
+                coefficients,
+                payload_hash,
+                signature,
+                ticket: None,
+            };
+            (header.to_block(payload), header)
         };
-        (header.to_block(payload), header)
+        mixes.into_iter().zip(hashes).zip(signatures).map(signed).collect()
     }
 
     /// Checks the generation, the length and the signature. A block that passes is either good or
@@ -66,20 +86,35 @@ impl Block {
         manifest: &Manifest,
         signer: &PeerId,
     ) -> Result<SignedHeader, VerifyError> {
-        let Self { generation, coefficients, signature, ref payload } = *self;
+        self.verify_with(manifest, signer, &VerifiedBatches::default())
+    }
+
+    /// Like [`verify`](Self::verify), but cheaper if the block's batch is `known` already.
+    pub fn verify_with(
+        &self,
+        manifest: &Manifest,
+        signer: &PeerId,
+        known: &VerifiedBatches,
+    ) -> Result<SignedHeader, VerifyError> {
+        let Self { generation, coefficients, ref signature, ref payload } = *self;
         manifest.check_generation(generation)?;
         let expected = manifest.layout().block_len_of(generation);
         if payload.len() != expected {
             return Err(VerifyError::PayloadLength { expected, actual: payload.len() });
         }
         let payload_hash = Digest::of(payload);
-        signer.verify(&message(manifest, generation, &coefficients, payload_hash), &signature)?;
+        signature.verify(
+            manifest,
+            signer,
+            Leaf::new(generation, &coefficients, payload_hash),
+            known,
+        )?;
         Ok(SignedHeader {
             signer: *signer,
             generation,
             coefficients,
             payload_hash,
-            signature,
+            signature: signature.clone(),
             ticket: None,
         })
     }
@@ -117,8 +152,8 @@ impl SignedHeader {
     }
 
     /// The signer's signature.
-    pub fn signature(&self) -> Signature {
-        self.signature
+    pub fn signature(&self) -> BatchSignature {
+        self.signature.clone()
     }
 
     /// Whether `payload` is the one that was signed, and has not rotted since.
@@ -128,21 +163,9 @@ impl SignedHeader {
 
     /// Puts the block together again, so that another peer can judge it.
     pub fn to_block(&self, payload: Bytes) -> Block {
-        let Self { generation, coefficients, signature, .. } = *self;
-        Block { generation, coefficients, signature, payload }
+        let Self { generation, coefficients, .. } = *self;
+        Block { generation, coefficients, signature: self.signature(), payload }
     }
-}
-
-pub(crate) fn message(
-    manifest: &Manifest,
-    generation: u32,
-    coefficients: &Coefficients,
-    payload_hash: Digest,
-) -> Message {
-    Message::new(Kind::Block, manifest.id())
-        .field(generation.to_le_bytes())
-        .field(coefficients.0)
-        .field(payload_hash.0)
 }
 
 #[cfg(test)]

@@ -76,6 +76,8 @@ pub(crate) enum Derive {
     SurveyDraw,
     PrintKey,
     SpareOrigin,
+    BlockLeaf,
+    BlockNode,
 }
 
 impl Derive {
@@ -90,6 +92,8 @@ impl Derive {
             Self::SurveyDraw => "patchswarm 1 survey draw",
             Self::PrintKey => "patchswarm 1 print key",
             Self::SpareOrigin => "patchswarm 1 spare origin",
+            Self::BlockLeaf => "patchswarm 1 block leaf",
+            Self::BlockNode => "patchswarm 1 block node",
         }
     }
 
@@ -139,7 +143,19 @@ mod tests {
     #[test]
     fn no_two_derivations_agree() {
         use Derive::*;
-        let uses = [PatchId, ChainStep, MacA, MacM, MaskKey, NonceNode, SurveyDraw, SpareOrigin];
+        let uses = [
+            PatchId,
+            ChainStep,
+            MacA,
+            MacM,
+            MaskKey,
+            NonceNode,
+            SurveyDraw,
+            PrintKey,
+            SpareOrigin,
+            BlockLeaf,
+            BlockNode,
+        ];
         let outputs = BTreeSet::from(uses.map(|derive| derive.hash(&[b"the same input"])));
         assert_eq!(outputs.len(), uses.len());
     }

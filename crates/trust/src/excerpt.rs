@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::domain::Derive;
 use crate::proof::{COLUMN_LEN, Place, first_wrong_column, true_payload};
 use crate::tree::Subtree;
-use crate::{Conviction, Manifest, Opening, PeerId, Proof, Signature, SignedHeader, Ticket};
+use crate::{BatchSignature, Conviction, Manifest, Opening, PeerId, Proof, SignedHeader, Ticket};
 
 /// The chunks in the largest block.
 pub const PRINTS_MAX: usize = crate::layout::BLOCK_LEN_MAX / CHUNK_LEN;
@@ -43,7 +43,7 @@ pub struct Excerpt {
     /// The block's coefficients.
     pub coefficients: Coefficients,
     /// The block's signature.
-    pub signature: Signature,
+    pub signature: BatchSignature,
     /// Which chunk of the payload this is.
     pub chunk: u32,
     /// That chunk, up to the payload's hash.

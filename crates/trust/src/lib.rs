@@ -13,6 +13,7 @@
 //!
 //! `docs/formats.md` gives the exact bytes.
 
+mod batch;
 mod block;
 mod chain;
 mod chain_id;
@@ -43,6 +44,7 @@ mod ticket;
 mod time;
 mod tree;
 
+pub use batch::{BatchSignature, VerifiedBatches};
 pub use block::{Block, SignedHeader};
 pub use chain::{CHAIN_LEN_MAX, Chain, Key, KeyRelease};
 pub use chain_id::ChainId;

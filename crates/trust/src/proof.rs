@@ -8,8 +8,9 @@ use blake3::CHUNK_LEN;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use serde::{Deserialize, Serialize};
 
+use crate::batch::Leaf;
 use crate::tree::Subtree;
-use crate::{Manifest, Opening, PeerId, Signature, SignedHeader, Ticket, block};
+use crate::{BatchSignature, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches};
 
 /// Bytes that each source block takes from one chunk of the file.
 pub(crate) const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
@@ -30,7 +31,7 @@ pub struct Proof {
     /// The signed block's coefficients.
     pub coefficients: Coefficients,
     /// The block's signature. The payload's hash, which it covers, follows from `payload`.
-    pub signature: Signature,
+    pub signature: BatchSignature,
     /// The wrong column. This alone places both openings (design rule 6).
     pub column: u32,
     /// The chunk of the payload that holds the column.
@@ -137,8 +138,10 @@ impl Proof {
             return Err(ProofError::Innocent);
         }
 
-        let message = block::message(manifest, self.generation, &self.coefficients, payload_hash);
-        self.signer.verify(&message, &self.signature).map_err(|_| ProofError::Signature)?;
+        let leaf = Leaf::new(self.generation, &self.coefficients, payload_hash);
+        let verified =
+            self.signature.verify(manifest, &self.signer, leaf, &VerifiedBatches::default());
+        verified.map_err(|_| ProofError::Signature)?;
         if !self.ticket.makes_answerable(manifest, &self.signer) {
             return Err(ProofError::Ticket);
         }

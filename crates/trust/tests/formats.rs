@@ -112,13 +112,15 @@ fn ticket() {
 fn block_and_proof() {
     let (manifest, vector, payload) = (manifest(), [3; 32], [9; 64]);
     let uploader = Identity::from_bytes(&UPLOADER_SEED);
-    let (block, signed_header) =
-        Block::sign(&manifest, &uploader, 1, Coefficients(vector), payload.to_vec().into());
+    let mixes = [vector, [4; 32]].map(|it| (Coefficients(it), payload.to_vec().into()));
+    let (block, signed_header) = Block::sign_all(&manifest, &uploader, 1, mixes.into()).remove(0);
     let hash = blake3::hash(&payload);
-    let signed =
-        [&b"patchswarm block\n"[..], &manifest.id().0, &[1, 0, 0, 0], &vector, hash.as_bytes()];
+    let [leaf, sibling]: [[u8; 32]; _] =
+        [vector, [4; 32]].map(|it| derive("block leaf", &[&it, hash.as_bytes(), &[1, 0, 0, 0]]));
+    let root: [u8; 32] = derive("block node", &[&leaf.min(sibling), &leaf.max(sibling)]);
+    let signed = [&b"patchswarm block\n"[..], &manifest.id().0, &root];
     let signature = SigningKey::from_bytes(&UPLOADER_SEED).sign(&signed.concat()).to_bytes();
-    let header = [&[1][..], &vector, &signature].concat();
+    let header = [&[1][..], &vector, &signature, &[1], &sibling].concat();
     assert_eq!(wire(&block), [&header[..], &[64], &payload].concat());
 
     let ticket = Ticket::issue(&manifest, &uploader.id(), &identity());

@@ -141,7 +141,7 @@ impl Node {
                     self.download.cheated(cx);
                     self.mesh.cut_peer(cx, signer, Fault::FailedCheck);
                 }
-                Consequence::Suspect(failed_block) => self.accuse(failed_block),
+                Consequence::Suspect(failed_block) => self.accuse(*failed_block),
                 Consequence::Whole(generation) => {
                     self.download.reconsider(generation);
                     if let Some(authority) = &mut self.authority {

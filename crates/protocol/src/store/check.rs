@@ -67,7 +67,9 @@ impl Store {
         sender: (PeerId, Option<Arc<Ticket>>),
         slot: Option<u8>,
     ) -> io::Result<Option<Held>> {
-        let Some(held) = arrived.verify(&self.manifest, sender, slot) else { return Ok(None) };
+        let Some(held) = arrived.verify(&self.manifest, &self.batches, sender, slot) else {
+            return Ok(None);
+        };
         if let Some(slot) = slot {
             let block = arrived.block();
             self.disk.write(self.slot_offset(block.generation, slot), &block.payload)?;

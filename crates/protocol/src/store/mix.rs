@@ -65,7 +65,7 @@ impl Store {
             }
         };
 
-        let mut signed = Vec::with_capacity(weights.len());
+        let mut mixes = Vec::with_capacity(weights.len());
         for (weights, payload) in weights.iter().zip(payloads) {
             let coefficients = Coefficients::combine(weights, &rows);
             // A signature on a wrong block would expel us, whatever made it wrong.
@@ -74,9 +74,9 @@ impl Store {
             {
                 return Ok(Mixed::Spoiled);
             }
-            let (manifest, identity) = (&self.manifest, &self.identity);
-            signed.push(Block::sign(manifest, identity, *generation, coefficients, payload.into()));
+            mixes.push((coefficients, payload.into()));
         }
+        let signed = Block::sign_all(&self.manifest, &self.identity, *generation, mixes);
         Ok(Mixed::Signed { signed, from_disk })
     }
 

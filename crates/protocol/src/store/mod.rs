@@ -16,7 +16,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
-use patchswarm_trust::{Identity, Manifest, PrivateMac};
+use patchswarm_trust::{Identity, Manifest, PrivateMac, VerifiedBatches};
 use rand::CryptoRng;
 
 pub(crate) use check::{Checked, Finding, Trial};
@@ -57,6 +57,7 @@ pub struct Store {
     private: PrivateMac,
     /// Each generation's tags under `private`, made from a buffer that matched the manifest.
     source_tags: Vec<OnceLock<[Tag; GENERATION_BLOCKS]>>,
+    batches: VerifiedBatches,
 }
 
 /// One worker thread's buffers, kept between jobs.
@@ -78,7 +79,15 @@ impl Store {
     ) -> Self {
         let private = PrivateMac::new(&manifest, rng);
         let source_tags = (0..manifest.layout().generations()).map(|_| OnceLock::new()).collect();
-        Self { manifest, identity, disk, labels: None, private, source_tags }
+        Self {
+            manifest,
+            identity,
+            disk,
+            labels: None,
+            private,
+            source_tags,
+            batches: VerifiedBatches::default(),
+        }
     }
 
     fn slot_offset(&self, generation: u32, slot: u8) -> u64 {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use patchswarm_trust::{
     Block, ChainId, Digest, Fresh, MacKey, Manifest, NoncePath, PeerId, SignedHeader, Stamp,
-    Ticket, VerifyError,
+    Ticket, VerifiedBatches, VerifyError,
 };
 use rand::RngExt;
 
@@ -83,10 +83,11 @@ impl Arrived {
     pub(super) fn verify(
         &self,
         manifest: &Manifest,
+        known: &VerifiedBatches,
         (signer, ticket): (PeerId, Option<Arc<Ticket>>),
         slot: Option<u8>,
     ) -> Option<Held> {
-        let header = self.block.verify(manifest, &signer).ok()?.with_ticket(ticket);
+        let header = self.block.verify_with(manifest, &signer, known).ok()?.with_ticket(ticket);
         let place = slot.map_or_else(|| Place::Spare(self.block.payload.clone()), Place::Slot);
         Some(Held { arrival: self.arrival, header, place })
     }

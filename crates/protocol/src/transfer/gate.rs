@@ -64,7 +64,7 @@ pub(crate) enum Consequence {
     /// The signer sent a bad block, or set of blocks.
     Cut(PeerId),
     /// This block is bad, unless its tags were. Only a proof can tell.
-    Suspect(FailedBlock),
+    Suspect(Box<FailedBlock>),
     Whole(u32),
 }
 

@@ -121,7 +121,7 @@ impl Gate {
                     failed.push(arrival);
                     self.consequences.push(Consequence::Cut(header.signer()));
                     let failed_block = FailedBlock { header, payload, grounds: grounds.clone() };
-                    self.consequences.push(Consequence::Suspect(failed_block));
+                    self.consequences.push(Consequence::Suspect(Box::new(failed_block)));
                 }
             }
         }

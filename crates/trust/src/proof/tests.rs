@@ -169,7 +169,7 @@ fn no_splice_of_true_parts_convicts_an_honest_signer() {
                 Proof { column, file, payload, ..header.clone() },
                 Proof { signer: header.signer, ticket: header.ticket.clone(), ..other.clone() },
                 Proof {
-                    signature: header.signature,
+                    signature: header.signature.clone(),
                     signer: header.signer,
                     ticket: header.ticket.clone(),
                     ..other.clone()

@@ -67,7 +67,7 @@ fn invent(stage: &mut Stage, accused: PeerId) -> Option<(Deed, Proof)> {
     let block = stage.sign(generation, vector, payload);
     let mut proof = quote(stage, stage.identity.id(), &block, 0)?;
     // Under our own signature the proof would convict us, if anyone thought to try our key.
-    stage.flip_a_bit(&mut proof.signature.0[..32]);
+    stage.flip_a_bit(&mut proof.signature.of_root.0[..32]);
     Some(("frame: invented proof", rename(stage, proof, accused)))
 }
 

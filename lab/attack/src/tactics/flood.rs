@@ -177,7 +177,7 @@ fn unrequested(stage: &mut Stage, generation: u32) -> (Deed, Message) {
 
 fn unsigned(stage: &mut Stage, generation: u32) -> (Deed, Message) {
     let mut block = stage.good_block(generation);
-    stage.flip_a_bit(&mut block.signature.0);
+    stage.flip_a_bit(&mut block.signature.of_root.0);
     ("flood: unsigned blocks", Message::Block(block))
 }
 

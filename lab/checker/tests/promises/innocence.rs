@@ -32,7 +32,7 @@ fn every_expulsion_has_its_own_proof_that_verifies() {
     missing.breaks(&["3b"]);
 
     let mut altered = Launch::clean();
-    altered.records[BOB].proofs[0].signature.0[0] ^= 1;
+    altered.records[BOB].proofs[0].signature.of_root.0[0] ^= 1;
     altered.breaks(&["3b"]);
 }
 
