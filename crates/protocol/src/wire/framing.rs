@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
-use patchswarm_trust::{LOG_PAGE_LEN, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX, TagPage};
+use patchswarm_trust::{
+    Block, LOG_PAGE_LEN, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX, TagPage,
+};
 use serde::Serialize;
 
 use super::Message;
@@ -20,7 +22,8 @@ const LOG_LEN_MAX: u32 = 1 << 30;
 /// Room for one tag page.
 pub(super) const PAGE_MAX: usize = 384;
 
-/// The place of [`Message::Pages`] among the messages.
+/// The places of [`Message::Block`] and [`Message::Pages`] among the messages.
+const BLOCK_TAG: u32 = 13;
 const PAGES_TAG: u32 = 18;
 
 /// Room for the longest list of the largest entries, which are tag pages.
@@ -85,10 +88,19 @@ impl Message {
     pub fn encode(&self) -> Bytes {
         match self {
             Self::Pages(pages) => encode_pages(pages),
-            // Sized first: growing the buffer would copy a block's payload again.
+            Self::Block(_) => self.encode_parts().concat(),
+            // Sized first: growing the buffer would copy a suspect's payload again.
             _ => extend(Vec::with_capacity(self.encoded_len()), self),
         }
         .into()
+    }
+
+    /// The same frame in two parts, which spares a block's payload a copy.
+    pub fn encode_parts(&self) -> [Bytes; 2] {
+        match self {
+            Self::Block(block) => [extend(Vec::new(), &head(block)).into(), block.payload.clone()],
+            _ => [self.encode(), Bytes::new()],
+        }
     }
 
     /// The length of [`Message::encode`].
@@ -99,12 +111,33 @@ impl Message {
 
     /// Reads a frame that arrived on `lane`.
     pub fn decode(lane: Lane, frame: &[u8]) -> Result<Self, Malformed> {
+        if lane == Lane::Bulk {
+            return Self::decode_shared(lane, &Bytes::copy_from_slice(frame));
+        }
         match postcard::take_from_bytes::<Self>(frame) {
             Ok((message, [])) if message.lane() == lane && message.is_within_limits() => {
                 Ok(message)
             }
             _ => Err(Malformed),
         }
+    }
+
+    /// Like [`Message::decode`], but a block's payload stays in the frame.
+    pub fn decode_shared(lane: Lane, frame: &Bytes) -> Result<Self, Malformed> {
+        if lane != Lane::Bulk {
+            return Self::decode(lane, frame);
+        }
+        let Ok(((BLOCK_TAG, generation, coefficients, signature, payload), [])) =
+            postcard::take_from_bytes(frame)
+        else {
+            return Err(Malformed);
+        };
+        Ok(Self::Block(Block {
+            generation,
+            coefficients,
+            signature,
+            payload: frame.slice_ref(payload),
+        }))
     }
 
     pub(crate) fn is_within_limits(&self) -> bool {
@@ -154,16 +187,39 @@ fn encode_pages(pages: &[TagPage]) -> Vec<u8> {
     })
 }
 
+/// All that comes before a block's payload.
+fn head(block: &Block) -> impl Serialize {
+    (BLOCK_TAG, block.generation, block.coefficients, &block.signature, block.payload.len())
+}
+
 fn extend(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, frame).expect("messages always serialise")
 }
 
 #[cfg(test)]
 mod tests {
-    use patchswarm_coding::Tag;
-    use patchswarm_trust::{ChainId, PageId, Signature};
+    use patchswarm_coding::{Coefficients, Tag};
+    use patchswarm_trust::{BatchSignature, ChainId, Digest, PageId, Signature};
 
     use super::*;
+
+    #[test]
+    fn a_block_is_encoded_as_postcard_would_and_its_payload_is_never_copied() {
+        let signature = BatchSignature { of_root: Signature([1; 64]), path: vec![Digest([2; 32])] };
+        let (coefficients, payload) = (Coefficients([3; 32]), Bytes::from(vec![4; 192]));
+        let block = Block { generation: 300, coefficients, signature, payload };
+        let message = Message::Block(block.clone());
+        let frame = message.encode();
+        assert_eq!(frame, postcard::to_stdvec(&message).unwrap());
+        assert_eq!(message.encode_parts()[1].as_ptr(), block.payload.as_ptr());
+
+        let Ok(Message::Block(read)) = Message::decode_shared(Lane::Bulk, &frame) else { panic!() };
+        assert_eq!(read, block);
+        assert_eq!(read.payload.as_ptr_range().end, frame.as_ptr_range().end);
+        let longer = [&frame[..], &[0]].concat();
+        let mut others = (0..=longer.len()).filter(|&len| len != frame.len());
+        assert!(others.all(|len| Message::decode(Lane::Bulk, &longer[..len]).is_err()));
+    }
 
     #[test]
     fn pages_are_encoded_as_postcard_would() {

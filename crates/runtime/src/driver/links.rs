@@ -55,7 +55,7 @@ pub(super) struct Links {
 enum Action {
     Dial(PeerId, Address),
     DialOrigin(u8),
-    Send(LinkId, net::Lane, Bytes),
+    Send(LinkId, net::Lane, [Bytes; 2]),
     Recall(LinkId),
     Close(LinkId),
 }
@@ -207,8 +207,8 @@ impl Links {
         if let Message::Request(request) = message {
             self.network.expect(link.0, request.blocks.into());
         }
-        let frame = message.encode();
-        let (len, action) = (frame.len(), Action::Send(link, lane, frame));
+        let frame = message.encode_parts();
+        let (len, action) = (frame[0].len() + frame[1].len(), Action::Send(link, lane, frame));
         self.sent += len as u64;
         if lane != net::Lane::Bulk {
             self.control[0] += len as u64;
@@ -250,7 +250,7 @@ impl Links {
                         self.lookups.spawn(look_up(origin.clone(), self.network.local_addr()));
                     }
                 }
-                Action::Send(link, lane, frame) => self.network.send(link.0, lane, frame),
+                Action::Send(link, lane, frame) => self.network.send_parts(link.0, lane, frame),
                 Action::Recall(link) => self.network.recall(link.0),
                 Action::Close(link) => self.network.close(link.0),
             }
@@ -275,7 +275,7 @@ impl Links {
                 if lane != net::Lane::Bulk {
                     self.control[1] += bytes.len() as u64;
                 }
-                match Message::decode(LANES[lane as usize], &bytes) {
+                match Message::decode_shared(LANES[lane as usize], &bytes) {
                     Ok(message) => {
                         if let Message::Shortfall { blocks, .. } = message {
                             self.network.expect(link, -isize::from(blocks));
