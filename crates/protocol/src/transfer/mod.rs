@@ -29,5 +29,9 @@ pub(crate) use warm::WARM_MAX;
 /// The rank of a whole generation.
 pub(crate) const FULL: u8 = patchswarm_coding::GENERATION_BLOCKS as u8;
 
+/// A mix reads its whole generation however few blocks it makes. So even on a slow link, this many
+/// are asked for and mixed at once, while there is time and memory for them.
+const BATCH_WANTED: u32 = 8;
+
 /// Memory for blocks that are asked for, being written, or kept only to be judged.
 const BUDGET_MIB: usize = 32;

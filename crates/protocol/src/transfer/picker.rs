@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::household::Household;
 use super::inventory::OPEN_MAX;
 use super::partial::Partial;
-use super::supplier::Supplier;
+use super::supplier::{Supplier, are_sources_scarce};
 use super::{FULL, Inventory};
 use crate::context::Context;
 use crate::{LinkId, Role};
@@ -17,9 +17,6 @@ const RARITY_SAMPLE: usize = 48;
 
 /// With this many generations unfinished, a source is asked to finish one, not to start another.
 const UNFINISHED_MAX: usize = 16;
-
-/// This many neighbours with nothing new to offer show that the sources are the bottleneck.
-const SPENT_MIN: usize = 2;
 
 #[derive(Clone, Copy)]
 pub(super) struct Picker<'a> {
@@ -78,14 +75,10 @@ impl Picker<'_> {
         Some(started)
     }
 
-    /// What a source says that nobody has yet, if that is what the neighbourhood is short of:
-    /// players with idle uplinks have nothing new for us.
+    /// What a source says that nobody has yet, if that is what the neighbourhood is short of.
     fn unsent(&self, supplier: &Supplier) -> Option<Pick> {
         let (generation, unsent) = supplier.unsent?;
-        let is_spent = |s: &&Supplier| {
-            s.role == Role::Player && (s.whole || !s.ranks.is_empty()) && (s.dry || s.misses > 0)
-        };
-        if self.suppliers.values().filter(is_spent).count() < SPENT_MIN {
+        if !are_sources_scarce(self.suppliers) {
             return None;
         }
         let room = self.room(supplier, generation);

@@ -10,7 +10,7 @@ use super::recent::Recent;
 use super::upload::REQUESTS_MAX;
 use super::warm::Hint;
 use crate::mesh::Neighbour;
-use crate::{Role, Time};
+use crate::{LinkId, Role, Time};
 
 /// Blocks that a player may owe before it has delivered any, and that a source may.
 const CREDIT_MIN: (u32, u32) = (3, 4);
@@ -25,6 +25,9 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 
 /// The time between blocks that is expected of a neighbour until it has sent some.
 const GAP_START: Duration = Duration::from_millis(100);
+
+/// This many neighbours with nothing new to offer show that the sources are the bottleneck.
+const SPENT_MIN: usize = 2;
 
 pub(super) struct Supplier {
     pub(super) peer: PeerId,
@@ -58,6 +61,7 @@ pub(super) struct Supplier {
     gap: Duration,
     /// Its blocks within [`CREDIT_SPAN`].
     pub(super) delivered: Recent,
+    delivered_ever: u32,
     /// Times that we have given up on it since it last sent a block.
     pub(super) stalls: u32,
     /// Grows with every useless block and unfounded refusal, and wears off with good blocks.
@@ -99,6 +103,7 @@ impl Supplier {
             round_trip: neighbour.round_trip.min(ROUND_TRIP_MAX),
             gap: GAP_START,
             delivered: Recent::default(),
+            delivered_ever: 0,
             stalls: 0,
             demerits: 0,
             rest_until: now,
@@ -117,6 +122,11 @@ impl Supplier {
     /// How many blocks it may owe. This grows as it delivers, so a stranger can waste little.
     pub(super) fn credit(&self) -> u32 {
         self.delivered.count() + if self.role == Role::Player { CREDIT_MIN.0 } else { CREDIT_MIN.1 }
+    }
+
+    /// How many blocks it should deliver in `span`, and no more than it ever has.
+    pub(super) fn blocks_in(&self, span: Duration) -> u32 {
+        (span.div_duration_f64(self.gap) as u32).min(self.delivered_ever)
     }
 
     /// How long it should take over what it owes, and so many blocks `more`.
@@ -158,6 +168,7 @@ impl Supplier {
     pub(super) fn deliver(&mut self, now: Time) {
         self.gap = (self.gap * 7 + (now - self.moved_at)) / 8;
         self.delivered.add(now);
+        self.delivered_ever = self.delivered_ever.saturating_add(1);
         (self.moved_at, self.misses, self.stalls) = (now, 0, 0);
         self.demerits = self.demerits.saturating_sub(1);
     }
@@ -174,4 +185,12 @@ impl Supplier {
         }
         Some(settled)
     }
+}
+
+/// Whether players with idle uplinks have nothing new for us.
+pub(super) fn are_sources_scarce(suppliers: &BTreeMap<LinkId, Supplier>) -> bool {
+    let is_spent = |s: &&Supplier| {
+        s.role == Role::Player && (s.whole || !s.ranks.is_empty()) && (s.dry || s.misses > 0)
+    };
+    suppliers.values().filter(is_spent).count() >= SPENT_MIN
 }

@@ -26,6 +26,25 @@ fn a_slow_uplink_has_only_the_next_blocks_mixed_however_many_are_asked_for() {
 }
 
 #[test]
+fn a_slow_taker_earns_batches_of_eight_and_loses_them_by_cancelling() {
+    let mut rig = seeder_with_takers();
+    let most_waiting = |rig: &mut Rig, blocks| {
+        (0..4).for_each(|_| rig.ask(TAKERS.start, 32));
+        let take_one = |_| {
+            rig.wait(INTERVAL / 2);
+            assert!(rig.let_one_leave(|_| true).is_some());
+            rig.waiting_for(TAKERS.start)
+        };
+        (0..blocks).map(take_one).max()
+    };
+    assert_eq!(most_waiting(&mut rig, 7), Some(3));
+    assert_eq!(most_waiting(&mut rig, 20), Some(9));
+    rig.say(TAKERS.start, Message::Cancel);
+    rig.wait(INTERVAL);
+    assert_eq!(most_waiting(&mut rig, 7), Some(3));
+}
+
+#[test]
 fn takers_that_do_not_read_keep_nobody_waiting() {
     let mut rig = Rig::with_block_cost(&Launch::of_generations(20), Role::Seeder, 8 << 20);
     for name in TAKERS {

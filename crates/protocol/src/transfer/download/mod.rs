@@ -35,6 +35,8 @@ pub(crate) struct Download {
     /// See [`super::picker::Picker::supply`].
     supply: Vec<u32>,
     speed: Meter,
+    /// How long a request may take a player, and a source, if it is to be made larger.
+    horizons: [Duration; 2],
     /// When the downlink was last found full.
     full_at: Option<Time>,
     direct: DirectSupply,
@@ -52,6 +54,7 @@ impl Download {
             suppliers: BTreeMap::new(),
             supply,
             speed: Meter::over(SPEED_SPAN),
+            horizons: Default::default(),
             full_at: None,
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,

@@ -23,6 +23,7 @@ const OVERTAKE_MARGIN: (f64, Duration) = (1.5, Duration::from_millis(100));
 impl Download {
     pub(crate) fn tick(&mut self, cx: &mut Context, inventory: &mut Inventory) {
         self.suppliers.values_mut().for_each(|supplier| supplier.age(cx.now));
+        self.set_horizons(cx, inventory);
         let ending = inventory.missing().1 == 0;
         let owing = self.suppliers.iter().filter(|(_, supplier)| supplier.owed() > 0);
         for link in owing.map(|(&link, _)| link).collect::<Vec<_>>() {

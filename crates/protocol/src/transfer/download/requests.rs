@@ -6,8 +6,8 @@ use super::{Download, MISSES_BY_CHANCE};
 use crate::context::Context;
 use crate::transfer::partial::Partial;
 use crate::transfer::picker::{Pick, Picker};
-use crate::transfer::supplier::{Pending, Supplier};
-use crate::transfer::{BUDGET_MIB, FULL, Gate, Inventory};
+use crate::transfer::supplier::{Pending, Supplier, are_sources_scarce};
+use crate::transfer::{BATCH_WANTED, BUDGET_MIB, FULL, Gate, Inventory};
 use crate::wire::{Message, Request};
 use crate::{Event, LinkId, Role};
 
@@ -21,9 +21,12 @@ const SPARE_WHEN_FULL: u32 = 24;
 /// The downlink counts as full for this long after the transport has said so.
 const FULL_MEMORY: Duration = Duration::from_millis(500);
 
-/// A request is made once this part of a neighbour's credit is free. One mix reads its whole
-/// generation however many blocks it makes, so batches save the sender most of the work.
+/// A request is made once this part of a neighbour's credit is free.
 const BATCH_SHARE: u32 = 3;
+
+/// A request is made larger than that only if it should take at most this part of the time that the
+/// download has left, so that no slow neighbour holds up the end.
+const REQUEST_SHARE: f64 = 4.0;
 
 /// While bad blocks are coming, a neighbour that has not been asked for this many intervals goes first.
 const NEGLECT_INTERVALS: u32 = 8;
@@ -73,9 +76,15 @@ impl Download {
     ) -> Option<(LinkId, u32)> {
         let budget = cx.blocks_in_mib(BUDGET_MIB);
         // No stranger may owe more than half of the budget.
-        let credit =
-            |s: &Supplier| s.credit().min(if is_origin(s) { u32::MAX } else { budget / 2 });
-        let batch = |s: &Supplier| ((credit(s) + 1) / BATCH_SHARE).clamp(1, FULL.into());
+        let most = |s: &Supplier| if is_origin(s) { u32::MAX } else { budget / 2 };
+        let terms = |s: &Supplier| {
+            let earned = s.credit().min(most(s));
+            let least = ((earned + 1) / BATCH_SHARE).clamp(1, FULL.into());
+            let horizon = self.horizons[usize::from(s.role != Role::Player)];
+            let batch = s.blocks_in(horizon).min(BATCH_WANTED).max(least);
+            ((earned - least + batch).min(most(s)), batch)
+        };
+        let (credit, batch) = (|s: &Supplier| terms(s).0, |s: &Supplier| terms(s).1);
         let has_credit = |s: &Supplier| !s.dry && s.owed() + batch(s) <= credit(s);
         let usable = self.suppliers.iter().filter(|(_, s)| has_credit(s) && self.may_ask(cx, s));
         let mut usable = usable.peekable();
@@ -101,13 +110,26 @@ impl Download {
         (blocks >= batch(next).min(SPARE_WHEN_FULL / 6)).then_some((link, blocks))
     }
 
+    /// Sets how long one request may take. Large ones are for while time and memory are ample. A
+    /// scarce source is spared them, since it must not be committed to what others have got meanwhile.
+    pub(super) fn set_horizons(&mut self, cx: &Context, inventory: &Inventory) {
+        let owed: u32 = self.suppliers.values().map(Supplier::owed).sum();
+        let unasked =
+            if owed < cx.blocks_in_mib(BUDGET_MIB) / 2 { inventory.missing().1 } else { 0 };
+        let seconds = f64::from(unasked) / self.speed.rate().max(1.0) / REQUEST_SHARE;
+        let of_sources = if are_sources_scarce(&self.suppliers) { 0.0 } else { seconds };
+        self.horizons = [seconds, of_sources].map(Duration::from_secs_f64);
+    }
+
     /// How many more blocks may be asked of strangers, and of origins.
     fn rooms(&self, cx: &Context, gate: &Gate) -> [u32; 2] {
         let (mut owed, mut spare) = ([0; 2], i64::from(SPARE_WHEN_FULL));
         for supplier in self.suppliers.values() {
             owed[usize::from(is_origin(supplier))] += supplier.owed();
             if !supplier.is_cancelled() {
-                spare += i64::from(supplier.delivered.count()) - i64::from(supplier.owed());
+                // A large request is still only one sender's.
+                let counted = supplier.owed().min(supplier.credit());
+                spare += i64::from(supplier.delivered.count()) - i64::from(counted);
             }
         }
         let is_full = self.full_at.is_some_and(|at| cx.now - at < FULL_MEMORY);

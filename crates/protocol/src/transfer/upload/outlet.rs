@@ -7,12 +7,13 @@ use patchswarm_trust::{Block, PeerId};
 
 use crate::context::Context;
 use crate::store::Order;
+use crate::transfer::BATCH_WANTED;
 use crate::transfer::recent::Recent;
 use crate::wire::{Message, Request};
 use crate::{LinkId, Output, Time};
 
-/// A batch has as many blocks as the link has taken in this long, and is mixed while half as many
-/// still wait. That covers a mix that has to wait for a worker, or for the disk.
+/// A fast link's batch has as many blocks as it has taken in this long, and is mixed while half as
+/// many still wait. That covers a mix that has to wait for a worker, or for the disk.
 const AHEAD: Duration = Duration::from_millis(200);
 
 /// It wants at least this many: one that is leaving, and the next.
@@ -35,12 +36,25 @@ pub(super) struct Outlet {
     /// Mixing for a neighbour that cancels again and again would cost us much, and it nothing.
     rests_until: Option<Time>,
     left: Recent,
+    /// Blocks that have left since it last cancelled. Large batches have to be earned.
+    taken: u32,
 }
 
 impl Outlet {
     pub(super) fn new(link: LinkId, peer: PeerId) -> Self {
         let (requests, planned, mixing, sent, is_recalling, rests_until, left) = Default::default();
-        Self { link, peer, requests, planned, mixing, sent, is_recalling, rests_until, left }
+        Self {
+            link,
+            peer,
+            requests,
+            planned,
+            mixing,
+            sent,
+            is_recalling,
+            rests_until,
+            left,
+            taken: 0,
+        }
     }
 
     /// Blocks that take memory.
@@ -59,7 +73,8 @@ impl Outlet {
 
     /// The next part of what is planned, if memory has `room` for so many more blocks.
     pub(super) fn next_batch(&mut self, room: u32) -> Option<Order> {
-        let size = room.min(LOADED_MIN.max(self.left.count())) as usize;
+        let least = if self.taken < BATCH_WANTED { LOADED_MIN } else { BATCH_WANTED };
+        let size = room.min(least.max(self.left.count())) as usize;
         let planned = self.planned.as_mut().filter(|_| size > 0)?;
         let order = match planned.weights.len().checked_sub(size) {
             Some(rest @ 1..) => {
@@ -80,6 +95,7 @@ impl Outlet {
     /// Says whether there was one to leave.
     pub(super) fn block_left(&mut self, now: Time) -> bool {
         self.left.add(now);
+        self.taken = self.taken.saturating_add(1);
         self.sent.pop_front().is_some()
     }
 
@@ -90,6 +106,7 @@ impl Outlet {
 
     /// Refuses all that has not begun to leave.
     pub(super) fn cancel(&mut self, cx: &mut Context) {
+        self.taken = 0;
         let planned = self.planned.take().map(|it| (it.generation, it.weights.len() as u8));
         let requests = std::mem::take(&mut self.requests).into_iter();
         for (generation, blocks) in requests.map(|it| (it.generation, it.blocks)).chain(planned) {
