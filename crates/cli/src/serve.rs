@@ -18,6 +18,7 @@ pub(crate) fn run(
     args.log.install();
     let mut all = all?;
     let is_player = matches!(all[0].part, Part::Player { .. });
+    patchswarm_runtime::reuse_freed_blocks();
     if is_player {
         patchswarm_runtime::share_one_heap();
     }

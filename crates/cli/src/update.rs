@@ -56,6 +56,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let UpdateArgs { install, linger, allow_older, max_disk: disk_max, .. } = args;
     args.peer.log.install();
     runtime::share_one_heap();
+    runtime::reuse_freed_blocks();
     let manifest = load_manifest(&args.peer.manifest, args.peer.publisher, install)?;
     let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
     let mut peer = args.peer.options_for(manifest, part, Options::default_state(install))?;

@@ -88,3 +88,9 @@ pub use totals::Totals;
 pub fn share_one_heap() {
     platform::share_one_heap();
 }
+
+/// Saves processor time, by having the allocator keep freed blocks for the next ones. Like
+/// [`share_one_heap`], this holds for the whole process.
+pub fn reuse_freed_blocks() {
+    platform::reuse_freed_blocks();
+}

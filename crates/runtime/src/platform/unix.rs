@@ -134,11 +134,18 @@ pub(crate) fn start_reading(file: &File, offset: u64, len: usize) -> usize {
     use rustix::fs::{Advice, fadvise};
     // The kernel cuts each piece of advice down to the device's read-ahead, usually this much.
     const PIECE_LEN: usize = 128 << 10;
-    let before = bytes_read_by_this_thread();
-    for start in (0..len).step_by(PIECE_LEN) {
+    let advise = |start: usize| {
         let piece_len = std::num::NonZero::new(PIECE_LEN.min(len - start) as u64);
         fadvise(file, offset + start as u64, piece_len, Advice::WillNeed).ok();
+    };
+    let before = bytes_read_by_this_thread();
+    // Advice looks up every page, for a tenth of what reading it costs. A range is read whole, and
+    // so forgotten whole: if its middle is cached, the rest most likely is too.
+    advise(len / 2);
+    if bytes_read_by_this_thread() == before {
+        return 0;
     }
+    (0..len).step_by(PIECE_LEN).for_each(advise);
     (bytes_read_by_this_thread() - before) as usize
 }
 
@@ -181,6 +188,19 @@ pub(crate) fn share_one_heap() {
     // SAFETY: the call takes two integers, and glibc holds the allocator's lock during it.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
+/// By default glibc gives freed blocks back to the system as soon as a few lie together, and each
+/// new one then costs a page fault for every 4 KiB: more than it costs to mix.
+#[allow(unsafe_code, reason = "the allocator's settings have no safe wrapper")]
+pub(crate) fn reuse_freed_blocks() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: each call takes two integers, and glibc holds the allocator's lock during it.
+    unsafe {
+        // Above the largest block, and below a real generation.
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 2 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
     }
 }
 

@@ -208,6 +208,8 @@ pub(crate) fn start_write_back(_file: &File, _offset: u64, _len: usize) {}
 /// Threads here share one already.
 pub(crate) fn share_one_heap() {}
 
+pub(crate) fn reuse_freed_blocks() {}
+
 /// Only origins and seeders ask for this, and they are not meant for Windows.
 pub(crate) fn lower_thread_priority(_steps: i32) {}
 
