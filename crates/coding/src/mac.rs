@@ -95,7 +95,8 @@ impl LinearMac {
     }
 
     pub(crate) fn tag_with(&self, kernel: Kernel, block: &[u8]) -> Tag {
-        let folded = kernel.fold::<ROW_LEN>(&self.a, block);
+        let mut folded = [[0; ROW_LEN]; TAG_LEN];
+        kernel.fold(&self.a, block, &mut folded);
         self.compress(kernel, folded.as_flattened().as_chunks().0)
     }
 
@@ -148,9 +149,7 @@ impl SourceTagger<'_> {
     }
 
     fn fold(&mut self, first_row: usize, rows: &[u8]) {
-        let part = self.kernel.fold::<WIDE_ROW_LEN>(&self.mac.a[first_row..], rows);
-        let sums = self.folded.as_flattened_mut().iter_mut();
-        sums.zip(part.as_flattened()).for_each(|(sum, byte)| *sum ^= byte);
+        self.kernel.fold(&self.mac.a[first_row..], rows, &mut self.folded);
     }
 }
 

@@ -57,7 +57,7 @@ pub use ids::{Digest, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError};
 pub use log::{LOG_PAGE_LEN, LogId, LogPart};
-pub use mac::{MacKey, PrivateMac};
+pub use mac::{MacKey, PrivateMac, Tagger};
 pub use manifest::{Manifest, ManifestError};
 pub use nonce::{NONCE_STEPS_MAX, NonceBatch, NoncePath, NonceStep};
 pub use page::{Page, PageId, TagPage};

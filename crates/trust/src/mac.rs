@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, LinearMac, Tag};
+use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, LinearMac, SourceTagger, Tag};
 use rand::CryptoRng;
 
 use crate::domain::Derive;
@@ -28,6 +28,13 @@ impl Key {
     pub fn expand(&self, manifest: &Manifest) -> MacKey {
         MacKey::new(manifest, &self.release())
     }
+}
+
+/// Gathers a generation's source tags under one key, so that one reading can serve many keys.
+pub struct Tagger<'a> {
+    secrets: &'a Secrets,
+    generation: u32,
+    tagger: SourceTagger<'a>,
 }
 
 impl MacKey {
@@ -68,6 +75,11 @@ impl MacKey {
         self.secrets.toggle_masks(generation, tags)
     }
 
+    /// For the tags of a page.
+    pub fn tagger(&self, generation: u32) -> Tagger<'_> {
+        self.secrets.tagger(generation)
+    }
+
     pub(crate) fn masked_tags(&self, generation: u32, bytes: &[u8]) -> [Tag; GENERATION_BLOCKS] {
         self.secrets.masked_tags(generation, bytes)
     }
@@ -95,6 +107,11 @@ impl PrivateMac {
         self.0.masked_tags(generation, bytes)
     }
 
+    /// For the same tags, from a generation that comes in pieces.
+    pub fn tagger(&self, generation: u32) -> Tagger<'_> {
+        self.0.tagger(generation)
+    }
+
     /// The same tags if the generation matches `manifest`, without holding it. Each piece is
     /// tagged and hashed from one reading; see [`Manifest::matches_in_pieces`].
     ///
@@ -107,10 +124,22 @@ impl PrivateMac {
         buffer: &mut [u8],
         mut read: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
     ) -> Result<Option<[Tag; GENERATION_BLOCKS]>, E> {
-        let mut tagger = self.0.mac.source_tagger();
+        let mut tagger = self.tagger(generation);
         let read = |offset, piece: &mut [u8]| read(offset, piece).map(|()| tagger.add(piece));
         let matches = manifest.matches_in_pieces(generation, buffer, read)?;
-        Ok(matches.then(|| self.0.toggle_masks(generation, tagger.finish())))
+        Ok(matches.then(|| tagger.finish()))
+    }
+}
+
+impl Tagger<'_> {
+    /// Takes the next piece. All but the last must be multiples of 2 KiB; padding is optional.
+    pub fn add(&mut self, piece: &[u8]) {
+        self.tagger.add(piece);
+    }
+
+    /// The masked tags.
+    pub fn finish(self) -> [Tag; GENERATION_BLOCKS] {
+        self.secrets.toggle_masks(self.generation, self.tagger.finish())
     }
 }
 
@@ -137,6 +166,10 @@ impl Secrets {
         let (mut a, mut m) = (Derive::MacA.stream(material), Derive::MacM.stream(material));
         let mac = LinearMac::new(layout.block_len(), |out| a.fill(out), |out| m.fill(out));
         Self { layout, mac, mask_key: Derive::MaskKey.hash(material) }
+    }
+
+    fn tagger(&self, generation: u32) -> Tagger<'_> {
+        Tagger { secrets: self, generation, tagger: self.mac.source_tagger() }
     }
 
     /// One mask for each source block of each generation (design rule 3). Any nine bare tags are

@@ -35,7 +35,6 @@ pub struct Page(TagPage);
 impl TagPage {
     /// Tags a generation. The caller must have passed this very buffer through
     /// [`Manifest::matches`], since one rotten bit fails nearly every honest block (design rule 5).
-    /// That check is not repeated here because one read serves several keys.
     ///
     /// # Panics
     /// If `bytes` is shorter than the generation's part of the file. Padding is optional.
@@ -46,8 +45,18 @@ impl TagPage {
         generation: u32,
         bytes: &[u8],
     ) -> Page {
+        Self::sign(manifest, origin, key, generation, key.masked_tags(generation, bytes))
+    }
+
+    /// Like [`issue`](Self::issue), with the tags from [`MacKey::tagger`].
+    pub fn sign(
+        manifest: &Manifest,
+        origin: &Identity,
+        key: &MacKey,
+        generation: u32,
+        masked: [Tag; GENERATION_BLOCKS],
+    ) -> Page {
         let id = PageId { chain: key.chain(), index: key.index(), generation };
-        let masked = key.masked_tags(generation, bytes);
         Page(Self { id, masked, signature: origin.sign(&message(manifest, id, &masked)) })
     }
 

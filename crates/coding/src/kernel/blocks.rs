@@ -45,12 +45,16 @@ impl Kernel {
         self.run(unsafe { Product::new(weights, &inputs, outputs, len) });
     }
 
-    /// `A · y`, where `y` is `data` cut into rows of `LEN` bytes and `a` has a column for each.
-    pub(crate) fn fold<const LEN: usize>(self, a: &[[u8; 8]], data: &[u8]) -> [[u8; LEN]; 8] {
+    /// Adds `A · y` to `folded`, where `y` is `data` cut into rows of `LEN` bytes and `a` has a column for each.
+    pub(crate) fn fold<const LEN: usize>(
+        self,
+        a: &[[u8; 8]],
+        data: &[u8],
+        folded: &mut [[u8; LEN]; 8],
+    ) {
         let (rows, rest) = data.as_chunks::<LEN>();
         assert!(rest.is_empty(), "block lengths are multiples of 64");
         assert!(rows.len() <= a.len(), "the block is longer than this key was made for");
-        let mut folded = [[0; LEN]; 8];
         for (band, a) in rows.chunks(BAND_ROWS).zip(a.chunks(BAND_ROWS)) {
             let weights = ByInput(&a[..band.len()]);
             let inputs = Packed::<LEN>(band.as_ptr().cast_mut().cast());
@@ -58,7 +62,6 @@ impl Kernel {
             // SAFETY: the band has a row for each column of weights, and `folded` has eight.
             self.run(unsafe { Product::new(weights, inputs, outputs, LEN) });
         }
-        folded
     }
 }
 

@@ -157,8 +157,8 @@ fn misshapen_buffers_are_refused() {
         ("missing recoded output", &|| kernel.recode(&[row], &v[..1], &mut [])),
         ("short generation", &|| kernel.decode(&[row; 32], &v, &mut [0; 1024])),
         ("long generation", &|| kernel.decode(&[row; 32], &v, &mut [0; 4096])),
-        ("short key", &|| _ = kernel.fold::<64>(&[[0; 8]], &[0; 128])),
-        ("partial MAC row", &|| _ = kernel.fold::<64>(&[[0; 8]; 2], &[0; 65])),
+        ("short key", &|| kernel.fold(&[[0; 8]], &[0; 128], &mut [[0; 64]; 8])),
+        ("partial MAC row", &|| kernel.fold(&[[0; 8]; 2], &[0; 65], &mut [[0; 64]; 8])),
     ];
     for (name, case) in cases {
         assert!(catch_unwind(AssertUnwindSafe(case)).is_err(), "{name} was accepted");

@@ -12,7 +12,7 @@ use crate::{Event, Time};
 
 /// Keys that a generation is tagged under each time it is read. Tagging the whole patch for
 /// every key would need more memory bandwidth than an origin has.
-const KEYS_PER_READ: u32 = 4;
+pub(super) const KEYS_PER_READ: u32 = 8;
 
 /// How far from the next disclosure, either way, pages are made.
 pub(super) const PAGE_REACH: u32 = 3;

@@ -10,7 +10,7 @@ use lru::LruCache;
 use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 
 use self::sent::Sent;
-use super::authority::PAGE_REACH;
+use super::authority::{KEYS_PER_READ, PAGE_REACH};
 use super::{Authority, Keyring, Routes};
 use crate::allowance::Allowance;
 use crate::context::Context;
@@ -24,7 +24,7 @@ const PLAYER_PAGES_MAX: usize = 2048;
 const SOURCE_KEYS_CACHED: usize = 6;
 
 /// An origin holds this many keys' more, because it makes pages before they are asked for.
-const ORIGIN_KEYS_AHEAD: usize = 1 + PAGE_REACH as usize;
+const ORIGIN_KEYS_AHEAD: usize = KEYS_PER_READ as usize;
 
 /// Pages an interval that a player serves to one neighbour even if its uplink is slow or untried.
 const PLAYER_SERVES_MIN: u32 = 96;

@@ -1,14 +1,15 @@
-//! Work on decoded generations. Each buffer is hashed before anything rests on it.
+//! Work on decoded generations. Each buffer is checked before anything rests on it.
 
 use std::io;
 use std::sync::Arc;
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
-use patchswarm_trust::{Conviction, MacKey, Page, Proof, SignedHeader, TagPage};
+use patchswarm_trust::{Conviction, MacKey, Page, Proof, SignedHeader, TagPage, Tagger};
 
+use super::mix::strips;
 use super::{Scratch, Store, sized};
 
-/// What is hashed at a time when nothing else needs the bytes. It stays in the processor's cache,
+/// What is hashed or tagged at a time when nothing else needs the bytes. It stays in the processor's cache,
 /// and lets a peer verify on many threads without holding a generation for each.
 const PIECE_LEN: usize = 128 << 10;
 
@@ -46,19 +47,30 @@ impl Store {
             .map_or(Judgement::Good, |conviction| Judgement::Guilty(Box::new(conviction))))
     }
 
-    /// One rotten bit in the buffer would fail nearly every honest block of the generation, so
-    /// the very buffer that is tagged is hashed first.
+    /// One rotten bit would fail nearly every honest block of the generation, so the very bytes
+    /// that are tagged must match: the manifest at first, and then the private tags, which is cheaper.
     pub(super) fn tag(
         &self,
         generation: u32,
         keys: &[Arc<MacKey>],
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Page>> {
-        let Some(bytes) = self.load(generation, scratch)? else { return Ok(Vec::new()) };
-        let issue = |key: &Arc<MacKey>| {
-            TagPage::issue(&self.manifest, &self.identity, key, generation, bytes)
+        self.fetch(generation);
+        let Some(expected) = self.source_tags(generation, scratch)? else { return Ok(Vec::new()) };
+        let mut check = self.private.tagger(generation);
+        let mut taggers = Vec::from_iter(keys.iter().map(|key| key.tagger(generation)));
+        for range in strips(self.manifest.layout().padded_len(generation), PIECE_LEN) {
+            let piece = sized(&mut scratch.tile, range.len());
+            self.read_source(generation, range.start, piece)?;
+            taggers.iter_mut().chain([&mut check]).for_each(|tagger| tagger.add(piece));
+        }
+        if check.finish() != expected {
+            return Ok(Vec::new());
+        }
+        let sign = |(key, tagger): (&Arc<MacKey>, Tagger)| {
+            TagPage::sign(&self.manifest, &self.identity, key, generation, tagger.finish())
         };
-        Ok(keys.iter().map(issue).collect())
+        Ok(keys.iter().zip(taggers).map(sign).collect())
     }
 
     /// The generation's private tags, made on first use so that a seeder starts at once.
