@@ -121,7 +121,13 @@ impl Supplier {
 
     /// How many blocks it may owe. This grows as it delivers, so a stranger can waste little.
     pub(super) fn credit(&self) -> u32 {
-        self.delivered.count() + if self.role == Role::Player { CREDIT_MIN.0 } else { CREDIT_MIN.1 }
+        self.delivered.count()
+            + match self.role {
+                Role::Player => CREDIT_MIN.0,
+                Role::Seeder => CREDIT_MIN.1,
+                // Credit takes seconds to double on a long path, and an origin can be trusted with more.
+                Role::Origin => CREDIT_MIN.1 + self.round_trip.div_duration_f64(GAP_START) as u32,
+            }
     }
 
     /// How many blocks it should deliver in `span`, and no more than it ever has.
