@@ -1,7 +1,7 @@
 //! Standing requests: what they cost the sender, and in what order they are served.
 
 use patchswarm_protocol::wire::{Message, Request, Status};
-use patchswarm_protocol::{Fault, Input, Role};
+use patchswarm_protocol::{Event, Fault, Input, Role};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
@@ -42,6 +42,17 @@ fn a_slow_taker_earns_batches_of_eight_and_loses_them_by_cancelling() {
     rig.say(TAKERS.start, Message::Cancel);
     rig.wait(INTERVAL);
     assert_eq!(most_waiting(&mut rig, 7), Some(3));
+}
+
+#[test]
+fn a_fast_taker_that_has_filled_its_memory_is_still_mixed_for_in_batches() {
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(20), Role::Seeder, 256 << 10);
+    rig.link(HONEST);
+    (0..40).for_each(|_| rig.ask(HONEST, 32));
+    // No time passes, so it has taken ever more of late.
+    (0..1000).for_each(|_| rig.give(Input::BlockLeft(rig.link_to(HONEST).unwrap())));
+    let mixes = rig.events.iter().filter(|event| matches!(event, Event::Send { .. })).count();
+    assert!((32..100).contains(&mixes), "{mixes} mixes");
 }
 
 #[test]

@@ -74,8 +74,12 @@ impl Outlet {
     /// The next part of what is planned, if memory has `room` for so many more blocks.
     pub(super) fn next_batch(&mut self, room: u32) -> Option<Order> {
         let least = if self.taken < BATCH_WANTED { LOADED_MIN } else { BATCH_WANTED };
-        let size = room.min(least.max(self.left.count())) as usize;
-        let planned = self.planned.as_mut().filter(|_| size > 0)?;
+        let wanted = least.max(self.left.count()).min(self.planned.as_ref()?.weights.len() as u32);
+        // Or a full memory would be refilled a block at a time, at a generation's reading for each.
+        if room < wanted.min(self.loaded()).max(1) {
+            return None;
+        }
+        let (size, planned) = (room.min(wanted) as usize, self.planned.as_mut()?);
         let order = match planned.weights.len().checked_sub(size) {
             Some(rest @ 1..) => {
                 let (inputs, weights) = (planned.inputs.clone(), planned.weights.split_off(rest));
