@@ -17,15 +17,19 @@ from pathlib import Path
 # The name, and factors for players' uplinks, the number of seeders, and seeders' lines.
 VARIANTS = [
     ("as assumed", 1, 1, 1),
-    ("7,000 seeders", 1, 0.875, 1),
-    ("6,000 seeders", 1, 0.75, 1),
-    ("12,000 seeders", 1, 1.5, 1),
-    ("players' uplinks halved", 0.5, 1, 1),
-    ("halved, 10,000 seeders", 0.5, 1.25, 1),
-    ("halved, 12,000 seeders", 0.5, 1.5, 1),
-    ("halved, seeders at 1.5 Gbit/s", 0.5, 1, 1.5),
+    ("2,000 seeders at 4 Gbit/s", 1, 0.25, 4),
+    ("800 seeders at 10 Gbit/s", 1, 0.1, 10),
+    ("700 seeders at 10 Gbit/s", 1, 0.0875, 10),
+    ("600 seeders at 10 Gbit/s", 1, 0.075, 10),
+    ("500 seeders at 10 Gbit/s", 1, 0.0625, 10),
+    ("1,200 seeders at 10 Gbit/s", 1, 0.15, 10),
+    ("players' uplinks halved, 800 at 10 Gbit/s", 0.5, 0.1, 10),
+    ("halved, 1,000 at 10 Gbit/s", 0.5, 0.125, 10),
+    ("halved, 1,200 at 10 Gbit/s", 0.5, 0.15, 10),
 ]
 KEPT = ["wait_p50_s", "wait_p99_s", "last_saved_s", "score_p99", "source_share"]
+# Scaled back up to the whole launch.
+SUMS = ["seeders", "source_bytes", "cdn_bytes"]
 
 
 def variant(one_in, uplinks, seeders, lines):
@@ -38,6 +42,7 @@ def variant(one_in, uplinks, seeders, lines):
         if group["role"] == "seeder":
             group["count"] *= seeders
             group["up_mbit"] *= lines
+            group["down_mbit"] *= lines
         else:
             group["up_mbit"] *= uplinks
         group["count"] = round(group["count"] / one_in)
@@ -66,7 +71,8 @@ def main():
             command = [lab, "sim", path, "--engine", "flows", "--report", report]
             subprocess.run(command, stdout=sys.stderr, check=True)
             figures = json.loads(report.read_text())
-            rows.append({"variant": name} | {key: round(figures[key], 3) for key in KEPT})
+            row = {"variant": name} | {key: round(figures[key], 3) for key in KEPT}
+            rows.append(row | {key: round(figures[key] * one_in) for key in SUMS})
     json.dump({"engine": "flows", "one_peer_in": one_in, "variants": rows}, sys.stdout, indent=1)
     print()
 

@@ -117,7 +117,7 @@ impl Swarm<'_> {
     fn find_victims(&mut self, id: Id) {
         let dials = (DIALS_PER_S * self.clock.span + self.rng.random::<f32>()) as usize;
         for _ in 0..dials {
-            if self.peer(id).degree() >= links_max(Role::Player) {
+            if self.peer(id).degree() >= links_max(Role::Player, self.peer(id).up) {
                 return;
             }
             let victim = self.rng.random_range(self.ids());

@@ -3,7 +3,7 @@
 use patchswarm_scenario::{AttackKind, Plan, seconds};
 
 use crate::peer::Id;
-use crate::physics::{PROOF, Physics, WORD_OF_CULPRIT};
+use crate::physics::{Physics, WORD_OF_CULPRIT};
 
 pub(crate) struct Justice {
     pub(crate) attackers: Vec<Attacker>,
@@ -41,8 +41,8 @@ impl Justice {
         self.shut_out[peer as usize]
     }
 
-    /// Every peer hears of every culprit so far, and fetches its proof.
+    /// Every peer hears of every culprit so far.
     pub(crate) fn proof_blocks(&self, physics: &Physics) -> f32 {
-        physics.in_blocks(self.shut_out_after.len() as f32 * (WORD_OF_CULPRIT + PROOF))
+        physics.in_blocks(self.shut_out_after.len() as f32 * WORD_OF_CULPRIT)
     }
 }

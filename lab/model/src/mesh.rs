@@ -246,7 +246,7 @@ impl Swarm<'_> {
     fn make_room(&mut self, id: Id, newcomer: Id, dialled: bool) -> bool {
         let (now, interval) = (self.clock.now, self.physics.interval);
         let (peer, role) = (self.peer(id), self.peer(newcomer).role);
-        let (max, is_origin) = (links_max(peer.role), peer.role == Role::Origin);
+        let (max, is_origin) = (links_max(peer.role, peer.up), peer.role == Role::Origin);
         if peer.degree() < max {
             return true;
         }

@@ -26,14 +26,14 @@ const CHATTER: f32 = 400.0;
 pub(crate) const HANDSHAKE: f32 = 7000.0;
 /// Round trips from the start to the first block: two handshakes, two greetings, offer and request.
 pub(crate) const JOIN_ROUND_TRIPS: f32 = 8.0;
-/// What one link may have in flight.
-const LINK_WINDOW: f32 = (1 << 20) as f32;
+/// What one link may have on request, and so in flight.
+const LINK_WINDOW: f32 = (16 << 20) as f32;
 /// The queues at both ends of a busy link, which even a key must cross.
 pub(crate) const HOP_QUEUE: f32 = 0.04;
 pub(crate) const PROOF: f32 = 3000.0;
-/// The notices and lists that bring a player word of one culprit, from all its neighbours. Counted
-/// in a real launch with 300 culprits.
-pub(crate) const WORD_OF_CULPRIT: f32 = 2800.0;
+/// What one culprit costs each player: its entry in a log, the news of that from each neighbour, and
+/// its proof for the few that it calls.
+pub(crate) const WORD_OF_CULPRIT: f32 = 300.0;
 /// What an origin takes to check and keep a proof.
 pub(crate) const PROOF_CHECK: f32 = 0.000_25;
 pub(crate) const PAGE: f32 = 340.0;

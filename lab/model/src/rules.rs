@@ -22,7 +22,6 @@ pub(crate) const ORIGIN_EVICTION_SAMPLE: usize = 16;
 pub(crate) const DOUBLINGS_MAX: u8 = 4;
 pub(crate) const EVICTION_SAMPLE: usize = 4;
 pub(crate) const SLACK: f32 = 2.0;
-const PLAYER_LINKS_MAX: usize = 24;
 
 // freshness/routes.rs
 pub(crate) const PLAYER_HOP: u8 = 3;
@@ -35,13 +34,13 @@ pub(crate) const BATCH: (f32, f32) = (0.12, (4 << 20) as f32);
 pub(crate) const UNFINISHED_MAX: f32 = 16.0;
 pub(crate) const STALL_CUT: f32 = 16.0;
 
-pub(crate) fn links_max(role: Role) -> usize {
-    let part = match role {
-        Role::Origin => Part::Origin,
-        Role::Seeder => Part::Seeder,
-        Role::Player | Role::Mirror => return PLAYER_LINKS_MAX,
-    };
-    part.links_max()
+/// `up` is in bytes a second.
+pub(crate) fn links_max(role: Role, up: f32) -> usize {
+    match role {
+        Role::Origin => Part::Origin.links_max(),
+        Role::Seeder => patchswarm_runtime::places::when_full(f64::from(up) * 8.0),
+        Role::Player | Role::Mirror => Part::Player.links_max(),
+    }
 }
 
 /// A neighbour's share of an uplink, from its expected wait and the median of its rivals'.

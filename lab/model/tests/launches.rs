@@ -48,6 +48,16 @@ fn whichever_is_scarcest_sets_the_wait() {
     }
 }
 
+/// The origin and the players each have half of all uplink.
+#[test]
+fn the_studio_pays_for_what_the_players_do_not_send() {
+    let share = |player_mbit| {
+        let report = launch(400.0, player_mbit, "").unwrap();
+        report.source_bytes / report.cdn_bytes
+    };
+    assert!((0.5..0.6).contains(&share(10.0)) && (0.98..1.01).contains(&share(0.1)));
+}
+
 #[test]
 fn too_little_uplink_is_reported_as_a_miss() {
     let report = launch(40.0, 1.0, "").unwrap();

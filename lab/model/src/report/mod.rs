@@ -60,6 +60,12 @@ pub struct Report {
     pub lost_in_crashes: f64,
     /// The share of honest uploads that origins and seeders made.
     pub source_share: f64,
+    /// Honest seeders.
+    pub seeders: usize,
+    /// The bytes of blocks that origins and seeders sent, to attackers too. The studio pays for these.
+    pub source_bytes: f64,
+    /// What a plain CDN would send: one patch to each player, attackers included.
+    pub cdn_bytes: f64,
     /// Handshakes in all.
     pub handshakes: u64,
     /// Those with an origin.
@@ -107,6 +113,8 @@ impl Report {
                 .map(|peer| peer.sent)
                 .sum::<f64>()
         };
+        let from_sources = sent(|peer| peer.role != Role::Player);
+        let players = peers.iter().filter(|peer| peer.role == Role::Player).count();
         let slowest = justice.shut_out_after.iter().copied().fold(0.0, f32::max);
         let shut_out = f64::from(slowest / physics.interval);
 
@@ -136,7 +144,10 @@ impl Report {
             shut_out_estimate_intervals: shut_out,
             overhead: plan.scored().map(|index| peers[index].received).sum::<f64>() / needed - 1.0,
             lost_in_crashes: log.lost / needed,
-            source_share: sent(|peer| peer.role != Role::Player) / sent(|_| true).max(1.0),
+            source_share: from_sources / sent(|_| true).max(1.0),
+            seeders: peers.iter().filter(|it| it.role == Role::Seeder && it.is_honest()).count(),
+            source_bytes: from_sources * f64::from(physics.block_len),
+            cdn_bytes: players as f64 * plan.patch_bytes as f64,
             handshakes: log.handshakes,
             origin_handshakes: log.origin_handshakes,
             origin_calls: log.origin_calls,
@@ -184,6 +195,13 @@ impl fmt::Display for Report {
                 wait_s.p50, wait_s.p99, score.p99
             )?;
         }
+        let (studio, cdn) = (self.source_bytes / 1e9, self.cdn_bytes / 1e9);
+        writeln!(
+            f,
+            "studio     {} seeders and the origins send {studio:.1} GB, {:.0}% of a CDN's {cdn:.1} GB",
+            self.seeders,
+            100.0 * studio / cdn.max(f64::MIN_POSITIVE)
+        )?;
         let (injectors, intervals) = (self.injectors, self.shut_out_estimate_intervals);
         writeln!(f, "injectors  {injectors}, shut out within about {intervals:.2} intervals")?;
         for violation in &self.violations {

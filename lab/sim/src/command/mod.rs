@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use patchswarm_checker::page::Page;
 use patchswarm_model::{Comparison, Waits};
-use patchswarm_scenario::{Plan, Scenario};
+use patchswarm_scenario::{Fleet, Plan, Scenario};
 use serde::Serialize;
 
 use crate::progress::Progress;
@@ -60,6 +60,9 @@ pub struct SimArgs {
     /// Run the flow model, and fail unless its waits are within 10% of those in this report
     #[arg(long, value_name = "REPORT", conflicts_with_all = ["random", "engine"])]
     compare: Option<PathBuf>,
+    /// Give the flow model the sites and links that this fleet file declares
+    #[arg(long, value_name = "FILE", requires = "compare")]
+    fleet: Option<PathBuf>,
     /// Make every attacker honest
     #[arg(long, conflicts_with = "random")]
     no_attacks: bool,
@@ -120,7 +123,10 @@ impl SimArgs {
             "the flow model has no messages to stress, keep or trace; add --engine messages"
         );
         let run = self.compare.as_deref().map(|path| read_waits(path, scenario)).transpose()?;
-        let plan = Plan::draw(scenario);
+        let mut plan = Plan::draw(scenario);
+        if let Some(path) = &self.fleet {
+            plan = Fleet::load(path)?.declare(&plan);
+        }
         let (progress, deadline_s) = (Progress::new(), scenario.deadline_s as u64);
         let report = patchswarm_model::predict_watched(&plan, move |now_s| {
             progress.show(
