@@ -11,9 +11,11 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
 
 use crate::Error;
+use crate::workers::cores;
 
-/// Handshakes and tag pages at a full launch's rate keep between one and two of these busy.
-const NETWORK_THREADS: usize = 3;
+/// A source has a network thread for every three cores, within these bounds. Handshakes and tag pages
+/// at a full launch's rate keep between one and two busy, and each carries about 10 Gbit/s of blocks.
+const NETWORK_THREADS: (usize, usize) = (2, 5);
 
 /// A port that several peers share. Give each of them a clone in
 /// [`Options::host`](crate::Options::host). They must all have the same key, and the first to start
@@ -81,5 +83,6 @@ impl std::fmt::Debug for Host {
 
 pub(crate) fn network_threads() -> io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(NETWORK_THREADS).thread_name("network").enable_all().build()
+    let threads = cores().div_ceil(3).clamp(NETWORK_THREADS.0, NETWORK_THREADS.1);
+    builder.worker_threads(threads).thread_name("network").enable_all().build()
 }

@@ -17,6 +17,9 @@ use crate::{Controls, Ending, Error, Options, Part, Report, host};
 /// on their finishing, since a peer may be killed at any instant anyway.
 const STRAGGLERS_MAX: Duration = Duration::from_secs(1);
 
+/// Bits a second. A seeder that is limited to less runs its network on the peer's own thread.
+const ONE_THREAD_BELOW: u64 = 1_000_000_000;
+
 /// A peer, running on threads of its own. Dropping it stops the peer and waits for that.
 #[derive(Debug)]
 pub struct Peer {
@@ -46,7 +49,7 @@ impl Peer {
             if let Some(host) = options.host.clone() {
                 return host.runtime().block_on(start::run(options, build, own_controls, sender));
             }
-            let runtime = runtime_for(&options.part).map_err(Error::System)?;
+            let runtime = runtime_for(&options).map_err(Error::System)?;
             let ending = runtime.block_on(start::run(options, build, own_controls, sender));
             runtime.shutdown_timeout(STRAGGLERS_MAX);
             ending
@@ -90,10 +93,13 @@ impl Drop for Peer {
     }
 }
 
-/// An origin's network has threads of its own, so that a crowd's handshakes hold up no stamp.
-fn runtime_for(part: &Part) -> std::io::Result<Runtime> {
-    match part {
-        Part::Origin { .. } => host::network_threads(),
-        Part::Seeder { .. } | Part::Player { .. } => patchswarm_net::runtime(),
+/// A source's network has threads of its own, so that a crowd's handshakes hold up no stamp. But
+/// they cost a slow seeder twice the processor time of one thread that naps.
+fn runtime_for(options: &Options) -> std::io::Result<Runtime> {
+    let is_slow = options.limits.up.is_some_and(|limit| limit < ONE_THREAD_BELOW);
+    match options.part {
+        Part::Seeder { .. } if is_slow => patchswarm_net::runtime(),
+        Part::Origin { .. } | Part::Seeder { .. } => host::network_threads(),
+        Part::Player { .. } => patchswarm_net::runtime(),
     }
 }
