@@ -27,8 +27,8 @@ pub(crate) struct Launcher {
 pub(crate) struct Process {
     pub(crate) child: Child,
     log: PathBuf,
-    /// As of the end of the last phase.
-    usage: Usage,
+    /// As of the end of the last phase, and when that was.
+    usage: (Usage, Instant),
 }
 
 impl Launcher {
@@ -68,7 +68,7 @@ impl Launcher {
         let log = self.folder.join(format!("{name}.log"));
         let child = command.stderr(File::create(&log)?).spawn();
         let child = child.with_context(|| format!("cannot run {:?}", command.get_program()))?;
-        Ok(Process { child, log, usage: Usage::default() })
+        Ok(Process { child, log, usage: (Usage::default(), Instant::now()) })
     }
 }
 
@@ -81,7 +81,7 @@ impl Process {
         tally: &Tally,
     ) -> Result<Phase> {
         let (began, mut peak_mib) = (Instant::now(), 0.0_f64);
-        while began.elapsed() < span {
+        while peak_mib == 0.0 || began.elapsed() < span {
             tokio::time::sleep(SAMPLE_EVERY).await;
             let is_running = matches!(self.child.try_wait(), Ok(None));
             ensure!(is_running, "the process ended:\n{}", fs::read_to_string(&self.log)?);
@@ -90,8 +90,8 @@ impl Process {
             peak_mib = peak_mib.max(own.and_then(|line| field(line, 1)).unwrap_or(0.0) / 1024.0);
         }
         let usage = Usage { peak_mib, ..self.times()? };
-        let from = std::mem::replace(&mut self.usage, usage);
-        let phase = tally.end_phase(name, began.elapsed(), [from, usage]);
+        let (from, since) = std::mem::replace(&mut self.usage, (usage, Instant::now()));
+        let phase = tally.end_phase(name, since.elapsed(), [from, usage]);
         println!("{phase}");
         Ok(phase)
     }

@@ -134,7 +134,7 @@ pub fn main() -> Result<ExitCode> {
 
 async fn run(args: &Args, launcher: &Launcher, shared: Arc<Shared>) -> Result<Vec<Phase>> {
     let (stage, tally) = (&shared.stage, &shared.tally);
-    let _origin = launcher.origin(stage, None)?;
+    let mut origin = launcher.origin(stage, None)?;
     let line = "seed patch.manifest patch.bin --ticket seeder.ticket --listen";
     let line = format!("{line} {}", shared.seeder.1);
     let mut command = launcher.command("seeder", Some(&args.cores), &line);
@@ -143,8 +143,8 @@ async fn run(args: &Args, launcher: &Launcher, shared: Arc<Shared>) -> Result<Ve
     tokio::time::sleep(INTERVAL / 2).await;
 
     // The origin's other links bring it the proofs.
-    let cue = watch::Sender::new(Cue::default());
-    forwarder::start(FORWARDERS - 1, stage, &Tally::default(), &cue, true).await?;
+    let (cue, above) = (watch::Sender::new(Cue::default()), Tally::default());
+    forwarder::start(FORWARDERS - 1, stage, &above, &cue, true).await?;
     for number in 0..args.players {
         let abuse = (number < args.hostile).then(|| Abuse::ALL[number % Abuse::ALL.len()]);
         let caller = Caller::new(stage, false).await?.calling(shared.seeder);
@@ -157,7 +157,9 @@ async fn run(args: &Args, launcher: &Launcher, shared: Arc<Shared>) -> Result<Ve
     phases.push(seeder.watch("steady", span, tally).await?);
     shared.has_turned.send_replace(true);
     phases.push(seeder.watch("hostile players", span, tally).await?);
+    origin.watch("so far, at the origin's other links", Duration::ZERO, &above).await?;
     cue.send_modify(|cue| cue.docket = Some(shared.docket.clone()));
     phases.push(seeder.watch("mass conviction as well", span, tally).await?);
+    origin.watch("meanwhile, at the origin's other links", Duration::ZERO, &above).await?;
     Ok(phases)
 }

@@ -17,8 +17,11 @@ use crate::forwarder::status;
 use crate::load::{INTERVAL, PAGES_PER_PLAYER};
 use crate::tally::Seen;
 
-/// A player has as many blocks on request as came in this long, and at least this many.
+/// A player asks for more when it has fewer blocks on request as came in this long, or fewer than this.
 const CREDIT: (Duration, usize) = (Duration::from_millis(450), 4);
+
+/// It asks for this many at once, as a real one does until its download is about to end.
+const REQUEST_BLOCKS: u8 = 8;
 
 /// All players seal this long before a key, and so at once.
 const SEAL_LEAD: Duration = Duration::from_millis(400);
@@ -221,13 +224,11 @@ impl Player {
         self.ask_for_blocks();
     }
 
-    /// Asks for half of its credit at a time.
     fn ask_for_blocks(&mut self) {
         self.session.delivered.retain(|at| at.elapsed() < CREDIT.0);
         let credit = CREDIT.1.max(self.session.delivered.len());
-        let blocks = (credit / 2).min(32);
-        while self.session.owed + blocks <= credit {
-            self.request(blocks as u8);
+        while self.session.owed < credit {
+            self.request(REQUEST_BLOCKS);
         }
     }
 
