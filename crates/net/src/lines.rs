@@ -10,6 +10,7 @@ use iroh::endpoint::transports::FourTuple;
 
 use crate::{
     bell::Bell,
+    config::Config,
     event::Reporter,
     meter::Meter,
     nap,
@@ -50,14 +51,23 @@ pub(crate) struct Lines {
 }
 
 impl Lines {
-    pub(crate) fn new(reporter: &Reporter, is_server: bool) -> Self {
+    pub(crate) fn new(reporter: &Reporter, config: &Config) -> Self {
+        let is_server = config.fills_wide_links;
         let throttle = Arc::<Mutex<Throttle>>::default();
         let pacers = Line::ALL.map(|_| {
             let (meter, bell) = Default::default();
             let shared =
                 Shared { meter, bell, throttle: throttle.clone(), reporter: reporter.clone() };
             let unacknowledged_max = UNACKNOWLEDGED_MAX[usize::from(is_server)];
-            (Mutex::new(Pacer::new(shared.clone(), unacknowledged_max, Instant::now())), shared)
+            (
+                Mutex::new(Pacer::new(
+                    shared.clone(),
+                    config.links_max,
+                    unacknowledged_max,
+                    Instant::now(),
+                )),
+                shared,
+            )
         });
         Self { pacers, early: Mutex::default(), early_max: EARLY_MAX[usize::from(is_server)] }
     }

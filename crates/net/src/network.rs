@@ -73,7 +73,7 @@ impl Network {
     /// Starts listening, on the current tokio runtime.
     pub async fn bind(config: Config) -> Result<(Self, Events), BindError> {
         let reporter = Reporter::new();
-        let lines = Arc::new(Lines::new(&reporter, config.fills_wide_links));
+        let lines = Arc::new(Lines::new(&reporter, &config));
         let ports = Ports::new(config.listen.ip());
         let nat = Nat::new(&config.relays, ports.clone())?;
         let endpoint = endpoint::bind(&config, lines.meter(Line::Internet).clone(), ports).await?;
@@ -187,6 +187,11 @@ impl Network {
     /// The present estimate of the uplink, or its limit. In bits a second.
     pub fn uplink_speed(&self) -> u64 {
         self.0.host.pacer().uplink_speed()
+    }
+
+    /// How many links have a Bulk frame that waits for nothing but the uplink.
+    pub fn ready_links(&self) -> usize {
+        self.0.host.pacer().ready_links()
     }
 
     /// Starts a dial, which ends in one `Linked`, or in one `DialFailed` after 3 s at most. Among

@@ -2,6 +2,7 @@
 //! and when. It has no socket, and nothing in it looks at every link but a sweep once a second.
 
 mod incoming;
+mod memory;
 mod pump;
 
 use std::{
@@ -15,6 +16,7 @@ use iroh::endpoint::transports::FourTuple;
 use patchswarm_pacing::{Downlink, Lane, Scheduler};
 use tokio::sync::{Notify, oneshot};
 
+use self::memory::{Holding, Memory};
 pub(crate) use self::pump::Outgoing;
 use crate::{
     bell::Bell,
@@ -44,6 +46,7 @@ pub(crate) struct Pacer {
     budget: Budget,
     downlink: Downlink,
     pools: Pools,
+    memory: Memory,
     /// What all links have sent and not had acknowledged, and the limit on that.
     unacknowledged: (usize, usize),
     /// Bytes that channels have found lost, and delivered, since the budget was last told.
@@ -72,6 +75,7 @@ struct Link {
     route: Route,
     feedback: Feedback,
     room: Room,
+    holding: Holding,
     opened_at: Instant,
     /// Once it is closing: when it stops waiting for Control to be acknowledged.
     closes_at: Option<Instant>,
@@ -104,7 +108,12 @@ pub(crate) struct Orders {
 }
 
 impl Pacer {
-    pub(crate) fn new(shared: Shared, unacknowledged_max: usize, now: Instant) -> Self {
+    pub(crate) fn new(
+        shared: Shared,
+        links_max: usize,
+        unacknowledged_max: usize,
+        now: Instant,
+    ) -> Self {
         Self {
             links: BTreeMap::new(),
             ids: HashMap::new(),
@@ -115,6 +124,7 @@ impl Pacer {
             budget: Budget::new(now),
             downlink: Downlink::default(),
             pools: Pools::default(),
+            memory: Memory::for_links(links_max),
             unacknowledged: (0, unacknowledged_max),
             lost: 0,
             delivered: 0,
@@ -143,6 +153,10 @@ impl Pacer {
         self.budget.speed()
     }
 
+    pub(crate) fn ready_links(&self) -> usize {
+        self.scheduler.ready_links()
+    }
+
     pub(crate) fn assume_uplink(&mut self, speed: u64) {
         self.budget.assume(speed);
     }
@@ -165,6 +179,7 @@ impl Pacer {
             route,
             feedback,
             room,
+            holding: Holding::default(),
             opened_at,
             closes_at,
             gives_credit,
@@ -190,7 +205,10 @@ impl Pacer {
 
     /// Ends the link at once, and reports what it has brought.
     pub(crate) fn remove(&mut self, link: u64) {
-        let Some(Link { channel, room, told, .. }) = self.links.remove(&link) else { return };
+        let Some(Link { channel, room, mut holding, told, .. }) = self.links.remove(&link) else {
+            return;
+        };
+        self.memory.update(&mut holding, 0);
         self.ids.remove(&channel.id());
         told.timer.map(|at| self.timers.remove(&(at, link)));
         self.scheduler.remove(link);
@@ -218,6 +236,7 @@ impl Pacer {
             tracing::debug!(link, ?lane, "closing a link whose queue is full");
             self.close(link);
         }
+        self.keep_within_memory();
     }
 
     /// Sends a packet of exactly these parts, outside the budget.
@@ -308,7 +327,8 @@ impl Pacer {
         if state.closes_at.is_some() && state.channel.is_delivered(Lane::Control) {
             return self.remove(link);
         }
-        let Link { channel, told, .. } = state;
+        let Link { channel, holding, told, .. } = state;
+        self.memory.update(holding, channel.held());
         let (own, traffic) = (channel.unacknowledged(), channel.traffic());
         *total = *total + own - std::mem::replace(&mut told.unacknowledged, own);
         channel.set_has_memory(*total < *most || own < own_part);

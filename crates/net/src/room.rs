@@ -40,6 +40,10 @@ impl Room {
         self.is_trusted |= self.extra == 0;
     }
 
+    pub(crate) fn is_trusted(&self) -> bool {
+        self.is_trusted
+    }
+
     /// The owner waits for so many frames more, or fewer.
     pub(crate) fn expect(&mut self, frames: isize, pools: &mut Pools) {
         self.expected = self.expected.saturating_add_signed(frames);

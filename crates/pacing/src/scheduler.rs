@@ -103,6 +103,11 @@ impl Scheduler {
         self.turns.get(lane as usize).map_or(self.bulk.is_waiting(), |turns| !turns.is_empty())
     }
 
+    /// How many links could send Bulk now, if the uplink had room.
+    pub fn ready_links(&self) -> usize {
+        self.bulk.in_order().len()
+    }
+
     /// When the next link that its cap holds back may send again.
     pub fn next_release(&self, now: f64) -> Option<f64> {
         self.bulk.next_release(now)

@@ -65,6 +65,8 @@ pub enum Input {
     /// How many neighbours our machine and uplink can serve, if not [`crate::Role::links_max`]. If it
     /// falls, those that we have may stay.
     Places(usize),
+    /// So many links have a block that waits for nothing but our uplink. Only a source need be told.
+    ReadyLinks(usize),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.

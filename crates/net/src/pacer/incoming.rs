@@ -73,6 +73,7 @@ impl Pacer {
             Ok(_) => self.settle(link),
             Err(misuse) => self.on_misuse(link, &misuse),
         }
+        self.keep_within_memory();
     }
 
     /// `throttled` is the wait under the configured limit, and [`Throttle::state`].

@@ -82,7 +82,11 @@ impl Pacer {
         }
         self.sweep_at = now + SWEEP_EVERY;
         for link in self.links() {
-            if let Some(Err(misuse)) = self.change(link, |state| state.channel.inspect(now)) {
+            let inspected = self.change(link, |Link { channel, holding, .. }| {
+                holding.on_sweep(channel.traffic().delivered_bytes);
+                channel.inspect(now)
+            });
+            if let Some(Err(misuse)) = inspected {
                 self.on_misuse(link, &misuse);
             }
         }

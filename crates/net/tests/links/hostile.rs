@@ -130,3 +130,30 @@ async fn strangers_cannot_take_the_places_kept_for_dials() {
     a.dial(&b);
     a.expect(Event::DialFailed { peer: b.network.id() }).await;
 }
+
+/// Each link stays within its own limits, and together they would pin 640 MiB.
+#[tokio::test]
+async fn neighbours_that_do_not_read_share_one_budget_and_cost_a_reader_nothing() {
+    const BUDGET: usize = 384 << 20;
+    let many = |key| Config { links_max: 64, ..config(key) };
+    let (mut a, mut reader) = (Peer::start(many(1)).await, Peer::start(config(2)).await);
+    let mut idlers = Peer::start(many(3)).await;
+    let (honest, theirs) = a.link(&mut reader).await;
+    reader.network.expect(theirs, 8);
+    let mut links = Vec::new();
+    for _ in 0..40 {
+        links.push(a.link(&mut idlers).await.0);
+    }
+    let (frame, lanes) = (pattern(256 << 10), [Lane::Evidence, Lane::Bulk]);
+    (0..8).for_each(|_| a.network.send(honest, Lane::Bulk, frame.clone()));
+    let queued = |link| lanes.map(|lane| a.network.queued(link, lane)).iter().sum::<usize>();
+    for &link in &links {
+        (0..32).for_each(|_| lanes.iter().for_each(|&it| a.network.send(link, it, frame.clone())));
+        assert!(links.iter().map(|&link| queued(link)).sum::<usize>() <= BUDGET);
+    }
+    let kept = links.iter().filter(|&&link| queued(link) > 0).count();
+    assert!(kept >= 20, "only {kept} links are left");
+    for _ in 0..8 {
+        assert_eq!(reader.frame().await.1, frame);
+    }
+}

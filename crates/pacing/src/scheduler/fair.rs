@@ -101,7 +101,7 @@ impl FairQueue {
     }
 
     /// The links that have something to send and may, the most deserving first.
-    pub(super) fn in_order(&self) -> impl Iterator<Item = u64> {
+    pub(super) fn in_order(&self) -> impl ExactSizeIterator<Item = u64> {
         self.waiting.iter().map(|&(_, id)| id)
     }
 

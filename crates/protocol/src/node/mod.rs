@@ -177,6 +177,7 @@ impl Node {
                 self.download.set_round_trip(link, time);
             }
             Input::Places(places) => self.mesh.places = places,
+            Input::ReadyLinks(links) => self.upload.ready_links = links,
             Input::DownlinkFull => self.download.downlink_full(cx),
             Input::HomeChanged(home) => {
                 self.mesh.set_home(home);

@@ -66,6 +66,10 @@ impl Shares {
         self.usual_wait.map_or(Duration::MAX, |usual| usual.mul_f64(LAG_MAX))
     }
 
+    pub(super) fn share(&self, link: LinkId) -> f64 {
+        self.takers.get(&link).map_or(1.0, |taker| taker.share)
+    }
+
     /// How many blocks the uplink carries in `span`, as far as we have seen.
     pub(crate) fn blocks_in(&self, span: Duration) -> u32 {
         self.meter.blocks_in(span)

@@ -2,18 +2,21 @@
 //! among the links, so a request stays unmixed, and can be cancelled, until its turn is near.
 
 mod outlet;
+mod queue;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use patchswarm_coding::{Coefficients, Span};
 use patchswarm_trust::PeerId;
 
 use self::outlet::Outlet;
-use super::Inventory;
+use self::queue::Queue;
 use super::first_copy::FirstCopy;
 use super::inventory::Stock;
 use super::shares::Shares;
 use super::warm::Warm;
+use super::{FULL, Inventory};
 use crate::context::Context;
 use crate::store::{Checked, Inputs, Mixed, Order, Task};
 use crate::wire::{Message, Request};
@@ -26,6 +29,12 @@ pub(super) const REQUESTS_MAX: usize = 256;
 /// Each link may have a block or two besides, so that those who do not read hold up nobody else.
 const LOADED_MIB: (usize, usize, usize) = (12, 128, 12);
 
+/// The workers and the uplink have enough to do while so many links have blocks ready or being mixed.
+const BUSY_LINKS: usize = 64;
+
+/// Batches are cut short so that all who queue have a turn in this long, well before they cancel.
+const ROUND: Duration = Duration::from_secs(2);
+
 pub(crate) struct Upload {
     pub(crate) shares: Shares,
     outlets: BTreeMap<LinkId, Outlet>,
@@ -33,14 +42,34 @@ pub(crate) struct Upload {
     loaded: u32,
     /// Those that may need a mix. A seeder has too many links to look at all after each input.
     stirred: BTreeSet<LinkId>,
+    queue: Queue,
+    /// Links whose blocks waited for the neighbour to take them, at the last tick.
+    blocked: u32,
+    /// Mixes that are with the workers.
+    mixes: usize,
+    /// See [`crate::Input::ReadyLinks`].
+    pub(crate) ready_links: usize,
     first_copy: FirstCopy,
     warm: Warm,
 }
 
 impl Upload {
     pub(crate) fn new(cx: &mut Context) -> Self {
-        let (shares, outlets, loaded, stirred, warm) = Default::default();
-        Self { shares, outlets, loaded, stirred, first_copy: FirstCopy::new(cx), warm }
+        let (shares, outlets, loaded, stirred, queue, blocked, mixes, ready_links, warm) =
+            Default::default();
+        let first_copy = FirstCopy::new(cx);
+        Self {
+            shares,
+            outlets,
+            loaded,
+            stirred,
+            queue,
+            blocked,
+            mixes,
+            ready_links,
+            first_copy,
+            warm,
+        }
     }
 
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
@@ -51,6 +80,7 @@ impl Upload {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.shares.unlinked(link);
+        self.queue.unlinked(link);
         self.loaded -= self.outlets.remove(&link).map_or(0, |outlet| outlet.loaded());
     }
 
@@ -91,10 +121,13 @@ impl Upload {
     }
 
     pub(crate) fn tick(&mut self, cx: &mut Context, inventory: &Inventory) {
+        let assured = self.assured(cx);
         for (&link, outlet) in &mut self.outlets {
             outlet.age(cx.now);
-            self.stirred.extend(outlet.is_running_out().then_some(link));
+            self.stirred.extend(outlet.is_running_out(assured).then_some(link));
         }
+        let holders = self.outlets.values().filter(|outlet| outlet.loaded() > 0).count();
+        self.blocked = holders.saturating_sub(self.mixes + self.ready_links) as u32;
         self.shares.tick(cx, can_be_repaid(cx, inventory));
     }
 
@@ -108,6 +141,7 @@ impl Upload {
         inventory: &mut Inventory,
     ) -> Option<u32> {
         let Order { link, generation, epoch, inputs, weights } = order;
+        self.mixes -= 1;
         let is_spoiled = matches!(mixed, Mixed::Spoiled);
         let rotted = (is_spoiled && inventory.is_current(generation, epoch)).then_some(generation);
         let blocks = weights.len() as u8;
@@ -141,43 +175,83 @@ impl Upload {
         rotted
     }
 
-    /// Mixes for every link that is about to run out.
+    /// Mixes for every link that is about to run out, or has it queue.
     pub(crate) fn advance(&mut self, cx: &mut Context, serving: bool, inventory: &Inventory) {
-        let (player, source, one_link) = LOADED_MIB;
-        let budget = cx.blocks_in_mib(if cx.is_source() { source } else { player });
-        // The second block spares a link the wait for a mix, but thousands of them would take 500 MiB.
-        let assured = if self.outlets.len() as u32 > budget { 1 } else { 2 };
         for link in std::mem::take(&mut self.stirred) {
-            let Some(outlet) = self.outlets.get_mut(&link) else { continue };
-            while outlet.is_running_out() {
-                let most = (outlet.loaded() + budget.saturating_sub(self.loaded))
-                    .min(cx.blocks_in_mib(one_link));
-                let room = most.max(assured).saturating_sub(outlet.loaded());
-                if let Some(order) = outlet.next_batch(room) {
-                    self.loaded += order.weights.len() as u32;
-                    cx.work(Task::Mix(order));
-                    continue;
-                }
-                let next = outlet.requests.front().filter(|_| outlet.planned.is_none());
-                let Some(request @ &Request { generation, blocks, .. }) = next else { break };
-                let mut found = 0;
-                match if serving { inventory.stock(generation) } else { Stock::Out } {
-                    Stock::Ready(inputs, epoch) => {
-                        let weights = useful_weights(cx, request, &inputs);
-                        found = weights.len() as u8;
-                        let order = Order { link, generation, epoch, inputs, weights };
-                        outlet.planned = (found > 0).then_some(order);
-                    }
-                    Stock::Busy => {
-                        self.stirred.insert(link);
-                        break;
-                    }
-                    Stock::Out => {}
-                }
-                outlet.requests.pop_front();
-                self.first_copy.sent(generation, found);
-                outlet.fall_short(cx, generation, blocks - found);
+            if self.queue.len() == 0 && (self.room(cx) > 0 || !self.is_busy_enough()) {
+                self.feed(cx, link, u32::MAX, serving, inventory);
+            } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
+            {
+                self.queue.join(link, self.shares.share(link));
             }
+        }
+        let batch =
+            (self.shares.blocks_in(ROUND) / self.queue.len().max(1) as u32).clamp(1, FULL.into());
+        while (self.room(cx) >= batch || !self.is_busy_enough())
+            && let Some(link) = self.queue.next()
+        {
+            let before = self.loaded;
+            self.feed(cx, link, batch, serving, inventory);
+            self.queue.charge(link, self.loaded - before, self.shares.share(link));
+        }
+    }
+
+    /// The blocks that a link may have whatever others hold. A second one spares it the wait for a mix,
+    /// but would take 500 MiB for a crowd.
+    fn assured(&self, cx: &Context) -> u32 {
+        if self.outlets.len() as u32 > common_memory(cx) { 1 } else { 2 }
+    }
+
+    fn is_busy_enough(&self) -> bool {
+        self.mixes + self.ready_links >= BUSY_LINKS
+    }
+
+    /// How many more blocks the common memory holds. In a crowd, blocked links' first blocks are
+    /// apart from that, as long as all together come to no more than one for each link.
+    fn room(&self, cx: &Context) -> u32 {
+        let common = common_memory(cx);
+        let budget = (self.outlets.len() as u32).clamp(common, common + self.blocked);
+        budget.saturating_sub(self.loaded)
+    }
+
+    /// Mixes up to `most` blocks for a link that is about to run out.
+    fn feed(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        most: u32,
+        serving: bool,
+        inventory: &Inventory,
+    ) {
+        let (room, assured) = (self.room(cx).min(most), self.assured(cx));
+        let Some(outlet) = self.outlets.get_mut(&link) else { return };
+        let most = (outlet.loaded() + room).min(cx.blocks_in_mib(LOADED_MIB.2)).max(assured);
+        while outlet.is_running_out(assured) {
+            if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded())) {
+                self.loaded += order.weights.len() as u32;
+                self.mixes += 1;
+                cx.work(Task::Mix(order));
+                continue;
+            }
+            let next = outlet.requests.front().filter(|_| outlet.planned.is_none());
+            let Some(request @ &Request { generation, blocks, .. }) = next else { break };
+            let mut found = 0;
+            match if serving { inventory.stock(generation) } else { Stock::Out } {
+                Stock::Ready(inputs, epoch) => {
+                    let weights = useful_weights(cx, request, &inputs);
+                    found = weights.len() as u8;
+                    let order = Order { link, generation, epoch, inputs, weights };
+                    outlet.planned = (found > 0).then_some(order);
+                }
+                Stock::Busy => {
+                    self.stirred.insert(link);
+                    break;
+                }
+                Stock::Out => {}
+            }
+            outlet.requests.pop_front();
+            self.first_copy.sent(generation, found);
+            outlet.fall_short(cx, generation, blocks - found);
         }
     }
 
@@ -191,6 +265,11 @@ impl Upload {
             cx.send(link, Message::Warm(warm));
         }
     }
+}
+
+/// In blocks.
+fn common_memory(cx: &Context) -> u32 {
+    cx.blocks_in_mib(if cx.is_source() { LOADED_MIB.1 } else { LOADED_MIB.0 })
 }
 
 fn can_be_repaid(cx: &Context, inventory: &Inventory) -> bool {

@@ -84,6 +84,20 @@ fn two_thousand_takers_that_do_not_read_pin_one_block_each_beside_the_common_bud
 }
 
 #[test]
+fn a_crowd_waits_for_memory_only_while_the_uplink_has_enough_to_send() {
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(1), Role::Seeder, 8 << 20);
+    rig.give(Input::ReadyLinks(100));
+    for name in 10..110 {
+        rig.link(name);
+        rig.ask(name, 8);
+    }
+    let served = |rig: &Rig| (10..110).filter(|&name| rig.waiting_for(name) > 0).count();
+    assert!((1..=16).contains(&served(&rig)), "128 MiB hold 16 of these blocks");
+    rig.give(Input::ReadyLinks(0));
+    assert_eq!(served(&rig), 100);
+}
+
+#[test]
 fn a_cancellation_settles_every_block_and_cannot_keep_us_mixing() {
     let mut rig = seeder_with_takers();
     rig.link(ATTACKER);

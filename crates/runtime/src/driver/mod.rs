@@ -188,6 +188,9 @@ impl Driver {
     }
 
     fn turn(&mut self, finished: Option<Finished>) -> Result<(), Error> {
+        if self.role != Role::Player {
+            self.inputs.push(Input::ReadyLinks(self.links.network().ready_links()));
+        }
         self.links.gather(&mut self.inputs);
         for _ in 0..BATCH_MAX {
             let Some(outcome) = self.workers.try_finished() else { break };

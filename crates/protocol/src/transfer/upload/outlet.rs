@@ -16,7 +16,7 @@ use crate::{LinkId, Output, Time};
 /// many still wait. That covers a mix that has to wait for a worker, or for the disk.
 const AHEAD: Duration = Duration::from_millis(200);
 
-/// It wants at least this many: one that is leaving, and the next.
+/// A batch has at least this many, if there is room: one to leave, and the next.
 const LOADED_MIN: u32 = 2;
 
 pub(super) struct Outlet {
@@ -66,9 +66,9 @@ impl Outlet {
         self.planned.is_some() || !self.requests.is_empty()
     }
 
-    pub(super) fn is_running_out(&self) -> bool {
+    pub(super) fn is_running_out(&self, assured: u32) -> bool {
         let is_held = self.is_recalling || self.rests_until.is_some();
-        self.has_unmixed() && !is_held && self.loaded() < LOADED_MIN + self.left.count() / 2
+        self.has_unmixed() && !is_held && self.loaded() < assured + self.left.count() / 2
     }
 
     /// The next part of what is planned, if memory has `room` for so many more blocks.
