@@ -33,10 +33,12 @@ impl Scale {
             + match message {
                 Message::Block(block) => self.missing_from_block(block),
                 Message::Suspect(suspect) => self.missing_from_block(&suspect.block),
-                Message::Proof(proof) => self.missing(proof.generation, |layout, generation| {
-                    opening_len(layout.block_len_of(generation))
-                        + opening_len(layout.file_len(generation))
-                }),
+                Message::Proof(proof) | Message::NewProof(proof) => {
+                    self.missing(proof.generation, |layout, generation| {
+                        opening_len(layout.block_len_of(generation))
+                            + opening_len(layout.file_len(generation))
+                    })
+                }
                 Message::Excerpt(excerpt) => self
                     .missing(excerpt.generation, |layout, generation| {
                         opening_len(layout.block_len_of(generation))

@@ -247,10 +247,12 @@ impl Seals {
 
     pub(crate) fn tick(&mut self, cx: &Context, routes: &mut Routes) {
         let patience = self.patience(cx);
+        let newest = self.sent_at;
         let late = |batch: &&mut Batch| !batch.overdue && cx.now - batch.sent_at > patience;
         for batch in self.batches.iter_mut().filter(late) {
             batch.overdue = true;
-            self.retry |= batch.answers.is_empty();
+            // Were every late batch sent again, a queue of stamps would keep itself full for ever.
+            self.retry |= batch.answers.is_empty() && Some(batch.sent_at) == newest;
             self.unanswered += u32::from(batch.answers.is_empty());
             for &parent in &batch.parents {
                 if !batch.answers.iter().any(|&(link, _)| link == parent) {

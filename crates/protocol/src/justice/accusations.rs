@@ -41,6 +41,7 @@ pub(crate) struct Accusations {
     /// Our other failed blocks of the same signers, one for each generation, oldest first. With no holder
     /// in reach, whichever of them we decode first convicts.
     reserve: Vec<FailedBlock>,
+    nearer: Vec<LinkId>,
     /// What we have sent and had no answer to, and until when that holds up the next.
     sketches: Vec<(LinkId, PeerId, Time)>,
     blocks: Vec<(LinkId, PeerId, Time)>,
@@ -70,6 +71,8 @@ struct Asked {
 enum Answer {
     Awaited,
     WantsBlock,
+    /// The block is on its way, and another copy would only queue behind it.
+    SentBlock,
     Settled,
 }
 
@@ -202,7 +205,9 @@ impl Accusations {
         cx: &mut Context,
         neighbours: &[(LinkId, bool)],
         holders: impl Fn(u32) -> Vec<LinkId>,
+        nearer: Vec<LinkId>,
     ) {
+        self.nearer = nearer;
         // One that we pass on is sent to us again if need be.
         self.open.retain(|it| it.is_own || cx.now - it.opened_at < cx.interval * 2);
         self.open.iter_mut().for_each(|it| it.begin_again_if_due(cx));
@@ -245,8 +250,17 @@ impl Accusations {
             it.asked
                 .iter_mut()
                 .filter(|it| it.link == link)
-                .for_each(|it| it.answer = Answer::Settled);
-            self.blocks.push((link, it.signer(), cx.now + head_start(cx) * 2));
+                .for_each(|it| it.answer = Answer::SentBlock);
+            self.blocks.push((
+                link,
+                it.signer(),
+                cx.now
+                    + if crate::x(1) {
+                        (head_start(cx) * 2).max(cx.interval / 4)
+                    } else {
+                        head_start(cx) * 2
+                    },
+            ));
             if let Some(suspect) = it.failed_block.to_suspect(it.hops_left) {
                 cx.send(link, Message::Suspect(Box::new(suspect)));
             }
@@ -274,6 +288,11 @@ impl Accusations {
             // A holder reads only so many of our sketches at once. Ours do not wait for others'.
             let rivals = self.open.iter().filter(|other| other.is_own || !it.is_own);
             may_ask[usize::from(holders.contains(link))]
+                && (!crate::x(512)
+                    || holders.contains(link)
+                    || self.nearer.is_empty()
+                    || self.nearer.contains(link)
+                    || cx.now - it.opened_at > cx.interval / if crate::x(1024) { 2 } else { 4 })
                 && !it.has_asked(*link)
                 && !it.accusers.contains(link)
                 && (!holders.contains(link)
@@ -284,12 +303,16 @@ impl Accusations {
 
     /// The accusation, if this is the neighbour's first answer to its sketch.
     fn answered(&mut self, link: LinkId, signer: PeerId, answer: Answer) -> Option<&Accusation> {
+        let is_ack = answer == Answer::Settled;
         self.sketches.retain(|it| (it.0, it.1) != (link, signer));
         let accusation = self.open.iter_mut().find(|it| it.signer() == signer)?;
         accusation
             .asked
             .iter_mut()
-            .find(|it| it.link == link && it.answer == Answer::Awaited)?
+            .find(|it| {
+                it.link == link
+                    && (it.answer == Answer::Awaited || (it.answer == Answer::SentBlock && is_ack))
+            })?
             .answer = answer;
         Some(accusation)
     }
@@ -340,7 +363,7 @@ impl Accusation {
         let pause = (self.began_at - self.opened_at).clamp(cx.interval / 2, cx.interval * 4);
         if cx.now - self.began_at > pause {
             self.began_at = cx.now;
-            self.asked.retain(|it| it.answer == Answer::WantsBlock);
+            self.asked.retain(|it| matches!(it.answer, Answer::WantsBlock | Answer::SentBlock));
         }
     }
 

@@ -15,6 +15,7 @@ use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::wire::{LIST_MAX, Message, Tally};
+use crate::x;
 use crate::{Fault, LinkId, Output, Role, Time};
 
 /// Proofs in an interval that go up unasked, which saves a round trip. A player may be the only way up
@@ -30,6 +31,11 @@ const SEARCHES_PER_INTERVAL: u32 = 256;
 /// Proofs that are sent on request in this time. Each takes a turn of the thread that answers seals,
 /// so a source that falls behind sheds this work first.
 const SERVED: (u32, Duration) = (128, Duration::from_millis(50));
+
+/// Players that are sent one proof at their first request, in two intervals. The others are offered
+/// it again after half an interval, when most have had it from each other. A culprit calls everyone at once,
+/// and a slow uplink that answered them all would keep back the next proof.
+const COPIES: u32 = 4;
 
 /// Requests of one neighbour's that wait: for us to send a proof, and for us to get it.
 const WAITING_MAX: (usize, usize) = (128, 16_384);
@@ -61,6 +67,9 @@ pub(crate) struct Proofs {
     /// One of those, and since when. It shows whether our routes carry proofs.
     unheard: Option<(PeerId, Time)>,
     to_send: VecDeque<(LinkId, PeerId)>,
+    copies: BTreeMap<PeerId, Allowance>,
+    /// Requests beyond [`COPIES`], oldest first.
+    put_off: VecDeque<(Time, LinkId, PeerId)>,
     has_news: bool,
     pace: Pace,
 }
@@ -68,6 +77,7 @@ pub(crate) struct Proofs {
 #[derive(Default)]
 struct Pace {
     pushes: Allowance,
+    urgent: Allowance,
     searches: Allowance,
     served: Allowance,
     news: Allowance,
@@ -192,7 +202,7 @@ impl Proofs {
         routes: &Routes,
     ) {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
-        let mut lacked = Vec::new();
+        let (mut lacked, mut put_off) = (Vec::new(), Vec::new());
         for &name in names {
             if !culprits.is_proven(&name) {
                 lacked.extend(culprits.is_listed(&name).then_some(name));
@@ -204,6 +214,18 @@ impl Proofs {
                 && self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval)
             {
                 cx.outputs.push_back(Output::SendNewProof(link, name));
+            } else if !neighbour.is_source
+                && !x(8)
+                && !neighbour.waits_for.remove(&name)
+                && !self.copies.entry(name).or_default().take(cx.now, COPIES, cx.interval * 2)
+            {
+                self.put_off.push_back((cx.now, link, name));
+                put_off.push(name);
+            } else if x(64)
+                && !neighbour.is_source
+                && self.pace.urgent.take(cx.now, if x(128) { 16 } else { 6 }, cx.interval)
+            {
+                cx.outputs.push_back(Output::SendNewProof(link, name));
             } else if neighbour.queued < WAITING_MAX.0 {
                 neighbour.queued += 1;
                 match neighbour.is_source && culprits.is_listed(&name) {
@@ -211,6 +233,9 @@ impl Proofs {
                     false => self.to_send.push_front((link, name)),
                 }
             }
+        }
+        if !put_off.is_empty() {
+            cx.send(link, Message::LackProofs(put_off));
         }
         self.look_for(cx, link, lacked, routes);
     }
@@ -323,6 +348,13 @@ impl Proofs {
             now - since > most || now - since.max(moved_at) > quiet
         };
         self.unheard.take_if(|(it, at)| culprits.is_listed(it) || now - *at > interval * 16);
+        self.copies.retain(|_, copies| !copies.has(now, 1, interval));
+        while let Some((_, link, name)) = self.put_off.pop_front_if(|it| now - it.0 > interval / 2)
+        {
+            let Some(neighbour) = self.links.get_mut(&link) else { continue };
+            self.has_news |= neighbour.waits_for.insert(name);
+            neighbour.news.push(name);
+        }
         let grew_at = logs_grew_at.unwrap_or_default();
         let wait = (patience, interval / 2);
         let waited = self.held_back.partition_point(|it| has_waited(it.0, grew_at, wait));

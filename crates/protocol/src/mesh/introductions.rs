@@ -25,7 +25,7 @@ const OTHER_PAYLOADS_MAX: usize = 2;
 /// No honest neighbour introduces anyone unasked, unless it is turning us away.
 const UNASKED_COST: usize = 4 << 10;
 
-/// For this many intervals a player does not name the same contact again on a link.
+/// For this many intervals a peer does not name the same contact again on a link.
 const NAMED_FOR: u32 = 8;
 
 impl Mesh {
@@ -98,9 +98,7 @@ impl Mesh {
         players.truncate(PLAYERS_NAMED);
         let contacts = [seeders, players, near].concat();
         // A peer that no origin answers keeps asking, and a slow parent may have twenty of them.
-        if cx.role == Role::Player {
-            named.extend(contacts.iter().map(|&contact| (contact, cx.now)));
-        }
+        named.extend(contacts.iter().map(|&contact| (contact, cx.now)));
         if !contacts.is_empty() {
             cx.send(to, Message::Peers(contacts));
         }

@@ -85,7 +85,10 @@ impl Host {
         let bytes = if peer.role == Role::Player { Vec::new() } else { launch.patch.clone() };
         Self {
             index,
-            rng: launch::rng(launch.plan.seed, &format!("host {index}")),
+            rng: launch::rng(
+                launch.plan.seed,
+                &format!("host {index}{}", std::env::var("SALT").unwrap_or_default()),
+            ),
             steps,
             now: 0,
             clocks: Clocks::new(peer.clock_offset_us),

@@ -21,7 +21,7 @@ const RETRY_MAX: Nanos = 2 * SECOND;
 const UNREAD_MAX: usize = 1 << 20;
 
 pub(super) struct Downlink {
-    line: Line,
+    pub(super) line: Line,
     /// The longest queue that it holds.
     buffer: Nanos,
     pub(super) control: patchswarm_pacing::Downlink,
@@ -59,7 +59,9 @@ impl Net {
             packet.queued += self.downlink.line.queue(at);
             packet.wire_len = self.admit(packet.wire_len, loss, at);
         }
-        let passed = self.downlink.line.take(packet.wire_len, at);
+        // A relay reads its TCP connections no faster than it forwards, so they fill no queue here.
+        let is_relayed = matches!(packet.body, Body::Relayed(_));
+        let passed = if is_relayed { at } else { self.downlink.line.take(packet.wire_len, at) };
         self.agenda.add(passed, Due::Delivery(packet));
     }
 

@@ -57,16 +57,18 @@ impl Net {
     }
 
     pub(super) fn queue_for_uplink(&mut self, packet: Packet, now: Nanos) {
-        let mbit = self.map.plan.peers[self.host].up_mbit * UPLINK_SHARE;
+        let origin = &self.map.plan.peers[self.host];
+        let mbit = origin.up_mbit.min(origin.down_mbit) * UPLINK_SHARE;
         let line = self.relaying.share.get_or_insert_with(|| Line::new(mbit));
         let at = now + line.queue(now);
         line.take(packet.wire_len, now);
         self.agenda.add(at, Due::Forward(packet));
     }
 
-    /// It takes the origin's uplink from the origin's own traffic.
+    /// It takes the origin's line, both ways, from the origin's own traffic.
     pub(super) fn forward(&mut self, packet: Packet, now: Nanos) {
         if self.map.connects(self.host, packet.to, now) {
+            self.downlink.line.take(packet.wire_len, now);
             let left = self.uplink.line.take(packet.wire_len, now);
             let arrives = left + self.map.path(self.host, packet.to).delay;
             self.outbox.push(Packet { arrives, ..packet });

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Download;
 use crate::context::Context;
 use crate::transfer::supplier::Supplier;
-use crate::{LinkId, Time};
+use crate::{LinkId, Role, Time};
 
 /// Direct links are enough if they bring a MiB in this long, which is 1 Mbit/s. Were any block
 /// enough, one neighbour could keep us off the relays with a trickle.
@@ -37,10 +37,19 @@ impl Download {
     }
 
     pub(crate) fn needs_relays(&self, cx: &Context) -> bool {
-        cx.now > self.direct.lasts_until
+        cx.now > self.direct.lasts_until && !self.has_origin()
+    }
+
+    /// Whether an origin serves us directly. A block of its own costs it less than one that it relays.
+    fn has_origin(&self) -> bool {
+        let serves = |it: &Supplier| it.whole && it.serving && !it.relayed;
+        self.suppliers.values().any(|it| it.role == Role::Origin && serves(it))
     }
 
     pub(super) fn may_ask(&self, cx: &Context, supplier: &Supplier) -> bool {
-        supplier.is_ready(cx.now) && (!supplier.relayed || self.needs_relays(cx))
+        // No key checks an origin's blocks, so it mends itself from other origins if it can.
+        let is_trusted =
+            cx.role != Role::Origin || supplier.role == Role::Origin || !self.has_origin();
+        is_trusted && supplier.is_ready(cx.now) && (!supplier.relayed || self.needs_relays(cx))
     }
 }
