@@ -39,6 +39,9 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
     let (origin_wrong, origin_inexact) = (misleading(skew), misleading(0));
     let overdue = doubts.values().fold(Spans::default(), |all, origin| all.or(&origin.overdue));
 
+    let right_origins = plan.origins().map(|origin| (origin, running_within(swarm, origin, skew)));
+    let right_origins = swarm.findable.company(right_origins);
+
     let excused_origin_unaware = doubts.values().map(|origin| origin.unaware).sum();
     let mut clocks = Clocks { excused_origin_unaware, ..Clocks::default() };
     for (index, peer) in swarm.honest().filter(|&(i, _)| plan.peers[i].role != Role::Origin) {
@@ -58,6 +61,7 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
             told: near_true_time[class].and(&peer.life.running),
             told_firmly: near_trusted_time[class].and(&peer.life.running),
             told_exactly: near_exact_time[class].and(&peer.life.running),
+            findable: right_origins.linked(index),
             near_shown_wrong: near_shown_wrong[class].and(&peer.life.running),
             inexcusable: overdue.minus(&misled),
             misled,
@@ -97,6 +101,8 @@ struct Case<'a> {
     told_firmly: Spans,
     /// ...or from one with no error at all.
     told_exactly: Spans,
+    /// When a path to a right origin could be found. This only explains a breach, and excuses none.
+    findable: Spans,
     /// When it could hear an origin that had to know that its own clock was wrong.
     near_shown_wrong: Spans,
     /// When an origin's error could make its right clock look wrong.
@@ -122,8 +128,11 @@ impl Case<'_> {
         for span in self.surely_wrong.and(&self.told_firmly).minus(refusals).iter() {
             clocks.refusal_delay_max_s = clocks.refusal_delay_max_s.max(seconds(span.len()));
             if span.len() > self.grace {
+                let is_findable = self.findable.within(span).any(|part| part.len() > self.grace);
+                let why =
+                    if is_findable { "" } else { ", and no path could be found for that long" };
                 let what =
-                    format!("went unrefused with a wrong clock {}", lasted(span, self.grace));
+                    format!("went unrefused with a wrong clock {}{why}", lasted(span, self.grace));
                 out.add(Promise::WrongClockIsRefused, self.index, span.from + self.grace, what);
             }
         }

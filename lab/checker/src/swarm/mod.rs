@@ -35,7 +35,7 @@ pub(crate) struct Swarm<'a> {
     reach: Reach,
     /// Who was linked by a path that the network allows.
     allowed: Islands,
-    /// Who was linked by a path that can be found. This is for promise 4 alone.
+    /// Who was linked by a path that can be found. This excuses breaches of promise 4 alone.
     findable: Islands,
 }
 
