@@ -51,7 +51,6 @@ pub struct Scheduler {
     turns: [VecDeque<u64>; 2],
     /// The links and lanes that are in `turns`.
     queued: BTreeSet<(u64, Lane)>,
-    run: usize,
     bulk: FairQueue,
     /// Bytes that Evidence and Bulk may send on the terms of the lane above.
     owed: [f64; 2],
@@ -148,20 +147,7 @@ impl Scheduler {
         if lane == Lane::Bulk {
             return self.bulk.sent(now, link, sent);
         }
-        static X: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
-        self.run += if lane == Lane::Evidence { sent.bytes } else { 0 };
-        if !(*X & 2 != 0
-            && lane == Lane::Evidence
-            && sent.has_more
-            && !sent.ends_frame
-            && self.run < 32 << 10)
-        {
-            self.sleep(link, lane);
-            if lane == Lane::Evidence {
-                self.run = 0;
-            }
-        }
+        self.sleep(link, lane);
         if sent.has_more {
             self.wake(link, lane);
         }

@@ -119,8 +119,8 @@ pub enum Output {
     /// Send the kept proof against this peer as a [`Message::Proof`]. Proofs live on disk because
     /// a launch's worth would not fit a player's memory.
     SendProof(LinkId, PeerId),
-    /// The same, as a [`Message::NewProof`].
-    SendNewProof(LinkId, PeerId),
+    /// The same, as a [`Message::UrgentProof`].
+    SendUrgentProof(LinkId, PeerId),
     /// Give the link this share of the blocks that a full uplink sends. Until this comes it has 1.
     Share(LinkId, f64),
     /// Drop the link's blocks that have not begun to leave, and answer with [`Input::Recalled`].

@@ -27,9 +27,3 @@ pub use node::{Node, Supply};
 pub use settings::{Role, Selection, Settings, Stored};
 pub use time::{Now, Time};
 pub use transfer::lag;
-
-fn x(bit: u32) -> bool {
-    static X: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |it| it.parse().unwrap()));
-    *X & bit != 0
-}

@@ -73,7 +73,9 @@ fn screen_evidence(
             return None;
         }
         Message::Excerpt(excerpt) if stage.is_colluder(&excerpt.signer) => return None,
-        Message::Proof(proof) | Message::NewProof(proof) if stage.is_colluder(&proof.accused()) => {
+        Message::Proof(proof) | Message::UrgentProof(proof)
+            if stage.is_colluder(&proof.accused()) =>
+        {
             stage.convicted |= proof.accused() == me;
             stage.coven.share(Note::Proof(proof.clone()));
             return None;

@@ -33,7 +33,7 @@ impl Scale {
             + match message {
                 Message::Block(block) => self.missing_from_block(block),
                 Message::Suspect(suspect) => self.missing_from_block(&suspect.block),
-                Message::Proof(proof) | Message::NewProof(proof) => {
+                Message::Proof(proof) | Message::UrgentProof(proof) => {
                     self.missing(proof.generation, |layout, generation| {
                         opening_len(layout.block_len_of(generation))
                             + opening_len(layout.file_len(generation))

@@ -41,7 +41,6 @@ pub(crate) struct Accusations {
     /// Our other failed blocks of the same signers, one for each generation, oldest first. With no holder
     /// in reach, whichever of them we decode first convicts.
     reserve: Vec<FailedBlock>,
-    nearer: Vec<LinkId>,
     /// What we have sent and had no answer to, and until when that holds up the next.
     sketches: Vec<(LinkId, PeerId, Time)>,
     blocks: Vec<(LinkId, PeerId, Time)>,
@@ -71,8 +70,6 @@ struct Asked {
 enum Answer {
     Awaited,
     WantsBlock,
-    /// The block is on its way, and another copy would only queue behind it.
-    SentBlock,
     Settled,
 }
 
@@ -205,9 +202,7 @@ impl Accusations {
         cx: &mut Context,
         neighbours: &[(LinkId, bool)],
         holders: impl Fn(u32) -> Vec<LinkId>,
-        nearer: Vec<LinkId>,
     ) {
-        self.nearer = nearer;
         // One that we pass on is sent to us again if need be.
         self.open.retain(|it| it.is_own || cx.now - it.opened_at < cx.interval * 2);
         self.open.iter_mut().for_each(|it| it.begin_again_if_due(cx));
@@ -250,17 +245,11 @@ impl Accusations {
             it.asked
                 .iter_mut()
                 .filter(|it| it.link == link)
-                .for_each(|it| it.answer = Answer::SentBlock);
-            self.blocks.push((
-                link,
-                it.signer(),
-                cx.now
-                    + if crate::x(1) {
-                        (head_start(cx) * 2).max(cx.interval / 4)
-                    } else {
-                        head_start(cx) * 2
-                    },
-            ));
+                .for_each(|it| it.answer = Answer::Settled);
+            // Two blocks and their answers take this long on the slowest line. If more went sooner,
+            // they would all share it, and the best neighbour's would arrive last with the rest.
+            let patience = (head_start(cx) * 2).max(cx.interval / 4);
+            self.blocks.push((link, it.signer(), cx.now + patience));
             if let Some(suspect) = it.failed_block.to_suspect(it.hops_left) {
                 cx.send(link, Message::Suspect(Box::new(suspect)));
             }
@@ -288,11 +277,6 @@ impl Accusations {
             // A holder reads only so many of our sketches at once. Ours do not wait for others'.
             let rivals = self.open.iter().filter(|other| other.is_own || !it.is_own);
             may_ask[usize::from(holders.contains(link))]
-                && (!crate::x(512)
-                    || holders.contains(link)
-                    || self.nearer.is_empty()
-                    || self.nearer.contains(link)
-                    || cx.now - it.opened_at > cx.interval / if crate::x(1024) { 2 } else { 4 })
                 && !it.has_asked(*link)
                 && !it.accusers.contains(link)
                 && (!holders.contains(link)
@@ -303,16 +287,12 @@ impl Accusations {
 
     /// The accusation, if this is the neighbour's first answer to its sketch.
     fn answered(&mut self, link: LinkId, signer: PeerId, answer: Answer) -> Option<&Accusation> {
-        let is_ack = answer == Answer::Settled;
         self.sketches.retain(|it| (it.0, it.1) != (link, signer));
         let accusation = self.open.iter_mut().find(|it| it.signer() == signer)?;
         accusation
             .asked
             .iter_mut()
-            .find(|it| {
-                it.link == link
-                    && (it.answer == Answer::Awaited || (it.answer == Answer::SentBlock && is_ack))
-            })?
+            .find(|it| it.link == link && it.answer == Answer::Awaited)?
             .answer = answer;
         Some(accusation)
     }
@@ -363,7 +343,7 @@ impl Accusation {
         let pause = (self.began_at - self.opened_at).clamp(cx.interval / 2, cx.interval * 4);
         if cx.now - self.began_at > pause {
             self.began_at = cx.now;
-            self.asked.retain(|it| matches!(it.answer, Answer::WantsBlock | Answer::SentBlock));
+            self.asked.retain(|it| it.answer == Answer::WantsBlock);
         }
     }
 

@@ -22,7 +22,7 @@ const QUEUE_MAX: usize = 16_384;
 /// A neighbour that answers nothing for this many intervals owes nothing any more.
 const SILENCE_INTERVALS: u32 = 6;
 
-pub(crate) struct Fetcher<K> {
+pub(super) struct Fetcher<K> {
     links: BTreeMap<LinkId, Supplier<K>>,
     /// Links that may have room and something to ask for.
     ready: BTreeSet<LinkId>,
@@ -59,19 +59,19 @@ impl<K> Default for Fetcher<K> {
 }
 
 impl<K: Copy + Ord> Fetcher<K> {
-    pub(crate) fn linked(&mut self, link: LinkId) {
+    pub(super) fn linked(&mut self, link: LinkId) {
         let (first, later, owed, delivered, moved_at) = Default::default();
         self.links.insert(link, Supplier { first, later, owed, delivered, moved_at });
     }
 
-    pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
+    pub(super) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         for key in self.links.remove(&link).map(|it| it.owed).unwrap_or_default() {
             self.set_timer(key, cx.now);
         }
     }
 
     /// This neighbour may be asked for `key`. Says whether its queue had room.
-    pub(crate) fn offer(&mut self, link: LinkId, key: K, is_urgent: bool) -> bool {
+    pub(super) fn offer(&mut self, link: LinkId, key: K, is_urgent: bool) -> bool {
         match self.links.get_mut(&link) {
             Some(it) if is_urgent && it.first.len() < QUEUE_MAX => it.first.push_back(key),
             Some(it) if !is_urgent && it.later.len() < QUEUE_MAX => it.later.push(key),
@@ -82,16 +82,16 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// How many things this neighbour has delivered, and how many urgent ones wait for it.
-    pub(crate) fn record(&self, link: LinkId) -> (usize, usize) {
+    pub(super) fn record(&self, link: LinkId) -> (usize, usize) {
         self.links.get(&link).map_or((0, 0), |it| (it.delivered, it.first.len()))
     }
 
-    pub(crate) fn is_owed_by(&self, link: LinkId, key: &K) -> bool {
+    pub(super) fn is_owed_by(&self, link: LinkId, key: &K) -> bool {
         self.links.get(&link).is_some_and(|supplier| supplier.owed.contains(key))
     }
 
     /// The neighbour has answered its oldest request that `matches`: with the thing, or without.
-    pub(crate) fn answered(
+    pub(super) fn answered(
         &mut self,
         cx: &Context,
         link: LinkId,
@@ -110,7 +110,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Sets when more neighbours are asked for `key`, if it is still needed then.
-    pub(crate) fn set_timer(&mut self, key: K, due: Time) {
+    pub(super) fn set_timer(&mut self, key: K, due: Time) {
         if let Some(flight) = self.flights.get_mut(&key) {
             self.timers.remove(&(std::mem::replace(&mut flight.due, due), key));
             self.timers.insert((due, key));
@@ -118,7 +118,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Neighbours that were asked for `key`, or would have been next.
-    pub(crate) fn candidates(&self, key: &K) -> Vec<LinkId> {
+    pub(super) fn candidates(&self, key: &K) -> Vec<LinkId> {
         self.flights
             .get(key)
             .iter()
@@ -128,7 +128,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Returns what silent neighbours owed.
-    pub(crate) fn forget_silent(&mut self, cx: &Context) -> Vec<(LinkId, K)> {
+    pub(super) fn forget_silent(&mut self, cx: &Context) -> Vec<(LinkId, K)> {
         let mut unanswered = Vec::new();
         for (&link, supplier) in self.links.iter_mut().filter(|(_, it)| !it.owed.is_empty()) {
             if cx.now - supplier.moved_at > cx.interval * SILENCE_INTERVALS {
@@ -140,7 +140,7 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 
     /// Returns the requests to send now. An answer is late after `patience`.
-    pub(crate) fn poll(
+    pub(super) fn poll(
         &mut self,
         cx: &mut Context,
         patience: Duration,

@@ -19,7 +19,6 @@ pub(crate) use accusations::Accusations;
 pub(crate) use culprits::Culprits;
 pub use culprits::Memo;
 pub(crate) use failed_block::FailedBlock;
-pub(crate) use fetcher::Fetcher;
 pub(crate) use inquiries::Inquiries;
 pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;

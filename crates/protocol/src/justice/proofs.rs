@@ -15,7 +15,6 @@ use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::wire::{LIST_MAX, Message, Tally};
-use crate::x;
 use crate::{Fault, LinkId, Output, Role, Time};
 
 /// Proofs in an interval that go up unasked, which saves a round trip. A player may be the only way up
@@ -32,10 +31,13 @@ const SEARCHES_PER_INTERVAL: u32 = 256;
 /// so a source that falls behind sheds this work first.
 const SERVED: (u32, Duration) = (128, Duration::from_millis(50));
 
-/// Players that are sent one proof at their first request, in two intervals. The others are offered
-/// it again after half an interval, when most have had it from each other. A culprit calls everyone at once,
-/// and a slow uplink that answered them all would keep back the next proof.
+/// Players that get the same proof at their first request, in two intervals. A culprit calls everyone
+/// at once, and a slow uplink that answered them all would hold back the next proof. The others are
+/// offered it again half an interval later, by when most have had it from each other.
 const COPIES: u32 = 4;
+
+/// Answers to players in an interval that go on the control lane, ahead of tag pages and suspects.
+const URGENT_PER_INTERVAL: u32 = 6;
 
 /// Requests of one neighbour's that wait: for us to send a proof, and for us to get it.
 const WAITING_MAX: (usize, usize) = (128, 16_384);
@@ -68,7 +70,7 @@ pub(crate) struct Proofs {
     unheard: Option<(PeerId, Time)>,
     to_send: VecDeque<(LinkId, PeerId)>,
     copies: BTreeMap<PeerId, Allowance>,
-    /// Requests beyond [`COPIES`], oldest first.
+    /// Requests beyond [`COPIES`], oldest first. Once offered again, they are in `waits_for`.
     put_off: VecDeque<(Time, LinkId, PeerId)>,
     has_news: bool,
     pace: Pace,
@@ -137,7 +139,7 @@ impl Proofs {
         let newest = self.announced.iter().rev().take(BACKLOG.0);
         for &culprit in newest.filter(|it| !culprits.is_listed(it)) {
             if self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval) {
-                cx.outputs.push_back(Output::SendNewProof(link, culprit));
+                cx.outputs.push_back(Output::SendUrgentProof(link, culprit));
             }
         }
     }
@@ -213,19 +215,17 @@ impl Proofs {
                 && routes.is_nearer(cx, link)
                 && self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval)
             {
-                cx.outputs.push_back(Output::SendNewProof(link, name));
+                cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
-                && !x(8)
                 && !neighbour.waits_for.remove(&name)
                 && !self.copies.entry(name).or_default().take(cx.now, COPIES, cx.interval * 2)
             {
                 self.put_off.push_back((cx.now, link, name));
                 put_off.push(name);
-            } else if x(64)
-                && !neighbour.is_source
-                && self.pace.urgent.take(cx.now, if x(128) { 16 } else { 6 }, cx.interval)
+            } else if !neighbour.is_source
+                && self.pace.urgent.take(cx.now, URGENT_PER_INTERVAL, cx.interval)
             {
-                cx.outputs.push_back(Output::SendNewProof(link, name));
+                cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if neighbour.queued < WAITING_MAX.0 {
                 neighbour.queued += 1;
                 match neighbour.is_source && culprits.is_listed(&name) {
@@ -302,7 +302,7 @@ impl Proofs {
         for &link in &parents {
             match self.links.get_mut(&link) {
                 Some(neighbour) if !pushes => neighbour.news.push(culprit),
-                _ => cx.outputs.push_back(Output::SendNewProof(link, culprit)),
+                _ => cx.outputs.push_back(Output::SendUrgentProof(link, culprit)),
             }
         }
         informed.extend(parents);
@@ -349,8 +349,8 @@ impl Proofs {
         };
         self.unheard.take_if(|(it, at)| culprits.is_listed(it) || now - *at > interval * 16);
         self.copies.retain(|_, copies| !copies.has(now, 1, interval));
-        while let Some((_, link, name)) = self.put_off.pop_front_if(|it| now - it.0 > interval / 2)
-        {
+        let due = self.put_off.partition_point(|it| now - it.0 > interval / 2);
+        for (_, link, name) in self.put_off.drain(..due) {
             let Some(neighbour) = self.links.get_mut(&link) else { continue };
             self.has_news |= neighbour.waits_for.insert(name);
             neighbour.news.push(name);

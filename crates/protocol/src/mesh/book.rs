@@ -109,11 +109,11 @@ impl Book {
         // A link through a relay shows no address, and the one that we had outlives that relay.
         let direct = known.filter(|it| !it.is_gossip).and_then(|it| it.contact.address.direct);
         contact.address.direct = contact.address.direct.or(direct);
-        // Whoever had this address before has gone, or has come back under this key.
-        let is_former =
-            |it: &Contact| it.peer != contact.peer && it.address.direct == contact.address.direct;
-        self.entries
-            .retain(|_, entry| contact.address.direct.is_none() || !is_former(&entry.contact));
+        // Whoever had this address before has gone, or has come back under this id.
+        if let address @ Some(_) = contact.address.direct {
+            self.entries
+                .retain(|&peer, it| peer == contact.peer || it.contact.address.direct != address);
+        }
         self.insert(cx, contact, cx.id);
         if let Some(entry) = self.entries.get_mut(&contact.peer) {
             *entry = Entry { contact, introducer: cx.id, is_gossip: false, ..*entry };

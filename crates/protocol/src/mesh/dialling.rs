@@ -244,14 +244,7 @@ impl Mesh {
             }
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
             Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,
-            Want::Route => {
-                urgency > Urgency::Calm
-                    || self.dialler.is_lonely
-                    || (crate::x(4)
-                        && self.home.is_some()
-                        && !self.origins.any_is_full()
-                        && !self.is_crowded(cx))
-            }
+            Want::Route => urgency > Urgency::Calm || self.dialler.is_lonely,
         }
     }
 
@@ -281,20 +274,16 @@ impl Mesh {
             self.links.values().filter(stands).map(|link| link.peer).collect();
         let chosen = self.admitted().filter(|(_, link)| link.chosen).count();
         let is_sated = self.is_crowded(cx) && chosen >= CHOSEN_ENOUGH;
-        // A route through an origin's relay is no better than our link to that origin.
-        let has_origin = self.admitted().any(|(_, link)| link.role == Some(Role::Origin));
-        let may_relay =
-            if want == Want::Route { !has_origin } else { needs.relays || want == Want::Near };
+        let may_relay = match want {
+            // A route through an origin's relay is no better than our link to an origin.
+            Want::Route => !self.admitted().any(|(_, link)| link.role == Some(Role::Origin)),
+            Want::Near => true,
+            Want::Seeder | Want::Player => needs.relays,
+        };
         let suits = |cx: &Context, Entry { contact, history, is_near, .. }: &Entry| {
             let is_silent = history.outcome == Outcome::Silent;
             let has_use = match want {
-                Want::Route if urgency == Urgency::Calm => {
-                    (is_silent && history.reachable && self.dialler.is_lonely)
-                        || (crate::x(4)
-                            && self.home.is_some()
-                            && contact.address.home.is_none()
-                            && (is_silent || history.outcome == Outcome::Untried))
-                }
+                Want::Route if urgency == Urgency::Calm => is_silent && history.reachable,
                 Want::Route => is_silent || !is_sated,
                 Want::Near => *is_near && history.outcome == Outcome::Untried,
                 _ => contact.seeder == (want == Want::Seeder),

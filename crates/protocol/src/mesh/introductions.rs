@@ -97,7 +97,7 @@ impl Mesh {
         seeders.truncate(SEEDERS_NAMED);
         players.truncate(PLAYERS_NAMED);
         let contacts = [seeders, players, near].concat();
-        // A peer that no origin answers keeps asking, and a slow parent may have twenty of them.
+        // A peer that is short of neighbours keeps asking, and a slow uplink may have twenty of them.
         named.extend(contacts.iter().map(|&contact| (contact, cx.now)));
         if !contacts.is_empty() {
             cx.send(to, Message::Peers(contacts));

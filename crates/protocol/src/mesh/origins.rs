@@ -126,11 +126,7 @@ impl Mesh {
             true => 1,
             false => (self.count() / super::LINKS_MIN).clamp(1, CROWD_MAX) as u32,
         };
-        let urgency = if urgent || (crate::x(16) && is_small && cx.role != Role::Origin) {
-            Urgency::Urgent
-        } else {
-            Urgency::Calm
-        };
+        let urgency = if urgent { Urgency::Urgent } else { Urgency::Calm };
         let due = self.origins.all.iter().position(|origin| {
             origin.history.due_at(cx, urgency, crowd) <= cx.now
                 && !is_linked(origin)

@@ -9,7 +9,7 @@ use super::Node;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::justice::{
-    Accusations, Culprits, FailedBlock, Fetcher, Inquiries, LogWriter, Logs, Proofs, Urgency,
+    Accusations, Culprits, FailedBlock, Inquiries, LogWriter, Logs, Proofs, Urgency,
 };
 use crate::store::Task;
 use crate::wire::{Message, Suspect};
@@ -26,9 +26,6 @@ pub(super) struct Evidence {
     pub(super) logs: Logs,
     pub(super) culprits: Culprits,
     log_writer: Option<LogWriter>,
-    /// Failed blocks that we are to pass on, by signer. Copies from all its victims at once would
-    /// share our downlink, and none would arrive in time.
-    suspects: Fetcher<PeerId>,
     verifying: u32,
     /// Neighbours that have brought us a proof or a log. Colluders pass on none against each other.
     helpers: BTreeSet<LinkId>,
@@ -51,7 +48,7 @@ impl Evidence {
         }
         let origin = cx.manifest.origin_index(&cx.id).filter(|_| cx.role == Role::Origin);
         let log_writer = origin.map(|origin| LogWriter::new(cx, origin));
-        let (accusations, inquiries, suspects, verifying, helpers, witnessed) = Default::default();
+        let (accusations, inquiries, verifying, helpers, witnessed) = Default::default();
         Self {
             accusations,
             inquiries,
@@ -59,7 +56,6 @@ impl Evidence {
             logs,
             culprits,
             log_writer,
-            suspects,
             verifying,
             helpers,
             witnessed,
@@ -86,7 +82,6 @@ impl Evidence {
 
     pub(super) fn linked(&mut self, cx: &mut Context, link: LinkId, role: Role) {
         self.logs.linked(cx, link);
-        self.suspects.linked(link);
         self.proofs.linked(link, role, &self.culprits);
     }
 
@@ -96,7 +91,6 @@ impl Evidence {
         self.inquiries.unlinked(link);
         self.proofs.unlinked(cx, link);
         self.logs.unlinked(cx, link);
-        self.suspects.unlinked(cx, link);
     }
 }
 
@@ -114,8 +108,6 @@ impl Node {
             evidence.inquiries.inquired(cx, link, (accuser, signer), sketch);
         } else if evidence.culprits.is_listed(&signer) || evidence.accusations.join(link, signer) {
             cx.send(link, Message::HaveSuspect(signer));
-        } else if crate::x(256) {
-            evidence.suspects.offer(link, signer, true);
         } else {
             cx.send(link, Message::GetSuspect(signer));
         }
@@ -140,7 +132,6 @@ impl Node {
         if !evidence.culprits.is_known(&signer) && !evidence.accusations.contains(&signer) {
             cx.message_cost = 0;
         }
-        evidence.suspects.answered(cx, link, |it| *it == signer, true);
         cx.send(link, Message::HaveSuspect(signer));
         if evidence.culprits.is_proven(&signer) {
             return cx.send(link, Message::HaveProofs(vec![signer]));
@@ -188,8 +179,6 @@ impl Node {
             .filter(|&link| mesh.live_peer(cx, link).is_some_and(is_fit))
             .collect();
         let ranked = routes.ranked(cx);
-        let nearer: Vec<_> =
-            ranked.iter().copied().filter(|&it| routes.is_nearer(cx, it)).collect();
         let is_tested = |link| routes.is_origin(link) || evidence.helpers.contains(&link);
         neighbours.sort_by_cached_key(|&link| {
             let rank = ranked.iter().position(|&it| it == link).unwrap_or(usize::MAX);
@@ -197,12 +186,9 @@ impl Node {
         });
         let neighbours: Vec<_> =
             neighbours.into_iter().map(|link| (link, is_tested(link))).collect();
-        evidence.accusations.advance(
-            cx,
-            &neighbours,
-            |generation| self.download.holders(generation),
-            nearer,
-        );
+        evidence
+            .accusations
+            .advance(cx, &neighbours, |generation| self.download.holders(generation));
     }
 
     pub(super) fn on_proof(&mut self, link: LinkId, proof: Proof) {
@@ -309,11 +295,6 @@ impl Node {
         }
         evidence.logs.advance(cx, &self.routes, patience);
         evidence.proofs.advance(cx, &evidence.culprits, patience);
-        let is_needed =
-            |it: &PeerId| !evidence.culprits.is_known(it) && !evidence.accusations.contains(it);
-        for (link, signers) in evidence.suspects.poll(cx, cx.interval / 5, is_needed) {
-            signers.into_iter().for_each(|signer| cx.send(link, Message::GetSuspect(signer)));
-        }
     }
 
     pub(super) fn tick_evidence(&mut self) {
@@ -322,7 +303,6 @@ impl Node {
         evidence.culprits.tick(cx);
         evidence.inquiries.tick(cx);
         evidence.logs.tick(cx);
-        evidence.suspects.forget_silent(cx);
         evidence.proofs.tick(cx, &evidence.culprits, patience, evidence.logs.grew_at);
         self.send_accusations();
     }

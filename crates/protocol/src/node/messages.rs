@@ -117,7 +117,7 @@ impl Node {
             Message::HaveProofs(names) => proofs.offered(cx, link, &names, culprits),
             Message::GetProofs(names) => proofs.asked(cx, link, &names, culprits, &self.routes),
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
-            Message::Proof(proof) | Message::NewProof(proof) => self.on_proof(link, *proof),
+            Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
             Message::Statement(_) => {}
             Message::Survey(survey) => self.on_survey(link, survey),

@@ -25,22 +25,15 @@ impl Gate {
     ) -> BTreeSet<PageId> {
         let mut wanted = BTreeSet::new();
         let next = keyring.primary().and_then(|chain| Some((chain, keyring.next_index(chain)?)));
-        let others: Vec<_> = keyring
-            .newest_keys()
-            .map(|key| key.mac.chain())
-            .filter(|&it| Some(it) != keyring.primary())
-            .collect();
-        let turn = cx.now.since_start().div_duration_f64(cx.interval) as usize;
-        let spare = others.get(turn % others.len().max(1)).copied();
         let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
         for waiting in slotted.chain(&self.spares).filter(|waiting| !waiting.on_trial) {
             let generation = waiting.held.header().generation();
             let overdue = cx.now - waiting.since > cx.interval * 9 / 8;
             let mut released = false;
-            for key in keyring.newest_keys().filter(|key| {
-                (overdue && (!crate::x(32) || Some(key.mac.chain()) == spare))
-                    || Some(key.mac.chain()) == keyring.primary()
-            }) {
+            for key in keyring
+                .newest_keys()
+                .filter(|key| overdue || Some(key.mac.chain()) == keyring.primary())
+            {
                 let fresh = keyring.cover(&waiting.held, &key.mac).is_some();
                 released |= fresh;
                 if fresh || key.serial > waiting.tried {

@@ -156,7 +156,7 @@ impl Message {
                     && part.end() <= LOG_LEN_MAX
             }
             // An origin keeps thousands of these waiting for its workers.
-            Self::Proof(_) | Self::NewProof(_) | Self::Excerpt(_) => {
+            Self::Proof(_) | Self::UrgentProof(_) | Self::Excerpt(_) => {
                 self.encoded_len() <= HEADER_MAX
             }
             Self::Inquiry { sketch, .. } => sketch.prints.len() <= PRINTS_MAX,

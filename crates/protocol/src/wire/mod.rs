@@ -89,8 +89,8 @@ pub enum Message {
     GetProofs(Vec<PeerId>),
     /// The sender is looking for these proofs too, and will say when it has them.
     LackProofs(Vec<PeerId>),
-    /// A proof on its way up to an origin. Everyone waits for it, so it goes on the control lane.
-    NewProof(Box<Proof>),
+    /// A proof on the control lane: on its way up to an origin, or to a player that waits for it.
+    UrgentProof(Box<Proof>),
     /// A proof that was asked for.
     Proof(Box<Proof>),
 

@@ -35,7 +35,7 @@ impl Pair {
                     | Excerpt(_)
                     | Suspect(_)
                     | Proof(_)
-                    | NewProof(_)
+                    | UrgentProof(_)
                     | HaveProofs(_)
                     | GetProofs(_)
                     | HaveSuspect(_)

@@ -168,3 +168,14 @@ fn an_origin_that_has_come_back_calls_the_seeders_that_it_knows() {
     rig.restart();
     assert_eq!(dials_to(&rig, 10..11), 1);
 }
+
+#[test]
+fn a_peer_that_keeps_changing_its_id_takes_up_one_contact() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    for name in 10..40 {
+        rig.connect_from(name, Some(([203, 0, 113, 7], 4000).into()), false);
+        rig.greet(name);
+        rig.hang_up(name);
+    }
+    assert_eq!(Vec::from_iter(rig.node.contacts().iter().map(|it| it.peer)), [id(39)]);
+}

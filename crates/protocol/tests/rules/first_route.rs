@@ -2,6 +2,7 @@
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{CloseReason, Message, Status};
+use patchswarm_trust::Digest;
 
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
 use crate::{HONEST, TAKER, keyed_player};
@@ -72,4 +73,18 @@ fn one_that_was_full_before_we_knew_that_we_were_remote_is_called_again_before_t
     rig.dials.clear();
     rig.wait(INTERVAL / 2);
     assert!(rig.dials.contains_key(&id(HONEST)));
+}
+
+#[test]
+fn seals_that_go_unanswered_are_sent_again_one_at_a_time() {
+    let mut rig = keyed_player(1);
+    rig.link(TAKER);
+    for seal in 0..8 {
+        rig.say(TAKER, Message::Seal(Digest([seal; 32])));
+        rig.wait(INTERVAL / 16);
+    }
+    rig.stamp_seals(ORIGIN);
+    rig.wait(INTERVAL * 2);
+    let seals = rig.stamp_seals(ORIGIN).len();
+    assert!((4..=12).contains(&seals), "{seals}");
 }

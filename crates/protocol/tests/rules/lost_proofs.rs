@@ -1,12 +1,16 @@
 //! A proof gets to those who need it, though the origin that listed its culprit has lost it.
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Message, Status, Tally};
+use patchswarm_protocol::wire::{Lane, Message, Status, Tally};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 const CULPRIT: Name = 50;
+
+fn is_proof(message: &Message) -> bool {
+    matches!(message, Message::Proof(_) | Message::UrgentProof(_))
+}
 
 /// Players in a row. Each knows the one before it as `TAKER`, and the one after as `HONEST`.
 fn row(len: usize) -> Vec<Rig> {
@@ -23,7 +27,8 @@ fn row(len: usize) -> Vec<Rig> {
 fn run(row: &mut [Rig]) {
     let evidence = |it: &Message| {
         use Message::*;
-        let is_evidence = matches!(it, HaveProofs(_) | GetProofs(_) | LackProofs(_) | Proof(_));
+        let is_evidence =
+            matches!(it, HaveProofs(_) | GetProofs(_) | LackProofs(_) | Proof(_) | UrgentProof(_));
         (is_evidence || matches!(it, LogLengths(_) | GetLog(..) | Log(_))).then(|| it.clone())
     };
     for _ in 0..40 {
@@ -122,7 +127,10 @@ fn an_origin_gives_the_others_a_new_proof_unasked() {
     let mut origin = Rig::new(&Launch::of_generations(1), Role::Origin);
     origin.link(ORIGIN);
     origin.inject(ATTACKER);
-    assert_eq!(origin.take(ORIGIN, |it| matches!(it, Message::NewProof(_)).then_some(())).len(), 1);
+    assert_eq!(
+        origin.take(ORIGIN, |it| matches!(it, Message::UrgentProof(_)).then_some(())).len(),
+        1
+    );
 }
 
 #[test]
@@ -136,11 +144,11 @@ fn a_busy_origin_serves_a_player_that_waits_ahead_of_seeders_that_stock_up() {
         origin.say(seeder, Message::GetProofs((100..164).map(id).collect()));
     }
     origin.link(TAKER);
-    origin.say(TAKER, Message::GetProofs(vec![id(111)]));
+    // More than may go on the control lane, so some must overtake the seeders' in the queue.
+    origin.say(TAKER, Message::GetProofs((111..119).map(id).collect()));
     origin.wait(INTERVAL / 10);
-    let mut sent =
-        |name| origin.take(name, |it| matches!(it, Message::Proof(_)).then_some(())).len();
-    assert_eq!((sent(TAKER), sent(39)), (1, 0));
+    let mut sent = |name| origin.take(name, |it| is_proof(it).then_some(())).len();
+    assert_eq!((sent(TAKER), sent(39)), (8, 0));
 }
 
 #[test]
@@ -188,5 +196,24 @@ fn with_no_holder_in_reach_any_failed_block_convicts_once_its_generation_is_deco
         rig.upload_all(HONEST, Flaw::None);
         (0..2).for_each(|_| rig.key_round(ORIGIN));
         assert!(rig.has_expelled(CULPRIT), "generation {decoded}");
+    }
+}
+
+#[test]
+fn a_crowd_that_wants_one_proof_is_left_to_share_the_first_copies_and_then_served() {
+    let mut origin = Rig::new(&Launch::of_generations(1), Role::Origin);
+    origin.inject(CULPRIT);
+    origin.wait(INTERVAL);
+    let ask = |origin: &mut Rig, name| {
+        origin.say(name, Message::GetProofs(vec![id(CULPRIT)]));
+        origin.take(name, |it| is_proof(it).then(|| it.lane()))
+    };
+    (10..40).for_each(|name| _ = origin.link(name));
+    let first: Vec<_> = (10..40).flat_map(|name| ask(&mut origin, name)).collect();
+    assert_eq!(first, [Lane::Control; 4]);
+    origin.wait(INTERVAL * 5 / 8);
+    for name in 14..40 {
+        assert!(origin.sent.contains(&(name, Message::HaveProofs(vec![id(CULPRIT)]))));
+        assert_eq!(ask(&mut origin, name).len(), 1);
     }
 }

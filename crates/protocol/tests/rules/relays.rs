@@ -6,7 +6,7 @@ use patchswarm_protocol::wire::{Message, Status};
 use patchswarm_protocol::{Input, Role};
 
 use crate::HONEST;
-use crate::rig::{Flaw, Launch, Name, Rig};
+use crate::rig::{Flaw, Launch, Name, ORIGIN, Rig};
 
 const RELAYED: Name = 5;
 const BLOCK_COST: usize = 64 << 10;
@@ -51,5 +51,16 @@ fn a_trickle_does_not_keep_us_off_the_relay() {
 fn a_punched_link_is_used_at_once() {
     let mut rig = player_with_both();
     rig.give(Input::Relayed(rig.link_to(RELAYED).unwrap(), false));
+    assert!(!rig.requests(RELAYED).is_empty());
+}
+
+#[test]
+fn an_origin_that_serves_us_is_not_asked_to_relay_as_well() {
+    let mut rig = player_with_both();
+    rig.link_holder(ORIGIN);
+    rig.say(ORIGIN, Message::Status(Status { serving: true, ..rig.plain_status() }));
+    rig.wait(Duration::from_secs(8));
+    assert!(rig.requests(RELAYED).is_empty());
+    rig.hang_up(ORIGIN);
     assert!(!rig.requests(RELAYED).is_empty());
 }

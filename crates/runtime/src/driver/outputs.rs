@@ -19,9 +19,9 @@ impl Driver {
                         self.links.send(link, &Message::Proof(Box::new(proof)));
                     }
                 }
-                Output::SendNewProof(link, culprit) => {
+                Output::SendUrgentProof(link, culprit) => {
                     if let Some(proof) = self.keeper.proofs.get(&culprit) {
-                        self.links.send(link, &Message::NewProof(Box::new(proof)));
+                        self.links.send(link, &Message::UrgentProof(Box::new(proof)));
                     }
                 }
                 Output::Share(link, share) => self.links.set_share(link, share),

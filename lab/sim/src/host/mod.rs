@@ -85,10 +85,7 @@ impl Host {
         let bytes = if peer.role == Role::Player { Vec::new() } else { launch.patch.clone() };
         Self {
             index,
-            rng: launch::rng(
-                launch.plan.seed,
-                &format!("host {index}{}", std::env::var("SALT").unwrap_or_default()),
-            ),
+            rng: launch::rng(launch.plan.seed, &format!("host {index}")),
             steps,
             now: 0,
             clocks: Clocks::new(peer.clock_offset_us),

@@ -215,9 +215,9 @@ impl Host {
                     self.send(process, link, Message::Proof(Box::new(proof.clone())));
                 }
             }
-            Output::SendNewProof(link, culprit) => {
+            Output::SendUrgentProof(link, culprit) => {
                 if let Some(proof) = self.state.proofs.get(&culprit) {
-                    self.send(process, link, Message::NewProof(Box::new(proof.clone())));
+                    self.send(process, link, Message::UrgentProof(Box::new(proof.clone())));
                 }
             }
             Output::Share(link, share) => process.net.set_share(link, share),

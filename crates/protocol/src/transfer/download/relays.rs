@@ -47,7 +47,7 @@ impl Download {
     }
 
     pub(super) fn may_ask(&self, cx: &Context, supplier: &Supplier) -> bool {
-        // No key checks an origin's blocks, so it mends itself from other origins if it can.
+        // An origin has no keys to check blocks with, so it mends itself from origins if it can.
         let is_trusted =
             cx.role != Role::Origin || supplier.role == Role::Origin || !self.has_origin();
         is_trusted && supplier.is_ready(cx.now) && (!supplier.relayed || self.needs_relays(cx))

@@ -214,8 +214,8 @@ impl Rig {
                 Output::SendProof(link, culprit) => {
                     self.post(link, Message::Proof(Box::new(self.proofs[&culprit].clone())));
                 }
-                Output::SendNewProof(link, culprit) => {
-                    self.post(link, Message::NewProof(Box::new(self.proofs[&culprit].clone())));
+                Output::SendUrgentProof(link, culprit) => {
+                    self.post(link, Message::UrgentProof(Box::new(self.proofs[&culprit].clone())));
                 }
                 Output::Share(link, share) => self.scheduler.set_share(link.0, share),
                 Output::Recall(link) => {
