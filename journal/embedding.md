@@ -16,6 +16,10 @@ function the launcher would have compiled, against a QUIC library that [any call
 A test makes a new project by the guide's own commands, checks that its lock file has none of the four from a registry, and downloads a patch with it.
 
 We had not foreseen that `cargo fmt --all` follows path dependencies. It reformatted 125 of the copied files, until `vendor/rustfmt.toml` told it not to.
+Nor that cargo leaves the hash out of the file names of a path dependency that is also a `cdylib`, as iroh is. `cargo build` and `cargo test` choose different features, so each
+overwrote the other's iroh, and every switch between them rebuilt most of the tree. The first patch now drops that crate type.
+
+By hand, a project that names us by `--git`, and resolves every version afresh, compiles too.
 
 ## iroh 1.7
 
@@ -25,8 +29,9 @@ The changes are now [a series](../vendor/README.md), and a test shows that `vend
 - iroh-relay's `server` feature now turns on ML-KEM for every connection of the program. That would add over 1 KB to each direction of a handshake that we had
   [cut to 2.4 KB](opening-a-link.md). We found it in the lock file's new entries, and turned it off.
 - It asks for a release of an ACME library that we could not resolve. We use no ACME, and keep the older one.
-- It deprecates the relay handshake that we use, and the reason applies to us. A hostile seeder can pass another relay's challenge to a player who joins its own, and so take that
-  player's seat at the other relay. It can then drop what is relayed to the player, but cannot read or forge it. **This is not mended.** The new handshake signs the URL that the client dialled,
+- It deprecates the relay handshake that we use, and the reason applies to us. A player joins the relay of any public peer that it dials and that answers only by TCP. A hostile one can pass on another relay's
+  challenge, and so take the player's seat there. It can then drop what is relayed or tunnelled to the player, but cannot read or forge it. We know this from reading, and have not staged it.
+  **It is not mended.** The new handshake signs the URL that the client dialled,
   and a relay does not know its own: a tunnel is dialled by IP address, which a server behind a cloud's NAT never sees. Putting the owner's key in the URL is not enough, since gossip can pair any key with any address.
 
 ## The C interface
@@ -40,9 +45,13 @@ The changes are now [a series](../vendor/README.md), and a test shows that `vend
 
 **Catching panics at the boundary is not enough.** Most of our code runs on threads of its own, where tokio swallows a panic and leaves a peer with a dead task. The program aborts
 for that reason, which a library must not. So its hook stops every job, and reports the bug. That leaves one abort: a destructor that panics during unwinding, as noq's do on a poisoned lock.
-The hook runs before Rust aborts, so on a thread's second panic it never returns. One thread is lost, and the launcher lives. A test plants all three kinds.
+The hook runs before Rust aborts, so on a thread's second panic it never returns. One thread is lost, and the launcher lives. A test plants all three kinds, and without
+that last rule its process aborts.
 
 **Signals were a second way to end the host.** A Rust program ignores SIGPIPE, and ours also handles SIGXFSZ, but a C program does neither. A job blocks both on its own threads, which
-changes nothing for the launcher. The C launcher's test runs it under a limit on the size of files, and expects "disk full".
+changes nothing for the launcher. The C launcher's test runs it under a limit on the size of files, and expects "disk full". Without the blocking, the signal kills it.
+
+A launcher stays open for days, so we also started and freed 60 jobs in one C process, some cancelled at once and some with the largest values that the options can hold. After the 2nd and after
+the 60th it had one thread and seven descriptors, and it stayed at 29 MiB from the 20th on. The slowest `patchswarm_free` took 0.21 s.
 
 The first test of the hook hung: Rust's test harness replaces the hook as it ends, which waits for the thread that is kept in it. That test now runs in a process of its own.
