@@ -17,7 +17,8 @@ The rule is that modules with one parent form no circle. A module may use its ow
 
 In `crates/cli` the cause was code that belonged lower down: the exit codes, and the reading of a pinned install's manifest. Moving them into the libraries also gave them to [the C interface](embedding.md).
 
-`TANGLED`, in `lab/tidy/tests/tree/circles.rs`, lists the crates that still have circles.
+`TANGLED`, in `lab/tidy/tests/tree/circles.rs`, lists the crates that still have circles. In `crates/protocol` most would go if `LinkId`, `Role`, `Memo` and three limits had files of their own.
+We left it because one would remain: the constructors in `store/sealed.rs` take the node's `Context`, so that nothing else can number a block's arrival, and the `Context` holds the store's jobs.
 
 ## Bounded maps and duplicates
 
