@@ -64,7 +64,7 @@ impl Swarm<'_> {
         peer.running = true;
         peer.ready_at = at + joining.max(physics.hash_time(on_disk));
         (peer.fed_at, peer.pace) = (peer.ready_at, Pace::new(at));
-        peer.expected_wait = peer.foresee(peer.ready_at, physics);
+        peer.forecast = peer.foresee(peer.ready_at, physics);
     }
 
     fn stop(&mut self, id: Id, how: Stop) {

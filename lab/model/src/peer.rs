@@ -1,5 +1,6 @@
 //! One peer and its ends of its links. Data is counted in blocks, and time in seconds.
 
+use patchswarm_protocol::lag::Forecast;
 use patchswarm_scenario::{self as scenario, Nat, Role};
 
 use crate::book::Book;
@@ -33,7 +34,7 @@ pub(crate) struct Peer {
     pub(crate) lack: f32,
     pub(crate) held: f32,
     /// What it last told its neighbours.
-    pub(crate) expected_wait: f32,
+    pub(crate) forecast: Forecast,
     /// Blocks a second in the last step.
     pub(crate) taking: f32,
     pub(crate) giving: f32,
@@ -123,7 +124,7 @@ impl Peer {
             leaves_at: f32::INFINITY,
             lack: if planned.role == Role::Player { physics.blocks } else { 0.0 },
             held: 0.0,
-            expected_wait: 0.0,
+            forecast: Forecast::default(),
             taking: 0.0,
             giving: 0.0,
             capacity: None,

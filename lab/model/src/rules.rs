@@ -1,6 +1,7 @@
 //! The protocol's own figures, under the names that they have in `crates/protocol`.
 //! A change there belongs here too. Times are seconds.
 
+use patchswarm_protocol::lag::{Forecast, Usual};
 use patchswarm_protocol::{Role as Part, lag};
 use patchswarm_scenario::Role;
 
@@ -43,18 +44,22 @@ pub(crate) fn links_max(role: Role, up: f32) -> usize {
     }
 }
 
-/// A neighbour's share of an uplink, from its expected wait and the median of its rivals'.
-pub(crate) fn weight(expected_wait: f32, usual_wait: f32) -> f32 {
-    lag::share_for(f64::from(expected_wait / usual_wait).min(lag::LAG_MAX)) as f32
+/// A neighbour's share of an uplink, from its forecast and what is usual among its rivals.
+pub(crate) fn weight(taker: Forecast, usual: Option<Usual>) -> f32 {
+    let share = |usual: Usual| {
+        usual.share_for(Forecast { wait: taker.wait.min(usual.wait_max(taker.solo)), ..taker })
+    };
+    usual.map_or(1.0, share) as f32
 }
 
-/// The whole wait that a player says it expects. It knows its downlink's `capacity`, in blocks a
-/// second, only once it has filled it.
-pub(crate) fn expected_wait(waited: f32, here: f32, missing: f32, capacity: Option<f32>) -> f32 {
+/// What a player says of its wait. It knows its downlink's `capacity`, in blocks a second, only
+/// once it has filled it.
+pub(crate) fn forecast(waited: f32, here: f32, missing: f32, capacity: Option<f32>) -> Forecast {
     let done = 1.0 - f64::from(missing) / f64::from(here + missing + 1.0);
-    let rest_at_best = capacity.map_or(0.0, |capacity| missing / capacity);
+    let at_best = |blocks: f32| f64::from(capacity.map_or(0.0, |capacity| blocks / capacity));
     // The launches that are too large to simulate are of players that soon leave.
-    lag::expected_wait(waited.into(), done, rest_at_best.into(), 0.0) as f32
+    let wait = lag::expected_wait(waited.into(), done, at_best(missing), 0.0, 0.5);
+    Forecast { wait, solo: at_best(here + missing) }
 }
 
 pub(crate) fn long_idle(interval: f32) -> f32 {

@@ -4,6 +4,7 @@
 //! others. A receiver with a full downlink takes offers in turn, so it shares by the size of each
 //! sender's batches. Each side fills to a level, given the other's, and a few rounds settle both.
 
+use patchswarm_protocol::lag::{Forecast, Usual};
 use patchswarm_scenario::Role;
 use rayon::prelude::*;
 
@@ -32,8 +33,8 @@ pub(crate) struct Market {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Sign {
     pub(crate) lack: f32,
-    expected_wait: f32,
-    usual_wait: f32,
+    forecast: Forecast,
+    usual: Option<Usual>,
     /// The part of the step in which it trades.
     awake: f32,
     site: u16,
@@ -137,8 +138,8 @@ impl Market {
         if *unseeded > 0.0 {
             *unseeded = (*unseeded - source_rate(peers, physics) * clock.span).max(0.0);
         }
-        let waits: Vec<Option<f32>> =
-            peers.par_iter().map(|peer| peer.is_hungry().then_some(peer.expected_wait)).collect();
+        let waits: Vec<Option<Forecast>> =
+            peers.par_iter().map(|peer| peer.is_hungry().then_some(peer.forecast)).collect();
         (&*peers, &mut *signs, &mut levels.batch).into_par_iter().for_each_init(
             Vec::new,
             |rivals, (peer, sign, batch)| {
@@ -159,16 +160,11 @@ impl Market {
 }
 
 impl Sign {
-    fn of(peer: &Peer, rivals: &mut [f32], clock: Clock) -> Self {
-        let middle = rivals.len() / 2;
-        let usual_wait = match rivals.is_empty() {
-            true => 1.0,
-            false => *rivals.select_nth_unstable_by(middle, f32::total_cmp).1,
-        };
+    fn of(peer: &Peer, rivals: &[Forecast], clock: Clock) -> Self {
         Self {
             lack: peer.lack,
-            expected_wait: peer.expected_wait,
-            usual_wait,
+            forecast: peer.forecast,
+            usual: Usual::among(rivals),
             awake: ((clock.end() - peer.ready_at) / clock.span).clamp(0.0, 1.0),
             site: peer.site,
             useful: peer.is_honest(),
@@ -181,7 +177,7 @@ impl Sign {
         let awake = self.awake.min(taker.awake);
         let stock = if self.useful { stock.max(0.0) } else { taker.lack };
         let most = if self.sends { stock.min(window * awake) } else { 0.0 };
-        let weight = rules::weight(taker.expected_wait, self.usual_wait) * awake;
+        let weight = rules::weight(taker.forecast, self.usual) * awake;
         Bid { peer, most, weight: weight.max(WEIGHT_MIN) }
     }
 }

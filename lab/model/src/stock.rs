@@ -4,12 +4,13 @@
 //! that crosses the link leaves that number alone, so a neighbour's stock can be drained. One from
 //! a third peer is taken to be any of those that the receiver lacks, with equal chance.
 
+use patchswarm_protocol::lag::Forecast;
 use rayon::prelude::*;
 
 use crate::clock::Clock;
 use crate::peer::{CRUMB, Link, Peer};
 use crate::physics::Physics;
-use crate::rules::expected_wait;
+use crate::rules::forecast;
 use crate::share::Market;
 use crate::swarm::Swarm;
 
@@ -46,7 +47,7 @@ impl Swarm<'_> {
             }
             if clock.ends_with_key() {
                 peer.held *= late;
-                peer.expected_wait = peer.foresee(clock.end(), physics);
+                peer.forecast = peer.foresee(clock.end(), physics);
             }
             Change { before, after: peer.lack, late }
         };
@@ -73,9 +74,9 @@ impl Swarm<'_> {
 
 impl Peer {
     /// The whole wait that it expects, as its status would say at `now`.
-    pub(crate) fn foresee(&self, now: f32, physics: &Physics) -> f32 {
+    pub(crate) fn foresee(&self, now: f32, physics: &Physics) -> Forecast {
         let waited = (now.max(self.ready_at) - self.arrives_at).max(1e-3);
-        expected_wait(waited, physics.blocks - self.lack, self.lack, self.capacity)
+        forecast(waited, physics.blocks - self.lack, self.lack, self.capacity)
     }
 
     fn take(&mut self, useful: f32, all: f32, proofs: f32, clock: Clock) {

@@ -74,6 +74,7 @@ impl Node {
             Message::Have(ranks) => self.on_have(link, Some(&ranks)),
             Message::HaveAll => self.on_have(link, None),
             Message::ExpectedWait(ms) => self.upload.shares.set_expected_wait(cx, link, ms),
+            Message::SoloWait(ms) => self.upload.shares.set_solo_wait(link, ms),
             Message::Unsent(generation, blocks) => self.download.unsent(link, generation, blocks),
             Message::Warm(generations) => self.download.hinted(cx, link, generations),
             Message::Request(request) => self.upload.requested(cx, link, request),

@@ -175,7 +175,8 @@ impl Node {
         }
         let waited = self.waited_before + (self.cx.now - self.started_at);
         let wait = self.download.expected_wait(&self.cx, waited, self.linger, &self.inventory);
-        wait.min(self.upload.shares.stated_wait_max()).as_millis().try_into().unwrap_or(u32::MAX)
+        let wait_max = self.upload.shares.stated_wait_max(self.download.solo_wait(&self.cx));
+        wait.min(wait_max).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     fn send_status(&mut self) {

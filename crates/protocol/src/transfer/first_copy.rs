@@ -30,7 +30,7 @@ impl FirstCopy {
 
     /// The next generation to name, and how many of its blocks would be new.
     pub(super) fn next(&mut self) -> Option<(u32, u8)> {
-        self.turn = (self.turn + 1).checked_rem(self.unsent.len().min(NAMED_AT_ONCE))?;
+        self.turn = (self.turn + 1).checked_rem(self.unsent.len().min(crate::k!("NM", 24) as usize))?;
         self.unsent.iter().rev().nth(self.turn).copied()
     }
 

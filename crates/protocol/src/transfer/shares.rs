@@ -8,7 +8,7 @@ use std::time::Duration;
 use patchswarm_trust::PeerId;
 
 use super::FULL;
-use super::lag::{self, LAG_MAX};
+use super::lag::{self, Forecast, SHARES, Usual};
 use super::meter::Meter;
 use crate::context::Context;
 use crate::{LinkId, Output, Time};
@@ -23,8 +23,8 @@ const CHANGE_MIN: f64 = 1.15;
 pub(crate) struct Shares {
     takers: BTreeMap<LinkId, Taker>,
     meter: Meter,
-    /// The median of the waits that hungry neighbours expect.
-    usual_wait: Option<Duration>,
+    /// Among the neighbours that lack something.
+    usual: Option<Usual>,
 }
 
 struct Taker {
@@ -32,19 +32,22 @@ struct Taker {
     whole: bool,
     /// The wait that it expects, and when it said so.
     stated_wait: Option<(Duration, Time)>,
+    solo_wait: Duration,
     /// As the transport was last told it, where 1 is the usual.
     share: f64,
 }
 
 impl Taker {
-    fn expected_wait(&self, now: Time) -> Option<Duration> {
-        self.stated_wait.map(|(wait, at)| wait + (now - at).mul_f64(lag::DRIFT))
+    fn forecast(&self, now: Time) -> Option<Forecast> {
+        let (wait, at) = self.stated_wait?;
+        let wait = wait.as_secs_f64() + (now - at).as_secs_f64() * crate::k!("DR", lag::DRIFT);
+        Some(Forecast { wait, solo: self.solo_wait.as_secs_f64() })
     }
 }
 
 impl Shares {
     pub(super) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
-        self.takers.insert(link, Taker { peer, whole: false, stated_wait: None, share: 1.0 });
+        self.takers.insert(link, Taker { peer, whole: false, stated_wait: None, solo_wait: Duration::ZERO, share: 1.0 });
         self.update(cx, link, false);
     }
 
@@ -61,9 +64,15 @@ impl Shares {
         self.takers.entry(link).and_modify(|taker| taker.stated_wait = wait);
     }
 
-    /// The longest wait that it is any use for us to claim.
-    pub(crate) fn stated_wait_max(&self) -> Duration {
-        self.usual_wait.map_or(Duration::MAX, |usual| usual.mul_f64(LAG_MAX))
+    pub(crate) fn set_solo_wait(&mut self, link: LinkId, wait_ms: u32) {
+        let wait = Duration::from_millis(wait_ms.into());
+        self.takers.entry(link).and_modify(|taker| taker.solo_wait = wait);
+    }
+
+    /// The longest wait that it is any use for us to state.
+    pub(crate) fn stated_wait_max(&self, solo: Duration) -> Duration {
+        let max = self.usual.map_or(f64::MAX, |usual| usual.wait_max(solo.as_secs_f64()));
+        Duration::try_from_secs_f64(max).unwrap_or(Duration::MAX)
     }
 
     pub(super) fn share(&self, link: LinkId) -> f64 {
@@ -86,9 +95,7 @@ impl Shares {
         // What doubted neighbours say of their waits is not believed.
         let is_heard = |taker: &&Taker| !taker.whole && doubted_share(cx, taker).is_none();
         let heard = self.takers.values().filter(is_heard);
-        let mut waits: Vec<_> = heard.filter_map(|taker| taker.expected_wait(cx.now)).collect();
-        let middle = waits.len() / 2;
-        self.usual_wait = (!waits.is_empty()).then(|| *waits.select_nth_unstable(middle).1);
+        self.usual = Usual::among(&Vec::from_iter(heard.filter_map(|it| it.forecast(cx.now))));
         for link in self.takers.keys().copied().collect::<Vec<_>>() {
             self.update(cx, link, can_be_repaid);
         }
@@ -97,16 +104,17 @@ impl Shares {
     fn update(&mut self, cx: &mut Context, link: LinkId, can_be_repaid: bool) {
         let taker = &self.takers[&link];
         let earned = || {
-            let waits = taker.expected_wait(cx.now).zip(self.usual_wait);
             // One that names no wait is a newcomer, whose uplink idles until it has blocks. Saying
             // so falsely earns no more than naming a long wait does.
-            let unknown = if taker.stated_wait.is_none() { LAG_MAX } else { 0.0 };
-            let lag = waits.map_or(unknown, |(wait, usual)| wait.div_duration_f64(usual));
+            let share = match taker.forecast(cx.now) {
+                Some(forecast) => self.usual.map_or(SHARES.0, |usual| usual.share_for(forecast)),
+                None => crate::k!("NEW", SHARES.1),
+            };
             // A newcomer has nothing to give until its first key.
             let grace = self.blocks_in(cx.interval / 2);
             let standing =
                 if can_be_repaid { cx.conduct.standing(&taker.peer, grace) } else { 1.0 };
-            lag::share_for(lag) * standing
+            share * standing
         };
         let share = doubted_share(cx, taker).unwrap_or_else(earned).max(SHARE_MIN);
         if share.max(taker.share) > share.min(taker.share) * CHANGE_MIN {

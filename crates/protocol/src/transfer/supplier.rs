@@ -69,6 +69,7 @@ pub(super) struct Supplier {
     pub(super) rest_until: Time,
     /// When a request last told it what wait we expect.
     pub(super) told_at: Option<Time>,
+    pub(super) told_solo_ms: u32,
 }
 
 /// Blocks that were asked for and have been neither sent nor refused.
@@ -108,6 +109,7 @@ impl Supplier {
             demerits: 0,
             rest_until: now,
             told_at: None,
+            told_solo_ms: 0,
         }
     }
 

@@ -124,6 +124,8 @@ pub enum Message {
     GetSuspect(PeerId),
     /// The publisher's latest word. Drivers send and check these, even before a hello.
     Statement(Box<Statement>),
+    /// Ahead of a request: how many milliseconds the whole patch would take on the sender's downlink.
+    SoloWait(u32),
 }
 
 /// See [`Message::Hello`].

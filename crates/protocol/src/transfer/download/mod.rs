@@ -4,6 +4,7 @@
 //! standing as its own deliveries have earned, so its credit follows its own speed and round trip.
 //! The transport, not this module, keeps the downlink's queue short.
 
+mod capacity;
 mod overdue;
 mod relays;
 mod requests;
@@ -18,6 +19,7 @@ use super::{FULL, Inventory, lag};
 use crate::context::Context;
 use crate::mesh::Neighbour;
 use crate::{Fault, LinkId, Role, Time};
+use capacity::Capacity;
 use relays::DirectSupply;
 
 /// Blocks that share the downlink end in bursts, so its speed is timed over spans this long.
@@ -37,8 +39,8 @@ pub(crate) struct Download {
     speed: Meter,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
-    /// When the downlink was last found full.
-    full_at: Option<Time>,
+    capacity: Capacity,
+    got: (u32, u32),
     direct: DirectSupply,
     /// When a block last came, or we began to need one.
     pub(crate) fed_at: Time,
@@ -55,7 +57,8 @@ impl Download {
             supply,
             speed: Meter::over(SPEED_SPAN),
             horizons: Default::default(),
-            full_at: None,
+            capacity: { let mut c = Capacity::default(); c.oracle = crate::ORACLE.get() * 1e6 / 8.0 / cx.block_cost as f64; c },
+            got: (0, 0),
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,
             cheated_at: None,
@@ -130,12 +133,24 @@ impl Download {
     }
 
     pub(crate) fn downlink_full(&mut self, cx: &Context) {
-        self.full_at = Some(cx.now);
+        self.capacity.full_at = Some(cx.now);
     }
 
     /// Whether blocks are coming, and the downlink has not been full for an interval.
     pub(crate) fn has_room(&self, cx: &Context) -> bool {
-        self.speed.rate() > 0.0 && self.full_at.is_none_or(|at| cx.now - at > cx.interval)
+        self.speed.rate() > 0.0 && self.capacity.full_at.is_none_or(|at| cx.now - at > cx.interval)
+    }
+
+    /// Blocks a second. The downlink may have more room by now than when it was last full.
+    fn rate_at_best(&self) -> Option<f64> {
+        self.capacity.rate()
+    }
+
+    /// How long the whole patch would take on a full downlink, or zero if that is not known.
+    pub(crate) fn solo_wait(&self, cx: &Context) -> Duration {
+        let all = f64::from(cx.generations()) * f64::from(FULL);
+        let wait = self.rate_at_best().map_or(0.0, |rate| all / rate) * (1.0 - crate::k!("OLD", 0));
+        Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
     }
 
     /// The whole wait to expect, having `waited` so far. Senders even this out among neighbours.
@@ -149,9 +164,9 @@ impl Download {
         let missing = f64::from(inventory.missing().0);
         let all = f64::from(cx.wanted) * f64::from(FULL);
         let done = 1.0 - missing / (all + 1.0);
-        let rest_at_best = self.full_at.map_or(0.0, |_| missing / self.speed.rate().max(1.0));
+        let rest_at_best = if crate::k!("OLD", 0) > 0.0 { self.capacity.full_at.map_or(0.0, |_| missing / self.speed.rate().max(1.0)) / 0.95 } else { self.rate_at_best().or(self.capacity.full_at.map(|_| self.speed.rate().max(1.0)).filter(|_| crate::k!("FB", 1) > 0.0)).map_or(0.0, |rate| missing / rate) / crate::k!("CU", 1) };
         let wait =
-            lag::expected_wait(waited.as_secs_f64(), done, rest_at_best, linger.as_secs_f64());
+            lag::expected_wait(waited.as_secs_f64(), done, rest_at_best, linger.as_secs_f64(), f64::from(self.got.0) / f64::from(self.got.1 + 1));
         // As if for the whole patch, or a small update would be held back for the new installs.
         let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
@@ -180,10 +195,12 @@ impl Download {
         let request = supplier.settle(generation, 1)?;
         let kept = supplier.requests.len() < before;
         supplier.deliver(cx.now);
+        self.got = (self.got.0 + u32::from(supplier.role != Role::Player), self.got.1 + 1);
         if !supplier.relayed {
             self.direct.count(cx.now, cx.blocks_in_mib(1));
         }
         self.speed.count(cx.now);
+        self.capacity.count_block(cx.now);
         self.fed_at = cx.now;
         if let Some(partial) = inventory.open.get_mut(&generation).filter(|_| !request.cancelled) {
             partial.requested = partial.requested.saturating_sub(1);

@@ -18,9 +18,6 @@ const ORIGINS_BUDGET_MIB: usize = 80;
 /// have lately delivered. Each further sender would only make every block take longer.
 const SPARE_WHEN_FULL: u32 = 24;
 
-/// The downlink counts as full for this long after the transport has said so.
-const FULL_MEMORY: Duration = Duration::from_millis(500);
-
 /// A request is made once this part of a neighbour's credit is free.
 const BATCH_SHARE: u32 = 3;
 
@@ -34,6 +31,9 @@ const NEGLECT_INTERVALS: u32 = 8;
 /// Senders that hear of our wait only with each status overshoot, so it goes with a request this
 /// often. There it needs no packet of its own, and reaches just those who are serving us.
 const WAIT_PAUSE: Duration = Duration::from_millis(400);
+
+/// Our solo wait goes with it, if that has changed by more than one part in so many.
+const SOLO_PRECISION: u32 = 100;
 
 impl Download {
     /// A neighbour's block has failed its check.
@@ -132,8 +132,7 @@ impl Download {
                 spare += i64::from(supplier.delivered.count()) - i64::from(counted);
             }
         }
-        let is_full = self.full_at.is_some_and(|at| cx.now - at < FULL_MEMORY);
-        let spare = if is_full { spare.max(0) as u32 } else { u32::MAX };
+        let spare = if self.capacity.is_full(cx.now) { spare.max(0) as u32 } else { u32::MAX };
         [(BUDGET_MIB, owed[0]), (ORIGINS_BUDGET_MIB, owed[1])].map(|(budget, owed)| {
             let free = cx.blocks_in_mib(budget).saturating_sub(owed + gate.in_memory());
             free.min(spare)
@@ -142,6 +141,7 @@ impl Download {
 
     fn ask(&mut self, cx: &mut Context, link: LinkId, pick: Pick, inventory: &mut Inventory) {
         let Pick { generation, blocks } = pick;
+        let solo_ms = self.solo_wait(cx).as_millis().try_into().unwrap_or(u32::MAX);
         let Some(supplier) = self.suppliers.get_mut(&link) else { return };
         let partial = inventory.open.entry(generation).or_insert_with(Partial::new);
         partial.requested += blocks;
@@ -159,6 +159,10 @@ impl Download {
         if supplier.told_at.is_none_or(|at| cx.now - at >= WAIT_PAUSE) {
             supplier.told_at = Some(cx.now);
             cx.send(link, Message::ExpectedWait(self.expected_wait_ms));
+            if solo_ms.abs_diff(supplier.told_solo_ms) > solo_ms / SOLO_PRECISION {
+                supplier.told_solo_ms = solo_ms;
+                cx.send(link, Message::SoloWait(solo_ms));
+            }
         }
         cx.report(Event::Asked { peer: supplier.peer, generation, blocks });
         cx.send(link, Message::Request(Request { generation, blocks, gaps }));
