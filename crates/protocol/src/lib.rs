@@ -27,7 +27,3 @@ pub use node::{Node, Supply};
 pub use settings::{Role, Selection, Settings, Stored};
 pub use time::{Now, Time};
 pub use transfer::lag;
-#[macro_export]
-#[doc(hidden)]
-macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var(concat!("K_", $n)).ok().map_or($d as f64, |v| v.parse().unwrap())); *V }}; }
-thread_local! { pub static ORACLE: std::cell::Cell<f64> = const { std::cell::Cell::new(0.0) }; }

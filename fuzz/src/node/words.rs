@@ -84,6 +84,7 @@ pub(super) enum Words {
     WrongChunk(u8),
     Excerpt(Who, Mix),
     GetSuspect(Who),
+    SoloWait(u32),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -196,6 +197,7 @@ impl Words {
                 Message::Proof(Box::new(rig.launch.proof(signer.name(), &block, column.into())?))
             }
             Self::ExpectedWait(ms) => Message::ExpectedWait(ms),
+            Self::SoloWait(ms) => Message::SoloWait(ms),
             Self::Inquiry(signer, mix) => {
                 let block = mix.signed_by(signer, rig);
                 rig.launch.inquiry(signer.name(), &block)

@@ -33,6 +33,8 @@ pub(crate) struct Peer {
     /// Blocks that it has not received, and those received that wait for a key.
     pub(crate) lack: f32,
     pub(crate) held: f32,
+    /// The blocks that it has had from origins and seeders.
+    pub(crate) from_sources: f32,
     /// What it last told its neighbours.
     pub(crate) forecast: Forecast,
     /// Blocks a second in the last step.
@@ -124,6 +126,7 @@ impl Peer {
             leaves_at: f32::INFINITY,
             lack: if planned.role == Role::Player { physics.blocks } else { 0.0 },
             held: 0.0,
+            from_sources: 0.0,
             forecast: Forecast::default(),
             taking: 0.0,
             giving: 0.0,

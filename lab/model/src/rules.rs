@@ -1,8 +1,8 @@
 //! The protocol's own figures, under the names that they have in `crates/protocol`.
 //! A change there belongs here too. Times are seconds.
 
+use patchswarm_protocol::Role as Part;
 use patchswarm_protocol::lag::{Forecast, Usual};
-use patchswarm_protocol::{Role as Part, lag};
 use patchswarm_scenario::Role;
 
 // mesh/dialling.rs
@@ -50,16 +50,6 @@ pub(crate) fn weight(taker: Forecast, usual: Option<Usual>) -> f32 {
         usual.share_for(Forecast { wait: taker.wait.min(usual.wait_max(taker.solo)), ..taker })
     };
     usual.map_or(1.0, share) as f32
-}
-
-/// What a player says of its wait. It knows its downlink's `capacity`, in blocks a second, only
-/// once it has filled it.
-pub(crate) fn forecast(waited: f32, here: f32, missing: f32, capacity: Option<f32>) -> Forecast {
-    let done = 1.0 - f64::from(missing) / f64::from(here + missing + 1.0);
-    let at_best = |blocks: f32| f64::from(capacity.map_or(0.0, |capacity| blocks / capacity));
-    // The launches that are too large to simulate are of players that soon leave.
-    let wait = lag::expected_wait(waited.into(), done, at_best(missing), 0.0, 0.5);
-    Forecast { wait, solo: at_best(here + missing) }
 }
 
 pub(crate) fn long_idle(interval: f32) -> f32 {

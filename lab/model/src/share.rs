@@ -41,6 +41,7 @@ pub(crate) struct Sign {
     /// Whether what it sends is of any use, and whether it sends at all.
     pub(crate) useful: bool,
     sends: bool,
+    pub(crate) is_source: bool,
 }
 
 /// One peer's terms for a step, in the order of its links.
@@ -169,6 +170,7 @@ impl Sign {
             site: peer.site,
             useful: peer.is_honest(),
             sends: peer.conduct.sends(),
+            is_source: peer.role != Role::Player,
         }
     }
 

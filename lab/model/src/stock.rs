@@ -4,13 +4,12 @@
 //! that crosses the link leaves that number alone, so a neighbour's stock can be drained. One from
 //! a third peer is taken to be any of those that the receiver lacks, with equal chance.
 
-use patchswarm_protocol::lag::Forecast;
+use patchswarm_protocol::lag::{Forecast, Progress};
 use rayon::prelude::*;
 
 use crate::clock::Clock;
 use crate::peer::{CRUMB, Link, Peer};
 use crate::physics::Physics;
-use crate::rules::forecast;
 use crate::share::Market;
 use crate::swarm::Swarm;
 
@@ -37,6 +36,7 @@ impl Swarm<'_> {
                 let flow = levels.flow(bid.peer as usize, id, bid);
                 all += flow;
                 useful += if signs[bid.peer as usize].useful { flow } else { 0.0 };
+                peer.from_sources += if signs[bid.peer as usize].is_source { flow } else { 0.0 };
             }
             let (before, late) = (peer.lack, routes.late_share(id, physics.interval));
             peer.take(useful, all, proofs, *clock);
@@ -73,10 +73,18 @@ impl Swarm<'_> {
 }
 
 impl Peer {
-    /// The whole wait that it expects, as its status would say at `now`.
+    /// What it would say of its wait at `now`. It knows its downlink only once it has filled it.
     pub(crate) fn foresee(&self, now: f32, physics: &Physics) -> Forecast {
         let waited = (now.max(self.ready_at) - self.arrives_at).max(1e-3);
-        forecast(waited, physics.blocks - self.lack, self.lack, self.capacity)
+        let at_best = |blocks: f32| f64::from(self.capacity.map_or(0.0, |rate| blocks / rate));
+        let progress = Progress {
+            done: 1.0 - f64::from(self.lack) / f64::from(physics.blocks + 1.0),
+            from_sources: f64::from(self.from_sources / (physics.blocks - self.lack).max(1.0))
+                .min(1.0),
+            rest_at_best: at_best(self.lack),
+        };
+        // The launches that are too large to simulate are of players that soon leave.
+        Forecast { wait: progress.expected_wait(waited.into(), 0.0), solo: at_best(physics.blocks) }
     }
 
     fn take(&mut self, useful: f32, all: f32, proofs: f32, clock: Clock) {

@@ -88,7 +88,6 @@ impl Options {
 /// Simulates a valid scenario, and has the checker judge the run.
 pub fn simulate(scenario: &Scenario, options: Options) -> Result<Report> {
     let plan = Plan::draw(scenario);
-    if let Ok(f) = std::env::var("PLANF") { std::fs::write(f, serde_json::to_string(&(&plan, Bound::of(&plan))).unwrap()).unwrap(); std::process::exit(0); }
     let has_udp = plan.peers.iter().all(|peer| !peer.udp_blocked);
     ensure!(has_udp, "the simulator cannot impose udp_blocked; use `run --net kernel`");
     for name in &options.trace {

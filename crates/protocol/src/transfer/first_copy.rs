@@ -9,9 +9,9 @@ use rand::RngExt;
 use super::FULL;
 use crate::context::Context;
 
-/// Generations named in turn. Enough that hints sent together name different ones, and few
+/// Generations named in turn. Enough for all the requests that stand at once, and few
 /// enough that the first are decoded, and safe from a crash, long before the last are sent.
-const NAMED_AT_ONCE: usize = 8;
+const NAMED_AT_ONCE: usize = 24;
 
 pub(super) struct FirstCopy {
     /// Generations and the blocks of each that are still unsent. The last few are being named.
@@ -30,7 +30,7 @@ impl FirstCopy {
 
     /// The next generation to name, and how many of its blocks would be new.
     pub(super) fn next(&mut self) -> Option<(u32, u8)> {
-        self.turn = (self.turn + 1).checked_rem(self.unsent.len().min(crate::k!("NM", 24) as usize))?;
+        self.turn = (self.turn + 1).checked_rem(self.unsent.len().min(NAMED_AT_ONCE))?;
         self.unsent.iter().rev().nth(self.turn).copied()
     }
 

@@ -175,7 +175,7 @@ impl Gate {
             return;
         }
         let waiting: usize = inventory.open.values().map(|partial| partial.waiting().count()).sum();
-        if (waiting as u32 + missing) * crate::k!("TAIL", 1) as u32 <= cx.wanted * u32::from(FULL) {
+        if (waiting as u32 + missing) * TAIL_SHARE <= cx.wanted * u32::from(FULL) {
             for generation in inventory.open.keys().copied().collect::<Vec<_>>() {
                 inventory.solve(cx, generation);
             }

@@ -40,14 +40,17 @@ struct Taker {
 impl Taker {
     fn forecast(&self, now: Time) -> Option<Forecast> {
         let (wait, at) = self.stated_wait?;
-        let wait = wait.as_secs_f64() + (now - at).as_secs_f64() * crate::k!("DR", lag::DRIFT);
+        let wait = wait.as_secs_f64() + (now - at).as_secs_f64() * lag::DRIFT;
         Some(Forecast { wait, solo: self.solo_wait.as_secs_f64() })
     }
 }
 
 impl Shares {
     pub(super) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
-        self.takers.insert(link, Taker { peer, whole: false, stated_wait: None, solo_wait: Duration::ZERO, share: 1.0 });
+        self.takers.insert(
+            link,
+            Taker { peer, whole: false, stated_wait: None, solo_wait: Duration::ZERO, share: 1.0 },
+        );
         self.update(cx, link, false);
     }
 
@@ -108,7 +111,7 @@ impl Shares {
             // so falsely earns no more than naming a long wait does.
             let share = match taker.forecast(cx.now) {
                 Some(forecast) => self.usual.map_or(SHARES.0, |usual| usual.share_for(forecast)),
-                None => crate::k!("NEW", SHARES.1),
+                None => SHARES.1,
             };
             // A newcomer has nothing to give until its first key.
             let grace = self.blocks_in(cx.interval / 2);

@@ -69,6 +69,7 @@ pub(super) struct Supplier {
     pub(super) rest_until: Time,
     /// When a request last told it what wait we expect.
     pub(super) told_at: Option<Time>,
+    /// The solo wait that we last told it of.
     pub(super) told_solo_ms: u32,
 }
 

@@ -124,7 +124,7 @@ pub enum Message {
     GetSuspect(PeerId),
     /// The publisher's latest word. Drivers send and check these, even before a hello.
     Statement(Box<Statement>),
-    /// Ahead of a request: how many milliseconds the whole patch would take on the sender's downlink.
+    /// Ahead of a request: the milliseconds that the whole patch takes on the sender's full downlink.
     SoloWait(u32),
 }
 

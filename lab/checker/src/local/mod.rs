@@ -9,7 +9,6 @@ mod evidence;
 mod ledger;
 mod output;
 mod pace;
-mod probe;
 mod replay;
 
 use std::collections::BTreeMap;
@@ -59,7 +58,6 @@ pub(crate) fn summarise(
     byte_scale: f64,
     source: &impl Source,
 ) -> Result<Summary, CheckError> {
-    probe::dump(plan, timeline, manifest, byte_scale, source);
     let release_us = timeline.release_us;
     let end = since(release_us, timeline.end_us);
     let mut summary = Summary { end, machine: timeline.machine.clone(), ..Summary::default() };

@@ -28,7 +28,6 @@ impl SimArgs {
         let first = self.seed.unwrap_or(0);
         let seeds: Vec<_> = self.variant.seeds(first).take(count as usize).collect();
         if let Some(folder) = &self.write_scenarios {
-            if std::env::var("PLANS").is_ok() { seeds.par_iter().for_each(|&seed| { let plan = patchswarm_scenario::Plan::draw(&self.variant.scenario(seed)); let b = patchswarm_scenario::Bound::of(&plan); std::fs::write(folder.join(format!("{seed}.json")), serde_json::to_string(&(plan, b)).unwrap()).unwrap(); }); return Ok(true); }
             for seed in seeds {
                 println!(
                     "{}",

@@ -139,7 +139,6 @@ impl Host {
             Ticket::issue_as(&launch.manifest, &self.identity.id(), &launch.admission, seeder)
         });
         contacts.extend(&self.state.contacts);
-patchswarm_protocol::ORACLE.set(self.peer().down_mbit);
         Settings {
             manifest: launch.manifest.clone(),
             identity: self.identity.clone(),

@@ -4,7 +4,7 @@
 //! standing as its own deliveries have earned, so its credit follows its own speed and round trip.
 //! The transport, not this module, keeps the downlink's queue short.
 
-mod capacity;
+mod outlook;
 mod overdue;
 mod relays;
 mod requests;
@@ -12,18 +12,14 @@ mod requests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::meter::Meter;
 use super::supplier::{Pending, Supplier};
 use super::warm::Hint;
-use super::{FULL, Inventory, lag};
+use super::{FULL, Inventory};
 use crate::context::Context;
 use crate::mesh::Neighbour;
 use crate::{Fault, LinkId, Role, Time};
-use capacity::Capacity;
+use outlook::Outlook;
 use relays::DirectSupply;
-
-/// Blocks that share the downlink end in bursts, so its speed is timed over spans this long.
-const SPEED_SPAN: Duration = Duration::from_secs(1);
 
 /// A partial holder that has nothing new this often in a row is asked less.
 const MISSES_BY_CHANCE: u32 = 4;
@@ -36,11 +32,9 @@ pub(crate) struct Download {
     suppliers: BTreeMap<LinkId, Supplier>,
     /// See [`super::picker::Picker::supply`].
     supply: Vec<u32>,
-    speed: Meter,
+    outlook: Outlook,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
-    capacity: Capacity,
-    got: (u32, u32),
     direct: DirectSupply,
     /// When a block last came, or we began to need one.
     pub(crate) fed_at: Time,
@@ -55,10 +49,8 @@ impl Download {
         Self {
             suppliers: BTreeMap::new(),
             supply,
-            speed: Meter::over(SPEED_SPAN),
+            outlook: Outlook::new(),
             horizons: Default::default(),
-            capacity: { let mut c = Capacity::default(); c.oracle = crate::ORACLE.get() * 1e6 / 8.0 / cx.block_cost as f64; c },
-            got: (0, 0),
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,
             cheated_at: None,
@@ -129,28 +121,25 @@ impl Download {
 
     /// How many blocks may come in `span`, at the best rate that they lately have.
     pub(crate) fn blocks_in(&self, span: Duration) -> u32 {
-        self.speed.blocks_in(span)
+        self.outlook.speed.blocks_in(span)
     }
 
     pub(crate) fn downlink_full(&mut self, cx: &Context) {
-        self.capacity.full_at = Some(cx.now);
+        self.outlook.full_at = Some(cx.now);
     }
 
     /// Whether blocks are coming, and the downlink has not been full for an interval.
     pub(crate) fn has_room(&self, cx: &Context) -> bool {
-        self.speed.rate() > 0.0 && self.capacity.full_at.is_none_or(|at| cx.now - at > cx.interval)
+        self.outlook.speed.rate() > 0.0
+            && self.outlook.full_at.is_none_or(|at| cx.now - at > cx.interval)
     }
 
-    /// Blocks a second. The downlink may have more room by now than when it was last full.
-    fn rate_at_best(&self) -> Option<f64> {
-        self.capacity.rate()
-    }
-
-    /// How long the whole patch would take on a full downlink, or zero if that is not known.
+    /// How long the whole patch takes on our full downlink, or zero if we do not know.
     pub(crate) fn solo_wait(&self, cx: &Context) -> Duration {
-        let all = f64::from(cx.generations()) * f64::from(FULL);
-        let wait = self.rate_at_best().map_or(0.0, |rate| all / rate) * (1.0 - crate::k!("OLD", 0));
-        Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
+        let blocks = f64::from(cx.generations()) * f64::from(FULL);
+        self.outlook
+            .capacity(cx.now)
+            .map_or(Duration::ZERO, |rate| Duration::from_secs_f64(blocks / rate))
     }
 
     /// The whole wait to expect, having `waited` so far. Senders even this out among neighbours.
@@ -161,12 +150,8 @@ impl Download {
         linger: Duration,
         inventory: &Inventory,
     ) -> Duration {
-        let missing = f64::from(inventory.missing().0);
-        let all = f64::from(cx.wanted) * f64::from(FULL);
-        let done = 1.0 - missing / (all + 1.0);
-        let rest_at_best = if crate::k!("OLD", 0) > 0.0 { self.capacity.full_at.map_or(0.0, |_| missing / self.speed.rate().max(1.0)) / 0.95 } else { self.rate_at_best().or(self.capacity.full_at.map(|_| self.speed.rate().max(1.0)).filter(|_| crate::k!("FB", 1) > 0.0)).map_or(0.0, |rate| missing / rate) / crate::k!("CU", 1) };
-        let wait =
-            lag::expected_wait(waited.as_secs_f64(), done, rest_at_best, linger.as_secs_f64(), f64::from(self.got.0) / f64::from(self.got.1 + 1));
+        let progress = self.outlook.progress(inventory.missing().0, cx.wanted * u32::from(FULL));
+        let wait = progress.expected_wait(waited.as_secs_f64(), linger.as_secs_f64());
         // As if for the whole patch, or a small update would be held back for the new installs.
         let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
@@ -195,12 +180,10 @@ impl Download {
         let request = supplier.settle(generation, 1)?;
         let kept = supplier.requests.len() < before;
         supplier.deliver(cx.now);
-        self.got = (self.got.0 + u32::from(supplier.role != Role::Player), self.got.1 + 1);
         if !supplier.relayed {
             self.direct.count(cx.now, cx.blocks_in_mib(1));
         }
-        self.speed.count(cx.now);
-        self.capacity.count_block(cx.now);
+        self.outlook.count_block(cx.now, supplier.role != Role::Player);
         self.fed_at = cx.now;
         if let Some(partial) = inventory.open.get_mut(&generation).filter(|_| !request.cancelled) {
             partial.requested = partial.requested.saturating_sub(1);

@@ -29,7 +29,7 @@ impl Download {
         for link in owing.map(|(&link, _)| link).collect::<Vec<_>>() {
             let supplier = &self.suppliers[&link];
             // While our own downlink is full, a long block can be on its way all that time.
-            let silence = cx.now - supplier.moved_at.max(self.capacity.full_at.unwrap_or_default());
+            let silence = cx.now - supplier.moved_at.max(self.outlook.full_at.unwrap_or_default());
             if supplier.is_cancelled() {
                 if silence > SILENCE_MAX {
                     cx.blame(link, Fault::Stalled);

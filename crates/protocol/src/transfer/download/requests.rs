@@ -116,7 +116,7 @@ impl Download {
         let owed: u32 = self.suppliers.values().map(Supplier::owed).sum();
         let unasked =
             if owed < cx.blocks_in_mib(BUDGET_MIB) / 2 { inventory.missing().1 } else { 0 };
-        let seconds = f64::from(unasked) / self.speed.rate().max(1.0) / REQUEST_SHARE;
+        let seconds = f64::from(unasked) / self.outlook.speed.rate().max(1.0) / REQUEST_SHARE;
         let of_sources = if are_sources_scarce(&self.suppliers) { 0.0 } else { seconds };
         self.horizons = [seconds, of_sources].map(Duration::from_secs_f64);
     }
@@ -132,7 +132,7 @@ impl Download {
                 spare += i64::from(supplier.delivered.count()) - i64::from(counted);
             }
         }
-        let spare = if self.capacity.is_full(cx.now) { spare.max(0) as u32 } else { u32::MAX };
+        let spare = if self.outlook.is_full(cx.now) { spare.max(0) as u32 } else { u32::MAX };
         [(BUDGET_MIB, owed[0]), (ORIGINS_BUDGET_MIB, owed[1])].map(|(budget, owed)| {
             let free = cx.blocks_in_mib(budget).saturating_sub(owed + gate.in_memory());
             free.min(spare)

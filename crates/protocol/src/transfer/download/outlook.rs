@@ -1,0 +1,99 @@
+//! What the blocks that have come so far say about the rest of a download.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::transfer::lag::Progress;
+use crate::transfer::meter::Meter;
+
+/// The downlink counts as full for this long after the transport has said so.
+const FULL_MEMORY: Duration = Duration::from_millis(500);
+
+/// Blocks that share the downlink end in bursts, so its speed is timed over spans this long.
+const SPEED_SPAN: Duration = Duration::from_secs(1);
+
+/// Its capacity must be right to a few per cent, so a sample of that also has this many blocks.
+const CAPACITY_BLOCKS: u32 = 64;
+
+/// A player gives way to others by its capacity, and a busy computer can make any downlink seem
+/// full. So the figure is withheld once the downlink has had room for this long, which makes
+/// senders try to fill it again. It is also at least this part of any recent second's rate.
+const CAPACITY_LIFE: Duration = Duration::from_secs(3);
+const CAPACITY_OF_SPEED: f64 = 0.8;
+
+pub(super) struct Outlook {
+    pub(super) speed: Meter,
+    /// When the downlink was last found full.
+    pub(super) full_at: Option<Time>,
+    /// The most blocks a second that a full downlink has ever carried.
+    capacity: Option<f64>,
+    /// When the next sample of that began, and the blocks that have come since.
+    sample: Option<(Time, u32)>,
+    blocks: u64,
+    blocks_from_sources: u64,
+}
+
+impl Outlook {
+    pub(super) fn new() -> Self {
+        let (full_at, capacity, sample, blocks, blocks_from_sources) = Default::default();
+        let speed = Meter::over(SPEED_SPAN);
+        Self { speed, full_at, capacity, sample, blocks, blocks_from_sources }
+    }
+
+    pub(super) fn count_block(&mut self, now: Time, is_from_source: bool) {
+        self.speed.count(now);
+        self.blocks += 1;
+        self.blocks_from_sources += u64::from(is_from_source);
+        let sample = self.sample.map_or((now, 0), |(since, blocks)| (since, blocks + 1));
+        self.sample = self.is_full(now).then_some(sample);
+        if let Some((since, blocks @ CAPACITY_BLOCKS..)) = self.sample
+            && now - since >= SPEED_SPAN
+        {
+            let rate = f64::from(blocks) / (now - since).as_secs_f64();
+            self.capacity = Some(rate.max(self.capacity.unwrap_or(0.0)));
+            self.sample = Some((now, 0));
+        }
+        self.capacity = self.capacity.map(|it| it.max(self.speed.rate() * CAPACITY_OF_SPEED));
+    }
+
+    /// Blocks a second, if the downlink is known to be what limits us.
+    pub(super) fn capacity(&self, now: Time) -> Option<f64> {
+        self.capacity.filter(|_| self.full_at.is_some_and(|at| now - at < CAPACITY_LIFE))
+    }
+
+    pub(super) fn is_full(&self, now: Time) -> bool {
+        self.full_at.is_some_and(|at| now - at < FULL_MEMORY)
+    }
+
+    /// Where we stand, if so many of the `wanted` blocks are `missing`.
+    pub(super) fn progress(&self, missing: u32, wanted: u32) -> Progress {
+        let rate = self.capacity.or(self.full_at.map(|_| self.speed.rate().max(1.0)));
+        Progress {
+            done: 1.0 - f64::from(missing) / (f64::from(wanted) + 1.0),
+            from_sources: self.blocks_from_sources as f64 / self.blocks.max(1) as f64,
+            rest_at_best: rate.map_or(0.0, |rate| f64::from(missing) / rate),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn capacity_is_the_best_rate_of_a_downlink_that_stayed_full() {
+        let (mut outlook, mut now) = (Outlook::new(), Time::ZERO);
+        let mut capacity_after = |rate: u32, is_full: bool| {
+            for _ in 0..1000 {
+                now = now + Duration::from_secs(1) / rate;
+                outlook.full_at = is_full.then_some(now).or(outlook.full_at);
+                outlook.count_block(now, true);
+            }
+            outlook.capacity(now).map(f64::round)
+        };
+        assert_eq!(capacity_after(10, false), None);
+        assert_eq!(capacity_after(100, true), Some(100.0));
+        assert_eq!(capacity_after(50, true), Some(100.0));
+        assert_eq!(capacity_after(50, false), None, "a figure that may be wrong must lapse");
+    }
+}
