@@ -7,6 +7,7 @@ equal sharing's. It needs what `patchswarm-lab run --net kernel` needs.
 
 The aim is that 18 launches in 20 score within 1.2 times equal sharing's, with every promise kept.
 A launch whose `busy` figure nears 1 ran short of processors, and says little about the protocol.
+Each needs 10 to 25 cores in its first minute and few after it, so on 32 cores `--gap 45` saves time.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import json
 import statistics
 import subprocess
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -28,7 +30,7 @@ def arguments():
     parser.add_argument("--seed", type=int, required=True, help="the first seed to draw from")
     parser.add_argument("--count", type=int, default=20, help="how many launches to run")
     parser.add_argument("--skip", type=int, default=0, help="pass over so many launches first")
-    parser.add_argument("--at-once", type=int, default=1, help="how many run side by side")
+    parser.add_argument("--gap", type=float, help="start one every so many seconds, side by side")
     parser.add_argument("--simulate", action="store_true", help="simulate each launch afterwards")
     parser.add_argument("--programs", type=Path, default=ROOT / "target/quick")
     parser.add_argument("--reports", type=Path, help="keep the scenarios and reports here")
@@ -77,10 +79,15 @@ def main():
     lab = options.programs / "patchswarm-lab"
     with tempfile.TemporaryDirectory() as scratch:
         scenarios = draw(lab, options, options.reports or scratch)
+
+        def run_in_turn(number):
+            time.sleep(number * (options.gap or 0))
+            return launch(lab, "run", scenarios[number])
+
         print("  seed players score equal ratio  mac busy", flush=True)
         reports = []
-        with ThreadPoolExecutor(options.at_once) as pool:
-            for report in pool.map(lambda scenario: launch(lab, "run", scenario), scenarios):
+        with ThreadPoolExecutor(len(scenarios) if options.gap else 1) as pool:
+            for report in pool.map(run_in_turn, range(len(scenarios))):
                 print(row(report), flush=True)
                 reports.append(report)
         met = sum(ratio(it) <= RATIO_MAX and not it["violations"] for it in reports)
