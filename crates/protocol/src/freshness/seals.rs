@@ -111,7 +111,8 @@ impl Seals {
         let gap = match cx.role {
             Role::Origin => Duration::from_millis(4),
             Role::Seeder => cx.interval / 50,
-            Role::Player => cx.interval / 16,
+            // Slow stamps are waiting in a queue, which more seals would only lengthen.
+            Role::Player => (self.round_trip / 2).clamp(cx.interval / 16, cx.interval / 4),
         };
         let Some(sent_at) = self.sent_at else { return Some(cx.now) };
         if !self.waiting.is_empty() || self.retry {

@@ -31,10 +31,11 @@ const SEARCHES_PER_INTERVAL: u32 = 256;
 /// so a source that falls behind sheds this work first.
 const SERVED: (u32, Duration) = (128, Duration::from_millis(50));
 
-/// Players that get the same proof at their first request, in two intervals. A culprit calls everyone
-/// at once, and a slow uplink that answered them all would hold back the next proof. The others are
-/// offered it again half an interval later, by when most have had it from each other.
-const COPIES: u32 = 4;
+/// Players that get the same proof at their first request, in two intervals: at least so many, and
+/// one for each so many bytes that our uplink carries in one. A culprit calls everyone at once, and a
+/// slow uplink that answered them all would hold back the next proof. The others are offered it
+/// again half an interval later, by when most have had it from each other.
+const COPIES: (u32, usize) = (4, 32 << 10);
 
 /// Answers to players in an interval that go on the control lane, ahead of tag pages and suspects.
 const URGENT_PER_INTERVAL: u32 = 6;
@@ -195,15 +196,17 @@ impl Proofs {
     }
 
     /// A neighbour asks for proofs. One whose culprit we have not heard of waits for its log entry.
+    /// Our uplink has lately carried so many `blocks` in an interval.
     pub(crate) fn asked(
         &mut self,
         cx: &mut Context,
         link: LinkId,
         names: &[PeerId],
         culprits: &Culprits,
-        routes: &Routes,
+        (routes, blocks): (&Routes, u32),
     ) {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
+        let copies = COPIES.0.max((blocks as usize * cx.block_cost / COPIES.1) as u32);
         let (mut lacked, mut put_off) = (Vec::new(), Vec::new());
         for &name in names {
             if !culprits.is_proven(&name) {
@@ -218,7 +221,7 @@ impl Proofs {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
                 && !neighbour.waits_for.remove(&name)
-                && !self.copies.entry(name).or_default().take(cx.now, COPIES, cx.interval * 2)
+                && !self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
             {
                 self.put_off.push_back((cx.now, link, name));
                 put_off.push(name);

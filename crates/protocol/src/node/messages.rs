@@ -116,7 +116,10 @@ impl Node {
             Message::GetLog(log, from) => logs.serve(cx, link, log, from),
             Message::Log(part) => self.on_log(link, part),
             Message::HaveProofs(names) => proofs.offered(cx, link, &names, culprits),
-            Message::GetProofs(names) => proofs.asked(cx, link, &names, culprits, &self.routes),
+            Message::GetProofs(names) => {
+                let blocks = self.upload.shares.blocks_in(cx.interval);
+                proofs.asked(cx, link, &names, culprits, (&self.routes, blocks));
+            }
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
