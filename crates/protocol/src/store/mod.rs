@@ -8,6 +8,7 @@ mod check;
 mod job;
 mod leftovers;
 mod mix;
+pub(crate) mod pool;
 mod sealed;
 mod solve;
 mod source;
@@ -58,6 +59,7 @@ pub struct Store {
     /// Each generation's tags under `private`, made from a buffer that matched the manifest.
     source_tags: Vec<OnceLock<[Tag; GENERATION_BLOCKS]>>,
     batches: VerifiedBatches,
+    pool: std::sync::Mutex<pool::Pool>,
 }
 
 /// One worker thread's buffers, kept between jobs.
@@ -87,6 +89,7 @@ impl Store {
             private,
             source_tags,
             batches: VerifiedBatches::default(),
+            pool: Default::default(),
         }
     }
 
