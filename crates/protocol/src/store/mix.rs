@@ -22,7 +22,6 @@ pub(crate) struct Order {
     pub(crate) inputs: Inputs,
     /// One vector a block, over the inputs.
     pub(crate) weights: Vec<Coefficients>,
-    pub(crate) is_pooled: bool,
 }
 
 /// What may be mixed: there is no way to name a held block here.
@@ -44,34 +43,6 @@ pub(crate) enum Mixed {
 
 impl Store {
     pub(super) fn mix(&self, order: &Order, scratch: &mut Scratch) -> io::Result<Mixed> {
-        let generation = order.generation;
-        let tags = self.source_tags[generation as usize].get();
-        let Some(tags) = tags.filter(|_| order.is_pooled) else {
-            return self.mix_afresh(order, scratch);
-        };
-        let (mut kept, mut weights) = (Vec::new(), Vec::new());
-        for row in &order.weights {
-            let found = self.pool.lock().unwrap().blocks.get(&(generation, *row)).cloned();
-            // Memory rots too.
-            let is_sound = |it: &(Block, SignedHeader)| {
-                self.private.tag(generation, row, &it.0.payload) == Tag::combine(row, tags)
-            };
-            found.filter(is_sound).map_or_else(|| weights.push(*row), |it| kept.push(it));
-        }
-        if weights.is_empty() {
-            return Ok(Mixed::Signed { signed: kept, from_disk: false });
-        }
-        let mut mixed =
-            self.mix_afresh(&Order { weights, inputs: Inputs::Source, ..*order }, scratch)?;
-        if let Mixed::Signed { signed, .. } = &mut mixed {
-            let mut pool = self.pool.lock().unwrap();
-            signed.iter().for_each(|it| pool.keep(it, self.manifest.layout().block_len()));
-            signed.extend(kept);
-        }
-        Ok(mixed)
-    }
-
-    fn mix_afresh(&self, order: &Order, scratch: &mut Scratch) -> io::Result<Mixed> {
         let Order { generation, inputs, weights, .. } = order;
         let block_len = self.manifest.layout().block_len_of(*generation);
         let mut payloads = vec![vec![0; block_len]; weights.len()];

@@ -8,7 +8,6 @@ mod check;
 mod job;
 mod leftovers;
 mod mix;
-pub(crate) mod pool;
 mod sealed;
 mod solve;
 mod source;
@@ -59,7 +58,6 @@ pub struct Store {
     /// Each generation's tags under `private`, made from a buffer that matched the manifest.
     source_tags: Vec<OnceLock<[Tag; GENERATION_BLOCKS]>>,
     batches: VerifiedBatches,
-    pool: std::sync::Mutex<pool::Pool>,
 }
 
 /// One worker thread's buffers, kept between jobs.
@@ -89,7 +87,6 @@ impl Store {
             private,
             source_tags,
             batches: VerifiedBatches::default(),
-            pool: Default::default(),
         }
     }
 

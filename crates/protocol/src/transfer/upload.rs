@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use patchswarm_coding::{Coefficients, Span};
 use patchswarm_trust::PeerId;
-use rand::RngExt;
 
 use self::outlet::Outlet;
 use self::queue::Queue;
@@ -19,7 +18,6 @@ use super::shares::Shares;
 use super::warm::Warm;
 use super::{FULL, Inventory};
 use crate::context::Context;
-use crate::store::pool::POOL_MIB;
 use crate::store::{Checked, Inputs, Mixed, Order, Task};
 use crate::wire::{Message, Request};
 use crate::{BlockId, Event, Fault, LinkId};
@@ -142,7 +140,7 @@ impl Upload {
         serving: bool,
         inventory: &mut Inventory,
     ) -> Option<u32> {
-        let Order { link, generation, epoch, inputs, weights, .. } = order;
+        let Order { link, generation, epoch, inputs, weights } = order;
         self.mixes -= 1;
         let is_spoiled = matches!(mixed, Mixed::Spoiled);
         let rotted = (is_spoiled && inventory.is_current(generation, epoch)).then_some(generation);
@@ -240,14 +238,9 @@ impl Upload {
             let mut found = 0;
             match if serving { inventory.stock(generation) } else { Stock::Out } {
                 Stock::Ready(inputs, epoch) => {
-                    let is_pooled =
-                        *POOL_MIB > 0 && cx.is_source() && matches!(inputs, Inputs::Source);
-                    let mut turn = outlet.turns.get(&generation).copied().filter(|_| is_pooled);
-                    turn = turn.or_else(|| is_pooled.then(|| cx.rng.random()));
-                    let weights = useful_weights(cx, request, &inputs, &mut turn);
-                    outlet.turns.extend(turn.map(|turn| (generation, turn)));
+                    let weights = useful_weights(cx, request, &inputs);
                     found = weights.len() as u8;
-                    let order = Order { link, generation, epoch, inputs, weights, is_pooled };
+                    let order = Order { link, generation, epoch, inputs, weights };
                     outlet.planned = (found > 0).then_some(order);
                 }
                 Stock::Busy => {
@@ -284,12 +277,7 @@ fn can_be_repaid(cx: &Context, inventory: &Inventory) -> bool {
 }
 
 /// Random mixes of the inputs, as many as were asked for or as can be new to the asker.
-fn useful_weights(
-    cx: &mut Context,
-    request: &Request,
-    inputs: &Inputs,
-    turn: &mut Option<u8>,
-) -> Vec<Coefficients> {
+fn useful_weights(cx: &mut Context, request: &Request, inputs: &Inputs) -> Vec<Coefficients> {
     // While anything new is left, a draw misses it at most once in 256.
     const MISSES_MAX: u32 = 3;
     let rows: Option<Vec<Coefficients>> = match inputs {
@@ -297,16 +285,8 @@ fn useful_weights(
         Inputs::Partial(blocks) => Some(blocks.iter().map(Checked::coefficients).collect()),
     };
     let (mut chosen, mut seen, mut misses) = (Vec::new(), Span::default(), 0);
-    while chosen.len() < request.blocks.into() && misses < turn.map_or(MISSES_MAX, |_| 64) {
-        // A pool has 64 blocks of each generation, which a link is sent in turn.
-        let weights = match turn {
-            Some(turn) => {
-                *turn = turn.wrapping_add(1) % 64;
-                let name = [&cx.id.0[..], &request.generation.to_le_bytes(), &[*turn]].concat();
-                Coefficients(patchswarm_trust::Digest::of(&name).0)
-            }
-            None => Coefficients::random(&mut cx.rng),
-        };
+    while chosen.len() < request.blocks.into() && misses < MISSES_MAX {
+        let weights = Coefficients::random(&mut cx.rng);
         let mut news = rows.as_ref().map_or(weights, |rows| Coefficients::combine(&weights, rows));
         if !request.gaps.is_empty() {
             news = Coefficients(std::array::from_fn(|i| {

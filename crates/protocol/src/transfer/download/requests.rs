@@ -154,12 +154,6 @@ impl Download {
                 gaps = partial.span().orthogonal(blocks.into(), &mut cx.rng);
             }
         }
-        if *crate::store::pool::POOL_MIB > 0
-            && supplier.role != Role::Player
-            && partial.filled() > 0
-        {
-            gaps = partial.span().orthogonal(blocks.into(), &mut cx.rng);
-        }
         supplier.unsent = None;
         supplier.ask(cx.now, Pending { generation, left: blocks, recoded, cancelled: false });
         if supplier.told_at.is_none_or(|at| cx.now - at >= WAIT_PAUSE) {

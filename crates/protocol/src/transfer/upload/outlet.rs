@@ -38,8 +38,6 @@ pub(super) struct Outlet {
     left: Recent,
     /// Blocks that have left since it last cancelled. Large batches have to be earned.
     taken: u32,
-    /// Its place in each generation's pool.
-    pub(super) turns: std::collections::BTreeMap<u32, u8>,
 }
 
 impl Outlet {
@@ -56,7 +54,6 @@ impl Outlet {
             rests_until,
             left,
             taken: 0,
-            turns: Default::default(),
         }
     }
 
