@@ -99,8 +99,10 @@ impl Authority {
         if chain.id() != page.chain || page.index == 0 || page.index.abs_diff(next) > PAGE_REACH {
             return Vec::new();
         }
+        // After a restart every generation is wanted at once, and later keys must not hold that up.
+        let most = if page.index < KEYS_PER_READ { KEYS_PER_READ / 2 } else { KEYS_PER_READ };
         // Generations take turns, or all would be read again for the same key.
-        let count = KEYS_PER_READ - (page.index + page.generation) % KEYS_PER_READ;
+        let count = most - (page.index + page.generation) % most;
         let indices = (page.index..=chain.len()).take(count as usize);
         let expand = |index| {
             let entry = self.expanded.entry((page.chain, index));

@@ -56,15 +56,22 @@ impl Store {
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Page>> {
         self.fetch(generation);
-        let Some(expected) = self.source_tags(generation, scratch)? else { return Ok(Vec::new()) };
-        let mut check = self.private.tagger(generation);
         let mut taggers = Vec::from_iter(keys.iter().map(|key| key.tagger(generation)));
-        for range in strips(self.manifest.layout().padded_len(generation), PIECE_LEN) {
-            let piece = sized(&mut scratch.tile, range.len());
-            self.read_source(generation, range.start, piece)?;
-            taggers.iter_mut().chain([&mut check]).for_each(|tagger| tagger.add(piece));
-        }
-        if check.finish() != expected {
+        let mut add = |piece: &[u8]| taggers.iter_mut().for_each(|tagger| tagger.add(piece));
+        let matches = match self.source_tags[generation as usize].get() {
+            None => self.hash_and_remember(generation, scratch, add)?,
+            Some(expected) => {
+                let mut check = self.private.tagger(generation);
+                for range in strips(self.manifest.layout().padded_len(generation), PIECE_LEN) {
+                    let piece = sized(&mut scratch.tile, range.len());
+                    self.read_source(generation, range.start, piece)?;
+                    check.add(piece);
+                    add(piece);
+                }
+                check.finish() == *expected
+            }
+        };
+        if !matches {
             return Ok(Vec::new());
         }
         let sign = |(key, tagger): (&Arc<MacKey>, Tagger)| {
@@ -81,12 +88,22 @@ impl Store {
     ) -> io::Result<Option<[Tag; GENERATION_BLOCKS]>> {
         let tags = &self.source_tags[generation as usize];
         if tags.get().is_none() {
-            let (manifest, buffer) = (&self.manifest, self.piece_buffer(scratch));
-            let read = |at, piece: &mut [u8]| self.disk.read(at, piece);
-            let made = self.private.source_tags_in_pieces(manifest, generation, buffer, read)?;
-            return Ok(made.map(|made| *tags.get_or_init(|| made)));
+            self.hash_and_remember(generation, scratch, |_| {})?;
         }
         Ok(tags.get().copied())
+    }
+
+    /// Makes the private tags if the generation matches, and shows the very same pieces to `also`.
+    fn hash_and_remember(
+        &self,
+        generation: u32,
+        scratch: &mut Scratch,
+        mut also: impl FnMut(&[u8]),
+    ) -> io::Result<bool> {
+        let (manifest, buffer) = (&self.manifest, self.piece_buffer(scratch));
+        let read = |at, piece: &mut [u8]| self.disk.read(at, piece).map(|()| also(piece));
+        let made = self.private.source_tags_in_pieces(manifest, generation, buffer, read)?;
+        Ok(made.map(|made| self.source_tags[generation as usize].get_or_init(|| made)).is_some())
     }
 
     /// `bytes` has just matched the manifest.

@@ -66,6 +66,18 @@ fn an_origin_tags_no_generation_that_has_rotted() {
 }
 
 #[test]
+fn an_origin_tags_no_generation_that_had_rotted_before_its_first_reading() {
+    let mut rig = Rig::new(&Launch::of_generations(3), Role::Origin);
+    rig.disk.rot(100);
+    rig.link(TAKER);
+    let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 10);
+    rig.say(TAKER, Message::GetPages { chain, index, generations: vec![0] });
+    rig.wait(INTERVAL / 2);
+    assert_eq!(rig.take(TAKER, |it| matches!(it, Message::Pages(_)).then_some(())), []);
+    assert!(rig.events.contains(&Event::Damaged { generation: 0 }));
+}
+
+#[test]
 fn pages_that_were_asked_of_a_rotten_generation_come_once_it_is_mended() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     rig.link_holder(HONEST);
