@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::num::NonZeroUsize;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lru::LruCache;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
@@ -32,6 +34,9 @@ const SOURCE_UPLINK: u64 = 25_000_000;
 /// home line's speed the first stamps would wait for the crowd's introductions.
 const UPLINK_PER_CONTACT: u64 = 8_000;
 
+/// The pages of a whole launch's log, in half a megabyte.
+const LOG_FRAMES_MAX: NonZeroUsize = NonZeroUsize::new(128).unwrap();
+
 pub(super) struct Links {
     network: Network,
     events: Events,
@@ -44,6 +49,9 @@ pub(super) struct Links {
     banned_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
     /// Origins only.
     backlog: Option<Backlog>,
+    /// By signature and first position. In a mass conviction every link waits for the same parts of a
+    /// log, and a copy for each would take a seeder 250 MiB.
+    log_frames: LruCache<([u8; 64], u32), [Bytes; 2]>,
     sent: u64,
     /// What that was when the places were last worked out.
     sent_before: u64,
@@ -104,6 +112,7 @@ impl Links {
             lookups: JoinSet::new(),
             banned_from_relay,
             backlog: is_origin.then(Backlog::default),
+            log_frames: LruCache::sparse(LOG_FRAMES_MAX),
             sent: 0,
             sent_before: 0,
             received: 0,
@@ -207,7 +216,13 @@ impl Links {
         if let Message::Request(request) = message {
             self.network.expect(link.0, request.blocks.into());
         }
-        let frame = message.encode_parts();
+        let frame = match message {
+            Message::Log(part) => {
+                let name = (part.signature.0, part.from);
+                self.log_frames.get_or_insert(name, || message.encode_parts()).clone()
+            }
+            _ => message.encode_parts(),
+        };
         let (len, action) = (frame[0].len() + frame[1].len(), Action::Send(link, lane, frame));
         self.sent += len as u64;
         if lane != net::Lane::Bulk {
