@@ -3,7 +3,7 @@
 
 usage: lab/model/capacity.py PATCHSWARM_LAB [ONE_IN] > capacity.json
 
-Each variant keeps one peer in ONE_IN (default 50), and as much of each origin's line. The deadline is
+Each variant keeps one peer in ONE_IN (default 20), and as much of each origin's line. The deadline is
 doubled, so that a variant that misses it still shows by how much.
 """
 
@@ -17,7 +17,6 @@ from pathlib import Path
 # The name, and factors for players' uplinks, the number of seeders, and seeders' lines.
 VARIANTS = [
     ("as assumed", 1, 1, 1),
-    ("2,000 seeders at 4 Gbit/s", 1, 0.25, 4),
     ("800 seeders at 10 Gbit/s", 1, 0.1, 10),
     ("700 seeders at 10 Gbit/s", 1, 0.0875, 10),
     ("600 seeders at 10 Gbit/s", 1, 0.075, 10),
@@ -48,7 +47,8 @@ def variant(one_in, uplinks, seeders, lines):
         group["count"] = round(group["count"] / one_in)
     for fault in scenario["fault"]:
         if fault["group"] != "origin":
-            fault["count"] = round(fault["count"] / one_in)
+            share = seeders if fault["group"] == "seeder" else 1
+            fault["count"] = max(1, round(fault["count"] * share / one_in))
     return scenario
 
 
@@ -62,7 +62,7 @@ def as_toml(scenario):
 
 
 def main():
-    lab, one_in = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 50
+    lab, one_in = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 20
     rows = []
     with tempfile.TemporaryDirectory() as folder:
         path, report = Path(folder, "variant.toml"), Path(folder, "report.json")
