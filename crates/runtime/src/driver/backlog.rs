@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, LinkId};
 
-/// Several seconds of a full launch's requests. Beyond this the network is not read, and seals
+/// A full launch's proofs, and several seconds of its requests. Beyond this the network is not read, and seals
 /// wait with the rest.
-const BYTES_MAX: usize = 16 << 20;
+const BYTES_MAX: usize = 64 << 20;
 
 /// What an input costs besides its frame, so that empty ones are not free.
 const INPUT_BYTES: usize = 256;
