@@ -17,7 +17,6 @@ use crate::{
     lines::{Line, Lines},
     nat::Nat,
     pacer::Pacer,
-    shunned::Shunned,
 };
 
 /// A handshake sends 2.5 KB, or 10 through a relay, that the pacer cannot hold back. Twenty at once
@@ -30,9 +29,9 @@ const ANSWERS_KEPT: usize = 32;
 /// No code holds a lock across an `await`.
 pub(crate) struct Host {
     pub(crate) endpoint: Endpoint,
-    pub(crate) config: Config,
+    pub(crate) config: Arc<Config>,
     pub(crate) reporter: Reporter,
-    pub(crate) nat: Nat,
+    pub(crate) nat: Arc<Nat>,
     /// One permit for each link or handshake.
     pub(crate) places: Arc<Semaphore>,
     /// One permit for each dial that has just begun.
@@ -42,14 +41,13 @@ pub(crate) struct Host {
     next_link: AtomicU64,
     pub(crate) lines: Arc<Lines>,
     connections: Mutex<HashMap<u64, Connection>>,
-    shunned: Mutex<Shunned>,
 }
 
 impl Host {
     pub(crate) fn new(
         endpoint: Endpoint,
-        config: Config,
-        nat: Nat,
+        config: Arc<Config>,
+        nat: Arc<Nat>,
         reporter: Reporter,
         lines: Arc<Lines>,
     ) -> Self {
@@ -61,7 +59,6 @@ impl Host {
             next_link: AtomicU64::new(0),
             lines,
             connections: Mutex::default(),
-            shunned: Mutex::default(),
             config,
             nat,
             reporter,
@@ -87,9 +84,5 @@ impl Host {
 
     pub(crate) fn connections(&self) -> MutexGuard<'_, HashMap<u64, Connection>> {
         self.connections.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(crate) fn shunned(&self) -> MutexGuard<'_, Shunned> {
-        self.shunned.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -31,7 +31,7 @@ pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address:
     let connected = || async {
         let place = host.places.clone().try_acquire_owned().ok()?;
         let id = PublicKey::from_bytes(&peer).ok()?;
-        let target = nat::locate(&host, id, address).await?;
+        let target = nat::locate(&host.nat, id, address).await?;
         let line = host.nat.line_to(target.ip_addrs().next());
         let turn = timeout(DIAL_WAIT_MAX, host.dialling.acquire()).await;
         timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(&host)).await.ok()?;
@@ -104,7 +104,7 @@ pub(crate) async fn listen(host: Arc<Host>) {
             tokio::task::yield_now().await;
         }
         if let IncomingAddr::Ip(address) = incoming.remote_addr()
-            && host.shunned().holds(address, std::time::Instant::now())
+            && host.nat.shunned().holds(address, std::time::Instant::now())
         {
             incoming.ignore();
             continue;

@@ -37,7 +37,7 @@ use std::{
 };
 
 use iroh::{
-    TransportAddr,
+    Endpoint, TransportAddr,
     endpoint::{Connection, transports::FourTuple},
 };
 use tokio::{
@@ -55,12 +55,22 @@ pub(crate) use self::{
     call::locate, lodging::lodge, mapping::Mapping, ports::Ports, relay::Relay,
     resolver::SystemResolver, surroundings::ipv6_beside, tunnel::attend,
 };
-use crate::{BindError, host::Host, lines::Line};
+use crate::{
+    BindError, Config,
+    event::Reporter,
+    lines::{Line, Lines},
+    shunned::Shunned,
+};
 
 /// Signals that wait to be read. More are dropped, as a socket would drop them.
 const SIGNALS_MAX: usize = 4096;
 
 pub(crate) struct Nat {
+    endpoint: Endpoint,
+    config: Arc<Config>,
+    reporter: Reporter,
+    lines: Arc<Lines>,
+    shunned: Mutex<Shunned>,
     pub(crate) introducers: Introducers,
     ports: Ports,
     budget: Mutex<Budget>,
@@ -76,8 +86,19 @@ pub(crate) struct Nat {
 pub(crate) struct DirectLink<'a>(&'a AtomicUsize);
 
 impl Nat {
-    pub(crate) fn new(origins: &[String], ports: Ports) -> Result<Self, BindError> {
+    pub(crate) fn new(
+        endpoint: Endpoint,
+        ports: Ports,
+        config: Arc<Config>,
+        reporter: Reporter,
+        lines: Arc<Lines>,
+    ) -> Result<Self, BindError> {
         let nat = Self {
+            endpoint,
+            config,
+            reporter,
+            lines,
+            shunned: Mutex::default(),
             introducers: Introducers::default(),
             ports,
             budget: Mutex::default(),
@@ -86,7 +107,11 @@ impl Nat {
             lodgings: AtomicUsize::new(0),
             is_unanswered: watch::Sender::new(false),
         };
-        nat.introducers.set_origins(origins).map(|()| nat)
+        nat.introducers.set_origins(&nat.config.relays).map(|()| nat)
+    }
+
+    pub(crate) fn shunned(&self) -> MutexGuard<'_, Shunned> {
+        lock(&self.shunned)
     }
 
     /// Whether nothing shows that UDP works.
@@ -134,14 +159,11 @@ impl Drop for DirectLink<'_> {
 }
 
 /// Starts answering signals, and looking for a home. Returns the function that takes signals in.
-pub(crate) fn start(
-    host: &Arc<Host>,
-    tasks: &mut JoinSet<()>,
-) -> impl Fn(&FourTuple, &[u8]) + use<> {
+pub(crate) fn start(nat: &Arc<Nat>, tasks: &mut JoinSet<()>) -> impl Fn(&FourTuple, &[u8]) + use<> {
     let (sender, signals) = mpsc::channel(SIGNALS_MAX);
-    tasks.spawn(switchboard::run(host.clone(), signals));
-    if !host.config.is_origin() {
-        tasks.spawn(home::keep(host.clone()));
+    tasks.spawn(switchboard::run(nat.clone(), signals));
+    if !nat.config.is_origin() {
+        tasks.spawn(home::keep(nat.clone()));
     }
     move |path, bytes| {
         Signal::decode(bytes).map(|signal| sender.try_send((path.clone(), signal)).ok());
@@ -170,8 +192,8 @@ pub(crate) fn socket_address(path: &TransportAddr) -> Option<SocketAddr> {
 }
 
 /// A signal that cannot be sent is as good as lost, and whoever needs an answer asks again.
-async fn send(host: &Host, path: &FourTuple, signal: &Signal) {
-    host.endpoint.send_other_datagram(path, &signal.encode()).await.ok();
+async fn send(nat: &Nat, path: &FourTuple, signal: &Signal) {
+    nat.endpoint.send_other_datagram(path, &signal.encode()).await.ok();
 }
 
 /// The path from QUIC's own socket.

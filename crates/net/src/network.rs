@@ -11,7 +11,7 @@ use futures_util::future::OptionFuture;
 use tokio::{runtime::Handle, task::JoinSet, time::timeout};
 
 use crate::{
-    Address, Config, Connection, Events, Lane, Traffic, endpoint,
+    Address, BindError, Config, Connection, Events, Lane, Traffic, endpoint,
     event::Reporter,
     host::Host,
     lines::{Line, Lines},
@@ -23,30 +23,6 @@ use crate::{
 
 /// How long shutting down waits for neighbours to hear of it. Those that miss it time out.
 const FAREWELL_MAX: Duration = Duration::from_millis(200);
-
-/// Why the network could not start.
-#[derive(Debug, thiserror::Error)]
-pub enum BindError {
-    /// The address is taken, or is not this machine's.
-    #[error(
-        "cannot listen on {address}: {reason}; \
-         stop whatever uses that port, or choose another address with --listen"
-    )]
-    Listen {
-        /// What could not be bound.
-        address: SocketAddr,
-        /// The system's reason.
-        reason: String,
-    },
-    /// An entry of [`Config::relays`] is malformed.
-    #[error(
-        "the origin address {0:?} is not of the form HOST:PORT; publish the patch again with one that is"
-    )]
-    RelayName(String),
-    /// Anything else.
-    #[error("cannot start the network: {0}")]
-    Transport(String),
-}
 
 /// A peer's links. Clones share them, and dropping the last clone closes them.
 ///
@@ -72,11 +48,13 @@ struct Running {
 impl Network {
     /// Starts listening, on the current tokio runtime.
     pub async fn bind(config: Config) -> Result<(Self, Events), BindError> {
-        let reporter = Reporter::new();
+        let (config, reporter) = (Arc::new(config), Reporter::new());
         let lines = Arc::new(Lines::new(&reporter, &config));
         let ports = Ports::new(config.listen.ip());
-        let nat = Nat::new(&config.relays, ports.clone())?;
-        let endpoint = endpoint::bind(&config, lines.meter(Line::Internet).clone(), ports).await?;
+        let endpoint =
+            endpoint::bind(&config, lines.meter(Line::Internet).clone(), ports.clone()).await?;
+        let nat =
+            Nat::new(endpoint.clone(), ports, config.clone(), reporter.clone(), lines.clone())?;
         let local_addr = endpoint.bound_sockets().first().copied().unwrap_or(config.listen);
         let relay = config.serve_relay.clone().map(|it| Relay::bind(it, endpoint.id(), local_addr));
         let relay = match relay.transpose() {
@@ -87,18 +65,18 @@ impl Network {
             relay => relay?,
         };
         let (swarm, events) = reporter.join(config.alpn.clone());
-        let host = Arc::new(Host::new(endpoint, config, nat, reporter, lines.clone()));
+        let host = Arc::new(Host::new(endpoint, config, Arc::new(nat), reporter, lines.clone()));
         let mut tasks = JoinSet::new();
         for line in Line::ALL {
             tasks.spawn(sending::pace(lines.clone(), line, host.endpoint.clone()));
         }
         tasks.spawn(link::listen(host.clone()));
-        let on_signal = nat::start(&host, &mut tasks);
+        let on_signal = nat::start(&host.nat, &mut tasks);
         host.endpoint.on_other_datagrams(move |from, datagrams| {
             lines.receive(from, datagrams, |signal| on_signal(from, signal));
         });
         if let Some(relay) = &relay {
-            tasks.spawn(nat::attend(host.clone(), local_addr, relay.visitors()));
+            tasks.spawn(nat::attend(host.nat.clone(), local_addr, relay.visitors()));
         }
         let (up, down) = (host.config.up_limit, host.config.down_limit);
         let network = Self(
@@ -166,7 +144,7 @@ impl Network {
     /// for us, whenever the origins do not.
     pub fn met_seeder(&self, link: u64) {
         if let Some(connection) = self.connection(link) {
-            self.0.runtime.spawn(nat::lodge(self.0.host.clone(), connection));
+            self.0.runtime.spawn(nat::lodge(self.0.host.nat.clone(), connection));
         }
     }
 
@@ -175,7 +153,7 @@ impl Network {
     pub fn map_port(&self) {
         let _runtime = self.0.runtime.enter();
         if let Ok(mut mapping) = self.0.mapping.lock() {
-            mapping.get_or_insert_with(|| Mapping::start(self.0.host.clone()));
+            mapping.get_or_insert_with(|| Mapping::start(self.0.host.nat.clone()));
         }
     }
 
@@ -251,7 +229,7 @@ impl Network {
 
     /// Ignores calls from this address and port for a minute.
     pub fn shun(&self, address: SocketAddr) {
-        self.0.host.shunned().add(address, std::time::Instant::now());
+        self.0.host.nat.shunned().add(address, std::time::Instant::now());
     }
 
     /// A link's QUIC connection, which knows its paths and why it closed.

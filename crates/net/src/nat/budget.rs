@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{ports::PORTS, probing::Side, signal::Kind};
+use super::{ports::PORTS, signal::Kind};
 
 /// What scans may cost a peer behind one kind of NAT, in mappings.
 #[derive(Clone, Copy)]
@@ -35,6 +35,13 @@ const PROBE_GAP: Duration = Duration::from_micros(500);
 const PROBE_BITS: f64 = 560.0;
 /// No scan begins while those under way are expected to take this long, since all would time out.
 const BACKLOG_MAX: Duration = Duration::from_millis(1500);
+
+/// Our end of a call.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Side {
+    Caller,
+    Callee,
+}
 
 #[derive(Default)]
 pub(super) struct Budget {

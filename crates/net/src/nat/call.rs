@@ -11,13 +11,15 @@ use iroh::{EndpointAddr, PublicKey, TransportAddr, endpoint::transports::FourTup
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
+    Nat,
+    budget::Side,
     direct,
     introducers::{Introducer, ask},
-    probing::{Attempt, Heard, Side, repeat},
+    probing::{Attempt, Heard, repeat},
     signal::{Cookie, Key, Request, Signal, Token, Way},
     tunnel,
 };
-use crate::{Address, host::Host};
+use crate::Address;
 
 /// Time for the callee's reply: two satellite hops, a stale cookie, and one lost datagram.
 const CALL_MAX: Duration = Duration::from_secs(3);
@@ -32,17 +34,15 @@ const DIRECT_LINKS_ENOUGH: usize = 3;
 
 /// Takes no time if the peer is not behind a NAT, and our UDP works.
 pub(crate) async fn locate(
-    host: &Arc<Host>,
+    nat: &Arc<Nat>,
     peer: PublicKey,
     address: Address,
 ) -> Option<EndpointAddr> {
     let path = match address.home {
         Some(home) => {
-            meet(host, peer.as_bytes(), address, Introducer::Origin(home)).await?.remote().into()
+            meet(nat, peer.as_bytes(), address, Introducer::Origin(home)).await?.remote().into()
         }
-        None if host.nat.doubts_udp() => {
-            tunnel::race(host, peer, address.direct?).await?.remote().into()
-        }
+        None if nat.doubts_udp() => tunnel::race(nat, peer, address.direct?).await?.remote().into(),
         None => TransportAddr::Ip(address.direct?),
     };
     Some(EndpointAddr::from_parts(peer, [path]))
@@ -50,7 +50,7 @@ pub(crate) async fn locate(
 
 /// Tries each way in turn, from the cheapest.
 async fn meet(
-    host: &Arc<Host>,
+    nat: &Arc<Nat>,
     peer: &Key,
     address: Address,
     mut home: Introducer,
@@ -59,20 +59,20 @@ async fn meet(
     // Its NAT may let strangers in, or still be open from our last link. That needs no origin.
     let mut known = Vec::from_iter(address.direct.map(direct));
     loop {
-        let mut attempt = Attempt::new(host.clone(), rand::random());
+        let mut attempt = Attempt::new(nat.clone(), rand::random());
         let (nonce, probe) = (attempt.nonce, Signal::probe(attempt.nonce, peer));
         let call = |_, _| Request::Call {
             nonce,
-            caller: *host.endpoint.id().as_bytes(),
+            caller: *nat.endpoint.id().as_bytes(),
             callee: *peer,
-            reach: host.nat.introducers.reach(),
+            reach: nat.introducers.reach(),
             least,
-            may_scan: Side::Caller.may_scan(host),
+            may_scan: Side::Caller.may_scan(nat),
         };
         let heard = tokio::select! {
             heard = timeout(CALL_MAX, attempt.hear()) => heard.ok()??,
-            never = repeat(host, &known, &probe) => match never {},
-            never = keep_calling(host, home, call) => match never {},
+            never = repeat(nat, &known, &probe) => match never {},
+            never = keep_calling(nat, home, call) => match never {},
         };
         let permit;
         (home, permit) = match heard {
@@ -83,7 +83,7 @@ async fn meet(
             return Some(path);
         }
         known.clear();
-        let is_needy = host.nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
+        let is_needy = nat.direct_links.load(Relaxed) < DIRECT_LINKS_ENOUGH;
         least = match permit.way {
             Way::Punch if least == Way::Punch => Way::Scan,
             Way::Scan | Way::Busy if least < Way::Relay && is_needy => Way::Relay,
@@ -93,18 +93,18 @@ async fn meet(
 }
 
 async fn keep_calling(
-    host: &Host,
+    nat: &Nat,
     home: Introducer,
     call: impl Fn(Token, Cookie) -> Request + Copy,
 ) -> Infallible {
-    let (mut news, mut round) = (host.nat.introducers.news(), 0);
+    let (mut news, mut round) = (nat.introducers.news(), 0);
     loop {
         let due = Instant::now() + CALL_PAUSE;
-        let is_cut_off = *host.nat.is_unanswered.borrow();
+        let is_cut_off = *nat.is_unanswered.borrow();
         let is_asked = |it: Introducer| it == home || (is_cut_off && !it.is_origin());
-        let mut asked = host.nat.introducers.all();
+        let mut asked = nat.introducers.all();
         asked.retain(|&it| is_asked(it) || round == ASK_ALL_AT);
-        join_all(asked.into_iter().map(|it| ask(host, it, call))).await;
+        join_all(asked.into_iter().map(|it| ask(nat, it, call))).await;
         let mut asked_again = Vec::new();
         loop {
             let news = tokio::select! {
@@ -115,7 +115,7 @@ async fn keep_calling(
             let was_asked = is_asked(news.from) || round >= ASK_ALL_AT;
             if news.is_new_cookie && was_asked && !asked_again.contains(&news.from) {
                 asked_again.push(news.from);
-                ask(host, news.from, call).await;
+                ask(nat, news.from, call).await;
             }
         }
         round += 1;

@@ -14,10 +14,11 @@ use tokio::{
 };
 
 use super::{
+    Nat,
     introducers::{Introducer, News, ask, register},
     signal::{Kind, Reach, Request},
 };
-use crate::{Event, Home, host::Host};
+use crate::{Event, Home};
 
 /// The pause after a first unanswered request. It doubles up to the most.
 const RETRY: (Duration, Duration) = (Duration::from_millis(300), Duration::from_secs(2));
@@ -31,7 +32,7 @@ const TRIES_BEFORE_DOUBT: u32 = 2;
 const PUBLIC_CHECK: Duration = Duration::from_secs(60);
 
 struct Tenant {
-    host: Arc<Host>,
+    nat: Arc<Nat>,
     home: Option<u8>,
     /// What we last told our home.
     registered: Reach,
@@ -46,10 +47,10 @@ struct Tenant {
     requests: JoinSet<Option<()>>,
 }
 
-pub(super) async fn keep(host: Arc<Host>) {
-    let mut news = host.nat.introducers.news();
+pub(super) async fn keep(nat: Arc<Nat>) {
+    let mut news = nat.introducers.news();
     let mut tenant = Tenant {
-        host: host.clone(),
+        nat: nat.clone(),
         home: None,
         registered: Reach::default(),
         tries: 0,
@@ -62,7 +63,7 @@ pub(super) async fn keep(host: Arc<Host>) {
     loop {
         tokio::select! {
             () = sleep_until(tenant.due) => tenant.ask_again(),
-            () = host.nat.introducers.forwarding_changed() => tenant.ask_again(),
+            () = nat.introducers.forwarding_changed() => tenant.ask_again(),
             Ok(news) = news.recv() => tenant.hear(news).await,
         }
         while tenant.requests.try_join_next().is_some() {}
@@ -72,7 +73,7 @@ pub(super) async fn keep(host: Arc<Host>) {
 impl Tenant {
     fn ask_again(&mut self) {
         self.report_if_homeless();
-        let nat = &self.host.nat;
+        let nat = &self.nat;
         let mut origins = nat.introducers.all();
         origins.retain(|it| it.is_origin());
         if self.misses >= TRIES_BEFORE_DOUBT && !origins.is_empty() {
@@ -87,8 +88,8 @@ impl Tenant {
             origins.into_iter().filter(|&it| Some(it) != self.home.map(Introducer::Origin))
         {
             if (is_searching || lacks_sighting) && !is_lookup_stuck {
-                let host = self.host.clone();
-                self.requests.spawn(async move { ask(&host, origin, |_, _| Request::Look).await });
+                let nat = self.nat.clone();
+                self.requests.spawn(async move { ask(&nat, origin, |_, _| Request::Look).await });
             }
         }
         if !is_lookup_stuck {
@@ -100,15 +101,15 @@ impl Tenant {
 
     fn register(&mut self) {
         let Some(home) = self.home else { return };
-        let (host, reach) = (self.host.clone(), self.host.nat.introducers.reach());
+        let (nat, reach) = (self.nat.clone(), self.nat.introducers.reach());
         self.registered = reach;
-        self.requests.spawn(async move { register(&host, Introducer::Origin(home), reach).await });
+        self.requests.spawn(async move { register(&nat, Introducer::Origin(home), reach).await });
     }
 
     async fn hear(&mut self, news: News) {
         let Introducer::Origin(origin) = news.from else { return self.report_if_homeless() };
-        let (reach, now) = (self.host.nat.introducers.reach(), Instant::now());
-        self.host.nat.set_unanswered(false);
+        let (reach, now) = (self.nat.introducers.reach(), Instant::now());
+        self.nat.set_unanswered(false);
         if reach.kind == Kind::Public {
             (self.home, self.tries, self.misses, self.due) = (None, 0, 0, now + PUBLIC_CHECK);
             return self.report(None);
@@ -138,30 +139,30 @@ impl Tenant {
     /// While a seeder has us registered we still name a home, since that makes callers ask for us.
     fn report_if_homeless(&mut self) {
         if self.misses >= TRIES_BEFORE_HOMELESS {
-            let is_lodged = self.host.nat.lodgings.load(Relaxed) > 0;
+            let is_lodged = self.nat.lodgings.load(Relaxed) > 0;
             self.report(is_lodged.then_some(self.home.unwrap_or(0)));
         }
     }
 
     fn report(&mut self, home: Option<u8>) {
-        let Reach { kind, mapped, ipv6, .. } = self.host.nat.introducers.reach();
+        let Reach { kind, mapped, ipv6, .. } = self.nat.introducers.reach();
         let symmetric = kind == Kind::Symmetric && mapped.is_none();
         let home = home.map(|origin| Home { origin, symmetric, ipv6: ipv6.is_some() });
         if std::mem::replace(&mut self.reported, home) != home {
-            self.host.reporter.report(Event::HomeChanged(home));
+            self.nat.reporter.report(Event::HomeChanged(home));
         }
     }
 
     /// iroh keeps trying to move a relayed link onto a direct path, and needs this address for that.
     async fn offer_outside_address(&mut self) {
         let seen =
-            self.home.and_then(|home| self.host.nat.introducers.seen_by(Introducer::Origin(home)));
+            self.home.and_then(|home| self.nat.introducers.seen_by(Introducer::Origin(home)));
         let seen =
             seen.map(|it| SocketAddr::new(it.ip(), self.registered.mapped.unwrap_or(it.port())));
         let Some(seen) = seen.filter(|&seen| self.offered != Some(seen)) else { return };
         if let Some(old) = self.offered.replace(seen) {
-            self.host.endpoint.remove_external_addr(&old).await;
+            self.nat.endpoint.remove_external_addr(&old).await;
         }
-        self.host.endpoint.add_external_addr(seen).await;
+        self.nat.endpoint.add_external_addr(seen).await;
     }
 }

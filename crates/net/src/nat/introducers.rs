@@ -13,11 +13,11 @@ use tokio::{
 };
 
 use super::{
-    direct, lock, send,
+    Nat, direct, lock, send,
     signal::{Cookie, Reach, Request, Signal, Token},
     surroundings,
 };
-use crate::{BindError, host::Host};
+use crate::BindError;
 
 /// A name is looked up again after this long, since the studio may move an origin.
 const LOOKUP_LIFE: Duration = Duration::from_secs(5);
@@ -210,15 +210,15 @@ impl Introducers {
 
 /// Sends the request that is made from our token and the introducer's latest cookie.
 pub(super) async fn ask(
-    host: &Host,
+    nat: &Nat,
     id: Introducer,
     request: impl FnOnce(Token, Cookie) -> Request,
 ) -> Option<()> {
-    let state = &host.nat.introducers.state;
+    let state = &nat.introducers.state;
     let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.address))?;
     let mut address = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE);
     if address.is_none() {
-        let is_ipv4 = host.config.listen.is_ipv4();
+        let is_ipv4 = nat.config.listen.is_ipv4();
         let mut found = lookup_host(&name).await.into_iter().flatten();
         let found = found.find(|address| address.is_ipv4() == is_ipv4);
         address = found.or(known.map(|(old, _)| old)).map(|address| (address, Instant::now()));
@@ -230,12 +230,12 @@ pub(super) async fn ask(
         (entry.token, entry.cookie)
     };
     let request = request(token, cookie);
-    send(host, &direct(address?.0), &Signal::Request { token, cookie, request }).await;
+    send(nat, &direct(address?.0), &Signal::Request { token, cookie, request }).await;
     Some(())
 }
 
 /// Asks that calls for us be put through.
-pub(super) async fn register(host: &Host, id: Introducer, reach: Reach) -> Option<()> {
-    let secret = host.endpoint.secret_key();
-    ask(host, id, |token, cookie| Request::register(secret, token, cookie, reach)).await
+pub(super) async fn register(nat: &Nat, id: Introducer, reach: Reach) -> Option<()> {
+    let secret = nat.endpoint.secret_key();
+    ask(nat, id, |token, cookie| Request::register(secret, token, cookie, reach)).await
 }

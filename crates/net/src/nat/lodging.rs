@@ -13,11 +13,11 @@ use iroh::endpoint::Connection;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
+    Nat,
     introducers::{Introducer, ask, register},
     seen_at,
     signal::{Kind, Request},
 };
-use crate::host::Host;
 
 /// Our link keeps the router open, and ends when the seeder restarts, so renewals can be rare.
 const RENEWAL: Duration = Duration::from_secs(20);
@@ -27,26 +27,26 @@ const RETRY: Duration = Duration::from_millis(500);
 const REQUEST_GAP: Duration = Duration::from_millis(100);
 
 /// Runs until the link to the seeder closes.
-pub(crate) async fn lodge(host: Arc<Host>, link: Connection) {
-    let address = seen_at(&link).filter(|_| link.side().is_client() && !host.config.is_origin());
-    let Some(seeder) = address.and_then(|at| host.nat.introducers.add_seeder(at)) else { return };
+pub(crate) async fn lodge(nat: Arc<Nat>, link: Connection) {
+    let address = seen_at(&link).filter(|_| link.side().is_client() && !nat.config.is_origin());
+    let Some(seeder) = address.and_then(|at| nat.introducers.add_seeder(at)) else { return };
     let mut is_lodged = false;
     tokio::select! {
         _ = link.closed() => {}
-        never = stay(&host, seeder, &mut is_lodged) => match never {},
+        never = stay(&nat, seeder, &mut is_lodged) => match never {},
     }
-    host.nat.lodgings.fetch_sub(usize::from(is_lodged), Relaxed);
-    host.nat.introducers.remove(seeder);
+    nat.lodgings.fetch_sub(usize::from(is_lodged), Relaxed);
+    nat.introducers.remove(seeder);
 }
 
-async fn stay(host: &Host, seeder: Introducer, is_lodged: &mut bool) -> Infallible {
-    let introducers = &host.nat.introducers;
+async fn stay(nat: &Nat, seeder: Introducer, is_lodged: &mut bool) -> Infallible {
+    let introducers = &nat.introducers;
     let (mut news, mut pause) = (introducers.news(), RETRY);
     loop {
         let told = introducers.reach();
         match told.kind {
-            Kind::Public => ask(host, seeder, |_, _| Request::Look).await,
-            _ => register(host, seeder, told).await,
+            Kind::Public => ask(nat, seeder, |_, _| Request::Look).await,
+            _ => register(nat, seeder, told).await,
         };
         let mut due = Instant::now() + pause;
         pause = RENEWAL.min(pause * 2);
@@ -58,7 +58,7 @@ async fn stay(host: &Host, seeder: Introducer, is_lodged: &mut bool) -> Infallib
             };
             let is_ours = news.from == seeder;
             if is_ours && news.renew.is_some() && !std::mem::replace(is_lodged, true) {
-                host.nat.lodgings.fetch_add(1, Relaxed);
+                nat.lodgings.fetch_add(1, Relaxed);
             }
             let is_served = is_ours && (news.renew.is_some() || told.kind == Kind::Public);
             if introducers.reach() != told || (is_ours && news.is_new_cookie && !is_served) {

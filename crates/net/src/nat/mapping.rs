@@ -9,8 +9,7 @@ use portmapper::{Client, Config};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::signal::Kind;
-use crate::host::Host;
+use super::{Nat, signal::Kind};
 
 /// How often a router that has given no port is asked again.
 const RETRY: Duration = Duration::from_secs(300);
@@ -25,14 +24,14 @@ pub(crate) struct Mapping {
 
 impl Mapping {
     /// Must be called on the runtime.
-    pub(crate) fn start(host: Arc<Host>) -> Self {
+    pub(crate) fn start(nat: Arc<Nat>) -> Self {
         // One for each protocol. A client for all three waits a second for any that is not served,
         // and our first dials would be over by then.
         let clients = [0, 1, 2].map(|only| {
             let [enable_pcp, enable_nat_pmp, enable_upnp] = [0, 1, 2].map(|it| it == only);
             Client::new(Config { enable_pcp, enable_nat_pmp, enable_upnp, ..Config::default() })
         });
-        let keeping = AbortOnDropHandle::new(tokio::spawn(keep(host, clients.clone())));
+        let keeping = AbortOnDropHandle::new(tokio::spawn(keep(nat, clients.clone())));
         Self { clients, _keeping: keeping }
     }
 
@@ -45,15 +44,14 @@ impl Mapping {
     }
 }
 
-async fn keep(host: Arc<Host>, clients: [Client; 3]) {
-    let introducers = &host.nat.introducers;
+async fn keep(nat: Arc<Nat>, clients: [Client; 3]) {
+    let introducers = &nat.introducers;
     let mut news = introducers.news();
     // A public peer has no router to ask, and should send its network no discovery packets.
     while introducers.reach().kind == Kind::Public {
         news.recv().await.ok();
     }
-    let Some(port) =
-        host.endpoint.bound_sockets().first().and_then(|it| NonZeroU16::new(it.port()))
+    let Some(port) = nat.endpoint.bound_sockets().first().and_then(|it| NonZeroU16::new(it.port()))
     else {
         return;
     };

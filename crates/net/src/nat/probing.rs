@@ -20,14 +20,15 @@ use tokio::{
 };
 
 use super::{
-    budget::Reservation,
+    Nat,
+    budget::{Reservation, Side},
     direct,
     introducers::Introducer,
     lock, send,
     signal::{Key, Kind, Nonce, Permit, Signal, Way},
     surroundings::is_global,
 };
-use crate::host::Host;
+use crate::lines::Line;
 
 /// The most ports that one scan tries. It then fails one time in twenty.
 pub(super) const SCANNED_MAX: usize = 1024;
@@ -56,16 +57,9 @@ pub(super) enum Heard {
     Path(FourTuple),
 }
 
-/// Our end of a call.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Side {
-    Caller,
-    Callee,
-}
-
 /// Hears of one nonce, until it is dropped.
 pub(super) struct Attempt {
-    host: Arc<Host>,
+    nat: Arc<Nat>,
     pub(super) nonce: Nonce,
     heard: mpsc::Receiver<Heard>,
     reservation: Option<Reservation>,
@@ -78,18 +72,18 @@ impl Attempts {
 }
 
 impl Side {
-    pub(super) fn may_scan(self, host: &Host) -> bool {
-        let own = host.nat.introducers.reach().kind;
-        let speed = host.pacer().uplink_speed();
-        lock(&host.nat.budget).on_uplink(speed).has_room(Instant::now(), self, own)
+    pub(super) fn may_scan(self, nat: &Nat) -> bool {
+        let own = nat.introducers.reach().kind;
+        let speed = nat.lines.pacer(Line::Internet).uplink_speed();
+        lock(&nat.budget).on_uplink(speed).has_room(Instant::now(), self, own)
     }
 }
 
 impl Attempt {
-    pub(super) fn new(host: Arc<Host>, nonce: Nonce) -> Self {
+    pub(super) fn new(nat: Arc<Nat>, nonce: Nonce) -> Self {
         let (sender, heard) = mpsc::channel(4);
-        lock(&host.nat.attempts.0).insert(nonce, sender);
-        Self { host, nonce, heard, reservation: None }
+        lock(&nat.attempts.0).insert(nonce, sender);
+        Self { nat, nonce, heard, reservation: None }
     }
 
     pub(super) async fn hear(&mut self) -> Option<Heard> {
@@ -103,30 +97,30 @@ impl Attempt {
         permit: Permit,
         side: Side,
     ) -> impl Future<Output = Option<FourTuple>> {
-        let (nat, is_scan) = (&self.host.nat, permit.way == Way::Scan);
+        let (nat, is_scan) = (&self.nat, permit.way == Way::Scan);
         let own = nat.introducers.reach().kind;
         self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
         async move {
-            let Self { host, nonce, heard, reservation } = &mut self;
+            let Self { nat, nonce, heard, reservation } = &mut self;
             let (paths, patience) = match permit.way {
                 // A round trip between two satellite links takes over a second.
-                Way::Punch => (known_paths(host, &permit), Duration::from_secs(2)),
-                Way::Scan => (known_paths(host, &permit), Duration::from_secs(3)),
+                Way::Punch => (known_paths(nat, &permit), Duration::from_secs(2)),
+                Way::Scan => (known_paths(nat, &permit), Duration::from_secs(3)),
                 // Each end must first connect to the relay, which takes three round trips.
-                Way::Relay => (vec![relayed(host, from, &permit.peer)?], Duration::from_secs(4)),
+                Way::Relay => (vec![relayed(nat, from, &permit.peer)?], Duration::from_secs(4)),
                 Way::Busy => return None,
             };
             let probe = Signal::probe(*nonce, &permit.peer);
             let scanned = async {
                 if let Some(reservation) = reservation {
-                    scan(host, &permit, &probe, reservation).await;
+                    scan(nat, &permit, &probe, reservation).await;
                 }
                 pending().await
             };
             tokio::select! {
                 biased;
                 path = timeout(patience, first_path(heard)) => path.ok()?,
-                never = repeat(host, &paths, &probe) => match never {},
+                never = repeat(nat, &paths, &probe) => match never {},
                 path = scanned => path,
             }
         }
@@ -135,9 +129,9 @@ impl Attempt {
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        lock(&self.host.nat.attempts.0).remove(&self.nonce);
+        lock(&self.nat.attempts.0).remove(&self.nonce);
         if let Some(reservation) = self.reservation.take() {
-            lock(&self.host.nat.budget).end(reservation);
+            lock(&self.nat.budget).end(reservation);
         }
     }
 }
@@ -151,11 +145,11 @@ async fn first_path(heard: &mut mpsc::Receiver<Heard>) -> Option<FourTuple> {
 }
 
 /// Probes these paths again and again.
-pub(super) async fn repeat(host: &Host, paths: &[FourTuple], probe: &Signal) -> Infallible {
+pub(super) async fn repeat(nat: &Nat, paths: &[FourTuple], probe: &Signal) -> Infallible {
     let mut pause = REPEAT.0;
     loop {
         for path in paths {
-            send(host, path, probe).await;
+            send(nat, path, probe).await;
         }
         sleep(pause).await;
         pause = (pause * 2).min(REPEAT.1);
@@ -164,8 +158,8 @@ pub(super) async fn repeat(host: &Host, paths: &[FourTuple], probe: &Signal) -> 
 
 /// Only `seen` is the origin's word. The rest is the peer's own, so it may name only another port
 /// there, a private address if it shares our router, and one IPv6 address.
-fn known_paths(host: &Host, permit: &Permit) -> Vec<FourTuple> {
-    let (theirs, ours) = (permit.reach, host.nat.introducers.reach());
+fn known_paths(nat: &Nat, permit: &Permit) -> Vec<FourTuple> {
+    let (theirs, ours) = (permit.reach, nat.introducers.reach());
     let local = theirs.local.filter(|local| local.ip().is_private()).map(SocketAddr::V4);
     let ipv6 =
         theirs.ipv6.filter(|it| ours.ipv6.is_some() && is_global(it.ip())).map(SocketAddr::V6);
@@ -173,13 +167,13 @@ fn known_paths(host: &Host, permit: &Permit) -> Vec<FourTuple> {
     [local, ipv6, mapped, Some(permit.seen)].into_iter().flatten().map(direct).collect()
 }
 
-fn relayed(host: &Host, from: Introducer, peer: &Key) -> Option<FourTuple> {
+fn relayed(nat: &Nat, from: Introducer, peer: &Key) -> Option<FourTuple> {
     let endpoint_id = PublicKey::from_bytes(peer).ok()?;
-    Some(FourTuple::Relay { url: host.nat.introducers.relay(from)?, endpoint_id })
+    Some(FourTuple::Relay { url: nat.introducers.relay(from)?, endpoint_id })
 }
 
 async fn scan(
-    host: &Host,
+    nat: &Nat,
     permit: &Permit,
     probe: &Signal,
     reservation: &mut Reservation,
@@ -188,17 +182,17 @@ async fn scan(
         let address = |port| direct(SocketAddr::new(permit.seen.ip(), port));
         ports_to_try().map(address).collect()
     } else {
-        let paths = host.nat.ports.open_towards(permit.seen).await;
+        let paths = nat.ports.open_towards(permit.seen).await;
         paths.map(|remote| FourTuple::Custom { remote, local: None }).collect()
     };
     let (mut pause, mut due) = (BATCH_PAUSE.0, Instant::now());
     for batch in paths.chunks(BATCH) {
         sleep_until(due.into()).await;
-        let (speed, now) = (host.pacer().uplink_speed(), Instant::now());
-        let turn = lock(&host.nat.budget).on_uplink(speed).take(now, reservation, batch.len())?;
+        let (speed, now) = (nat.lines.pacer(Line::Internet).uplink_speed(), Instant::now());
+        let turn = lock(&nat.budget).on_uplink(speed).take(now, reservation, batch.len())?;
         sleep_until(turn.into()).await;
         for path in batch {
-            send(host, path, probe).await;
+            send(nat, path, probe).await;
         }
         due = turn + pause;
         pause += BATCH_PAUSE.1;

@@ -14,14 +14,15 @@ use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
+    Nat,
+    budget::Side,
     introducers::{Introducer, ask},
-    probing::{Attempt, Heard, Side},
+    probing::{Attempt, Heard},
     rendezvous::{Rendezvous, Route},
     send,
     signal::{Nonce, Permit, Request, Signal, Way},
     subscriber,
 };
-use crate::host::Host;
 
 /// Calls that we probe for at once. The oldest gives way, so a crowd cannot hold the places.
 const OFFERS_MAX: usize = 64;
@@ -32,7 +33,7 @@ const TAKEN_MAX: (Duration, usize, usize) = (Duration::from_secs(30), 16, 256);
 const SETTLED_MAX: NonZero<usize> = NonZero::new(256).unwrap();
 
 struct Switchboard {
-    host: Arc<Host>,
+    nat: Arc<Nat>,
     /// Only an origin or a seeder has one.
     rendezvous: Option<Rendezvous>,
     offers: VecDeque<AbortOnDropHandle<()>>,
@@ -50,13 +51,13 @@ enum Settled {
     Replied { to: Introducer, accepted: bool },
 }
 
-pub(super) async fn run(host: Arc<Host>, mut signals: mpsc::Receiver<(FourTuple, Signal)>) {
-    let service = host.config.serve_relay.as_ref();
+pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(FourTuple, Signal)>) {
+    let service = nat.config.serve_relay.as_ref();
     let rendezvous =
         service.map(|it| Rendezvous::new(it.is_origin, rand::random(), Instant::now()));
     let (offers, taken) = Default::default();
     let settled = LruCache::sparse(SETTLED_MAX);
-    let mut board = Switchboard { host, rendezvous, offers, settled, taken };
+    let mut board = Switchboard { nat, rendezvous, offers, settled, taken };
     while let Some((path, signal)) = signals.recv().await {
         board.handle(path, signal).await;
     }
@@ -64,22 +65,21 @@ pub(super) async fn run(host: Arc<Host>, mut signals: mpsc::Receiver<(FourTuple,
 
 impl Switchboard {
     async fn handle(&mut self, path: FourTuple, signal: Signal) -> Option<()> {
-        let host = self.host.clone();
-        let nat = &host.nat;
+        let nat = self.nat.clone();
         match signal {
             Signal::Request { token, cookie, request } => {
                 let FourTuple::Ip { remote, local } = path else { return None };
-                let allow = &*host.config.serve_relay.as_ref()?.allow;
+                let allow = &*nat.config.serve_relay.as_ref()?.allow;
                 let (from, request) = (Route { remote, local }, (token, cookie, request));
                 let rendezvous = self.rendezvous.as_mut()?;
                 let (to, answer) = rendezvous.handle(Instant::now(), from, request, allow)?;
-                send(&host, &FourTuple::Ip { remote: to.remote, local: to.local }, &answer).await;
+                send(&nat, &FourTuple::Ip { remote: to.remote, local: to.local }, &answer).await;
             }
             Signal::Sighting { token, cookie, seen, renew_s } => {
                 let from = nat.introducers.holder_of(token)?;
                 nat.introducers.sighted(
                     from,
-                    &host.endpoint.bound_sockets(),
+                    &nat.endpoint.bound_sockets(),
                     (cookie, seen, renew_s),
                 );
             }
@@ -92,8 +92,8 @@ impl Switchboard {
                 nat.attempts.tell(permit.nonce, Heard::Permit(from, as_believed(from, permit)));
             }
             Signal::Probe { nonce, to } => {
-                host.endpoint.id().as_bytes().starts_with(&to).then_some(())?;
-                send(&host, &path, &Signal::Echo { nonce }).await;
+                nat.endpoint.id().as_bytes().starts_with(&to).then_some(())?;
+                send(&nat, &path, &Signal::Echo { nonce }).await;
                 self.settle(nonce, Settled::Probed);
                 nat.attempts.tell(nonce, Heard::Path(path));
             }
@@ -103,7 +103,7 @@ impl Switchboard {
     }
 
     fn take_offer(&mut self, from: Introducer, permit: Permit) {
-        let (host, nonce) = (self.host.clone(), permit.nonce);
+        let (nat, nonce) = (self.nat.clone(), permit.nonce);
         let before = self.settled.peek(&nonce).copied();
         let accepted = match before {
             Some(Settled::Replied { to, .. }) if to != from => return,
@@ -114,13 +114,13 @@ impl Switchboard {
         self.settle(nonce, Settled::Replied { to: from, accepted });
         // Made here and not in the task, so that the next offer already finds the budget spent.
         let attempt = (accepted && before.is_none())
-            .then(|| Attempt::new(host.clone(), nonce).permitted(from, permit, Side::Callee));
+            .then(|| Attempt::new(nat.clone(), nonce).permitted(from, permit, Side::Callee));
         self.offers.retain(|offer| !offer.is_finished());
         if self.offers.len() == OFFERS_MAX {
             self.offers.pop_front();
         }
         self.offers.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-            ask(&host, from, |_, _| Request::Reply { nonce, accepted }).await;
+            ask(&nat, from, |_, _| Request::Reply { nonce, accepted }).await;
             if let Some(attempt) = attempt {
                 attempt.await;
             }
@@ -137,8 +137,8 @@ impl Switchboard {
         let from_there = self.taken.iter().filter(|(other, _)| *other == source).count();
         let accepts = from_there < TAKEN_MAX.1
             && self.taken.len() < TAKEN_MAX.2
-            && !self.host.shunned().holds(permit.seen, now)
-            && (permit.way != Way::Scan || Side::Callee.may_scan(&self.host));
+            && !self.nat.shunned().holds(permit.seen, now)
+            && (permit.way != Way::Scan || Side::Callee.may_scan(&self.nat));
         self.taken.extend(accepts.then_some((source, now)));
         accepts
     }

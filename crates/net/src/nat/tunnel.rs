@@ -19,13 +19,12 @@ use tokio::{
 };
 
 use super::{
-    direct,
+    Nat, direct,
     probing::{Attempt, Heard, repeat},
     relay::{KEY_REQUEST, Visitors},
     send,
     signal::Signal,
 };
-use crate::host::Host;
 
 /// Marks a relay's URL as a tunnel's. iroh replaces the path when it connects.
 const PATH: &str = "/tunnel/";
@@ -48,14 +47,14 @@ fn path(address: SocketAddr, endpoint_id: PublicKey) -> Option<FourTuple> {
 }
 
 /// Probes a public peer by UDP and through its relay, and returns the path that answers first.
-pub(super) async fn race(host: &Arc<Host>, peer: PublicKey, at: SocketAddr) -> Option<FourTuple> {
-    let mut attempt = Attempt::new(host.clone(), rand::random());
+pub(super) async fn race(nat: &Arc<Nat>, peer: PublicKey, at: SocketAddr) -> Option<FourTuple> {
+    let mut attempt = Attempt::new(nat.clone(), rand::random());
     let probe = Signal::probe(attempt.nonce, peer.as_bytes());
     let by_tcp = async {
         sleep(UDP_HEAD_START).await;
         let give_up = sleep(UDP_ONLY_MAX);
         match timeout(UDP_ONLY_MAX, owns_relay(peer, at)).await {
-            Ok(Some(())) => match repeat(host, &[path(at, peer)?], &probe).await {},
+            Ok(Some(())) => match repeat(nat, &[path(at, peer)?], &probe).await {},
             _ => give_up.await,
         }
         None
@@ -63,7 +62,7 @@ pub(super) async fn race(host: &Arc<Host>, peer: PublicKey, at: SocketAddr) -> O
     let by_udp = [direct(at)];
     tokio::select! {
         Ok(Some(Heard::Path(path))) = timeout(OPENING_MAX, attempt.hear()) => Some(path),
-        never = repeat(host, &by_udp, &probe) => match never {},
+        never = repeat(nat, &by_udp, &probe) => match never {},
         ended = timeout(OPENING_MAX, by_tcp) => ended.ok().flatten(),
     }
 }
@@ -79,7 +78,7 @@ async fn owns_relay(peer: PublicKey, at: SocketAddr) -> Option<()> {
 }
 
 /// Keeps us a client of our own relay, which listens at `bound`, while it has any other.
-pub(crate) async fn attend(host: Arc<Host>, mut bound: SocketAddr, visitors: Arc<Visitors>) {
+pub(crate) async fn attend(nat: Arc<Nat>, mut bound: SocketAddr, visitors: Arc<Visitors>) {
     match bound {
         SocketAddr::V4(_) if bound.ip().is_unspecified() => {
             bound.set_ip(Ipv4Addr::LOCALHOST.into())
@@ -89,12 +88,12 @@ pub(crate) async fn attend(host: Arc<Host>, mut bound: SocketAddr, visitors: Arc
         }
         _ => {}
     }
-    let Some(to_ourselves) = path(bound, host.endpoint.id()) else { return };
+    let Some(to_ourselves) = path(bound, nat.endpoint.id()) else { return };
     loop {
         let has_come = timeout(KEEP_ALIVE, visitors.arrival()).await.is_ok();
         // One of the connections is our own.
         if has_come || visitors.count() > 1 {
-            send(&host, &to_ourselves, &Signal::Echo { nonce: [0; 8] }).await;
+            send(&nat, &to_ourselves, &Signal::Echo { nonce: [0; 8] }).await;
         }
     }
 }

@@ -9,7 +9,7 @@ use crate::ROOT;
 use crate::imports::{self, Use};
 
 /// Crates that still have circles. This list may only shrink.
-const TANGLED: &[&str] = &["crates/net", "crates/protocol"];
+const TANGLED: &[&str] = &["crates/protocol"];
 
 /// A line for each use that is part of a circle.
 fn circles(root_file: &Path) -> Vec<String> {

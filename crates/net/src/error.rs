@@ -1,0 +1,27 @@
+//! Why the network could not start.
+
+use std::net::SocketAddr;
+
+/// Why the network could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum BindError {
+    /// The address is taken, or is not this machine's.
+    #[error(
+        "cannot listen on {address}: {reason}; \
+         stop whatever uses that port, or choose another address with --listen"
+    )]
+    Listen {
+        /// What could not be bound.
+        address: SocketAddr,
+        /// The system's reason.
+        reason: String,
+    },
+    /// An entry of [`Config::relays`] is malformed.
+    #[error(
+        "the origin address {0:?} is not of the form HOST:PORT; publish the patch again with one that is"
+    )]
+    RelayName(String),
+    /// Anything else.
+    #[error("cannot start the network: {0}")]
+    Transport(String),
+}
