@@ -3,6 +3,8 @@
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use patchswarm_pacing::Bucket;
+
 /// A pause that is not used is saved up for this long, which covers a coarse timer.
 const BURST: Duration = Duration::from_millis(50);
 
@@ -19,16 +21,15 @@ pub struct Throttle(Mutex<Account>);
 #[derive(Debug)]
 struct Account {
     bits_per_s: Option<u64>,
-    /// When all that has come so far will have been paid for.
-    paid_at: Instant,
+    bucket: Bucket<Instant>,
     mirror_bytes: u64,
     swarm_bytes: u64,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        let paid_at = Instant::now();
-        Self(Mutex::new(Account { bits_per_s: None, paid_at, mirror_bytes: 0, swarm_bytes: 0 }))
+        let bucket = Bucket::new(Instant::now());
+        Self(Mutex::new(Account { bits_per_s: None, bucket, mirror_bytes: 0, swarm_bytes: 0 }))
     }
 }
 
@@ -37,7 +38,7 @@ impl Throttle {
     pub fn set_limit(&self, bits_per_s: Option<u64>) {
         let mut account = self.account();
         if std::mem::replace(&mut account.bits_per_s, bits_per_s) != bits_per_s {
-            account.paid_at = Instant::now();
+            account.bucket = Bucket::new(Instant::now());
         }
     }
 
@@ -46,7 +47,7 @@ impl Throttle {
         let mut account = self.account();
         let bytes = total_bytes - std::mem::replace(&mut account.swarm_bytes, total_bytes);
         // The swarm keeps to the limit by itself, and what it overshoots must not pile up.
-        if account.paid_at < Instant::now() + SWARM_DEBT_MAX {
+        if account.bucket.debt(Instant::now()) < SWARM_DEBT_MAX {
             account.charge(bytes);
         }
     }
@@ -58,16 +59,16 @@ impl Throttle {
 
     /// Counts bytes from a mirror, and waits until more may be read.
     pub(crate) async fn pass(&self, bytes: usize) {
-        let paid_at = {
+        let after_these = {
             let mut account = self.account();
             account.mirror_bytes += bytes as u64;
             account.charge(bytes as u64);
-            account.paid_at
+            account.bucket
         };
         // In steps, so that a limit that is lifted meanwhile ends the wait.
         loop {
-            let wait =
-                paid_at.min(self.account().paid_at).saturating_duration_since(Instant::now());
+            let now = Instant::now();
+            let wait = after_these.debt(now).min(self.account().bucket.debt(now));
             if wait.is_zero() {
                 return;
             }
@@ -84,7 +85,6 @@ impl Account {
     fn charge(&mut self, bytes: u64) {
         let Some(bits_per_s) = self.bits_per_s else { return };
         let cost_s = bytes as f64 * 8.0 * (1.0 + HEADER_SHARE) / bits_per_s.max(1) as f64;
-        let earliest = Instant::now().checked_sub(BURST).unwrap_or(self.paid_at);
-        self.paid_at = self.paid_at.max(earliest) + Duration::from_secs_f64(cost_s);
+        self.bucket.charge(Instant::now() - BURST, Duration::from_secs_f64(cost_s));
     }
 }

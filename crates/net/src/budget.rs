@@ -2,14 +2,18 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_pacing::{Sample, Uplink};
+use patchswarm_pacing::{Bucket, Sample, Uplink};
 
 use crate::{
     Lane,
-    bucket::{Bucket, LIMIT_DEPTH, LINK_DEPTH, bytes_per_second},
     wire::{DATAGRAM_MAX, Echo, PACKET_HEADERS, PACKET_PAYLOAD},
 };
 
+/// The most unused time that is saved up in front of a real link: a nap, and the queue that
+/// we aim for. With less, a thread that wakes late could never refill that queue.
+const LINK_DEPTH: Duration = Duration::from_millis(25);
+/// The same under a configured limit, where no link's buffer works on through a late wake-up.
+pub(crate) const LIMIT_DEPTH: Duration = Duration::from_millis(30);
 /// A chunk lasts this long: short enough for Control to cut in, long enough for large send batches.
 const CHUNK_TIME: Duration = Duration::from_millis(5);
 /// The same while a configured limit sets the rate. The link is then faster than that, so a chunk
@@ -28,7 +32,10 @@ const HANDSHAKE_BYTES: f64 = 2_700.0;
 
 pub(crate) struct Budget {
     estimator: Uplink,
-    bucket: Bucket,
+    bucket: Bucket<Instant>,
+    /// When the budget was last brought up to date, and the bytes a second since.
+    now: Instant,
+    rate: f64,
     /// Bytes that were paid for, and that the meter has not yet counted.
     prepaid: usize,
     /// Bulk data waits until then, while the queue runs dry.
@@ -39,15 +46,16 @@ pub(crate) struct Budget {
 impl Budget {
     pub(crate) fn new(now: Instant) -> Self {
         let estimator = Uplink::default();
-        let bucket = Bucket::new(estimator.rate(), now);
-        Self { estimator, bucket, prepaid: 0, draining_until: None, epoch: now }
+        let (bucket, rate) = (Bucket::new(now), estimator.rate());
+        Self { estimator, bucket, now, rate, prepaid: 0, draining_until: None, epoch: now }
     }
 
     /// A limit holds from `now`: time that was saved up before it cannot be spent under it.
     pub(crate) fn set_limit(&mut self, limit: Option<u64>, now: Instant) {
-        self.bucket.fill(now, Duration::ZERO);
+        self.bucket.charge(now, Duration::ZERO);
+        self.now = self.now.max(now);
         self.estimator.set_limit(limit.map(bytes_per_second));
-        self.bucket.set_rate(self.estimator.rate());
+        self.rate = self.estimator.rate();
     }
 
     pub(crate) fn set_playing(&mut self, is_playing: bool, now: Instant) {
@@ -56,12 +64,12 @@ impl Budget {
 
     pub(crate) fn assume(&mut self, speed: u64) {
         self.estimator.assume(bytes_per_second(speed));
-        self.bucket.set_rate(self.estimator.rate());
+        self.rate = self.estimator.rate();
     }
 
     /// In bits a second.
     pub(crate) fn speed(&self) -> u64 {
-        (self.bucket.rate() * 8.0) as u64
+        (self.rate * 8.0) as u64
     }
 
     /// Whether the configured limit sets the rate, and not a guess.
@@ -81,17 +89,14 @@ impl Budget {
 
     /// Brings the budget up to date. Takes what was sent and lost since the last call.
     pub(crate) fn advance(&mut self, metered: usize, lost: usize, now: Instant) {
-        let owed = self.bucket.debt_at(now);
-        self.bucket.take(metered.saturating_sub(self.prepaid));
-        self.prepaid = self.prepaid.saturating_sub(metered);
-        if self.estimator.is_at_limit() {
-            self.bucket.fill(now, LIMIT_DEPTH);
-        } else {
-            self.bucket.fill(now, LINK_DEPTH);
-            self.bucket.forgive_beyond(owed.max(UNPACED_DEBT_MAX + self.handshake_time()));
+        let owed = self.bucket.debt(now);
+        self.charge(metered.saturating_sub(self.prepaid));
+        (self.prepaid, self.now) = (self.prepaid.saturating_sub(metered), self.now.max(now));
+        if !self.estimator.is_at_limit() {
+            self.bucket.forgive_beyond(now, owed.max(UNPACED_DEBT_MAX + self.handshake_time()));
         }
-        self.estimator.on_sent(self.seconds(now), metered, lost, self.bucket.rate());
-        self.bucket.set_rate(self.estimator.rate());
+        self.estimator.on_sent(self.seconds(now), metered, lost, self.rate);
+        self.rate = self.estimator.rate();
     }
 
     /// Takes the bytes that neighbours have acknowledged since the last call.
@@ -109,7 +114,7 @@ impl Budget {
 
     /// How long the lane must wait before its next chunk.
     pub(crate) fn wait(&self, lane: Lane, now: Instant) -> Duration {
-        let debt = self.bucket.debt();
+        let debt = self.bucket.debt(self.now);
         match lane {
             Lane::Control => debt.saturating_sub(CONTROL_OVERDRAFT + self.handshake_time()),
             // Longer chunks must not make a proof wait longer.
@@ -119,14 +124,14 @@ impl Budget {
     }
 
     pub(crate) fn handshake_time(&self) -> Duration {
-        Duration::from_secs_f64(HANDSHAKE_BYTES / self.bucket.rate())
+        Duration::from_secs_f64(HANDSHAKE_BYTES / self.rate)
     }
 
     /// Makes room for a handshake, or says how long until there is some. QUIC sends a handshake without
     /// asking, so it starts only when Control could still follow it. Otherwise a peer whose
     /// messages are late dials more, and none ever leaves again.
     pub(crate) fn begin_handshake(&mut self) -> Result<(), Duration> {
-        let wait = self.bucket.debt().saturating_sub(CONTROL_OVERDRAFT);
+        let wait = self.bucket.debt(self.now).saturating_sub(CONTROL_OVERDRAFT);
         if !wait.is_zero() {
             return Err(wait);
         }
@@ -137,13 +142,18 @@ impl Budget {
 
     /// Whether callers' handshakes have run up far more debt than Control ever could.
     pub(crate) fn is_swamped(&self) -> bool {
-        self.bucket.debt() > (CONTROL_OVERDRAFT + self.handshake_time()) * 2
+        self.bucket.debt(self.now) > (CONTROL_OVERDRAFT + self.handshake_time()) * 2
     }
 
     /// Takes bytes with all their headers, before the meter has counted them.
     pub(crate) fn pay(&mut self, bytes: usize) {
-        self.bucket.take(bytes);
+        self.charge(bytes);
         self.prepaid += bytes;
+    }
+
+    fn charge(&mut self, bytes: usize) {
+        let depth = if self.is_at_limit() { LIMIT_DEPTH } else { LINK_DEPTH };
+        self.bucket.charge(self.now - depth, Duration::from_secs_f64(bytes as f64 / self.rate));
     }
 
     fn chunk_time(&self) -> Duration {
@@ -152,7 +162,7 @@ impl Budget {
 
     /// A whole number of packets, so that no chunk ends in a nearly empty one.
     pub(crate) fn chunk_size(&self) -> usize {
-        let bytes = (self.bucket.rate() * self.chunk_time().as_secs_f64()) as usize;
+        let bytes = (self.rate * self.chunk_time().as_secs_f64()) as usize;
         PACKET_PAYLOAD * (bytes / (DATAGRAM_MAX + PACKET_HEADERS)).clamp(1, CHUNK_PACKETS_MAX)
     }
 
@@ -179,6 +189,12 @@ impl Budget {
     pub(crate) fn seconds(&self, now: Instant) -> f64 {
         (now - self.epoch).as_secs_f64()
     }
+}
+
+/// A limit in bits a second, in bytes. Below a few packets a second no link survives, so lower
+/// limits are raised to that.
+pub(crate) fn bytes_per_second(bits_per_second: u64) -> f64 {
+    (bits_per_second as f64 / 8.0).max(4_000.0)
 }
 
 #[cfg(test)]
@@ -217,7 +233,7 @@ mod tests {
             let mut uplink = Budget::new(Instant::now());
             uplink.set_limit(limit, Instant::now());
             uplink.assume(speed);
-            uplink.bucket.rate()
+            uplink.rate
         };
         assert_eq!(rate(None, 0), Uplink::default().rate());
         assert!(rate(None, 80_000_000) >= 10e6);

@@ -7,7 +7,6 @@
 //! behind NAT find each other with the origins' help. No outside service is ever contacted.
 
 mod bell;
-mod bucket;
 mod budget;
 pub mod channel;
 mod config;

@@ -3,26 +3,27 @@
 
 use std::time::{Duration, Instant};
 
-use patchswarm_pacing::Lane;
+use patchswarm_pacing::{Bucket, Lane};
 
-use crate::bucket::{Bucket, LIMIT_DEPTH, bytes_per_second};
+use crate::budget::{LIMIT_DEPTH, bytes_per_second};
 
 /// With this much queue, packets of Evidence and Bulk are dropped.
 const QUEUE_MAX: Duration = Duration::from_millis(500);
 /// Control passes the queue, unless this much is owed: then it is a flood.
 const CONTROL_OVERDRAFT: Duration = Duration::from_secs(1);
 
+/// The limit in bytes a second, and its bucket.
 #[derive(Debug, Default)]
-pub(crate) struct Throttle(Option<Bucket>);
+pub(crate) struct Throttle(Option<(f64, Bucket<Instant>)>);
 
 impl Throttle {
     pub(crate) fn set_limit(&mut self, limit: Option<u64>, now: Instant) {
-        self.0 = limit.map(|limit| Bucket::new(bytes_per_second(limit), now));
+        self.0 = limit.map(|limit| (bytes_per_second(limit), Bucket::new(now)));
     }
 
     /// The least urgent lane whose packets get in, if any do.
     pub(crate) fn lowest_lane(&self, now: Instant) -> Option<Lane> {
-        match self.0.as_ref().map_or(Duration::ZERO, |bucket| bucket.debt_at(now)) {
+        match self.0.map_or(Duration::ZERO, |(_, bucket)| bucket.debt(now)) {
             debt if debt < QUEUE_MAX => Some(Lane::Bulk),
             debt => (debt < CONTROL_OVERDRAFT).then_some(Lane::Control),
         }
@@ -30,14 +31,13 @@ impl Throttle {
 
     /// Queues bytes, headers included, behind all earlier ones. Returns how long they wait.
     pub(crate) fn admit(&mut self, bytes: usize, now: Instant) -> Duration {
-        let Some(bucket) = &mut self.0 else { return Duration::ZERO };
-        bucket.fill(now, LIMIT_DEPTH);
-        bucket.take(bytes);
-        bucket.debt()
+        let Some((rate, bucket)) = &mut self.0 else { return Duration::ZERO };
+        bucket.charge(now - LIMIT_DEPTH, Duration::from_secs_f64(bytes as f64 / *rate));
+        bucket.debt(now)
     }
 
     /// The limit in bytes a second, and the seconds of queue in front of it.
     pub(crate) fn state(&self, now: Instant) -> Option<(f64, f64)> {
-        self.0.as_ref().map(|bucket| (bucket.rate(), bucket.debt_at(now).as_secs_f64()))
+        self.0.map(|(rate, bucket)| (rate, bucket.debt(now).as_secs_f64()))
     }
 }

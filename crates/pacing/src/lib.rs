@@ -12,6 +12,7 @@
 //! Times are seconds since any fixed start, and rates are bytes a second, headers included.
 
 mod baseline;
+mod bucket;
 mod downlink;
 mod restraint;
 mod scheduler;
@@ -19,6 +20,7 @@ mod uplink;
 mod window;
 
 pub use baseline::Baseline;
+pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
 pub use scheduler::{Lane, Scheduler, Sent};
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};

@@ -7,6 +7,9 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Time(Duration);
 
+/// A limit on something that a neighbour can make us do. It starts full.
+pub(crate) type Allowance = patchswarm_pacing::Bucket<Time>;
+
 impl Time {
     /// The clock's arbitrary start.
     pub const ZERO: Self = Self(Duration::ZERO);

@@ -10,7 +10,7 @@ use patchswarm_trust::PeerId;
 
 use super::Conduct;
 use crate::Time;
-use crate::allowance::Allowance;
+use crate::time::Allowance;
 #[cfg(doc)]
 use crate::wire::Message;
 

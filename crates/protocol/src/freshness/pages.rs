@@ -12,8 +12,8 @@ use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 use self::sent::Sent;
 use super::authority::{KEYS_PER_READ, PAGE_REACH};
 use super::{Authority, Keyring, Routes};
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message};
 use crate::{Fault, LinkId, Role, Time};
 

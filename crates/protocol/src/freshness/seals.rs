@@ -6,9 +6,9 @@ use std::time::Duration;
 use patchswarm_trust::{ChainId, Digest, NonceBatch, NoncePath, Stamp};
 
 use super::{Authority, Clock, Keyring, Routes};
-use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::store::Nonce;
+use crate::time::Allowance;
 use crate::wire::{Message, StampReply};
 use crate::{Fault, LinkId, Role, Time};
 

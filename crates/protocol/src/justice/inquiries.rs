@@ -10,9 +10,9 @@ use std::time::Duration;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{PeerId, Sketch};
 
-use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::store::Task;
+use crate::time::Allowance;
 use crate::wire::Message;
 use crate::{LinkId, Time};
 
@@ -96,7 +96,7 @@ impl Inquiries {
         let was_right =
             |read: &mut Vec<Read>| read.extract_if(.., |it| it.signer == culprit).count();
         let right: usize = self.read.values_mut().map(was_right).sum();
-        self.budget.give_back(read_time(cx) * right.min(REFUND) as u32);
+        self.budget.give_back(cx.now, read_time(cx) * right.min(REFUND) as u32);
         self.waiting.extract_if(.., |key, _| key.2 == culprit).map(|(key, _)| key.1).collect()
     }
 

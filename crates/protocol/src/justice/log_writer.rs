@@ -10,8 +10,8 @@ use patchswarm_trust::{LogId, PeerId};
 use rand::RngExt;
 
 use super::{Culprits, Logs};
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::{Event, Time};
 
 /// Culprits in an interval that are listed at once, whoever's share they are in.

@@ -10,9 +10,9 @@ use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId, Signature};
 
 use super::Memo;
 use super::fetcher::Fetcher;
-use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
+use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message};
 use crate::{Fault, LinkId, Output, Time};
 

@@ -11,9 +11,9 @@ use patchswarm_trust::PeerId;
 
 use super::Culprits;
 use super::fetcher::Fetcher;
-use crate::allowance::Allowance;
 use crate::context::Context;
 use crate::freshness::Routes;
+use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message, Tally};
 use crate::{Fault, LinkId, Output, Role, Time};
 

@@ -11,9 +11,9 @@ use super::history::{Outcome, Urgency};
 use super::introductions::NEAR_NAMED;
 use super::places::Priority;
 use super::{LINKS_MIN, Link, Mesh};
-use crate::allowance::Allowance;
 use crate::conduct::TAKERS;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::Message;
 use crate::{Output, Role, Time};
 
@@ -129,7 +129,7 @@ impl Dialler {
     pub(super) fn linked(&mut self, cx: &Context, peer: &PeerId) -> Option<Want> {
         let want = self.pending.remove(peer)?.0?;
         if want != Want::Route {
-            self.pace.give_back(period(cx) / DIALS);
+            self.pace.give_back(cx.now, period(cx) / DIALS);
             self.ask_pause = ASK_PAUSE_MIN.max(self.ask_pause / 2);
         }
         Some(want)

@@ -6,8 +6,8 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 
 use super::places::Priority;
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::{Address, Contact};
 use crate::{Role, Time};
 

@@ -26,8 +26,8 @@ use self::directory::Directory;
 use self::link::Link;
 use self::origins::Origins;
 use self::places::GuestQueue;
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::{CloseReason, Contact, Home, Message};
 use crate::{LinkId, Output, Role, Settings, Time};
 

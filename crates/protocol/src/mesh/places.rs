@@ -10,8 +10,8 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 
 use super::{Link, Mesh};
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::CloseReason;
 use crate::{LinkId, Role, Time};
 

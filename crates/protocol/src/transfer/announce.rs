@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Inventory;
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message};
 use crate::{Fault, LinkId, Time};
 

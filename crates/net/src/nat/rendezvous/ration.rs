@@ -9,6 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use patchswarm_pacing::Bucket;
+
 use crate::nat::{ports::PORTS, probing::SCANNED_MAX};
 
 /// The time that one probe uses up: a thousand a second, or half a megabit.
@@ -30,35 +32,36 @@ pub(super) enum Cost {
     Scanned,
 }
 
-/// When each address will have paid off what it was charged.
+/// The addresses that are in debt.
 #[derive(Default)]
-pub(super) struct Rations(HashMap<IpAddr, Instant>);
+pub(super) struct Rations(HashMap<IpAddr, Bucket<Instant>>);
 
 impl Rations {
     pub(super) fn has_room(&self, now: Instant, address: IpAddr, cost: Cost) -> bool {
-        self.debt_after(now, address, cost).is_some()
+        self.after(now, address, cost).is_some()
     }
 
     pub(super) fn take(&mut self, now: Instant, address: IpAddr, cost: Cost) -> bool {
-        let debt = self.debt_after(now, address, cost);
-        debt.map(|debt| self.0.insert(address, now + debt)).is_some()
+        self.after(now, address, cost).map(|bucket| self.0.insert(address, bucket)).is_some()
     }
 
     pub(super) fn sweep(&mut self, now: Instant) {
-        self.0.retain(|_, paid_at| *paid_at > now);
+        self.0.retain(|_, bucket| !bucket.debt(now).is_zero());
     }
 
-    fn debt_after(&self, now: Instant, address: IpAddr, cost: Cost) -> Option<Duration> {
+    /// The address's bucket once it has been charged, if it can be.
+    fn after(&self, now: Instant, address: IpAddr, cost: Cost) -> Option<Bucket<Instant>> {
         let (probes, saved) = match cost {
             Cost::Small => (16, SMALL_SAVED),
             Cost::Opened => (PORTS, SCANS_SAVED),
             Cost::Scanned => (SCANNED_MAX, SCANS_SAVED),
         };
-        let debt = match self.0.get(&address) {
-            Some(paid_at) => paid_at.saturating_duration_since(now),
-            None if self.0.len() < ADDRESSES_MAX => Duration::ZERO,
+        let mut bucket = match self.0.get(&address) {
+            Some(&bucket) => bucket,
+            None if self.0.len() < ADDRESSES_MAX => Bucket::new(now),
             None => return None,
         };
-        Some(debt + PROBE_TIME * probes as u32).filter(|&debt| debt <= saved)
+        bucket.charge(now, PROBE_TIME * probes as u32);
+        (bucket.debt(now) <= saved).then_some(bucket)
     }
 }

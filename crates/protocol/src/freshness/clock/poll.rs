@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use patchswarm_trust::TimeBounds;
 
 use super::{own_offset, skew_ms};
-use crate::allowance::Allowance;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::Status;
 use crate::{Event, LinkId, Role};
 
