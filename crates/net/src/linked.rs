@@ -37,7 +37,7 @@ const KEY_LABEL: &[u8] = b"EXPORTER-patchswarm-channel";
 /// A neighbour that opens and closes paths at will causes at most one event in this long.
 const RELAYED_PAUSE: Duration = Duration::from_millis(100);
 /// Likewise for QUIC's pings.
-const PING_PAUSE: Duration = Duration::from_millis(10);
+const PING_PAUSE: Duration = Duration::from_millis(50);
 /// An IPv6 header is this much longer than an IPv4 one.
 const IPV6_EXTRA: usize = 20;
 

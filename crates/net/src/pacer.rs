@@ -198,9 +198,18 @@ impl Pacer {
     /// Stops reading the link, and ends it once Control has arrived, or after [`FLUSH_MAX`].
     pub(crate) fn close(&mut self, link: u64) {
         self.late.retain(|&(_, other, ..)| other != link);
-        self.change(link, |state| {
-            state.closes_at.get_or_insert(Instant::now() + FLUSH_MAX);
+        let now = Instant::now();
+        let has_goodbye = self.change(link, |state| {
+            state.closes_at.get_or_insert(now + FLUSH_MAX);
+            state.channel.is_ready(Lane::Control)
         });
+        // Out of turn, since on a swamped uplink its turn could come too late.
+        if has_goodbye == Some(true) {
+            let mut written = std::mem::take(&mut self.written);
+            self.send_chunk(link, Lane::Control, now, &mut written);
+            self.written = written;
+            self.shared.bell.ring();
+        }
     }
 
     /// Ends the link at once, and reports what it has brought.

@@ -5,7 +5,7 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Instant};
 use iroh::{Endpoint, endpoint::transports::OtherSender};
 use tokio::{
     runtime::Handle,
-    sync::mpsc,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
     task::{JoinSet, coop, yield_now},
     time::sleep_until,
 };
@@ -17,25 +17,27 @@ use crate::{
 
 /// Packets in one of a relay's messages, as QUIC sends them.
 const RELAYED_BATCH_MAX: usize = 10;
-/// Each sealing task takes about 20 Gbit/s.
+/// The one task that writes the packets could not keep more of them busy.
 const SEALERS_MAX: usize = 4;
 /// Batches that may wait for each. When they are full the pacer waits.
 const WAITING_MAX: usize = 16;
 
-/// On a runtime with several threads, sealing and sending have tasks of their own. A link always
-/// uses the same one, so that its packets stay in order.
+/// On a runtime with several threads, a pacer that has more to send than one pump holds leaves
+/// sealing and sending to other tasks. Below that, waking them would cost more than it saves.
 pub(crate) async fn pace(lines: Arc<Lines>, line: Line, endpoint: Endpoint) {
     let mut tasks = JoinSet::new();
     let count = (Handle::current().metrics().num_workers() - 1).min(SEALERS_MAX);
-    let sealers: Vec<_> = (0..count).map(|_| spawn_sealer(&mut tasks, &endpoint)).collect();
+    let sealers: Vec<_> = (0..count).map(|_| Sealer::spawn(&mut tasks, &endpoint)).collect();
     let (mut sender, mut out) = (endpoint.other_sender(), Vec::new());
     let mut timer = pin!(sleep_until(Instant::now().into()));
     loop {
         let now = Instant::now();
         let next = lines.pacer(line).pump(now, &mut out);
         for outgoing in out.drain(..) {
-            match (outgoing.link as usize / Line::ALL.len()).checked_rem(count) {
-                Some(sealer) => drop(sealers[sealer].send(outgoing).await),
+            // A link always has the same one, and its packets overtake none that wait there.
+            let sealer = (outgoing.link as usize / Line::ALL.len()).checked_rem(count);
+            match sealer.map(|it| &sealers[it]).filter(|it| next <= now || it.is_busy()) {
+                Some(sealer) => sealer.give(outgoing).await,
                 None => send(&mut sender, outgoing).await,
             }
         }
@@ -54,14 +56,33 @@ pub(crate) async fn pace(lines: Arc<Lines>, line: Line, endpoint: Endpoint) {
     }
 }
 
-fn spawn_sealer(tasks: &mut JoinSet<()>, endpoint: &Endpoint) -> mpsc::Sender<Outgoing> {
-    let ((queue, mut waiting), mut sender) = (mpsc::channel(WAITING_MAX), endpoint.other_sender());
-    tasks.spawn(async move {
-        while let Some(outgoing) = waiting.recv().await {
-            send(&mut sender, outgoing).await;
+struct Sealer {
+    queue: mpsc::UnboundedSender<(Outgoing, OwnedSemaphorePermit)>,
+    /// A batch holds one until it has been sent.
+    places: Arc<Semaphore>,
+}
+
+impl Sealer {
+    fn spawn(tasks: &mut JoinSet<()>, endpoint: &Endpoint) -> Self {
+        let ((queue, mut waiting), mut sender) =
+            (mpsc::unbounded_channel(), endpoint.other_sender());
+        tasks.spawn(async move {
+            while let Some((outgoing, _place)) = waiting.recv().await {
+                send(&mut sender, outgoing).await;
+            }
+        });
+        Self { queue, places: Arc::new(Semaphore::new(WAITING_MAX)) }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.places.available_permits() < WAITING_MAX
+    }
+
+    async fn give(&self, outgoing: Outgoing) {
+        if let Ok(place) = self.places.clone().acquire_owned().await {
+            self.queue.send((outgoing, place)).ok();
         }
-    });
-    queue
+    }
 }
 
 /// It never waits, since one full path must not hold up the others. What cannot be sent is lost.

@@ -116,7 +116,7 @@ impl Pacer {
     }
 
     /// Returns the bytes that it takes on the link.
-    fn send_chunk(
+    pub(super) fn send_chunk(
         &mut self,
         link: u64,
         lane: Lane,
@@ -133,10 +133,13 @@ impl Pacer {
         let packets = self.budget.chunk_size().min(burst) / PACKET_PAYLOAD;
         let path = route.path();
         // Chunks that follow each other on a link share a system call.
+        let fresh = channel.batch();
         let can_follow = |last: &mut Outgoing| {
-            last.link == link && last.batch.room() >= packets && Arc::ptr_eq(&last.path, &path)
+            Arc::ptr_eq(&last.path, &path)
+                && last.batch.packet_len() == fresh.packet_len()
+                && last.batch.room() >= packets
         };
-        let mut batch = out.pop_if(can_follow).map_or_else(|| channel.batch(), |last| last.batch);
+        let mut batch = out.pop_if(can_follow).map_or(fresh, |last| last.batch);
         let before = batch.size_on_link();
         let ends_frame = channel.write(lane, packets, note, &mut batch, now);
         let bytes = batch.size_on_link() - before;
