@@ -12,6 +12,8 @@ use crate::{LinkId, Output, Role};
 
 /// Timeouts are looked at this often, or twenty times a key interval if that is more often.
 const TICK: Duration = Duration::from_millis(50);
+/// The same at a player that neither fetches nor serves, whose wake-ups are most of its cost.
+const IDLE_TICK: Duration = Duration::from_millis(250);
 
 /// Time for a key's checks to finish, so that the status shares a packet with what they release.
 const STATUS_DELAY: Duration = Duration::from_millis(40);
@@ -19,7 +21,9 @@ const STATUS_DELAY: Duration = Duration::from_millis(40);
 impl Node {
     pub(super) fn advance(&mut self) {
         if self.cx.now >= self.timers.tick {
-            self.timers.tick = self.cx.now + TICK.min(self.cx.interval / 20);
+            let is_idle = self.cx.role == Role::Player && self.saved && !self.upload.is_busy();
+            self.timers.tick =
+                self.cx.now + if is_idle { IDLE_TICK } else { TICK }.min(self.cx.interval / 20);
             self.tick();
             self.settle_links();
         }
