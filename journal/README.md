@@ -31,6 +31,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [One table of conduct](one-table-of-conduct.md), which replaces the rule in [Culprits that come back under new keys](returning-keys.md)
 - [One log of culprits](one-log-of-culprits.md), which replaces [Getting the proof out behind its notice](proofs-behind-notices.md)
 - [Three attacks on evidence, and one file for promise 2](evidence-that-cannot-be-erased.md)
+- [What the protocol can do without](what-the-protocol-can-lose.md)
 - [Everyone finishes](everyone-finishes.md)
 - [Judging clocks by round trips](clocks-by-round-trip.md), which replaces [Noticing a wrong clock](noticing-a-wrong-clock.md)
 - [What a free key buys](what-a-free-key-buys.md)
@@ -70,6 +71,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## Scale
 
 - [Many machines](many-machines.md)
+- [The stampede on 128 machines](the-stampede.md)
 - [An origin under load](origin-under-load.md)
 - [Modelling the full launch](modelling-the-full-launch.md)
 
