@@ -4,6 +4,9 @@
 //! unlisted: parents may collude, and the origins may be out of reach. A proof that is wanted is asked
 //! of the nearest sources, and then of everyone. One that is asked and lacks it wants it too.
 
+mod fetching;
+mod spreading;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -14,7 +17,7 @@ use super::fetcher::Fetcher;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::time::Allowance;
-use crate::wire::{LIST_MAX, Message, Tally};
+use crate::wire::{LIST_MAX, Message};
 use crate::{Fault, LinkId, Output, Role, Time};
 
 /// Proofs in an interval that go up unasked, which saves a round trip. A player may be the only way up
@@ -121,80 +124,6 @@ impl Proofs {
         self.fetcher.unlinked(cx, link);
     }
 
-    /// A neighbour whose tally differs from ours most likely lacks our newest culprits.
-    pub(crate) fn heard_tally(&mut self, link: LinkId, theirs: Tally, culprits: &Culprits) {
-        if theirs == culprits.tally() {
-            self.links.entry(link).and_modify(|neighbour| neighbour.backlog = 0);
-        }
-        let lacked = culprits.tally().count.saturating_sub(theirs.count) as usize;
-        self.tell_backlog(link, (BACKLOG.0 + 2 * lacked).min(BACKLOG.1), culprits);
-    }
-
-    /// Whether a proof has had time enough to bring a log entry. Our parents may then be colluders.
-    pub(crate) fn is_unheard(&self, cx: &Context) -> bool {
-        self.unheard.is_some_and(|(_, at)| cx.now - at > cx.interval / 4)
-    }
-
-    /// This neighbour is nearer to an origin, and may lack proofs that have not reached one by now.
-    pub(crate) fn hand_over(&mut self, cx: &mut Context, link: LinkId, culprits: &Culprits) {
-        let newest = self.announced.iter().rev().take(BACKLOG.0);
-        for &culprit in newest.filter(|it| !culprits.is_listed(it)) {
-            if self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval) {
-                cx.outputs.push_back(Output::SendUrgentProof(link, culprit));
-            }
-        }
-    }
-
-    /// This neighbour says that it has these proofs.
-    pub(crate) fn offered(
-        &mut self,
-        cx: &mut Context,
-        link: LinkId,
-        names: &[PeerId],
-        culprits: &Culprits,
-    ) {
-        // A player's child may have thousands of true names, but then it soon proves one.
-        match self.fetcher.record(link) {
-            _ if cx.is_source() => {}
-            (0, waiting) => cx.message_cost *= if waiting >= LIST_MAX { 2 } else { 1 },
-            _ => {
-                let news = names.iter().filter(|name| !culprits.is_known(name)).count();
-                cx.message_cost -= news * size_of::<PeerId>();
-            }
-        }
-        for &name in names.iter().filter(|name| is_needed(&self.wanted, culprits, name)) {
-            self.fetcher.offer(link, name, self.wanted.get(&name) != Some(&Urgency::Archive));
-        }
-    }
-
-    /// Starts to look for the proofs against listed culprits.
-    pub(crate) fn want(
-        &mut self,
-        cx: &Context,
-        names: &[PeerId],
-        urgency: Urgency,
-        routes: &Routes,
-    ) {
-        if names.is_empty() {
-            return;
-        }
-        let is_source = |link: &LinkId| self.links.get(link).is_some_and(|it| it.is_source);
-        let mut likely = routes.ranked(cx);
-        likely.retain(is_source);
-        if likely.is_empty() && urgency == Urgency::Owed {
-            likely = routes.suppliers(cx, None);
-        }
-        for &name in names {
-            if self.wanted.get(&name).is_none_or(|&old| old < urgency) {
-                self.wanted.insert(name, urgency);
-                self.searches[urgency as usize].push_back((cx.now, name));
-                for &link in likely.iter().take(LIKELY_MAX) {
-                    self.fetcher.offer(link, name, urgency == Urgency::Owed);
-                }
-            }
-        }
-    }
-
     /// A neighbour asks for proofs. One whose culprit we have not heard of waits for its log entry.
     /// Our uplink has lately carried so many `blocks` in an interval.
     pub(crate) fn asked(
@@ -241,79 +170,6 @@ impl Proofs {
             cx.send(link, Message::LackProofs(put_off));
         }
         self.look_for(cx, link, lacked, routes);
-    }
-
-    /// A log has named these peers, whose proofs we lack.
-    pub(crate) fn listed(&mut self, cx: &mut Context, names: &[PeerId], routes: &Routes) {
-        if cx.is_source() {
-            self.want(cx, names, Urgency::Archive, routes);
-        }
-        let waiting = self.links.iter().filter(|(_, it)| !it.waits_for.is_empty());
-        let lacked = waiting.map(|(&link, it)| {
-            (link, names.iter().copied().filter(|name| it.waits_for.contains(name)).collect())
-        });
-        for (link, lacked) in lacked.collect::<Vec<_>>() {
-            self.look_for(cx, link, lacked, routes);
-        }
-    }
-
-    pub(crate) fn refused(&mut self, cx: &Context, link: LinkId, names: &[PeerId]) {
-        names.iter().for_each(|name| self.fetcher.answered(cx, link, |it| it == name, false));
-    }
-
-    pub(crate) fn is_owed_by(&self, link: LinkId, accused: &PeerId) -> bool {
-        self.fetcher.is_owed_by(link, accused)
-    }
-
-    /// A proof has come, and nobody else is asked for it while it is verified.
-    pub(crate) fn verifying(&mut self, cx: &Context, accused: PeerId) {
-        self.fetcher.set_timer(accused, cx.now + cx.interval);
-    }
-
-    /// Only now may its sender be asked for another, so we ask no faster than we verify.
-    pub(crate) fn verified(&mut self, cx: &Context, link: LinkId, accused: PeerId, is_true: bool) {
-        self.fetcher.answered(cx, link, |it| *it == accused, is_true);
-        if !is_true {
-            self.fetcher.set_timer(accused, cx.now);
-        }
-    }
-
-    /// We have a new proof, perhaps `from` a neighbour. The `informed` need not be told of it.
-    pub(crate) fn convicted(
-        &mut self,
-        cx: &mut Context,
-        culprit: PeerId,
-        (from, mut informed): (Option<LinkId>, Vec<LinkId>),
-        culprits: &Culprits,
-        routes: &Routes,
-    ) {
-        self.wanted.remove(&culprit);
-        (self.got_at, self.has_news) = (cx.now, true);
-        for neighbour in self.links.values_mut() {
-            neighbour.news.extend(neighbour.waits_for.remove(&culprit).then_some(culprit));
-        }
-        if culprits.is_listed(&culprit) {
-            return;
-        }
-        informed.extend(self.fetcher.candidates(&culprit).into_iter().chain(from));
-        let mut parents = parents(cx, routes);
-        // One that has come from a parent is on its way already.
-        let has_come_down = cx.role != Role::Origin && from.is_some_and(|it| parents.contains(&it));
-        parents.retain(|link| !has_come_down && !informed.contains(link));
-        let most = if cx.is_source() { PUSHES_PER_INTERVAL.1 } else { PUSHES_PER_INTERVAL.0 };
-        let pushes = !parents.is_empty() && self.pace.pushes.take(cx.now, most, cx.interval);
-        for &link in &parents {
-            match self.links.get_mut(&link) {
-                Some(neighbour) if !pushes => neighbour.news.push(culprit),
-                _ => cx.outputs.push_back(Output::SendUrgentProof(link, culprit)),
-            }
-        }
-        informed.extend(parents);
-        if routes.distance(cx).is_none() {
-            self.announce(cx, culprit, &informed);
-        } else {
-            self.held_back.push_back((cx.now, culprit, informed));
-        }
     }
 
     pub(crate) fn advance(&mut self, cx: &mut Context, culprits: &Culprits, patience: Duration) {
@@ -390,50 +246,6 @@ impl Proofs {
             }
         }
     }
-
-    fn may_search(&mut self, cx: &Context, urgency: Urgency) -> bool {
-        urgency == Urgency::Owed
-            || self.pace.searches.take(cx.now, SEARCHES_PER_INTERVAL, cx.interval)
-    }
-
-    /// We lack these proofs of listed culprits, and this neighbour waits for them.
-    fn look_for(&mut self, cx: &mut Context, link: LinkId, names: Vec<PeerId>, routes: &Routes) {
-        if !names.is_empty() {
-            // Sources want them all anyway, and would hurry each other for nothing.
-            if !(cx.is_source() && self.links[&link].is_source) {
-                self.want(cx, &names, Urgency::Owed, routes);
-            }
-            cx.send(link, Message::LackProofs(names));
-        }
-    }
-
-    fn announce(&mut self, cx: &Context, culprit: PeerId, informed: &[LinkId]) {
-        self.unheard.get_or_insert((culprit, cx.now));
-        self.announced.push(culprit);
-        self.has_news = true;
-        let others = self.links.iter_mut().filter(|(link, _)| !informed.contains(link));
-        others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
-    }
-
-    fn tell_backlog(&mut self, link: LinkId, count: usize, culprits: &Culprits) {
-        let Some(neighbour) = self.links.get_mut(&link) else { return };
-        let backlog =
-            self.announced[..neighbour.backlog].iter().rev().inspect(|_| neighbour.backlog -= 1);
-        neighbour.news.extend(backlog.filter(|it| !culprits.is_listed(it)).take(count));
-        self.has_news |= !neighbour.news.is_empty();
-    }
-}
-
-/// Where a new proof goes first. An origin never colludes, but any other parent may.
-fn parents(cx: &Context, routes: &Routes) -> Vec<LinkId> {
-    if cx.role == Role::Origin {
-        return routes.origins();
-    }
-    let mut parents = routes.suppliers(cx, None);
-    let nearer = routes.ranked(cx).into_iter().filter(|&it| routes.is_nearer(cx, it));
-    parents.extend(nearer.filter(|it| !parents.contains(it)).collect::<Vec<_>>());
-    parents.truncate(if parents.first().is_some_and(|&it| routes.is_origin(it)) { 1 } else { 2 });
-    parents
 }
 
 /// Without the proof we would not shut this peer out, or somebody wants it.

@@ -1,0 +1,119 @@
+//! Asking for the proofs that we lack.
+
+use patchswarm_trust::PeerId;
+
+use super::{LIKELY_MAX, Proofs, SEARCHES_PER_INTERVAL, Urgency, is_needed};
+use crate::LinkId;
+use crate::context::Context;
+use crate::freshness::Routes;
+use crate::justice::Culprits;
+use crate::wire::{LIST_MAX, Message};
+
+impl Proofs {
+    /// This neighbour says that it has these proofs.
+    pub(crate) fn offered(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        names: &[PeerId],
+        culprits: &Culprits,
+    ) {
+        // A player's child may have thousands of true names, but then it soon proves one.
+        match self.fetcher.record(link) {
+            _ if cx.is_source() => {}
+            (0, waiting) => cx.message_cost *= if waiting >= LIST_MAX { 2 } else { 1 },
+            _ => {
+                let news = names.iter().filter(|name| !culprits.is_known(name)).count();
+                cx.message_cost -= news * size_of::<PeerId>();
+            }
+        }
+        for &name in names.iter().filter(|name| is_needed(&self.wanted, culprits, name)) {
+            self.fetcher.offer(link, name, self.wanted.get(&name) != Some(&Urgency::Archive));
+        }
+    }
+
+    /// Starts to look for the proofs against listed culprits.
+    pub(crate) fn want(
+        &mut self,
+        cx: &Context,
+        names: &[PeerId],
+        urgency: Urgency,
+        routes: &Routes,
+    ) {
+        if names.is_empty() {
+            return;
+        }
+        let is_source = |link: &LinkId| self.links.get(link).is_some_and(|it| it.is_source);
+        let mut likely = routes.ranked(cx);
+        likely.retain(is_source);
+        if likely.is_empty() && urgency == Urgency::Owed {
+            likely = routes.suppliers(cx, None);
+        }
+        for &name in names {
+            if self.wanted.get(&name).is_none_or(|&old| old < urgency) {
+                self.wanted.insert(name, urgency);
+                self.searches[urgency as usize].push_back((cx.now, name));
+                for &link in likely.iter().take(LIKELY_MAX) {
+                    self.fetcher.offer(link, name, urgency == Urgency::Owed);
+                }
+            }
+        }
+    }
+
+    /// A log has named these peers, whose proofs we lack.
+    pub(crate) fn listed(&mut self, cx: &mut Context, names: &[PeerId], routes: &Routes) {
+        if cx.is_source() {
+            self.want(cx, names, Urgency::Archive, routes);
+        }
+        let waiting = self.links.iter().filter(|(_, it)| !it.waits_for.is_empty());
+        let lacked = waiting.map(|(&link, it)| {
+            (link, names.iter().copied().filter(|name| it.waits_for.contains(name)).collect())
+        });
+        for (link, lacked) in lacked.collect::<Vec<_>>() {
+            self.look_for(cx, link, lacked, routes);
+        }
+    }
+
+    pub(crate) fn refused(&mut self, cx: &Context, link: LinkId, names: &[PeerId]) {
+        names.iter().for_each(|name| self.fetcher.answered(cx, link, |it| it == name, false));
+    }
+
+    pub(crate) fn is_owed_by(&self, link: LinkId, accused: &PeerId) -> bool {
+        self.fetcher.is_owed_by(link, accused)
+    }
+
+    /// A proof has come, and nobody else is asked for it while it is verified.
+    pub(crate) fn verifying(&mut self, cx: &Context, accused: PeerId) {
+        self.fetcher.set_timer(accused, cx.now + cx.interval);
+    }
+
+    /// Only now may its sender be asked for another, so we ask no faster than we verify.
+    pub(crate) fn verified(&mut self, cx: &Context, link: LinkId, accused: PeerId, is_true: bool) {
+        self.fetcher.answered(cx, link, |it| *it == accused, is_true);
+        if !is_true {
+            self.fetcher.set_timer(accused, cx.now);
+        }
+    }
+
+    pub(super) fn may_search(&mut self, cx: &Context, urgency: Urgency) -> bool {
+        urgency == Urgency::Owed
+            || self.pace.searches.take(cx.now, SEARCHES_PER_INTERVAL, cx.interval)
+    }
+
+    /// We lack these proofs of listed culprits, and this neighbour waits for them.
+    pub(super) fn look_for(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        names: Vec<PeerId>,
+        routes: &Routes,
+    ) {
+        if !names.is_empty() {
+            // Sources want them all anyway, and would hurry each other for nothing.
+            if !(cx.is_source() && self.links[&link].is_source) {
+                self.want(cx, &names, Urgency::Owed, routes);
+            }
+            cx.send(link, Message::LackProofs(names));
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Passing on a new proof, or word of it, until a log lists its culprit.
+
+use patchswarm_trust::PeerId;
+
+use super::{BACKLOG, PUSHES_PER_INTERVAL, Proofs};
+use crate::context::Context;
+use crate::freshness::Routes;
+use crate::justice::Culprits;
+use crate::wire::Tally;
+use crate::{LinkId, Output, Role};
+
+impl Proofs {
+    /// A neighbour whose tally differs from ours most likely lacks our newest culprits.
+    pub(crate) fn heard_tally(&mut self, link: LinkId, theirs: Tally, culprits: &Culprits) {
+        if theirs == culprits.tally() {
+            self.links.entry(link).and_modify(|neighbour| neighbour.backlog = 0);
+        }
+        let lacked = culprits.tally().count.saturating_sub(theirs.count) as usize;
+        self.tell_backlog(link, (BACKLOG.0 + 2 * lacked).min(BACKLOG.1), culprits);
+    }
+
+    /// Whether a proof has had time enough to bring a log entry. Our parents may then be colluders.
+    pub(crate) fn is_unheard(&self, cx: &Context) -> bool {
+        self.unheard.is_some_and(|(_, at)| cx.now - at > cx.interval / 4)
+    }
+
+    /// This neighbour is nearer to an origin, and may lack proofs that have not reached one by now.
+    pub(crate) fn hand_over(&mut self, cx: &mut Context, link: LinkId, culprits: &Culprits) {
+        let newest = self.announced.iter().rev().take(BACKLOG.0);
+        for &culprit in newest.filter(|it| !culprits.is_listed(it)) {
+            if self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval) {
+                cx.outputs.push_back(Output::SendUrgentProof(link, culprit));
+            }
+        }
+    }
+
+    /// We have a new proof, perhaps `from` a neighbour. The `informed` need not be told of it.
+    pub(crate) fn convicted(
+        &mut self,
+        cx: &mut Context,
+        culprit: PeerId,
+        (from, mut informed): (Option<LinkId>, Vec<LinkId>),
+        culprits: &Culprits,
+        routes: &Routes,
+    ) {
+        self.wanted.remove(&culprit);
+        (self.got_at, self.has_news) = (cx.now, true);
+        for neighbour in self.links.values_mut() {
+            neighbour.news.extend(neighbour.waits_for.remove(&culprit).then_some(culprit));
+        }
+        if culprits.is_listed(&culprit) {
+            return;
+        }
+        informed.extend(self.fetcher.candidates(&culprit).into_iter().chain(from));
+        let mut parents = parents(cx, routes);
+        // One that has come from a parent is on its way already.
+        let has_come_down = cx.role != Role::Origin && from.is_some_and(|it| parents.contains(&it));
+        parents.retain(|link| !has_come_down && !informed.contains(link));
+        let most = if cx.is_source() { PUSHES_PER_INTERVAL.1 } else { PUSHES_PER_INTERVAL.0 };
+        let pushes = !parents.is_empty() && self.pace.pushes.take(cx.now, most, cx.interval);
+        for &link in &parents {
+            match self.links.get_mut(&link) {
+                Some(neighbour) if !pushes => neighbour.news.push(culprit),
+                _ => cx.outputs.push_back(Output::SendUrgentProof(link, culprit)),
+            }
+        }
+        informed.extend(parents);
+        if routes.distance(cx).is_none() {
+            self.announce(cx, culprit, &informed);
+        } else {
+            self.held_back.push_back((cx.now, culprit, informed));
+        }
+    }
+
+    pub(super) fn announce(&mut self, cx: &Context, culprit: PeerId, informed: &[LinkId]) {
+        self.unheard.get_or_insert((culprit, cx.now));
+        self.announced.push(culprit);
+        self.has_news = true;
+        let others = self.links.iter_mut().filter(|(link, _)| !informed.contains(link));
+        others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
+    }
+
+    pub(super) fn tell_backlog(&mut self, link: LinkId, count: usize, culprits: &Culprits) {
+        let Some(neighbour) = self.links.get_mut(&link) else { return };
+        let backlog =
+            self.announced[..neighbour.backlog].iter().rev().inspect(|_| neighbour.backlog -= 1);
+        neighbour.news.extend(backlog.filter(|it| !culprits.is_listed(it)).take(count));
+        self.has_news |= !neighbour.news.is_empty();
+    }
+}
+
+/// Where a new proof goes first. An origin never colludes, but any other parent may.
+fn parents(cx: &Context, routes: &Routes) -> Vec<LinkId> {
+    if cx.role == Role::Origin {
+        return routes.origins();
+    }
+    let mut parents = routes.suppliers(cx, None);
+    let nearer = routes.ranked(cx).into_iter().filter(|&it| routes.is_nearer(cx, it));
+    parents.extend(nearer.filter(|it| !parents.contains(it)).collect::<Vec<_>>());
+    parents.truncate(if parents.first().is_some_and(|&it| routes.is_origin(it)) { 1 } else { 2 });
+    parents
+}
