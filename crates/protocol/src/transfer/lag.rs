@@ -43,7 +43,7 @@ pub struct Progress {
     pub done: f64,
     /// The part of that which came from origins and seeders.
     pub from_sources: f64,
-    /// The seconds that the rest would take with a full downlink, or zero if it was never full.
+    /// The seconds that the rest would take with a full downlink.
     pub rest_at_best: f64,
 }
 

@@ -21,6 +21,10 @@ use crate::{Fault, LinkId, Role, Time};
 use outlook::Outlook;
 use relays::DirectSupply;
 
+/// Senders hear of a lag late, credit grows slowly, and the last blocks need repairs. All that takes
+/// about so many round trips, which is seconds on a satellite link.
+const LAST_ROUND_TRIPS: u32 = 3;
+
 /// A partial holder that has nothing new this often in a row is asked less.
 const MISSES_BY_CHANCE: u32 = 4;
 
@@ -151,7 +155,9 @@ impl Download {
         inventory: &Inventory,
     ) -> Duration {
         let progress = self.outlook.progress(inventory.missing().0, cx.wanted * u32::from(FULL));
-        let wait = progress.expected_wait(waited.as_secs_f64(), linger.as_secs_f64());
+        let nearest = self.suppliers.values().map(|it| it.round_trip).min().unwrap_or_default();
+        let wait = progress.expected_wait(waited.as_secs_f64(), linger.as_secs_f64())
+            + (nearest * LAST_ROUND_TRIPS).as_secs_f64();
         // As if for the whole patch, or a small update would be held back for the new installs.
         let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)

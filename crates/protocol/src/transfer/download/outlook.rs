@@ -29,6 +29,8 @@ pub(super) struct Outlook {
     capacity: Option<f64>,
     /// When the next sample of that began, and the blocks that have come since.
     sample: Option<(Time, u32)>,
+    /// The most blocks that any second has brought.
+    speed_max: f64,
     blocks: u64,
     blocks_from_sources: u64,
 }
@@ -37,11 +39,12 @@ impl Outlook {
     pub(super) fn new() -> Self {
         let (full_at, capacity, sample, blocks, blocks_from_sources) = Default::default();
         let speed = Meter::over(SPEED_SPAN);
-        Self { speed, full_at, capacity, sample, blocks, blocks_from_sources }
+        Self { speed, full_at, capacity, sample, speed_max: 0.0, blocks, blocks_from_sources }
     }
 
     pub(super) fn count_block(&mut self, now: Time, is_from_source: bool) {
         self.speed.count(now);
+        self.speed_max = self.speed_max.max(self.speed.rate());
         self.blocks += 1;
         self.blocks_from_sources += u64::from(is_from_source);
         let sample = self.sample.map_or((now, 0), |(since, blocks)| (since, blocks + 1));
@@ -67,11 +70,15 @@ impl Outlook {
 
     /// Where we stand, if so many of the `wanted` blocks are `missing`.
     pub(super) fn progress(&self, missing: u32, wanted: u32) -> Progress {
-        let rate = self.capacity.or(self.full_at.map(|_| self.speed.rate().max(1.0)));
+        let rate = match self.full_at {
+            Some(_) => self.capacity.unwrap_or(self.speed.rate()),
+            // So we count on catching up only at a rate that we have shown, and find our limit in time.
+            None => self.speed_max,
+        };
         Progress {
             done: 1.0 - f64::from(missing) / (f64::from(wanted) + 1.0),
             from_sources: self.blocks_from_sources as f64 / self.blocks.max(1) as f64,
-            rest_at_best: rate.map_or(0.0, |rate| f64::from(missing) / rate),
+            rest_at_best: f64::from(missing) / rate.max(1.0),
         }
     }
 }
@@ -95,5 +102,13 @@ mod tests {
         assert_eq!(capacity_after(100, true), Some(100.0));
         assert_eq!(capacity_after(50, true), Some(100.0));
         assert_eq!(capacity_after(50, false), None, "a figure that may be wrong must lapse");
+    }
+
+    #[test]
+    fn a_downlink_that_was_never_full_is_not_taken_for_a_boundless_one() {
+        let mut outlook = Outlook::new();
+        (0..300)
+            .for_each(|at| outlook.count_block(Time::ZERO + Duration::from_millis(10) * at, true));
+        assert!((9.0..11.0).contains(&outlook.progress(1000, 1300).rest_at_best));
     }
 }
