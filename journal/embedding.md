@@ -30,9 +30,10 @@ The changes are now [a series](../vendor/README.md), and a test shows that `vend
   [cut to 2.4 KB](opening-a-link.md). We found it in the lock file's new entries, and turned it off.
 - It asks for a release of an ACME library that we could not resolve. We use no ACME, and keep the older one.
 - It deprecates the relay handshake that we use, and the reason applies to us. A player joins the relay of any public peer that it dials and that answers only by TCP. A hostile one can pass on another relay's
-  challenge, and so take the player's seat there. It can then drop what is relayed or tunnelled to the player, but cannot read or forge it. We know this from reading, and have not staged it.
-  **It is not mended.** The new handshake signs the URL that the client dialled,
-  and a relay does not know its own: a tunnel is dialled by IP address, which a server behind a cloud's NAT never sees. Putting the owner's key in the URL is not enough, since gossip can pair any key with any address.
+  challenge, and so take the player's seat there. It could then drop what is relayed or tunnelled to the player, but not read or forge it.
+  The new handshake signs the URL that the client dialled, and we first thought that a relay cannot know its own: a tunnel is dialled by IP address, which a server behind a cloud's NAT never sees.
+  Putting the owner's key in the URL is not enough, since gossip can pair any key with any address. But a seeder learns its outside address from the origins, and an origin from the manifest.
+  So the relay now uses the new handshake. In `crates/net/tests/links/relays.rs` a hostile relay passes the challenge on, and gets no seat.
 
 ## The C interface
 

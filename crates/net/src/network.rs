@@ -55,8 +55,9 @@ impl Network {
             endpoint::bind(&config, lines.meter(Line::Internet).clone(), ports.clone()).await?;
         let nat =
             Nat::new(endpoint.clone(), ports, config.clone(), reporter.clone(), lines.clone())?;
+        let nat = Arc::new(nat);
         let local_addr = endpoint.bound_sockets().first().copied().unwrap_or(config.listen);
-        let relay = config.serve_relay.clone().map(|it| Relay::bind(it, endpoint.id(), local_addr));
+        let relay = config.serve_relay.clone().map(|it| Relay::bind(it, nat.clone(), local_addr));
         let relay = match relay.transpose() {
             Err(error) if !config.is_origin() => {
                 tracing::warn!("players without UDP cannot use this seeder: {error}");
@@ -65,7 +66,7 @@ impl Network {
             relay => relay?,
         };
         let (swarm, events) = reporter.join(config.alpn.clone());
-        let host = Arc::new(Host::new(endpoint, config, Arc::new(nat), reporter, lines.clone()));
+        let host = Arc::new(Host::new(endpoint, config, nat, reporter, lines.clone()));
         let mut tasks = JoinSet::new();
         for line in Line::ALL {
             tasks.spawn(sending::pace(lines.clone(), line, host.endpoint.clone()));

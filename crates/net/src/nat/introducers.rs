@@ -214,6 +214,15 @@ pub(super) async fn ask(
     id: Introducer,
     request: impl FnOnce(Token, Cookie) -> Request,
 ) -> Option<()> {
+    let address = address_of(nat, id).await?;
+    let (token, cookie) = lock(&nat.introducers.state).entry(id).map(|it| (it.token, it.cookie))?;
+    let request = request(token, cookie);
+    send(nat, &direct(address), &Signal::Request { token, cookie, request }).await;
+    Some(())
+}
+
+/// Looks the introducer's name up, unless we have lately done so.
+pub(super) async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
     let state = &nat.introducers.state;
     let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.address))?;
     let mut address = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE);
@@ -223,15 +232,8 @@ pub(super) async fn ask(
         let found = found.find(|address| address.is_ipv4() == is_ipv4);
         address = found.or(known.map(|(old, _)| old)).map(|address| (address, Instant::now()));
     }
-    let (token, cookie) = {
-        let mut state = lock(state);
-        let entry = state.entry(id).filter(|entry| entry.name == name)?;
-        entry.address = address;
-        (entry.token, entry.cookie)
-    };
-    let request = request(token, cookie);
-    send(nat, &direct(address?.0), &Signal::Request { token, cookie, request }).await;
-    Some(())
+    lock(state).entry(id).filter(|entry| entry.name == name)?.address = address;
+    Some(address?.0)
 }
 
 /// Asks that calls for us be put through.

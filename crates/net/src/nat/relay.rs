@@ -3,6 +3,7 @@
 //! iroh's relay library does the handshake and the forwarding. We accept the connections
 //! ourselves, because its own server takes any number of callers and lets them idle for ever.
 
+mod names;
 mod seats;
 mod socket;
 
@@ -13,8 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use http::header::SEC_WEBSOCKET_PROTOCOL;
-use iroh::PublicKey;
+use http::header::{HOST, SEC_WEBSOCKET_PROTOCOL};
 use iroh_relay::{
     KeyCache,
     http::ProtocolVersion,
@@ -36,6 +36,7 @@ use self::{
     seats::{Seat, Seats},
     socket::ClientSocket,
 };
+use super::Nat;
 use crate::{BindError, RelayService, descriptors};
 
 /// Connections at once, however many descriptors there are.
@@ -49,7 +50,7 @@ const REQUEST_LEN_MAX: usize = 2048;
 /// The pause after the system has refused us a connection, as when it has no descriptor left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 const BACKLOG: u32 = 1024;
-const VERSION: ProtocolVersion = ProtocolVersion::V2;
+const VERSION: ProtocolVersion = ProtocolVersion::V3;
 
 /// How a caller's HTTP request begins if it only asks whose relay this is.
 pub(super) const KEY_REQUEST: &str = "GET /key HTTP/1.1\r\n";
@@ -68,7 +69,7 @@ pub(crate) struct Visitors {
 
 struct Door {
     service: RelayService,
-    owner: PublicKey,
+    nat: Arc<Nat>,
     visitors: Arc<Visitors>,
     clients: Clients,
     keys: KeyCache,
@@ -79,7 +80,7 @@ impl Relay {
     /// Listens on TCP, at the address and port number that the peer has on UDP.
     pub(crate) fn bind(
         service: RelayService,
-        owner: PublicKey,
+        nat: Arc<Nat>,
         address: SocketAddr,
     ) -> Result<Self, BindError> {
         let listener = listen(address).map_err(|error| BindError::Listen {
@@ -89,7 +90,7 @@ impl Relay {
         let seats = Seats::new(descriptors::spare().min(CLIENTS_MAX));
         let door = Arc::new(Door {
             service,
-            owner,
+            nat,
             visitors: Arc::new(Visitors { seats, arrived: Notify::new() }),
             clients: Clients::default(),
             keys: KeyCache::new(KEY_CACHE),
@@ -143,13 +144,14 @@ impl Door {
 
     async fn admit(&self, mut stream: TcpStream, seat: Seat) -> Option<()> {
         stream.set_nodelay(true).ok()?;
+        let (owner, local) = (self.nat.endpoint.id(), stream.local_addr().ok()?);
         let request = read_request(&mut stream).await?;
         if request.starts_with(KEY_REQUEST.as_bytes()) {
-            let answer = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{}", self.owner);
+            let answer = format!("HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n{owner}");
             return stream.write_all(answer.as_bytes()).await.ok();
         }
         let (reader, writer) = stream.into_split();
-        let (_, websocket) = ServerBuilder::new()
+        let (request, websocket) = ServerBuilder::new()
             .limits(Limits::default().max_payload_len(Some(2 * MAX_PACKET_SIZE)))
             .add_header(SEC_WEBSOCKET_PROTOCOL, VERSION.to_header_value())
             .ok()?
@@ -158,15 +160,16 @@ impl Door {
             .ok()?;
         let mut socket =
             ClientSocket::new(websocket, seat, self.service.client_limit, Instant::now());
-        #[expect(deprecated, reason = "its successor needs the address that the client dialled")]
-        let proven = handshake::serverside(&mut socket, None).await.ok()?;
+        let host = request.headers().get(HOST)?.to_str().ok()?;
+        let urls = names::urls(&self.nat, host, local).await?;
+        let proven = handshake::serverside_url_bound(&mut socket, None, &urls).await.ok()?;
         let access = match (self.service.allow)(*proven.client_key.as_bytes()) {
             true => Access::Allow,
             false => Access::Deny { reason: None },
         };
         let key = proven.authorize_if(access, &mut socket).await.ok()?;
         socket.seat().prove();
-        match key == self.owner {
+        match key == owner {
             // What the owner sends has passed its pacer.
             true => socket.lift_limit(),
             false => self.visitors.arrived.notify_one(),

@@ -27,7 +27,7 @@ use super::{
 };
 
 /// Marks a relay's URL as a tunnel's. iroh replaces the path when it connects.
-const PATH: &str = "/tunnel/";
+pub(super) const PATH: &str = "/tunnel/";
 /// UDP gets this long to answer first.
 const UDP_HEAD_START: Duration = Duration::from_millis(300);
 /// Two round trips to find the relay, three to join it and one for the echo, by satellite.

@@ -11,6 +11,7 @@ mod opening;
 mod ordinary;
 mod peer;
 mod quic;
+mod relays;
 #[cfg(target_os = "linux")]
 mod router;
 #[cfg(target_os = "linux")]
