@@ -1,7 +1,7 @@
 //! One link's frames, carried reliably in sealed packets of our own. It has no socket or clock.
 //!
 //! QUIC opens the link, keeps its paths and closes it. Its streams could carry the frames too, but
-//! at several times the processor time: `journal/packets-beside-quic.md` has the figures.
+//! at twice the processor time: `journal/packets-beside-quic.md` has the figures.
 
 mod arrivals;
 mod batch;

@@ -1,10 +1,9 @@
 //! The transport: it moves opaque frames between peers and knows nothing of the protocol.
 //!
 //! A link is a QUIC connection, on iroh, and beside it a [`channel`] with three [`Lane`]s each way.
-//! All links share
-//! one pacer, so that urgent frames overtake bulk data on the whole uplink and not just within a
-//! link. It runs the controllers of `patchswarm_pacing`, which keep both ends' queues short. Peers
-//! behind NAT find each other with the origins' help. No outside service is ever contacted.
+//! All links share one pacer, so that urgent frames overtake bulk data on the whole uplink and not
+//! just within a link. It runs the controllers of `patchswarm_pacing`, which keep both ends' queues
+//! short. Peers behind NAT find each other with the origins' help. No outside service is ever contacted.
 
 mod bell;
 mod budget;

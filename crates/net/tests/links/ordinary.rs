@@ -27,6 +27,29 @@ async fn frames_arrive_whole_and_in_order_on_each_lane() {
     }
 }
 
+/// A sender this fast leaves sealing to other tasks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 3)]
+async fn frames_from_several_threads_arrive_whole() {
+    let mut a = Peer::start(Config { fills_wide_links: true, ..config(0) }).await;
+    a.network.assume_uplink(10_000_000_000);
+    let mut players = Vec::new();
+    for key in 1..=12 {
+        let mut player = Peer::start(config(key)).await;
+        let (link, theirs) = a.link(&mut player).await;
+        player.network.expect(theirs, 8);
+        players.push((player, link));
+    }
+    let frame = pattern(FRAME_MAX[2]);
+    for (_, link) in players.iter().cycle().take(8 * players.len()) {
+        a.network.send_parts(*link, Lane::Bulk, [frame.slice(..99), frame.slice(99..)]);
+    }
+    for (player, _) in &mut players {
+        for _ in 0..8 {
+            assert!(player.frame().await == (Lane::Bulk, frame.clone()));
+        }
+    }
+}
+
 #[tokio::test]
 async fn swarms_on_one_port_hear_only_their_own_links_and_outlive_each_other() {
     let mut first = Peer::start(config(1)).await;

@@ -10,7 +10,7 @@ use crate::time::Nanos;
 
 /// A full packet with its Ethernet header, as a shaped link counts it.
 pub(super) const PACKET_LEN: usize = 1514;
-/// Ethernet, IP, UDP and QUIC; also the size of a packet that only acknowledges.
+/// Ethernet, IP, UDP and our own, which take 78 in a full packet; also the size of a packet that only acknowledges.
 pub(super) const HEADERS_LEN: usize = 80;
 pub(super) const PAYLOAD_MAX: usize = PACKET_LEN - HEADERS_LEN;
 
