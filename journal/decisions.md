@@ -76,10 +76,11 @@ never mixes a useless one.
 
 A peer sends to each of its two dozen neighbours only now and then, so a congestion controller for each connection never learns
 the uplink's speed. One pacer finds it from one-way delays, keeps the queue short, and lets keys and evidence overtake blocks on
-all links. The QUIC library's own BBR did worse when we tried it.
+all links. The QUIC library's own BBR did worse when we tried it. The pacer writes its own sealed packets, because
+QUIC's streams cost twice the processor time. QUIC only opens links and keeps their paths.
 
 [Congestion control](congestion-control.md), [Three controllers and one scheduler](three-controllers.md), [BBR under the
-pacer](bbr-under-the-pacer.md)
+pacer](bbr-under-the-pacer.md), [Packets beside QUIC](packets-beside-quic.md)
 
 ## 10. The studio's own servers get players through NATs
 
