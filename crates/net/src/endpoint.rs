@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use iroh::{
     Endpoint, RelayMap, RelayMode, SecretKey,
     dns::DnsResolver,
-    endpoint::{BindOpts, NetReportConfig, QuicTransportConfig, VarInt, presets},
+    endpoint::{
+        AckFrequencyConfig, BindOpts, NetReportConfig, QuicTransportConfig, VarInt, presets,
+    },
 };
 use rustls::crypto::{CryptoProvider, ring};
 
@@ -64,6 +66,9 @@ fn ciphers() -> CryptoProvider {
 }
 
 pub(crate) fn transport(meter: Arc<Meter>) -> QuicTransportConfig {
+    // Only pings come, seconds apart, so waiting for a second one would just cost a wake-up.
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(VarInt::from_u32(0));
     QuicTransportConfig::builder()
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(0))
@@ -71,6 +76,7 @@ pub(crate) fn transport(meter: Arc<Meter>) -> QuicTransportConfig {
         .max_idle_timeout(IDLE_MAX.try_into().ok())
         .initial_rtt(RTT_INITIAL)
         .mtu_discovery_config(None)
+        .ack_frequency_config(Some(acks))
         .congestion_controller_factory(meter)
         .build()
 }
