@@ -41,13 +41,15 @@ The *slow* twin is `kestrel-100` with 70 peers, 20 MiB, arrivals over 20 s and n
 | a player's, in the same runs | 2.6, 2.7, 2.3 | **1.3, 1.3, 1.3** | | |
 
 The first `home-networks` run with streams broke promise 3b, and the other runs kept every promise. *Slow*'s score is that of its
-worst player. Over ten runs with packets it ranged from 1.28 to 1.37, and its median wait was 0.2 to 0.9 s shorter in each pair.
+worst player. Over thirteen runs with packets it ranged from 1.28 to 1.38, so these runs cannot show a change of 0.01. Its median wait
+was 0.2 to 0.9 s shorter in each pair.
 
 A lone player waited as long as before, within 1.4 s, on nine paths from 3 to 480 Mbit/s with up to 600 ms and 5% loss. At 281
 Mbit/s, 517 ms and 4.7% loss, it waited 43, 47, 56 and 49 s with streams, and 54, 49, 49 and 55 s with packets.
 
 **One gain hid a loss.** With its network twice as fast, a source mixed fewer blocks from each read of a generation, and its workers'
-cost rose from 1.6 to 3.2. Its total did not fall until `a408313` made it mix whole batches.
+cost rose from 1.6 to 3.2. Its total did not fall until `a408313` made it mix whole batches. A release of `cdcce0d` spends 1.9 to
+2.0 in all, of which 1.0 is the network, at the 4 to 7 Gbit/s that four players on the same 8 cores can take.
 
 ## What did not help
 
@@ -60,18 +62,30 @@ cost rose from 1.6 to 3.2. Its total did not fall until `a408313` made it mix wh
 | mimalloc, side by side with glibc | 1 or 2%, either way | A player's peak memory doubled, to 79 MiB. |
 | the kernel's arrival times, so that naps cannot pass for queues | not built | iroh's socket library gives no access to the socket, and has no room for the timestamp. |
 
+Two launches side by side overloaded the 8 cores as their players started, and broke promises 4a and 4c with either transport.
 Each figure is one run or the mean of two. The trials were local edits of one or two constants.
 
 ## A peer with nothing to do
 
 `bench/idle/run.py` lets 40 players linger, with about 22 links each.
 
-IDLE
+| build | per cent of a core, for the median player | wake-ups a second |
+| --- | --- | --- |
+| `3e9d9da`, quick | 0.60, 0.43, 0.44 | 47 |
+| packets, and the protocol ticks every 250 ms, not 50, while a saved player has no uploads; quick | 0.40, 0.31, 0.30 | 28 to 30 |
+| the same, as a release | 0.34, 0.32, 0.23 | 27 to 30 |
+| **and QUIC acknowledges a ping at once**, as a release | **0.28, 0.23, 0.23** | 25 to 26 |
+
+The target is 0.3, and the worst player of one run used 0.33. Each run took 20 s on 8 cores, by turns with the other build of its
+profile. iroh pings every link each 5 s, and allows no longer gap.
 
 ## What is left
 
-**The targets of 14 CPU-s/GB for `launch-100` and 35 for `kestrel-1k` are missed.** In a quarter of `launch-100` at 22 CPU-s/GB, the
-samples now fall like this:
+**The targets of 14 CPU-s/GB for `launch-100` and 35 for `kestrel-1k` are missed.** A release of `cdcce0d`, which also has cheaper
+workers, spent 16.4 and 17.5 on a quarter of `launch-100` on 8 cores, where the quick build of `3e9d9da` had spent 24.4. On
+`kestrel-100`, on loopback, the two spent 83.5 and 131, in one run each. We did not run `kestrel-1k`.
+
+Just after `bc511ea`, that quarter of `launch-100` cost 22, and its samples fell like this:
 
 | | share |
 | --- | --- |
@@ -83,7 +97,7 @@ samples now fall like this:
 | our transport, and encryption | 8% |
 | tokio, iroh and noq | 5% |
 
-So a transport that cost nothing would not reach 14 there. On slow links a player still wakes a hundred times a second, for 300 µs
+So the transport and its libraries are now about an eighth of it, without the kernel. On slow links a player still wakes a hundred times a second, for 300 µs
 with cold caches, to move about four packets. Longer naps are the one large saving that we found, and they cost the score.
 
 We did not find why the cost rose by 17% in the round before. One build varied by 10% from hour to hour on one machine.
