@@ -1,6 +1,6 @@
 # The decisions that stand today
 
-These twelve decisions shape the system. Each links to the entries that give the problem, the options and the measurements. [The
+These decisions shape the system. Each links to the entries that give the problem, the options and the measurements. [The
 glossary](../docs/protocol/glossary.md) explains the terms. A score is the slowest 1%'s wait over the least that the links allow,
 and the scores here are from the trial that decided each question, so they are not [today's](../docs/performance.md).
 
@@ -82,7 +82,14 @@ QUIC's streams cost twice the processor time. QUIC only opens links and keeps th
 [Congestion control](congestion-control.md), [Three controllers and one scheduler](three-controllers.md), [BBR under the
 pacer](bbr-under-the-pacer.md), [Packets beside QUIC](packets-beside-quic.md)
 
-## 10. The studio's own servers get players through NATs
+## 10. QUIC opens a link, and our own packets carry its data
+
+QUIC gives us an authenticated handshake and ways through NATs. But its streams cost more processor time than all the coding and
+hashing. So frames travel beside it in simple packets of our own, encrypted with secrets from its handshake.
+
+[Packets beside QUIC](packets-beside-quic.md), [Patching the QUIC library](patching-quic.md)
+
+## 11. The studio's own servers get players through NATs
 
 No outside service is used. Origins introduce players to each other over UDP, and permit a rationed port scan when one of the two
 is behind a symmetric NAT. Relays are a last resort, since they spend the studio's bandwidth. So is a web mirror, which serves the
@@ -91,7 +98,7 @@ players whom the swarm cannot.
 [Symmetric NATs](symmetric-nats.md), [Blocked UDP, port mapping and housemates](other-home-networks.md), [When to turn to a web
 mirror](web-mirrors.md)
 
-## 11. A release is one patch, of which each player fetches a part
+## 12. A release is one patch, of which each player fetches a part
 
 A release holds the whole build and a delta from each older version. Making them one patch lets all their players share tickets,
 keys, expulsions and neighbours. The updater knows each piece of the game by its hash, so installing, updating, repairing and
@@ -99,7 +106,7 @@ resuming are the same operation.
 
 [Updating an installed game](updates.md)
 
-## 12. The protocol does no I/O, and an outside checker judges every run
+## 13. The protocol does no I/O, and an outside checker judges every run
 
 The same state machine runs in the product and in a simulator that replays from a seed. A checker that knows the true patch judges
 the records of both against the promises. We test the tests as well, by removing rules and building subtly broken peers, which

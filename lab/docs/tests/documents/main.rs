@@ -5,6 +5,7 @@ mod limits;
 mod links;
 mod markdown;
 mod messages;
+mod vectors;
 
 use std::path::{Path, PathBuf};
 
