@@ -55,6 +55,9 @@ const VERSION: ProtocolVersion = ProtocolVersion::V3;
 /// How a caller's HTTP request begins if it only asks whose relay this is.
 pub(super) const KEY_REQUEST: &str = "GET /key HTTP/1.1\r\n";
 
+/// Marks a relay's URL as a tunnel's. iroh replaces the path when it connects.
+pub(super) const TUNNEL_PATH: &str = "/tunnel/";
+
 /// Serves until dropped.
 pub(crate) struct Relay {
     door: Arc<Door>,

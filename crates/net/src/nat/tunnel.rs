@@ -21,13 +21,11 @@ use tokio::{
 use super::{
     Nat, direct,
     probing::{Attempt, Heard, repeat},
-    relay::{KEY_REQUEST, Visitors},
+    relay::{KEY_REQUEST, TUNNEL_PATH, Visitors},
     send,
     signal::Signal,
 };
 
-/// Marks a relay's URL as a tunnel's. iroh replaces the path when it connects.
-pub(super) const PATH: &str = "/tunnel/";
 /// UDP gets this long to answer first.
 const UDP_HEAD_START: Duration = Duration::from_millis(300);
 /// Two round trips to find the relay, three to join it and one for the echo, by satellite.
@@ -38,11 +36,11 @@ const UDP_ONLY_MAX: Duration = Duration::from_millis(2500);
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
 
 pub(super) fn is_tunnel(path: &TransportAddr) -> bool {
-    matches!(path, TransportAddr::Relay(url) if url.path() == PATH)
+    matches!(path, TransportAddr::Relay(url) if url.path() == TUNNEL_PATH)
 }
 
 fn path(address: SocketAddr, endpoint_id: PublicKey) -> Option<FourTuple> {
-    let url: RelayUrl = format!("http://{address}{PATH}").parse().ok()?;
+    let url: RelayUrl = format!("http://{address}{TUNNEL_PATH}").parse().ok()?;
     Some(FourTuple::Relay { url, endpoint_id })
 }
 

@@ -9,7 +9,8 @@ use std::{fmt::Display, net::SocketAddr};
 use iroh::RelayUrl;
 use iroh_relay::protos::handshake::RelayUrls;
 
-use crate::nat::{Nat, introducers::address_of, tunnel};
+use super::TUNNEL_PATH;
+use crate::nat::{Nat, introducers::address_of};
 
 /// The URLs that a client may sign. Its request named `host`, and its connection came to `local`.
 pub(super) async fn urls(nat: &Nat, host: &str, local: SocketAddr) -> Option<RelayUrls> {
@@ -17,7 +18,7 @@ pub(super) async fn urls(nat: &Nat, host: &str, local: SocketAddr) -> Option<Rel
     let named = url(host, "/")?;
     let is_ours = Some(&named) == url(local, "/").as_ref() || is_outside(nat, &named, local).await;
     let host = if is_ours { host.to_owned() } else { local.to_string() };
-    RelayUrls::new([url(&host, "/")?, url(&host, tunnel::PATH)?]).ok()
+    RelayUrls::new([url(&host, "/")?, url(&host, TUNNEL_PATH)?]).ok()
 }
 
 /// A server behind a cloud's NAT never sees its public address on a connection.
