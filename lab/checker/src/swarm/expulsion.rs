@@ -189,7 +189,13 @@ impl<'a> Judge<'a> {
             false => Promise::CatchesUpInTime,
         };
         let (who, from, took) = (&injector.injector, seconds(wait.from), seconds(wait.len()));
-        let what = format!("had not expelled {who} for {took} s from {from} s");
+        // Promises 3b and 4c conflict here, and the breach is reported all the same.
+        let lapsed = case
+            .expulsions
+            .get(&peer)
+            .is_some_and(|it| it.reprieves.iter().any(|&at| at <= wait.from));
+        let why = if lapsed { ", since its suspension had lapsed" } else { "" };
+        let what = format!("had not expelled {who} for {took} s from {from} s{why}");
         out.add(promise, peer, wait.from + self.limit, what);
     }
 
