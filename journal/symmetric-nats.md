@@ -97,11 +97,10 @@ kind also favours the symmetric players who are ahead. We removed it, and so did
   short, and 22% missed.
 - Players seemed to need 116 MiB after this change. The lab was counting its own memory at the fork. They need 39.
 
-## A test that fails now and then
+## A test that failed now and then
 
 `routers::symmetric_nats_keep_players_apart` failed in a full test run at `c1df9a1`. It had passed at `e7457a1`, and the protocol did not change between them.
 Players supplied 17.7% of the blocks, and the test allows 15%. Everyone saved the patch and every promise held.
 
-One player received all of those blocks: 58, 62 and 61 from the three others. Such an even split suggests the relay, and not a path that opened by chance.
-Either a player can lean on the relay more than it should (see `transfer/download/relays.rs`), or the share does not tell relayed blocks from direct ones.
-We have not found out which, and the test is unchanged.
+One player received all of those blocks, through the relay. It had throttled its own downlink by mistake, and so looked starved.
+[The test was right, and the fault is mended](why-promises-were-late.md#faults-of-real-launches).

@@ -119,3 +119,5 @@ Of the 10,000, we looked only at these:
 - **5a and 5g in 908709:** right clocks stay refused, as they do on the old build.
 - **3b** in seed 578, outside this batch: a called-for proof reached none of the player's neighbours for 8 s. Its origins have 0.5 and 0.7 Mbit/s.
   Real launches on an overloaded machine have been late in the same way, and were not traced.
+
+These failures were traced later. [Why promises were late](why-promises-were-late.md) has the causes, and the count that stands today.
