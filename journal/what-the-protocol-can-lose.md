@@ -29,7 +29,8 @@ back-off from origins, the budget of stamps, sending a page only once, and askin
 last switch, for neglected senders, was stopped before it ended.
 
 **What we concluded.** The guess was wrong in the way that matters. The large rules pay for themselves, and most of the small ones guard
-against an attack that a named test stages, although random launches seldom do. The four in the last rows come to about 50 lines.
+against an attack that a named test stages, although random launches seldom do. The four in the last rows come to about 50 lines,
+and we removed them. Of 5,100 more launches, from seed 5,200,000, 25 failed with them and 26 without; 21 were the same launches.
 Even all 24 together are under 1,000 lines, where the aim asks for more than 3,000.
 
 | other ways to reach the figure | why we did not take them |

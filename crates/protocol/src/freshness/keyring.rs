@@ -79,13 +79,6 @@ impl Keyring {
         self.chains.get(&key.chain())?.stamps.iter().find(|cover| cover.covers(held, key))
     }
 
-    /// Whether this key of the chain that we follow came without our having sealed for it.
-    pub(crate) fn missed_seal(&self, release: &KeyRelease) -> bool {
-        let stamp = self.chains.get(&release.chain).and_then(|chain| chain.stamps.back());
-        self.primary == Some(release.chain)
-            && stamp.is_some_and(|cover| cover.index() < release.index)
-    }
-
     /// How long ago any key last came.
     pub(crate) fn key_age(&self, cx: &Context) -> Option<Duration> {
         self.key_at.map(|at| cx.now - at)

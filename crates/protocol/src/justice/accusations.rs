@@ -28,10 +28,6 @@ const HOPS: u8 = 16;
 const SKETCHES_MAX: usize = 8;
 const BLOCKS_MAX: usize = 2;
 
-/// Accusations that go to a holder at once before it has brought any evidence. Colluders claim every
-/// generation.
-const UNTESTED_MAX: usize = 2;
-
 /// A block is dear, so holders get a head start of a tenth of an interval for so many of its bytes.
 const HEAD_START_BYTES: f64 = (32 << 10) as f64;
 
@@ -195,12 +191,11 @@ impl Accusations {
             .collect()
     }
 
-    /// Sends what is due. `neighbours` has the most promising first, and says of each whether it has
-    /// brought evidence before.
+    /// Sends what is due. `neighbours` has the most promising first.
     pub(crate) fn advance(
         &mut self,
         cx: &mut Context,
-        neighbours: &[(LinkId, bool)],
+        neighbours: &[LinkId],
         holders: impl Fn(u32) -> Vec<LinkId>,
     ) {
         // One that we pass on is sent to us again if need be.
@@ -261,7 +256,7 @@ impl Accusations {
         &self,
         cx: &Context,
         it: &Accusation,
-        neighbours: &[(LinkId, bool)],
+        neighbours: &[LinkId],
         holders: &[LinkId],
     ) -> Option<LinkId> {
         let may_ask = |is_holder: bool| {
@@ -272,17 +267,16 @@ impl Accusations {
                     < 2 << steps.min(4)
         };
         let may_ask = [may_ask(false), may_ask(true)];
-        let is_fit = |(link, is_tested): &&(LinkId, bool)| {
-            let most = if *is_tested { OPEN_MAX.0 } else { UNTESTED_MAX };
+        let is_fit = |link: &LinkId| {
             // A holder reads only so many of our sketches at once. Ours do not wait for others'.
             let rivals = self.open.iter().filter(|other| other.is_own || !it.is_own);
             may_ask[usize::from(holders.contains(link))]
                 && !it.has_asked(*link)
                 && !it.accusers.contains(link)
                 && (!holders.contains(link)
-                    || rivals.filter(|other| other.has_asked(*link)).count() < most)
+                    || rivals.filter(|other| other.has_asked(*link)).count() < OPEN_MAX.0)
         };
-        neighbours.iter().find(is_fit).map(|it| it.0)
+        neighbours.iter().copied().find(is_fit)
     }
 
     /// The accusation, if this is the neighbour's first answer to its sketch.
@@ -356,7 +350,7 @@ impl Accusation {
     fn next_block(
         &self,
         cx: &Context,
-        neighbours: &[(LinkId, bool)],
+        neighbours: &[LinkId],
         holders: &[LinkId],
     ) -> Option<((bool, usize), LinkId)> {
         // One that claims the generation and wants the block all the same is likely to be a colluder.
@@ -366,10 +360,7 @@ impl Accusation {
             .iter()
             .filter(|it| it.answer == Answer::WantsBlock && (is_late || !it.is_holder));
         let rank = |it: &Asked| {
-            Some((
-                (it.is_holder, neighbours.iter().position(|&(link, _)| link == it.link)?),
-                it.link,
-            ))
+            Some(((it.is_holder, neighbours.iter().position(|&link| link == it.link)?), it.link))
         };
         wanting.filter_map(rank).min().filter(|_| cx.now >= self.blocks_from(cx, holders))
     }

@@ -1,6 +1,5 @@
 //! A node's part in an expulsion: it hands accusations, proofs and logs between the parts of `justice`.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use patchswarm_trust::{Conviction, Excerpt, LogPart, PeerId, Proof, Sketch};
@@ -27,8 +26,6 @@ pub(super) struct Evidence {
     pub(super) culprits: Culprits,
     log_writer: Option<LogWriter>,
     verifying: u32,
-    /// Neighbours that have brought us a proof or a log. Colluders pass on none against each other.
-    helpers: BTreeSet<LinkId>,
     /// The signers of the latest blocks that we received and found to be bad, and when.
     witnessed: Vec<(PeerId, Time)>,
 }
@@ -48,18 +45,8 @@ impl Evidence {
         }
         let origin = cx.manifest.origin_index(&cx.id).filter(|_| cx.role == Role::Origin);
         let log_writer = origin.map(|origin| LogWriter::new(cx, origin));
-        let (accusations, inquiries, verifying, helpers, witnessed) = Default::default();
-        Self {
-            accusations,
-            inquiries,
-            proofs,
-            logs,
-            culprits,
-            log_writer,
-            verifying,
-            helpers,
-            witnessed,
-        }
+        let (accusations, inquiries, verifying, witnessed) = Default::default();
+        Self { accusations, inquiries, proofs, logs, culprits, log_writer, verifying, witnessed }
     }
 
     pub(super) fn witness(&mut self, cx: &Context, signer: PeerId) {
@@ -86,7 +73,6 @@ impl Evidence {
     }
 
     pub(super) fn unlinked(&mut self, cx: &Context, link: LinkId) {
-        self.helpers.remove(&link);
         self.accusations.unlinked(link);
         self.inquiries.unlinked(link);
         self.proofs.unlinked(cx, link);
@@ -167,7 +153,7 @@ impl Node {
         }
     }
 
-    /// Origins never collude. Then come those who have brought evidence, and who are nearer to one.
+    /// Origins never collude. Then come those who are nearer to one.
     pub(super) fn send_accusations(&mut self) {
         let Self { cx, evidence, routes, mesh, .. } = self;
         if evidence.accusations.is_empty() {
@@ -179,13 +165,10 @@ impl Node {
             .filter(|&link| mesh.live_peer(cx, link).is_some_and(is_fit))
             .collect();
         let ranked = routes.ranked(cx);
-        let is_tested = |link| routes.is_origin(link) || evidence.helpers.contains(&link);
         neighbours.sort_by_cached_key(|&link| {
             let rank = ranked.iter().position(|&it| it == link).unwrap_or(usize::MAX);
-            (!routes.is_origin(link), routes.is_child(cx, link), !is_tested(link), rank)
+            (!routes.is_origin(link), routes.is_child(cx, link), rank)
         });
-        let neighbours: Vec<_> =
-            neighbours.into_iter().map(|link| (link, is_tested(link))).collect();
         evidence
             .accusations
             .advance(cx, &neighbours, |generation| self.download.holders(generation));
@@ -233,7 +216,6 @@ impl Node {
     ) {
         let Self { cx, evidence, .. } = self;
         let culprit = conviction.culprit();
-        evidence.helpers.extend(from);
         let was_shut_out = evidence.culprits.shuts_out(&culprit);
         if !evidence.culprits.convict(cx, conviction) {
             return;
@@ -266,9 +248,7 @@ impl Node {
 
     pub(super) fn on_log(&mut self, link: LinkId, part: LogPart) {
         let Self { cx, evidence, routes, .. } = self;
-        let (log, end) = (part.log, part.end());
         let names = evidence.logs.received(cx, link, part);
-        evidence.helpers.extend(evidence.logs.has(log, end).then_some(link));
         let suspended = evidence.culprits.list(cx, &names);
         if !suspended.is_empty() {
             evidence.proofs.listed(cx, &suspended, routes);

@@ -160,9 +160,6 @@ impl Node {
         if self.authority.is_none() && (may_have_frozen || offers_route) {
             self.seals.hurry();
         }
-        if self.routes.is_nearer(cx, link) && status.convicted != self.evidence.culprits.tally() {
-            self.evidence.proofs.hand_over(cx, link, &self.evidence.culprits);
-        }
         self.evidence.proofs.heard_tally(link, status.convicted, &self.evidence.culprits);
         self.upload.shares.set_expected_wait(cx, link, status.expected_wait_ms);
         let may_ask = status.serving && !cx.conduct.is_on_probation(cx.now, &neighbour.peer);
@@ -236,10 +233,6 @@ impl Node {
             self.gate.stirred = true;
             self.timers.pages = self.cx.now;
             self.clock.disclosed(&self.cx, release);
-            // Our clocks may have stood still, and only a stamp can tell for how long.
-            if self.keyring.missed_seal(release) {
-                self.seals.hurry();
-            }
             self.spread_key(release.clone());
         }
     }

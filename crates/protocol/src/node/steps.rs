@@ -80,10 +80,6 @@ impl Node {
         }
         self.mesh.charge_places(cx, |link| self.upload.is_waiting(link));
         self.mesh.rewire(cx, needs);
-        let distance = self.routes.distance(&self.cx);
-        if self.said_distance.is_some_and(|said| distance.is_none_or(|distance| distance > said)) {
-            self.hasten_status(self.cx.interval / 4);
-        }
         self.dial();
         self.download.expected_wait_ms = self.expected_wait_ms();
         self.tick_evidence();
@@ -165,11 +161,6 @@ impl Node {
                     || self.evidence.is_unheard(cx)
                     || self.clock.wants_second_opinion(cx)),
         }
-    }
-
-    /// Neighbours should soon hear that our route has failed.
-    pub(super) fn hasten_status(&mut self, gap: Duration) {
-        self.timers.status = self.timers.status.min(self.timers.status_sent + gap);
     }
 
     fn expected_wait_ms(&self) -> u32 {

@@ -24,16 +24,6 @@ impl Proofs {
         self.unheard.is_some_and(|(_, at)| cx.now - at > cx.interval / 4)
     }
 
-    /// This neighbour is nearer to an origin, and may lack proofs that have not reached one by now.
-    pub(crate) fn hand_over(&mut self, cx: &mut Context, link: LinkId, culprits: &Culprits) {
-        let newest = self.announced.iter().rev().take(BACKLOG.0);
-        for &culprit in newest.filter(|it| !culprits.is_listed(it)) {
-            if self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval) {
-                cx.outputs.push_back(Output::SendUrgentProof(link, culprit));
-            }
-        }
-    }
-
     /// We have a new proof, perhaps `from` a neighbour. The `informed` need not be told of it.
     pub(crate) fn convicted(
         &mut self,
