@@ -111,6 +111,11 @@ We traced each of the 42 as far as the step that was slow, but not message by me
 | The proof or the log spread slowly, behind returning attackers or a backlog | 3 | 6139, 7217, 9046 |
 | The only origin had rot, so nobody could build a proof | 1 | 4614 |
 
+A later batch of 5,100, from seed 5,200,000 at `bf21f1a`, had 25 failures. We traced only the two that were not about promise 4 or 5e. In 5200382, with seventeen attackers
+among 29 peers, a proof took 2.7 intervals of 0.5 s to come from the only origin (3b). **In 5203089, five players did not finish (5a).** Fifteen players behind NATs reach only two others, with 1.4 Mbit/s
+each, and no origin can introduce them to one another. Blocks get three quarters of those two uplinks, and stamps, keys and tags most of the rest. A player that could introduce its
+neighbours might mend this.
+
 Of the older seeds, five still failed at `794234c`. Seeds 798 and 842 are late to expel, but no longer late with a proof. In 574, twenty seeders ask
 a 1 Mbit/s origin for every proof, which fills it (3b). In 908269, sixteen attackers with unlimited tickets return as four new culprits a second, whose
 proofs cost more than the origin's 0.9 Mbit/s (3b and 5a). Seed 908709 is the third case above. A fixed share of the uplink for blocks might finish 908269,
@@ -118,7 +123,8 @@ but would make its expulsions later still. We did not try it.
 
 With the other attacks in the draw (nagging, squatting, teasing, padding, shared addresses), 3 of 750 launches failed at `794234c`, all on 5e.
 
-BELIEVABLE
+**The believable family broke no promise in 217 fresh launches** at `2b1392a`, from seeds 50,000, 51,000, 52,000, 60,000, 61,000 and 62,000. We aimed for 1,000, but each
+takes about two minutes of a core. So few could easily hide the old rate, of two in 686.
 
 **Real launches are still late on an overloaded machine.** Two runs of `update-100` on 8 cores, at `794234c`, left no proof late, but expelled after 2.0 to 2.2 intervals
 (4a and 4c). The one failure of `home-networks` with seed 23 did not recur in a run on a quiet machine, so we still do not know which promise it broke.
