@@ -115,7 +115,7 @@ impl Download {
     pub(super) fn set_horizons(&mut self, cx: &Context, inventory: &Inventory) {
         let owed: u32 = self.suppliers.values().map(Supplier::owed).sum();
         let unasked =
-            if owed < cx.blocks_in_mib(BUDGET_MIB) / 2 { inventory.missing().1 } else { 0 };
+            if owed < cx.blocks_in_mib(BUDGET_MIB) * 3 / 4 { inventory.missing().1 } else { 0 };
         let seconds = f64::from(unasked) / self.outlook.speed.rate().max(1.0) / REQUEST_SHARE;
         let of_sources = if are_sources_scarce(&self.suppliers) { 0.0 } else { seconds };
         self.horizons = [seconds, of_sources].map(Duration::from_secs_f64);
