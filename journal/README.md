@@ -65,6 +65,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The coding kernel](coding-kernel.md)
 - [One loop, a few workers, one heap](the-runtime-loop.md)
 - [CPU for each gigabyte](cpu-per-gigabyte.md)
+- [The cost of a payload](the-cost-of-a-payload.md)
 - [Packets beside QUIC](packets-beside-quic.md)
 - [A 40 GB patch](a-40-gb-patch.md)
 - [A seeder with a cold disk](a-seeder-with-a-cold-disk.md)

@@ -1,6 +1,7 @@
 # CPU for each gigabyte
 
-> **Partly replaced.** The naps stand. [Packets beside QUIC](packets-beside-quic.md) took the frames out of QUIC's streams, as the last lines here suggest.
+> **Partly replaced.** The naps stand. [Packets beside QUIC](packets-beside-quic.md) took the frames out of QUIC's streams, as the last lines here suggest,
+> and [The cost of a payload](the-cost-of-a-payload.md) made requests larger.
 
 **The problem.** The aim is 16 CPU-s/GB on `launch-100 --net kernel`. A quiet 32-core EPYC machine
 measured about 40. On slow links it was 100 or more, which decides how many machines a large run needs.

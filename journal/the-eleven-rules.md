@@ -2,7 +2,7 @@
 
 A launch that keeps its promises does not show that a rule is tested: most rules matter only against one attack, at one
 moment. So each clause has a short test that makes that attack on one node, and a patch that takes the clause out.
-`scripts/remove-rules` applies each patch to a scratch copy, and requires its test to fail. All 37 are caught.
+`scripts/remove-rules` applies each patch to a scratch copy, and requires its test to fail. All 39 are caught.
 
 | rule | the removal | the test that fails |
 | --- | --- | --- |
@@ -19,6 +19,8 @@ moment. So each clause has a short test that makes that attack on one node, and 
 | 4a | Signed messages do not say what they are. | `a_signature_fits_no_other_type_or_patch_even_with_the_same_fields` |
 | 4b | Signed messages do not name the patch. | `a_good_block_of_one_patch_is_not_a_bad_block_of_another` |
 | 4c | Signed messages do not name their chain. | `a_stamp_cannot_be_altered_forged_or_moved_to_another_patch` |
+| 4d | A batch's leaves are hashed as its inner nodes are. | `a_good_block_whose_coefficients_are_a_forged_leaf_frames_nobody` |
+| 4e | Once a batch's root is known, its blocks may carry any signature. | `a_remembered_batch_lets_in_nothing_that_a_stranger_would_refuse` |
 | 5a | A failed MAC is taken for a proof. | `a_failed_mac_costs_the_link_and_expels_nobody` |
 | 5b | An origin tags whatever its disk gives it. | `an_origin_tags_no_generation_that_has_rotted` |
 | 6a | The chunk of the file may come from another column than that of the payload. | `no_splice_of_true_parts_convicts_an_honest_signer` |

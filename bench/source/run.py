@@ -3,6 +3,7 @@
 
 It prints the source's rate, and the processor time that it and the players spend on each gigabyte,
 in all and by thread. Run `cargo build --release` first. It needs memory for one patch a player.
+journal/the-cost-of-a-payload.md has the figures.
 """
 
 import argparse
