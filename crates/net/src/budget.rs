@@ -26,7 +26,10 @@ const CONTROL_OVERDRAFT: Duration = Duration::from_millis(80);
 /// The most debt that traffic beyond our control runs up while the rate is only a guess. Neither a
 /// seeder's first hundred handshakes nor a fast download's acknowledgements may silence Control.
 const UNPACED_DEBT_MAX: Duration = Duration::from_millis(50);
-/// Both allowances grow by these bytes, so that a slow uplink can make room for a handshake.
+/// The same under a configured limit, which should hold for such traffic too. But anyone can make us
+/// send acknowledgements, and a flood of a moment must not silence the uplink for minutes.
+const UNPACED_DEBT_MAX_AT_LIMIT: Duration = Duration::from_secs(1);
+/// The allowances grow by these bytes, so that a slow uplink can make room for a handshake.
 /// Each end of a direct link sends a little less. Through a relay, the meter finds the rest.
 const HANDSHAKE_BYTES: f64 = 2_700.0;
 
@@ -92,9 +95,8 @@ impl Budget {
         let owed = self.bucket.debt(now);
         self.charge(metered.saturating_sub(self.prepaid));
         (self.prepaid, self.now) = (self.prepaid.saturating_sub(metered), self.now.max(now));
-        if !self.estimator.is_at_limit() {
-            self.bucket.forgive_beyond(now, owed.max(UNPACED_DEBT_MAX + self.handshake_time()));
-        }
+        let most = if self.is_at_limit() { UNPACED_DEBT_MAX_AT_LIMIT } else { UNPACED_DEBT_MAX };
+        self.bucket.forgive_beyond(now, owed.max(most + self.handshake_time()));
         self.estimator.on_sent(self.seconds(now), metered, lost, self.rate);
         self.rate = self.estimator.rate();
     }

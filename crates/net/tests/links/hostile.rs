@@ -157,3 +157,21 @@ async fn neighbours_that_do_not_read_share_one_budget_and_cost_a_reader_nothing(
         assert_eq!(reader.frame().await.1, frame);
     }
 }
+
+/// Acknowledgements leave outside the uplink's budget, and are charged to it afterwards.
+#[tokio::test]
+async fn a_flood_of_pings_does_not_silence_a_limited_uplink_after_it_has_ended() {
+    const LIMIT: u64 = 40_000;
+    let mut a = Peer::start(Config { up_limit: Some(LIMIT), ..config(1) }).await;
+    let (mut honest, mut stranger) = (Peer::start(config(2)).await, Peer::start(config(3)).await);
+    let (link, _) = a.link(&mut honest).await;
+    let (theirs, ours) = stranger.link(&mut a).await;
+    // A minute of the uplink, which is longer than any link waits.
+    while a.network.traffic(ours).is_some_and(|it| it.sent_bytes < 60 * LIMIT / 8) {
+        stranger.network.send_raw(theirs, &Part::Ping(0).to_vec());
+        tokio::task::yield_now().await;
+    }
+    a.network.close(ours);
+    a.network.send(link, Lane::Control, pattern(1));
+    timeout(AT_ONCE, honest.frame()).await.expect("the uplink is still silent");
+}
