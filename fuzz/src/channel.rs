@@ -30,6 +30,7 @@ pub enum Step {
     Wait(u16),
     ChangePath(u16, u16),
     HasMemory(bool),
+    StopReceiving,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -82,6 +83,7 @@ pub fn run(steps: Vec<Step>) {
                 victim.change_path(Path { round_trip, packet_max: size.into() }, now);
             }
             Step::HasMemory(has_memory) => victim.set_has_memory(has_memory),
+            Step::StopReceiving => victim.stop_receiving(),
         }
         if victim.inspect(now).is_err() {
             return;

@@ -174,6 +174,11 @@ impl Channel {
         self.inboxes[lane as usize].on_taken(len);
     }
 
+    /// Frees the frames that have partly arrived, and hands on no more.
+    pub fn stop_receiving(&mut self) {
+        self.inboxes.iter_mut().for_each(Inbox::close);
+    }
+
     /// Asks the other end to acknowledge at once what has been sent.
     pub fn ping(&mut self) {
         self.owes_ping = true;

@@ -201,6 +201,8 @@ impl Pacer {
         let now = Instant::now();
         let has_goodbye = self.change(link, |state| {
             state.closes_at.get_or_insert(now + FLUSH_MAX);
+            // Hundreds of strangers can be closing at once, and must pin no memory meanwhile.
+            state.channel.stop_receiving();
             state.channel.is_ready(Lane::Control)
         });
         // Out of turn, since on a swamped uplink its turn could come too late.

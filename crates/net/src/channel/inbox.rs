@@ -32,6 +32,8 @@ pub(super) struct Inbox {
     window: usize,
     /// The highest credit that the neighbour has been told.
     told: u64,
+    /// The owner wants no more frames, so pieces are acknowledged and dropped.
+    is_closed: bool,
 }
 
 #[derive(Debug)]
@@ -46,7 +48,7 @@ impl Inbox {
     pub(super) fn new(frame_max: usize) -> Self {
         let (done, open) = Default::default();
         let (window, told) = (FIRST_CREDIT, FIRST_CREDIT as u64);
-        Self { frame_max, done, open, charged: 0, taken: 0, window, told }
+        Self { frame_max, done, open, charged: 0, taken: 0, window, told, is_closed: false }
     }
 
     /// Takes a piece, and hands on the frames that it completes. Returns false if the frame has too
@@ -58,7 +60,7 @@ impl Inbox {
         mut hand_on: impl FnMut(Bytes),
     ) -> Result<bool, Misuse> {
         let (number, len) = (piece.frame, piece.frame_len);
-        if self.done.contains(number) {
+        if self.is_closed || self.done.contains(number) {
             return Ok(true);
         }
         let frame = match self.open.entry(number) {
@@ -92,6 +94,13 @@ impl Inbox {
             next += 1;
         }
         Ok(true)
+    }
+
+    pub(super) fn close(&mut self) {
+        self.is_closed = true;
+        for frame in std::mem::take(&mut self.open).into_values() {
+            self.charged -= frame_cost(frame.len as usize) as u64;
+        }
     }
 
     pub(super) fn is_overdue(&self, now: Instant) -> bool {

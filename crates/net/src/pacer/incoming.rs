@@ -88,7 +88,6 @@ impl Pacer {
     ) {
         let Some(state) = self.links.get_mut(&link) else { return };
         match arrival {
-            Arrival::Frame(..) if state.closes_at.is_some() => {}
             Arrival::Frame(lane, bytes)
                 if lane == Lane::Control || (wait.is_zero() && self.late.is_empty()) =>
             {

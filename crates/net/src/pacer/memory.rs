@@ -65,3 +65,71 @@ impl Pacer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use iroh::endpoint::transports::FourTuple;
+    use patchswarm_pacing::Lane;
+
+    use crate::{
+        channel::{Channel, Path},
+        event::Reporter,
+        pacer::{Pacer, Shared},
+        room::Room,
+        route::Route,
+        wire::{DATAGRAM_MAX, Part, Piece},
+    };
+
+    /// For blocks of 256 KiB.
+    const FRAME_MAX: [usize; 3] = [48 << 10, 264 << 10, 264 << 10];
+
+    fn address() -> FourTuple {
+        FourTuple::Ip { remote: ([192, 0, 2, 1], 1).into(), local: None }
+    }
+
+    /// Adds a link, and returns its other end.
+    fn add(pacer: &mut Pacer, link: u64) -> Channel {
+        let mut secret = [[1; 32], [2; 32]];
+        secret[0][..4].copy_from_slice(&(link as u32).to_be_bytes());
+        let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
+        let end = |is_caller| Channel::new(&secret, is_caller, FRAME_MAX, path, Instant::now());
+        let route = Route::new(vec![address()]).unwrap();
+        pacer.add(link, (end(false), route, Room::new(FRAME_MAX[2])), []).unwrap();
+        end(true)
+    }
+
+    /// One small packet that begins all the frames that a first credit allows.
+    fn pin_memory(pacer: &mut Pacer, link: u64, caller: &mut Channel) {
+        let (mut parts, now) = (Vec::new(), Instant::now());
+        for lane in Lane::ALL {
+            for (frame, len) in [(0, 48 << 10), (1, FRAME_MAX[lane as usize] as u32)] {
+                let piece = Piece { lane, frame, frame_len: len, offset: 0, bytes: &[0] };
+                Part::Piece(piece).encode(&mut parts);
+            }
+        }
+        let mut packet = caller.write_raw(&parts, now).unwrap().seal();
+        pacer.receive(link, &address(), [&mut packet[..]].into_iter(), now);
+    }
+
+    /// The owner limits the callers that wait for a hello, but not those that it has turned away.
+    #[test]
+    fn callers_that_ignore_their_goodbye_cost_a_slow_neighbour_nothing() {
+        let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+        let _events = reporter.join(Vec::new());
+        let shared = Shared { meter, bell, throttle, reporter };
+        let mut pacer = Pacer::new(shared, 896, usize::MAX / 2, Instant::now());
+        add(&mut pacer, 0);
+        (0..8).for_each(|_| pacer.send(0, Lane::Bulk, [vec![0; 256 << 10].into(), [][..].into()]));
+        for link in 1..600 {
+            let mut caller = add(&mut pacer, link);
+            pin_memory(&mut pacer, link, &mut caller);
+            pacer.send(link, Lane::Control, ["goodbye".into(), "".into()]);
+            pacer.close(link);
+            pin_memory(&mut pacer, link, &mut caller);
+        }
+        assert!(pacer.channel(0).is_some(), "the neighbour was evicted");
+        assert!(pacer.memory.held < 3 << 20);
+    }
+}
