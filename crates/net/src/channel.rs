@@ -222,7 +222,7 @@ impl Channel {
                             outboxes[span.lane as usize].on_acknowledged(span);
                         }
                         _ if is_delivered => {}
-                        load => resend(load, outboxes, owes_credit),
+                        load => resend(load, outboxes, owes_credit, now),
                     });
                 }
                 Part::Credit(limits) => {
@@ -250,16 +250,19 @@ impl Channel {
     /// When to call [`on_time`](Self::on_time) and then [`write_due`](Self::write_due).
     pub fn deadline(&self) -> Option<Instant> {
         let at_once = self.owes_packet().then_some(self.sent_at);
-        [at_once, self.arrivals.ack_due(), self.flight.deadline()].into_iter().flatten().min()
+        let others = [at_once, self.arrivals.ack_due(), self.flight.deadline()];
+        self.outboxes.iter().map(Outbox::deadline).chain(others).flatten().min()
     }
 
     /// Finds losses. Returns true if the other end has left two probes or more unanswered.
     pub fn on_time(&mut self, now: Instant) -> bool {
+        self.outboxes.iter_mut().for_each(|outbox| outbox.on_time(now));
         if self.owes_ping || self.flight.deadline().is_none_or(|at| now < at) {
             return false;
         }
         let (outboxes, owes_credit) = (&mut self.outboxes, &mut self.owes_credit);
-        self.owes_ping = self.flight.on_deadline(now, |load| resend(load, outboxes, owes_credit));
+        self.owes_ping =
+            self.flight.on_deadline(now, |load| resend(load, outboxes, owes_credit, now));
         self.owes_ping && self.flight.probes > 1
     }
 
@@ -289,9 +292,9 @@ impl Channel {
     }
 }
 
-fn resend(load: Load, outboxes: &mut [Outbox; 3], owes_credit: &mut bool) {
+fn resend(load: Load, outboxes: &mut [Outbox; 3], owes_credit: &mut bool, now: Instant) {
     match load {
-        Load::Piece(span) => outboxes[span.lane as usize].on_lost(span),
+        Load::Piece(span) => outboxes[span.lane as usize].on_lost(span, now),
         Load::Credit => *owes_credit = true,
         Load::Nothing | Load::Probe => {}
     }

@@ -46,7 +46,7 @@ impl Arrivals {
         if let ranges @ [_, second, ..] = self.seen.as_slice()
             && ranges.len() > GAPS_MAX
         {
-            self.exact_from = second.start;
+            self.exact_from = self.exact_from.max(second.start);
             self.seen.close_lowest_gap();
         }
         let Some(delay) = delay else { return };

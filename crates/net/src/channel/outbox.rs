@@ -15,6 +15,9 @@ use crate::wire::{FIRST_CREDIT, FRAMES_AHEAD_MAX, Piece, frame_cost};
 const QUEUED_BYTES_MAX: [usize; 3] = [1 << 20, 16 << 20, 16 << 20];
 /// A neighbour that takes nothing from a lane for this long only pins our memory.
 const STALL_MAX: Duration = Duration::from_secs(15);
+/// A piece that has been lost more often than this waits so long before each further try. Lost
+/// pieces go ahead of other links' frames, and a neighbour can call them lost as fast as it likes.
+const PROMPT_TRIES: (u8, Duration) = (8, Duration::from_millis(500));
 
 /// Names a piece.
 #[derive(Clone, Copy, Debug)]
@@ -23,6 +26,7 @@ pub(super) struct Span {
     frame: u32,
     start: u32,
     end: u32,
+    losses: u8,
 }
 
 #[derive(Debug)]
@@ -35,8 +39,9 @@ pub(super) struct Outbox {
     begun: VecDeque<Frame>,
     oldest: u32,
     held: usize,
-    /// Pieces to send again.
+    /// Pieces to send again, and those that wait until a time for that.
     lost: VecDeque<Span>,
+    resting: VecDeque<(Instant, Span)>,
     /// What all begun frames have cost, and the neighbour's limit on that.
     spent: u64,
     credit: u64,
@@ -57,8 +62,20 @@ struct Frame {
 impl Outbox {
     pub(super) fn new(lane: Lane) -> Self {
         let (waiting, queued, begun, oldest, held, lost, spent, blocked_since) = Default::default();
-        let credit = FIRST_CREDIT as u64;
-        Self { lane, waiting, queued, begun, oldest, held, lost, spent, credit, blocked_since }
+        let (credit, resting) = (FIRST_CREDIT as u64, VecDeque::new());
+        Self {
+            lane,
+            waiting,
+            queued,
+            begun,
+            oldest,
+            held,
+            lost,
+            resting,
+            spent,
+            credit,
+            blocked_since,
+        }
     }
 
     pub(super) fn queued(&self) -> usize {
@@ -125,7 +142,7 @@ impl Outbox {
         frame.ended_at = (frame.cut == len).then_some(now);
         frame.pieces += 1;
         self.blocked_since = None;
-        Some(Span { lane: self.lane, frame: number, start, end: frame.cut })
+        Some(Span { lane: self.lane, frame: number, start, end: frame.cut, losses: 0 })
     }
 
     pub(super) fn has_lost(&self) -> bool {
@@ -154,8 +171,22 @@ impl Outbox {
         Piece { lane, frame, frame_len: len(parts) as u32, offset, bytes }
     }
 
-    pub(super) fn on_lost(&mut self, span: Span) {
-        self.lost.push_back(span);
+    pub(super) fn on_lost(&mut self, span: Span, now: Instant) {
+        let span = Span { losses: span.losses.saturating_add(1), ..span };
+        match span.losses <= PROMPT_TRIES.0 {
+            true => self.lost.push_back(span),
+            false => self.resting.push_back((now + PROMPT_TRIES.1, span)),
+        }
+    }
+
+    /// When to call [`on_time`](Self::on_time).
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        self.resting.front().map(|&(until, _)| until)
+    }
+
+    pub(super) fn on_time(&mut self, now: Instant) {
+        let due = self.resting.partition_point(|&(until, _)| until <= now);
+        self.lost.extend(self.resting.drain(..due).map(|(_, span)| span));
     }
 
     pub(super) fn on_acknowledged(&mut self, span: Span) {

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::wire::{DATAGRAM_MAX, Piece};
+use crate::wire::{Ack, DATAGRAM_MAX, Piece};
 
 const FRAME_MAX: usize = 100_000;
 const STEP: Duration = Duration::from_millis(2);
@@ -175,4 +175,38 @@ fn a_neighbour_that_acknowledges_nothing_gets_one_window_and_loses_the_link() {
         pair.step();
         assert!(pair.now < deadline && pair.ends[0].traffic().sent_bytes < 120_000);
     }
+}
+
+#[test]
+fn a_neighbour_that_calls_everything_lost_cannot_have_it_sent_again_without_end() {
+    for lane in Lane::ALL {
+        let mut pair = Pair::new(0, 0.0);
+        let len = pair.push(0, lane, 4_000).len();
+        while pair.ends[0].inspect(pair.now).is_ok() {
+            pair.written(0);
+            pair.now += STEP;
+            let end = pair.ends[0].next_number;
+            let none = Ack { delay: Duration::ZERO, ranges: vec![end..end, 0..0] };
+            let batch = pair.ends[1].write_raw(&Part::Ack(none).to_vec(), pair.now);
+            pair.receive(0, batch.unwrap().seal());
+        }
+        let times = pair.ends[0].traffic().sent_bytes as usize / len;
+        assert!(times < 50, "the frame was sent {times} times");
+    }
+}
+
+#[test]
+fn a_packet_that_was_taken_for_a_replay_is_never_acknowledged() {
+    let mut pair = Pair::new(0, 0.0);
+    let mut ping = || pair.ends[0].write_raw(&Part::Ping(0).to_vec(), pair.now).unwrap().seal();
+    let pings: Vec<_> = (0..1_000).map(|_| ping()).collect();
+    // The oldest gaps are forgotten. Then comes a packet from below them all, and then the rest.
+    let mut taken = Vec::new();
+    for number in (2..1_000).step_by(2).chain([0]).chain((3..1_000).step_by(2)) {
+        let is_fresh = !pair.ends[1].arrivals.has(number);
+        pair.receive(1, pings[number as usize].clone());
+        taken.extend(is_fresh.then_some(number));
+    }
+    let ack = pair.ends[1].arrivals.take_ack(pair.now).unwrap();
+    assert_eq!(ack.ranges.into_iter().flatten().find(|number| !taken.contains(number)), None);
 }
