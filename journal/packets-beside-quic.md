@@ -102,6 +102,21 @@ with cold caches, to move about four packets. Longer naps are the one large savi
 
 We did not find why the cost rose by 17% in the round before. One build varied by 10% from hour to hour on one machine.
 
+## An independent attack
+
+A reviewer attacked the transport from its source, and showed four flaws with tests that now guard their cures.
+
+| who | what it could do | the cure |
+| --- | --- | --- |
+| any neighbour | Call every packet lost. One frame of 4 KB went 2,045 times in 15 s, ahead of other links' blocks. | After eight losses a piece waits 500 ms before each try. It now goes fewer than 50 times. |
+| strangers | Begin frames of 720 KiB with one small packet, and ignore the goodbye. Hundreds of such links filled the common budget, and a slow player was evicted first. | A closing link drops its partial frames and takes no more. |
+| a stranger | Send pings to a peer with an upload limit. The acknowledgements were charged without bound, so half a second of pings cost a limit of 40 kbit/s a minute of debt, in which no link could send. | Such traffic runs up at most a second of debt. |
+| an attacker on the path | Reorder 1,000 packets so that we acknowledged some that we had dropped as replays. | The bound on what we acknowledge never falls. |
+
+We considered a limit on each link's acknowledgements, but QUIC answers its own pings too. So a flood that draws answers at the rate
+of a peer's upload limit still holds up its links while it lasts. Neighbours with tickets can still get slow players evicted, if
+they are so many that they fill the budget while each holds less than those players do.
+
 ## What we got wrong
 
 - We sent a block's lost pieces ahead of all new blocks, and so outside the receiver's cap. After one overflow they kept a downlink
