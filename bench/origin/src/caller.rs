@@ -93,6 +93,8 @@ impl Caller {
     pub(crate) async fn next(&mut self) -> Option<Message> {
         loop {
             match self.events.recv().await? {
+                // A restarted origin calls a few seeders that it remembers. Only one link is followed.
+                Event::Linked { link, dialled: false, .. } => self.network.close(link),
                 Event::Linked { link, .. } => {
                     self.link = Some(link);
                     self.send(&Message::Hello(self.hello.clone()));

@@ -183,7 +183,11 @@ impl Player {
                 let session = &mut self.session;
                 session.log_owed -=
                     usize::from(part.from < session.log_asked && session.log_owed > 0);
-                session.log_asked = session.log_asked.max(part.end());
+                if part.from <= session.log_asked {
+                    session.log_asked = session.log_asked.max(part.end());
+                }
+                // A few new entries come in place of the news that the log is longer.
+                session.log = session.log.max(Some((part.log, part.end())));
                 if session.listed.insert_all(part.from as usize..part.end() as usize) {
                     self.note(|seen| seen.all_listed.extend(self.shared.docket.since_key()));
                 }
