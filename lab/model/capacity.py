@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Runs the flow model on variants of scenarios/kestrel-nat.toml, for docs/capacity.md.
 
-usage: lab/model/capacity.py PATCHSWARM_LAB [ONE_IN] > capacity.json
+usage: lab/model/capacity.py PATCHSWARM_LAB [ONE_IN [VARIANT]] > capacity.json
 
 Each variant keeps one peer in ONE_IN (default 20), and as much of each origin's line. The deadline is
-doubled, so that a variant that misses it still shows by how much.
+doubled, so that a variant that misses it still shows by how much. With a VARIANT's name, only that is run.
 """
 
 import json
@@ -67,6 +67,8 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         path, report = Path(folder, "variant.toml"), Path(folder, "report.json")
         for name, *factors in VARIANTS:
+            if sys.argv[3:] not in ([], [name]):
+                continue
             path.write_text(as_toml(variant(one_in, *factors)))
             command = [lab, "sim", path, "--engine", "flows", "--report", report]
             subprocess.run(command, stdout=sys.stderr, check=True)

@@ -5,10 +5,10 @@ use patchswarm_trust::{Layout, LayoutError};
 
 // Set against runs, and the same for every scenario. journal/modelling-the-full-launch.md says how.
 
-/// The share of an uplink that the pacer and the offers keep busy while there is demand.
-const UPLINK_USE: f32 = 0.98;
-/// The share of a downlink that the request window fills while there is supply.
-const DOWNLINK_USE: f32 = 0.97;
+/// The share of an uplink that the pacer keeps busy while there is demand.
+const UPLINK_USE: f32 = 0.995;
+/// The share of a downlink that the senders' caps fill while there is supply.
+const DOWNLINK_USE: f32 = 0.955;
 /// From the moment at which a fluid would be complete until the slowest sender's last batch is in.
 pub(crate) const ENDGAME: f32 = 0.5;
 
@@ -18,12 +18,12 @@ pub(crate) const ENDGAME: f32 = 0.5;
 const PACKET: (f32, f32) = (1514.0, 80.0);
 /// A block's header and signature, its frame, and the gap that asked for it.
 const BLOCK_HEADER: f32 = 150.0;
-/// Acknowledgements, offers and requests that go back, for each byte of blocks that comes in.
-const RETURN_SHARE: f32 = 0.02;
+/// Acknowledgements and requests that go back, for each byte of blocks that comes in.
+const RETURN_SHARE: f32 = 0.008;
 /// A status, a list of ranks, and their acknowledgement: on each link, each way, each interval.
 const CHATTER: f32 = 400.0;
 /// What each end sends to make a link.
-pub(crate) const HANDSHAKE: f32 = 7000.0;
+pub(crate) const HANDSHAKE: f32 = 3500.0;
 /// Round trips from the start to the first block: two handshakes, two greetings, offer and request.
 pub(crate) const JOIN_ROUND_TRIPS: f32 = 8.0;
 /// What one link may have on request, and so in flight.
