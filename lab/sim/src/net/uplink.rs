@@ -21,12 +21,16 @@ const CHUNK_PACKETS_MAX: usize = 40;
 pub(super) const CONTROL_OVERDRAFT: Nanos = 80 * MILLISECOND;
 /// A link that takes no more blocks is closed after this long.
 const STALL_MAX: Nanos = 15 * SECOND;
+/// The step in which a node is told how many links are ready.
+const READY_STEP: usize = 32;
 
 pub(super) struct Uplink {
     pub(super) line: Line,
     chunk_packets: usize,
     standing_queue: Nanos,
     pub(super) scheduler: Scheduler,
+    /// As the node was last told.
+    ready_links: usize,
     /// When the pump is next due, if it is.
     pub(super) pump_at: Nanos,
 }
@@ -38,6 +42,7 @@ impl Uplink {
             chunk_packets: (line.bytes_in(CHUNK_TIME) / PACKET_LEN).clamp(1, CHUNK_PACKETS_MAX),
             standing_queue: nanos(QUEUE_TARGET).max(line.time_for(2 * PACKET_LEN)),
             scheduler: Scheduler::default(),
+            ready_links: 0,
             pump_at: NEVER,
             line,
         }
@@ -104,9 +109,14 @@ impl Net {
                         *pump_at = due;
                         self.agenda.add(due, Due::Pump);
                     }
-                    return;
+                    break;
                 }
             }
+        }
+        // In steps, so that a peer with few links is never woken for this.
+        let ready = self.uplink.scheduler.ready_links() / READY_STEP * READY_STEP;
+        if std::mem::replace(&mut self.uplink.ready_links, ready) != ready {
+            self.inputs.push_back(Input::ReadyLinks(ready));
         }
     }
 
