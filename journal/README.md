@@ -75,6 +75,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Many machines](many-machines.md)
 - [The stampede on 128 machines](the-stampede.md)
 - [An origin under load](origin-under-load.md)
+- [A seeder with 2,000 links](two-thousand-links.md)
 - [Modelling the full launch](modelling-the-full-launch.md)
 
 ## For the studio

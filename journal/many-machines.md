@@ -21,6 +21,22 @@ has no time until it happens. A share dates both itself, to 50 ms. Only partitio
 **Records stay off the disk that loses power.** Otherwise the checker would have to guess which missing lines are innocent. To be sure
 that the cuts were real, we wrote a small file without syncing it just before five of them. All five came back empty.
 
+## NATs and delay across machines
+
+At first a fleet's peers used their machines' own addresses, so a launch had either many machines or NATs, and never both. Now each machine builds the
+kernel's network for its own peers, and the machines' core routers are joined by UDP datagrams between the machines' own addresses. We did not build on the
+kernel's VXLAN, which needs root and a module that a test machine may lack, nor on TCP, which would turn a loss into a delay for every flow. Packets that
+are waiting together share a datagram.
+
+| trial on two 8-core machines | result |
+| --- | --- |
+| `kestrel-real` cut to 8 peers and 1.9 GB, with cone and symmetric NATs and 60 ms | Every promise held, and the score was 1.20. The lab's wires took about two cores for each Gbit/s. |
+| `kestrel-20k`'s 162 peers a machine, before the transport had packets of its own, with arrivals over 120 s | Every promise held, with the machines 96% busy. |
+| the same with `kestrel-20k`'s own arrivals, on two later builds | Every promise held. The scores were 1.284 and 1.266, and the worst second was 92% and 80% busy. |
+| the same with links at a thirtieth and not a twentieth | The machines were as busy (88%), because most of a slow peer's cost does not follow its bytes. The score was 1.31, and one player had not saved when we stopped it at 350 s. |
+
+So `kestrel-20k` keeps `kestrel-10k`'s rates.
+
 ## What broke
 
 | step | what we saw | cause | cure |

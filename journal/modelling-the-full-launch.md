@@ -69,6 +69,24 @@ Without the two costs it gives 165.0 s for that p99, and 120.7 s at 1,000. Ten s
 On the runs made afterwards, its median is 6 to 10% late, and it misses `kestrel-1k-turn`; we have not found why.
 It now gives `kestrel` a score of 1.252, with the last save at 6,661 s. With waits 9% longer that would be 1.37, and about 7,100 s.
 
+## The third calibration
+
+The protocol and the transport had moved on, and the model had not. Its median was 8% late on a slice of `kestrel-20k`, and 44% late at real rates, where it still
+held a link to 1 MiB a round trip. We changed what can be read from the code: 16 MiB for a link, 3,500 bytes for a handshake, 300 bytes for a culprit, 0.8% for what goes back
+along a link, and a seeder's places. We also set two figures by hand again, knowing the first and third rows below: an uplink is 99.5% used, and a downlink 95.5%.
+
+| run | its p50, p99 | the model's | error | score, run and modelled |
+| --- | --- | --- | --- | --- |
+| `kestrel-20k` cut to 312 players, **real**, on two machines | 150.2, 174.7 | 155.4, 169.4 | +3.5%, -3.0% | 1.27, 1.32 |
+| `kestrel-real` cut to 5 players, **real**, with NATs and delay | 72.8, 224.9 | 74.0, 231.6 | +1.7%, +3.0% | |
+| `kestrel-real`, simulated | 404.1, 509.4 | 410.2, 513.6 | +1.5%, +0.8% | 1.20, 1.24 |
+| `kestrel-20k`, predicted before any run | | 153.4, 168.5 | | 1.31 |
+
+The model's score is about 0.04 too high wherever we can compare. It now gives `kestrel-nat` a score of 1.223, with the last save at 6,810 s. The seeders send 5.0 PB, half of
+what a CDN would, whether they are 8,000 of 1 Gbit/s or 800 of 10 Gbit/s. Each full run takes 6 to 10 minutes on 8 cores.
+
+Our first table of fast seeders made them look 10% worse than slow ones. The script had kept the number of seeders that leave, which was then a quarter of them.
+
 ## What it found: origins forgot the seeders
 
 The first full run scored **1.405**, though a 1% sample of the same launch scored 1.26. An origin meets each seeder once, and then

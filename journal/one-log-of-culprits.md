@@ -41,7 +41,7 @@ for each player, so proofs have not left that launch's overhead. We did not meas
 
 `load-origin` ran twice with its state on a disk. On a crowded machine the whole log reached the relays 9 s after the key (median), and on
 a calmer one 1.85 s after it. In both runs relays lost their links by the thousand in every early phase, with no goodbye, and in the second only 116 of
-the 256 had the whole log. Two short runs with the state in memory lost none. The cause is not known, so these are not yet figures to rely on.
+the 256 had the whole log. Two short runs with the state in memory lost none. The cause was [a cap that senders took for malformed](two-thousand-links.md#the-origin-that-lost-its-links), and that page has later figures.
 
 ## What went wrong on the way
 
