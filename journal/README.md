@@ -44,6 +44,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## Speed
 
 - [Who is served next](who-is-served-next.md)
+- [Fair waits, when downlinks differ](fair-waits.md)
 - [One loop that dials](one-dial-loop.md)
 - [Equal waits, leeches and fast uplinks](equal-waits.md)
 - [Idle uplinks, restarts and far sources](the-last-tenth.md)

@@ -61,7 +61,7 @@ The aim is the slowest players' wait. Serving those who expect the longest wait 
 and cost the median player a second or two. This rule, and not the coding, is where most of our lead over BitTorrent comes from.
 Coding pays when seeders are scarce.
 
-[Who is served next](who-is-served-next.md), [Equal waits, leeches and fast uplinks](equal-waits.md), [What recoding
+[Who is served next](who-is-served-next.md), [Fair waits](fair-waits.md), [Equal waits, leeches and fast uplinks](equal-waits.md), [What recoding
 buys](what-coding-buys.md)
 
 ## 8. Receivers keep requests queued at senders, and say what they already have

@@ -1,5 +1,7 @@
 # Equal waits, leeches and fast uplinks
 
+> **Partly replaced.** [Fair waits](fair-waits.md) changed the forecast, and when slow downlinks go first.
+
 ## The problem
 
 `kestrel-200` scored 1.40 in the simulator where `launch-100` scored 1.15. We counted every byte on every

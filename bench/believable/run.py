@@ -7,7 +7,7 @@ equal sharing's. It needs what `patchswarm-lab run --net kernel` needs.
 
 The aim is that 18 launches in 20 score within 1.2 times equal sharing's, with every promise kept.
 A launch whose `busy` figure nears 1 ran short of processors, and says little about the protocol.
-Each needs 10 to 25 cores in its first minute and few after it, so on 32 cores `--gap 45` saves time.
+A launch takes about 15 processor minutes, most of them early. `--gap 28` swamped 32 cores.
 """
 
 import argparse
