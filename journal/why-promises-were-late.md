@@ -123,8 +123,8 @@ but would make its expulsions later still. We did not try it.
 
 With the other attacks in the draw (nagging, squatting, teasing, padding, shared addresses), 3 of 750 launches failed at `794234c`, all on 5e.
 
-**The believable family broke no promise in 217 fresh launches** at `2b1392a`, from seeds 50,000, 51,000, 52,000, 60,000, 61,000 and 62,000. We aimed for 1,000, but each
-takes about two minutes of a core. So few could easily hide the old rate, of two in 686.
+**The believable family broke no promise in 266 fresh launches** at `2b1392a`, from seeds 50,000, 51,000, 52,000, 60,000, 61,000 and 62,000. We aimed for 1,000, but each
+takes about two minutes of a core, and we stopped four of the six batches early, which leaves out some of the largest. So few could easily hide the old rate, of two in 686.
 
 **Real launches are still late on an overloaded machine.** Two runs of `update-100` on 8 cores, at `794234c`, left no proof late, but expelled after 2.0 to 2.2 intervals
 (4a and 4c). The one failure of `home-networks` with seed 23 did not recur in a run on a quiet machine, so we still do not know which promise it broke.
