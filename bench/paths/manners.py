@@ -4,21 +4,21 @@
     beside-tcp MBIT,RTT_MS,LOSS cubic|bbr    a TCP download joins ours on the player's downlink
     route-change MBIT                        the round trip goes from 30 to 600 ms, and back
     far-and-near MBIT                        a far player joins a near one, at an origin with room for both
-    ping SCENARIO [SEED]                     what a whole launch adds to the players' pings, in ms
+    ping SCENARIO [SEED [FILE]]              what a whole launch adds to the players' pings, in ms
 """
 
 import argparse
 import json
 import re
-import subprocess
 import tempfile
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import game
 from links import Links, lab
-from programs import Download, ping_command, ping_rises, scenario, start_origin, start_tcp
+from programs import Download, scenario, start_origin, start_tcp
 
 
 def rate_over(download, seconds):
@@ -67,22 +67,26 @@ def far_and_near(programs, mbit):
         return {"near alone": alone, "near beside far": beside, "far": far.mbit(start + 10, start + 20)}
 
 
-def ping(programs, file, seed="1"):
-    """Three players of each group ping a machine that is idle, for as long as they run."""
+def ping(programs, file, seed="1", series=None):
+    """Three players of each group play a game with a machine that is idle, for as long as they run."""
     launch = tomllib.loads(Path(file).read_text()) | {"seed": int(seed)}
     groups = [group for group in launch["group"] if group["role"] == "player" and "attack" not in group]
-    idle = {"name": "idle", "role": "seeder", "count": 1, "up_mbit": 10, "down_mbit": 10, "site": "idle"}
+    idle = {"name": "idle", "role": "seeder", "count": 1, "up_mbit": 100, "down_mbit": 100, "site": "idle"}
     launch["group"].append(idle)
     launch.setdefault("fault", []).append({"at_s": 1, "kind": "crash", "group": "idle"})
     with tempfile.TemporaryDirectory() as kept, ThreadPoolExecutor(64) as pool:
         report = pool.submit(lab, programs, "run", launch, "--net=kernel", f"--keep={kept}/run")
-        _, command = find_peer(kept, "idle-0", report)
-        address = re.search(r"--listen.([\d.]+)", command)[1]
+        process, command = find_peer(kept, "idle-0", report)
+        address, server = re.search(r"--listen.([\d.]+)", command)[1], game.start(process / "ns/net")
+        time.sleep(0.2)
         names = {g["name"]: [f"{g['name']}-{n}" for n in range(min(3, g["count"]))] for g in groups}
-        pings = {g: [pool.submit(ping_from, kept, name, address, report) for name in names[g]] for g in names}
-        rises = {group: sorted(rise for each in pings[group] for rise in each.result()) for group in pings}
-        spread = lambda times: [round(times[int(len(times) * part)]) for part in (0.5, 0.99)]
-        return {"score": report.result()["score_p99"]} | {group: spread(rises[group]) for group in rises}
+        games = {name: pool.submit(play_beside, kept, name, address, report) for g in names for name in names[g]}
+        pings = {name: each.result() for name, each in games.items()}
+        server.kill()
+        if series:
+            Path(series).write_text(json.dumps(pings))
+        spreads = {g: game.spread([ping for name in names[g] for ping in pings[name]]) for g in names}
+        return {key: report.result()[key] for key in ("score_p99", "wait_p50_s")} | spreads
 
 
 def find_peer(kept, name, report):
@@ -99,16 +103,12 @@ def find_peer(kept, name, report):
     raise RuntimeError(f"{name} never ran: {report.result()}")
 
 
-def ping_from(kept, name, address, report):
+def play_beside(kept, name, address, report):
     process, _ = find_peer(kept, name, report)
-    with tempfile.TemporaryFile("w+") as text:
-        pinger = subprocess.Popen(["nsenter", f"--net={process}/ns/net", *ping_command(address)], stdout=text)
-        while process.exists():
-            time.sleep(0.2)
-        pinger.terminate()
-        pinger.wait()
-        text.seek(0)
-        return ping_rises(text.read())
+    playing = game.start(process / "ns/net", address)
+    while process.exists():
+        time.sleep(0.2)
+    return game.rises(playing)
 
 
 def main():

@@ -1,7 +1,6 @@
 """One ample origin and its players, and the programs that they run: TCP, ours and ping."""
 
 import json
-import re
 import subprocess
 import sys
 import threading
@@ -76,13 +75,3 @@ class Download:
         """The rate between the reports that are nearest to these two times."""
         first, last = (min(self._progress, key=lambda at: abs(at[0] - when)) for when in (start, end))
         return round((last[1] - first[1]) * 8e-6 / max(last[0] - first[0], 1e-9), 1)
-
-
-def ping_command(address):
-    return ["ping", "-n", "-i0.05", address]
-
-
-def ping_rises(text):
-    """The milliseconds by which each ping was slower than the fastest, in order of size."""
-    times = sorted(map(float, re.findall(r"time=([\d.]+)", text)))
-    return [each - times[0] for each in times]
