@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
 """How a download behaves beside others, and when its path changes. Prints JSON; rates are Mbit/s.
 
-    beside-tcp MBIT,RTT_MS,LOSS cubic|bbr    a TCP download joins ours on the player's downlink
+    beside-tcp PATH cubic|bbr [WAY [FIRST]]  TCP shares the line `down` or `up`, and `ours` or `tcp` starts
+    rate-change PATH SECONDS SHARE...        the downlink's speed keeps changing, as a radio's does
     route-change MBIT                        the round trip goes from 30 to 600 ms, and back
     far-and-near MBIT                        a far player joins a near one, at an origin with room for both
     ping SCENARIO [SEED [FILE]]              what a whole launch adds to the players' pings, in ms
+
+A PATH is MBIT,RTT_MS,LOSS_PERCENT, and perhaps the milliseconds that each router's buffer holds.
 """
 
 import argparse
@@ -27,18 +30,45 @@ def rate_over(download, seconds):
     return download.mbit(start, start + seconds)
 
 
-def beside_tcp(programs, path, control):
-    path = tuple(map(float, path.split(",")))
-    with Links(programs, scenario([path], round(6 * path[0]))) as links:
+def beside_tcp(programs, path, control, way="down", first="ours"):
+    """On the way `up`, the origin's line is the narrow one, and stands for a player's uplink."""
+    mbit, *rest = map(float, path.split(","))
+    down, up = (mbit, 2000) if way == "down" else (20 * mbit, mbit)
+    with Links(programs, scenario([(down, *rest)], round(7 * mbit), origin_mbit=up)) as links:
         start_origin(links, programs)
-        download = Download(links, programs, 1)
+        rates = {}
+        if first == "ours":
+            download = Download(links, programs, 1)
+            time.sleep(5)
+            rates["alone"] = rate_over(download, 4)
+        curl, output = start_tcp(links, 1, control, 60)
+        if first == "tcp":
+            time.sleep(5)
+            download = Download(links, programs, 1)
+        size = lambda: output.stat().st_size if output.exists() else 0
+        before = size()
+        rates |= {"beside": rate_over(download, 20), "tcp": round((size() - before) * 8e-6 / 20, 1)}
+        curl.kill()
+        return rates | {"afterwards": [rate_over(download, 2) for _ in range(4)]}
+
+
+def rate_change(programs, path, seconds, *shares):
+    """The downlink runs at each share of its speed in turn, for so many seconds, with one buffer."""
+    mbit, *rest = map(float, path.split(","))
+    with Links(programs, scenario([(mbit, *rest)], round(5 * mbit))) as links:
+        start_origin(links, programs)
+        server, download = game.start(links.peers[0]["namespace"]), Download(links, programs, 1)
         time.sleep(5)
-        alone = rate_over(download, 4)
-        _, output = start_tcp(links, 1, control, 20)
-        beside = rate_over(download, 20)
-        tcp = round(output.stat().st_size * 8e-6 / 20, 1)
-        time.sleep(5)
-        return {"alone": alone, "beside": beside, "tcp": tcp, "afterwards": rate_over(download, 4)}
+        playing, start = game.start(links.peers[1]["namespace"], links.peers[0]["public"]), time.monotonic()
+        rates = [mbit * float(shares[step % len(shares)]) for step in range(round(24 / float(seconds)))]
+        for step, rate in enumerate(rates):
+            shaper = f"tbf rate {rate}mbit burst {max(rate * 625, 3028):.0f} limit {mbit * 12500:.0f}"
+            links.in_core("sh", "-c", f"tc qdisc change dev home1 root {shaper}")
+            time.sleep(max(0, start + (step + 1) * float(seconds) - time.monotonic()))
+        result = {"line": round(sum(rates) / len(rates), 1), "ours": download.mbit(start, time.monotonic())}
+        result |= game.spread(game.rises(playing))
+        server.kill()
+        return result
 
 
 def route_change(programs, mbit):
@@ -112,7 +142,7 @@ def play_beside(kept, name, address, report):
 
 
 def main():
-    trials = {each.__name__.replace("_", "-"): each for each in (beside_tcp, route_change, far_and_near, ping)}
+    trials = {each.__name__.replace("_", "-"): each for each in (beside_tcp, rate_change, route_change, far_and_near, ping)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("trial", choices=trials)
     parser.add_argument("arguments", nargs="+")

@@ -22,15 +22,19 @@ client.sendfile(open(patch, "rb"))
 
 
 def scenario(paths, patch_mib, origin_mbit=2000):
-    """A player at the end of each path, which is (Mbit/s, round trip in ms, loss each way in %)."""
+    """A player at the end of each path, which is (Mbit/s, round trip in ms, loss each way in %).
+
+    A fourth figure in the first path is how many milliseconds every router's buffer holds.
+    """
     origin = {"name": "origin", "role": "origin", "count": 1, "site": "studio"}
     groups, links = [origin | {"up_mbit": origin_mbit, "down_mbit": origin_mbit}], []
-    for number, (mbit, rtt_ms, loss) in enumerate(paths):
+    for number, (mbit, rtt_ms, loss, *_) in enumerate(paths):
         home = f"home{number}"
         player = {"name": home, "role": "player", "count": 1, "site": home, "nat": "symmetric"}
         groups.append(player | {"up_mbit": mbit / 10, "down_mbit": mbit, "arrive_s": [1, 1]})
         links.append({"sites": ["studio", home], "rtt_ms": rtt_ms, "loss_percent": loss})
     launch = {"name": "lone", "seed": 1, "patch_mib": patch_mib, "deadline_s": 120}
+    launch |= {"buffer_ms": ms for ms in paths[0][3:]}
     return launch | {"key_interval_s": 5.0, "max_skew_s": 0.5, "group": groups, "link": links}
 
 
