@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """How a download behaves beside others, and when its path changes. Prints JSON; rates are Mbit/s.
 
-    beside-tcp PATH cubic|bbr [WAY [FIRST]]  TCP shares the line `down` or `up`, and `ours` or `tcp` starts
+    beside-tcp PATH cubic|bbr [WAY [FIRST [SECONDS]]]
+                                             TCP shares the line `down` or `up`, and `ours` or `tcp` starts
     rate-change PATH SECONDS SHARE...        the downlink's speed keeps changing, as a radio's does
     route-change MBIT                        the round trip goes from 30 to 600 ms, and back
     far-and-near MBIT                        a far player joins a near one, at an origin with room for both
@@ -24,32 +25,34 @@ from links import Links, lab
 from programs import Download, scenario, start_origin, start_tcp
 
 
-def rate_over(download, seconds):
+def rate_over(seconds, *downloads):
     start = time.monotonic()
     time.sleep(seconds)
-    return download.mbit(start, start + seconds)
+    return round(sum(download.mbit(start, start + seconds) for download in downloads), 1)
 
 
-def beside_tcp(programs, path, control, way="down", first="ours"):
-    """On the way `up`, the origin's line is the narrow one, and stands for a player's uplink."""
+def beside_tcp(programs, path, control, way="down", first="ours", seconds="20"):
+    """On the way `up`, the origin's line is the narrow one. It stands for a player's, and has three takers."""
     mbit, *rest = map(float, path.split(","))
-    down, up = (mbit, 2000) if way == "down" else (20 * mbit, mbit)
-    with Links(programs, scenario([(down, *rest)], round(7 * mbit), origin_mbit=up)) as links:
+    paths, up = ([(mbit, *rest)], 2000) if way == "down" else ([(20 * mbit, *rest)] * 3, mbit)
+    with Links(programs, scenario(paths, round((4.5 + int(seconds) / 8) * mbit), origin_mbit=up)) as links:
         start_origin(links, programs)
+        start_ours = lambda: [Download(links, programs, 1 + player) for player in range(len(paths))]
         rates = {}
         if first == "ours":
-            download = Download(links, programs, 1)
+            downloads = start_ours()
             time.sleep(5)
-            rates["alone"] = rate_over(download, 4)
-        curl, output = start_tcp(links, 1, control, 60)
+            rates["alone"] = rate_over(4, *downloads)
+        curl, output = start_tcp(links, 1, control, 40 + int(seconds))
         if first == "tcp":
             time.sleep(5)
-            download = Download(links, programs, 1)
+            downloads = start_ours()
         size = lambda: output.stat().st_size if output.exists() else 0
         before = size()
-        rates |= {"beside": rate_over(download, 20), "tcp": round((size() - before) * 8e-6 / 20, 1)}
+        rates["beside"] = rate_over(int(seconds), *downloads)
+        rates["tcp"] = round((size() - before) * 8e-6 / int(seconds), 1)
         curl.kill()
-        return rates | {"afterwards": [rate_over(download, 2) for _ in range(4)]}
+        return rates | {"afterwards": [rate_over(2, *downloads) for _ in range(4)]}
 
 
 def rate_change(programs, path, seconds, *shares):
@@ -77,11 +80,11 @@ def route_change(programs, mbit):
     with Links(programs, scenario([(mbit, 30, 0), (mbit, 600, 0)], round(7 * mbit))) as links:
         start_origin(links, programs)
         download = Download(links, programs, 1)
-        rates = {"30 ms": [rate_over(download, 2) for _ in range(4)]}
+        rates = {"30 ms": [rate_over(2, download) for _ in range(4)]}
         links.in_core("sh", "-c", "ip route replace default dev line1 table 1000")
-        rates["600 ms"] = [rate_over(download, 2) for _ in range(8)]
+        rates["600 ms"] = [rate_over(2, download) for _ in range(8)]
         links.in_core("sh", "-c", "ip route replace default dev line0 table 1000")
-        return rates | {"30 ms again": [rate_over(download, 2) for _ in range(7)]}
+        return rates | {"30 ms again": [rate_over(2, download) for _ in range(7)]}
 
 
 def far_and_near(programs, mbit):
@@ -91,9 +94,9 @@ def far_and_near(programs, mbit):
         start_origin(links, programs)
         near = Download(links, programs, 1)
         time.sleep(4)
-        alone = rate_over(near, 6)
+        alone = rate_over(6, near)
         far, start = Download(links, programs, 2), time.monotonic()
-        beside = rate_over(near, 20)
+        beside = rate_over(20, near)
         return {"near alone": alone, "near beside far": beside, "far": far.mbit(start + 10, start + 20)}
 
 

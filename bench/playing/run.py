@@ -9,21 +9,19 @@ journal/playing-mode.md has the figures.
 import argparse
 import json
 import shutil
-import socket
-import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from loopback import PROGRAM
+from paths import game
 
 HERE = Path(__file__).resolve().parent
 HOMES = ["home-dsl-0", "home-vdsl-0", "home-cable-0"]
-PORT, PINGS_PER_S, SECONDS = 9, 50, 150
+SECONDS = 150
 
 # The lab runs the `patchswarm` that lies beside it. This one has only the homes play.
 PLAYING = """#!/bin/sh
@@ -31,37 +29,11 @@ case "$*" in get*/peers/home-*) exec {0} "$@" --playing ;; *) exec {0} "$@" ;; e
 """
 
 
-def echo():
-    server = socket.socket(type=socket.SOCK_DGRAM)
-    server.bind(("0.0.0.0", PORT))
-    while True:
-        server.sendto(*server.recvfrom(64))
-
-
-def megabits():
-    """What this namespace has received and sent so far."""
-    lines = Path("/proc/self/net/dev").read_text().splitlines()[2:]
+def megabits(pid):
+    """What a process's namespace has received and sent so far."""
+    lines = Path(f"/proc/{pid}/net/dev").read_text().splitlines()[2:]
     rows = [line.split() for line in lines if "lo:" not in line]
     return [sum(int(row[column]) for row in rows) * 8e-6 for column in (1, 9)]
-
-
-def ping(address):
-    """Prints the round trips in milliseconds, and the line's rates. A lost ping counts as a second."""
-    game, times = socket.socket(type=socket.SOCK_DGRAM), [1000.0] * (PINGS_PER_S * SECONDS)
-    start = time.monotonic()
-
-    def listen():
-        while True:
-            number, sent = struct.unpack("Id", game.recv(64))
-            times[number] = (time.monotonic() - sent) * 1e3
-
-    game.connect((address, PORT))
-    threading.Thread(target=listen, daemon=True).start()
-    for number in range(len(times)):
-        game.send(struct.pack("Id", number, time.monotonic()))
-        time.sleep(max(0, start + (number + 1) / PINGS_PER_S - time.monotonic()))
-    time.sleep(0.5)
-    print(json.dumps([times, *(round(it / SECONDS, 1) for it in megabits())]))
 
 
 def find(run, name):
@@ -78,52 +50,40 @@ def find(run, name):
     sys.exit(f"error: {name} never started")
 
 
-def beside(pid, *words):
-    command = ["nsenter", "--net", "--target", pid, sys.executable, __file__, *words]
-    return subprocess.Popen(command, stdout=subprocess.PIPE)
-
-
-def added(times):
-    """Against the quickest of all, which is less than an idle line's median."""
-    times = sorted(times)
-    at = lambda share: round(times[int(share * (len(times) - 1))] - times[0], 1)
-    return {"p50": at(0.5), "p99": at(0.99), "max": at(1)}
-
-
 def measure(folder, args):
     for name in ["patchswarm-lab", "patchswarm"]:
-        shutil.copy(PROGRAM.with_name(name), folder)
+        shutil.copy(args.programs / name, folder)
     if args.playing:
-        (folder / "patchswarm").write_text(PLAYING.format(PROGRAM))
+        (folder / "patchswarm").write_text(PLAYING.format(args.programs.resolve() / "patchswarm"))
     run = folder / "run"
     command = [folder / "patchswarm-lab", "run", HERE / "households.toml", "--net", "kernel"]
     command += ["--keep", run, "--seed", str(args.seed), "--report", folder / "report.json"]
     lab = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     pid, address = find(run, "server-0")
-    server = beside(pid, "--echo")
+    server = game.start(f"/proc/{pid}/ns/net")
     time.sleep(0.3)
-    games = [beside(find(run, home)[0], "--ping", address) for home in HOMES]
-    pings = [json.loads(game.communicate()[0]) for game in games]
+    pids = [find(run, home)[0] for home in HOMES]
+    games = [game.start(f"/proc/{pid}/ns/net", address) for pid in pids]
+    time.sleep(SECONDS)
+    rates = [[round(total / SECONDS, 1) for total in megabits(pid)] for pid in pids]
+    pings = [game.rises(each) for each in games]
     server.kill()
     lab.wait()
-    for home, (times, down, up) in zip(HOMES, pings):
-        figures = {"added_ms": added(times), "in_first_45_s": added(times[: 45 * PINGS_PER_S])}
+    for home, rises, (down, up) in zip(HOMES, pings, rates):
+        figures = {"added_ms": game.spread(rises), "in_first_45_s": game.spread(rises[: 45 * game.PINGS_PER_S])}
         print(json.dumps({"home": home, **figures, "down_mbit": down, "up_mbit": up}))
         if args.series:
-            seconds = zip(*[iter(times)] * PINGS_PER_S)
-            print("worst of each second:", *(round(max(it) - min(times)) for it in seconds))
+            seconds = zip(*[iter(rises)] * game.PINGS_PER_S)
+            print("worst of each second:", *(round(max(up + down for _, up, down in it)) for it in seconds))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--playing", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--programs", type=Path, default=PROGRAM.parent)
     parser.add_argument("--series", action="store_true", help="also print each second's worst ping")
-    parser.add_argument("--echo", action="store_true", help=argparse.SUPPRESS)
-    parser.add_argument("--ping", help=argparse.SUPPRESS)
     args = parser.parse_args()
-    if args.echo or args.ping:
-        return echo() if args.echo else ping(args.ping)
     with tempfile.TemporaryDirectory("", "patchswarm-") as folder:
         measure(Path(folder), args)
 

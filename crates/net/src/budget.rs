@@ -72,7 +72,7 @@ impl Budget {
 
     /// In bits a second.
     pub(crate) fn speed(&self) -> u64 {
-        (self.rate * 8.0) as u64
+        (self.estimator.speed() * 8.0) as u64
     }
 
     /// Whether the configured limit sets the rate, and not a guess.
@@ -126,7 +126,7 @@ impl Budget {
     }
 
     pub(crate) fn handshake_time(&self) -> Duration {
-        Duration::from_secs_f64(HANDSHAKE_BYTES / self.rate)
+        Duration::from_secs_f64(HANDSHAKE_BYTES / self.estimator.speed())
     }
 
     /// Makes room for a handshake, or says how long until there is some. QUIC sends a handshake without
@@ -154,7 +154,9 @@ impl Budget {
     }
 
     fn charge(&mut self, bytes: usize) {
-        let depth = if self.is_at_limit() { LIMIT_DEPTH } else { LINK_DEPTH };
+        // A rate above the uplink's speed is meant for a moment, and must not be saved up.
+        let share = (self.estimator.speed() / self.rate).min(1.0);
+        let depth = if self.is_at_limit() { LIMIT_DEPTH } else { LINK_DEPTH.mul_f64(share) };
         self.bucket.charge(self.now - depth, Duration::from_secs_f64(bytes as f64 / self.rate));
     }
 
@@ -164,7 +166,7 @@ impl Budget {
 
     /// A whole number of packets, so that no chunk ends in a nearly empty one.
     pub(crate) fn chunk_size(&self) -> usize {
-        let bytes = (self.rate * self.chunk_time().as_secs_f64()) as usize;
+        let bytes = (self.estimator.speed() * self.chunk_time().as_secs_f64()) as usize;
         PACKET_PAYLOAD * (bytes / (DATAGRAM_MAX + PACKET_HEADERS)).clamp(1, CHUNK_PACKETS_MAX)
     }
 

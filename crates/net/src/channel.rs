@@ -243,6 +243,7 @@ impl Channel {
         }
         self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
         let is_newest = number >= self.arrivals.end();
+        self.flight.traffic.missed_packets += u64::from(number.saturating_sub(self.arrivals.end()));
         self.arrivals.add(number, ack_delay, now);
         Ok(is_newest)
     }

@@ -73,14 +73,17 @@ impl Feedback {
 
     /// Takes a note's times on the sender's clock and on ours, the latter also in `seconds`. Returns
     /// how long it stood in queues, less what may be this thread's own delay in reading it.
+    /// `known_queue` is what both ends believe to stand in its way.
     pub(crate) fn on_note(
         &mut self,
         (sent, arrived): (u32, u32),
+        known_queue: f64,
         seconds: f64,
         now: Instant,
     ) -> Option<Duration> {
         let transit = arrived.wrapping_sub(sent);
         let delay = transit.wrapping_sub(*self.first_transit.get_or_insert(transit)) as i32;
+        self.baseline.calibrate(seconds, f64::from(delay) / 1e6, known_queue);
         let excess = self.baseline.excess_with_drains(seconds, f64::from(delay) / 1e6)?;
         let wait = Duration::from_secs_f64(excess).saturating_sub(nap::own_delay(now));
         let excess = wait.as_micros() as u32;
@@ -133,7 +136,7 @@ mod tests {
         let (mut feedback, now) = (Feedback::default(), Instant::now());
         let arrive = |feedback: &mut Feedback, sent: u32, transit: u32| {
             let offset = u32::MAX - 500;
-            feedback.on_note((sent, (sent + transit).wrapping_add(offset)), 0.0, now);
+            feedback.on_note((sent, (sent + transit).wrapping_add(offset)), 0.0, 0.0, now);
         };
         let echo = |feedback: &mut Feedback| {
             feedback.probe(false);

@@ -133,7 +133,7 @@ impl Network {
 
     /// That half of the downlink in bits a second, if a game is played and it has been measured.
     pub fn downlink_ceiling(&self) -> Option<u64> {
-        self.0.host.pacer().downlink_ceiling(Instant::now()).map(|rate| (rate * 8.0) as u64)
+        self.0.host.pacer().downlink_ceiling().map(|rate| (rate * 8.0) as u64)
     }
 
     /// Replaces [`Config::relays`]. An origin that moves keeps its place in the list.

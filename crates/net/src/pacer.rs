@@ -95,8 +95,8 @@ struct Told {
     timer: Option<Instant>,
     unacknowledged: usize,
     traffic: Traffic,
-    /// Received bytes, for the downlink's controller.
-    received: u64,
+    /// Received bytes and missed packets, for the downlink's controller.
+    received: (u64, u64),
     round_trip: Duration,
     round_trip_at: Option<Instant>,
 }
@@ -145,8 +145,8 @@ impl Pacer {
         self.downlink.set_playing(self.budget.seconds(now), is_playing);
     }
 
-    pub(crate) fn downlink_ceiling(&self, now: Instant) -> Option<f64> {
-        self.downlink.ceiling(self.budget.seconds(now))
+    pub(crate) fn downlink_ceiling(&self) -> Option<f64> {
+        self.downlink.ceiling()
     }
 
     pub(crate) fn uplink_speed(&self) -> u64 {

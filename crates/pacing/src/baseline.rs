@@ -7,6 +7,9 @@ const CREEP: f64 = 200e-6;
 const JUMP: f64 = 0.15;
 /// So many seconds and samples are sure to include a moment with no queue of the sender's making.
 const STRETCH: (f64, u32) = (5.0, 200);
+/// A stretch leaves this much unexplained. It may be a queue after all, and once that is in the base,
+/// the controllers add their own to it, and the next stretch learns that too.
+const UNLEARNT: f64 = 0.02;
 
 /// The lowest delay that a path has shown. The delays may include any fixed offset.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +33,12 @@ struct Latest {
 }
 
 impl Baseline {
+    /// Says how long the first sample is thought to have stood in queues. A link that opens behind a
+    /// queue would otherwise take it for the path's own delay, and report none.
+    pub fn calibrate(&mut self, now: f64, delay: f64, queue: f64) {
+        self.latest.get_or_insert(Latest { at: now, delay, base: delay - queue });
+    }
+
     /// Takes a sample, and returns how much of it was spent in queues. The first only sets the base.
     pub fn excess(&mut self, now: f64, delay: f64) -> Option<f64> {
         let before = self.latest;
@@ -42,14 +51,13 @@ impl Baseline {
     }
 
     /// The same for a path whose sender lets its queue run dry every two seconds. If a busy stretch
-    /// of it never comes down to the base, the route has grown a little longer. An error of only a
-    /// few milliseconds would otherwise hold a controller at its target, whatever the rate.
+    /// of it never comes down to the base, nor near it, the route has grown longer.
     pub fn excess_with_drains(&mut self, now: f64, delay: f64) -> Option<f64> {
         let stretch = self.stretch.get_or_insert(Stretch { since: now, samples: 0, least: delay });
         (stretch.samples, stretch.least) = (stretch.samples + 1, stretch.least.min(delay));
         let is_over = |it: &mut Stretch| now - it.since > STRETCH.0 && it.samples > STRETCH.1;
         if let Some((stretch, latest)) = self.stretch.take_if(is_over).zip(self.latest.as_mut()) {
-            latest.base = latest.base.max(stretch.least);
+            latest.base = latest.base.max(stretch.least - UNLEARNT);
         }
         self.excess(now, delay)
     }
@@ -88,16 +96,16 @@ mod tests {
     }
 
     #[test]
-    fn a_slightly_longer_route_is_learnt_and_a_queue_that_drains_is_not() {
+    fn most_of_a_longer_route_is_learnt_and_a_queue_that_drains_is_not() {
         let mut baseline = Baseline::default();
         let mut excess = 0.0;
         for step in 0..1_550 {
-            let route = if step < 100 { 0.0 } else { 0.015 };
+            let route = if step < 100 { 0.0 } else { 0.06 };
             let queue = if step % 200 == 0 { 0.0 } else { 0.01 };
             excess =
                 baseline.excess_with_drains(f64::from(step) / 100.0, route + queue).unwrap_or(0.0);
         }
-        assert_eq!((excess * 1e3).round(), 10.0);
+        assert!((0.01..=0.01 + UNLEARNT).contains(&excess), "{excess}");
     }
 
     #[test]

@@ -6,15 +6,20 @@
 //! | bottleneck | controller | runs at |
 //! | --- | --- | --- |
 //! | the sender's uplink | [`Uplink`] finds its speed, and the [`Scheduler`] shares it out | the sender |
-//! | the receiver's downlink | [`Downlink`] gives every sender a [`Cap`] | the receiver |
+//! | the receiver's downlink | [`Downlink`] gives each sender a [`Cap`] | the receiver |
 //! | anything between them | a loose [`Window`] on each path | the sender |
+//!
+//! The first two differ only in how they read the queue and spend the rate. One `Governor` finds
+//! that rate for both.
 //!
 //! Times are seconds since any fixed start, and rates are bytes a second, headers included.
 
 mod baseline;
 mod bucket;
 mod downlink;
-mod restraint;
+mod governor;
+#[cfg(test)]
+mod rival;
 mod scheduler;
 mod uplink;
 mod window;

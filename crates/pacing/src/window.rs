@@ -11,11 +11,14 @@ const INITIAL: f64 = 64.0 * PACKET;
 const MIN: f64 = 4.0 * PACKET;
 /// Twice what 500 Mbit/s holds on a round trip of a second.
 const MAX: f64 = 125e6;
-/// With this much queue on the round trip, a larger window would only add to it, and a loss is
-/// taken for overflow. It is above what the two ends' controllers aim for together.
+/// With this much queue on the round trip, a larger window would only add to it. It is above
+/// what the two ends' controllers aim for together.
 const QUEUE_FULL: f64 = 0.08;
 /// A full queue is tested once it has lasted this long, and two round trips.
 const TEST_AFTER: f64 = 0.5;
+/// Behind a long queue, only more loss than this counts as an overflow. If the queue is ours, its
+/// test finds that. If it is a TCP download's, the loss goes on however little we send.
+const LOSS_BEHIND_QUEUE: f64 = 0.35;
 /// What is left of the window after an overflow.
 const CUT: f64 = 0.7;
 /// The window doubles each round trip, but after an overflow it grows only by this share.
@@ -93,7 +96,8 @@ impl Window {
     pub fn lost(&mut self, now: f64, sent: f64, bytes: usize) {
         let packets = bytes as f64 / PACKET;
         self.loss.record(now, packets, packets);
-        if self.queue >= QUEUE_FULL || self.loss.overflow() > 0.0 {
+        let borne = if self.queue > QUEUE_FULL / 2.0 { LOSS_BEHIND_QUEUE } else { 0.0 };
+        if self.loss.overflow() > borne {
             self.overflowed(now, sent);
         }
     }

@@ -48,6 +48,8 @@ pub struct Traffic {
     pub sent_bytes: u64,
     /// Of every genuine packet.
     pub received_bytes: u64,
+    /// The other end's packets that were passed over, of which a few may yet have come.
+    pub missed_packets: u64,
     /// Packets that had to be acknowledged.
     pub sent_packets: u64,
     /// Those of them that were lost.

@@ -10,7 +10,7 @@ use patchswarm_pacing::{Lane, Sample};
 
 use super::{Link, Outgoing, Pacer};
 use crate::{
-    channel::Arrival,
+    channel::{Arrival, Traffic},
     event::Event,
     wire::{Note, Part},
 };
@@ -137,8 +137,9 @@ impl Pacer {
         };
         self.scheduler.set_cap(link, note.cap);
         let times = (note.sent, self.budget.wire_time(now));
-        if let Some(wait) = feedback.on_note(times, seconds, now) {
-            let own = Duration::from_millis(note.own_queue.min(OWN_QUEUE_MAX).into());
+        let own = Duration::from_millis(note.own_queue.min(OWN_QUEUE_MAX).into());
+        let known_queue = own.as_secs_f64() + self.downlink.queue();
+        if let Some(wait) = feedback.on_note(times, known_queue, seconds, now) {
             let wait = wait.saturating_sub(own).as_secs_f64();
             self.downlink.waited(link, wait, told.round_trip.as_secs_f64());
         }
@@ -177,9 +178,9 @@ impl Pacer {
     fn advance_downlink(&mut self, seconds: f64, limit: Option<(f64, f64)>) {
         for link in self.downlink.senders().collect::<Vec<_>>() {
             let Some(Link { channel, told, .. }) = self.links.get_mut(&link) else { continue };
-            let total = channel.traffic().received_bytes;
-            let before = std::mem::replace(&mut told.received, total);
-            self.downlink.received(link, (total - before) as usize);
+            let Traffic { received_bytes: bytes, missed_packets: missed, .. } = channel.traffic();
+            let before = std::mem::replace(&mut told.received, (bytes, missed));
+            self.downlink.received(link, (bytes - before.0) as usize, (missed - before.1) as usize);
         }
         if self.downlink.advance(seconds, limit) {
             self.shared.reporter.report(Event::DownlinkFull);

@@ -127,7 +127,7 @@ impl Pacer {
         let Link { channel, feedback, route, .. } = state;
         let note = feedback.note(self.budget.is_at_limit(), now).map(|note| {
             let (sent, own_queue) = (self.budget.wire_time(now), self.budget.own_queue());
-            Note { sent, own_queue, cap: self.downlink.cap(), ..note }
+            Note { sent, own_queue, cap: self.downlink.cap(link), ..note }
         });
         let burst = if lane == Lane::Bulk { self.scheduler.burst(link) } else { usize::MAX };
         let packets = self.budget.chunk_size().min(burst) / PACKET_PAYLOAD;

@@ -1,10 +1,10 @@
 //! The controller against a model downlink, a millisecond at a time.
 
 use super::*;
+use crate::rival::Rival;
 
 const STEP: f64 = 0.001;
 const MBIT: f64 = 125e3;
-const BUFFER: f64 = 0.1;
 
 /// A drop-tail downlink, and senders that always have data.
 struct Model {
@@ -16,9 +16,15 @@ struct Model {
     shown: fn(usize, f64) -> f64,
     /// Another program keeps the queue at least this long.
     standing: f64,
+    rival: Option<Rival>,
+    /// The longest queue that the line holds, the present one, and the longest so far.
+    buffer: f64,
     queue: f64,
-    /// The cap at each step so far.
-    caps: Vec<f64>,
+    queue_max: f64,
+    /// Packets that the first link has lost, and that are not yet reported.
+    lost: f64,
+    /// Each link's cap at each step so far.
+    caps: Vec<Vec<f64>>,
 }
 
 impl Model {
@@ -29,7 +35,11 @@ impl Model {
             senders: senders.iter().map(|&(mbit, round_trip)| (mbit * MBIT, round_trip)).collect(),
             shown: |_, queue| queue,
             standing: 0.0,
+            rival: None,
+            buffer: 0.1,
             queue: 0.0,
+            queue_max: 0.0,
+            lost: 0.0,
             caps: Vec::new(),
         }
     }
@@ -46,23 +56,36 @@ impl Model {
 
     fn step(&mut self) -> f64 {
         let now = self.caps.len() as f64 * STEP;
-        self.caps.push(self.downlink.cap().map_or(f64::MAX, |cap| cap.rate));
-        let rate = |&(speed, round_trip): &(f64, f64)| {
-            speed.min(self.caps[((now - round_trip) / STEP) as usize])
+        let cap = |link| self.downlink.cap(link).map_or(f64::MAX, |cap| cap.rate);
+        self.caps.push((0..self.senders.len() as u64).map(cap).collect());
+        // A new link sends nothing until our first word has reached it.
+        let rate = |(link, &(speed, round_trip)): (usize, &(f64, f64))| {
+            self.caps[((now - round_trip) / STEP) as usize]
+                .get(link)
+                .map_or(0.0, |cap| cap.min(speed))
         };
-        let offered: f64 = self.senders.iter().map(rate).sum();
+        let rates: Vec<_> = self.senders.iter().enumerate().map(rate).collect();
+        let ours: f64 = rates.iter().sum();
+        let is_full = self.queue >= self.buffer;
+        let offered =
+            ours + self.rival.as_mut().map_or(0.0, |it| it.step(STEP, self.queue, is_full));
         let passed = (offered * STEP + self.queue * self.capacity).min(self.capacity * STEP);
-        self.queue += (offered * STEP - passed) / self.capacity;
-        self.queue = self.queue.clamp(0.0, BUFFER);
-        for (link, sender) in self.senders.iter().enumerate() {
-            self.downlink.received(link as u64, (passed * rate(sender) / offered).round() as usize);
+        let wanted = self.queue + (offered * STEP - passed) / self.capacity;
+        self.queue = wanted.clamp(0.0, self.buffer);
+        self.queue_max = self.queue_max.max(self.queue);
+        self.lost += (wanted - self.queue) * self.capacity / PACKET * rates[0] / offered;
+        for (link, (rate, sender)) in rates.iter().zip(&self.senders).enumerate() {
+            let lost = if link == 0 { self.lost.floor() } else { 0.0 };
+            self.lost -= lost;
+            let bytes = (passed * rate / offered).round();
+            self.downlink.received(link as u64, bytes as usize, lost as usize);
             let wait = (self.shown)(link, self.queue + self.standing);
-            self.downlink.waited(link as u64, wait, sender.1);
+            self.downlink.waited(link as u64, wait, sender.1 + self.queue);
         }
         if self.downlink.is_due(now) {
             self.downlink.advance(now, None);
         }
-        passed
+        passed * ours / offered
     }
 
     /// Runs on, and checks that the link is full and its queue short.
@@ -126,6 +149,49 @@ fn a_queue_that_is_not_ours_does_not_starve_us() {
 }
 
 #[test]
+fn a_crowd_that_joins_a_full_downlink_does_not_fill_the_buffer() {
+    let mut model = Model::new(40.0, &[(100.0, 0.1); 3]);
+    model.run(2.0);
+    model.senders.extend([(100.0, 0.1); 12]);
+    model.queue_max = 0.0;
+    model.assert_settled();
+    assert!(model.queue_max < 0.05, "{}", model.queue_max);
+}
+
+#[test]
+fn a_tcp_download_leaves_us_a_third_and_keeps_a_third() {
+    for (mbit, buffer, starts_at) in [(10.0, 0.1, 5.0), (40.0, 0.1, 0.0), (40.0, 0.4, 5.0)] {
+        let mut model = Model { buffer, ..Model::new(mbit, &[(1000.0, 0.04); 4]) };
+        model.run(starts_at);
+        model.rival = Some(Rival::new(mbit * MBIT, buffer));
+        model.run(10.0);
+        let (ours, _) = model.run(120.0);
+        assert!((0.35..0.65).contains(&ours), "{ours} at {mbit}, {buffer} s, from {starts_at} s");
+        model.rival = None;
+        model.run(3.0);
+        assert!(model.run(1.0).0 > 0.9);
+    }
+}
+
+#[test]
+fn a_line_that_shrinks_below_our_floor_is_not_kept_full() {
+    for share in [0.05, 0.2, 0.35, 0.42] {
+        let mut model = Model::new(40.0, &[(1000.0, 0.04); 4]);
+        model.run(5.0);
+        model.capacity *= share;
+        model.assert_settled();
+    }
+}
+
+#[test]
+fn loss_holds_the_rate_where_the_buffer_is_too_short_to_show_delay() {
+    let mut model = Model { buffer: 0.002, ..Model::new(40.0, &[(1000.0, 0.03)]) };
+    model.run(5.0);
+    assert!(model.run(10.0).0 > 0.9);
+    assert!(model.downlink.cap(0).is_some_and(|cap| cap.rate < 1.5 * model.capacity));
+}
+
+#[test]
 fn a_passing_delay_at_a_lone_sender_is_soon_forgotten() {
     for (starts_at, lasts) in [(0.3, 0.5), (0.3, 1.4), (3.0, 0.5), (3.0, 1.4)] {
         let mut model = Model::new(30.0, &[(4.0, 0.02)]);
@@ -172,7 +238,7 @@ fn the_cap_is_valid_with_hundreds_of_senders() {
     let mut model = Model::new(100.0, &[(1.0, 0.02); 400]);
     for _ in 0..20 {
         model.run(0.1);
-        assert!(model.downlink.cap().is_none_or(|cap| cap.burst <= cap.rate));
+        assert!(model.downlink.cap(0).is_none_or(|cap| cap.burst <= cap.rate));
     }
-    assert!(model.downlink.cap().is_some());
+    assert!(model.downlink.cap(0).is_some());
 }

@@ -52,6 +52,13 @@ impl Ledger {
         self.latest
     }
 
+    /// What has been sent since these totals, step by step.
+    pub(super) fn since(&self, mut before: Totals) -> impl Iterator<Item = Totals> {
+        let after = self.entries.partition_point(|entry| entry.time <= before.time);
+        let later = self.entries.range(after..).chain([&self.latest]);
+        later.map(move |&entry| entry - std::mem::replace(&mut before, entry))
+    }
+
     /// The totals just before a chunk that was sent at `time`, if they are still known.
     pub(super) fn at(&self, time: f64) -> Option<Totals> {
         // A chunk's time has been rounded to a microsecond.

@@ -1,6 +1,9 @@
 //! The estimator against a model uplink, a millisecond at a time.
 
+use std::collections::VecDeque;
+
 use super::*;
+use crate::rival::Rival;
 
 const STEP: f64 = 0.001;
 const LINKS: usize = 8;
@@ -17,6 +20,7 @@ struct Model {
     queue: f64,
     /// Another program keeps the queue at least this long.
     standing: f64,
+    rival: Option<Rival>,
     /// What a link reports, given the true queue.
     report: fn(u64, f64) -> f64,
     /// A new link opens four times a second. The latest, and the shortest queue that it has met.
@@ -45,6 +49,7 @@ impl Model {
             buffer: 0.2,
             queue: 0.0,
             standing: 0.0,
+            rival: None,
             report: |_, queue| queue,
             has_newcomers: false,
             newcomer_base: (0, 0.0),
@@ -71,9 +76,12 @@ impl Model {
         }
         let rate = self.estimator.rate();
         let sent = if self.now < self.paused_until { 0.0 } else { (rate * STEP).round() };
-        let wanted = (self.queue + sent / self.capacity - STEP).max(self.standing);
+        let is_full = self.queue >= self.buffer;
+        let all =
+            sent + STEP * self.rival.as_mut().map_or(0.0, |it| it.step(STEP, self.queue, is_full));
+        let wanted = (self.queue + all / self.capacity - STEP).max(self.standing);
         self.queue = wanted.min(self.buffer);
-        let lost = (wanted - self.queue) * self.capacity;
+        let lost = (wanted - self.queue) * self.capacity * sent / all.max(1.0);
         self.estimator.on_sent(self.now, sent as usize, lost as usize, rate);
         if self.steps.is_multiple_of(7) {
             let link = self.steps / 7 % LINKS as u64;
@@ -127,6 +135,32 @@ fn a_change_of_capacity_is_followed() {
     let mut model = Model::new(30.0, 0.04);
     for mbit in [30.0, 5.0, 100.0] {
         model.capacity = mbit * MBIT;
+        model.run(3.0);
+        model.assert_settled();
+    }
+}
+
+#[test]
+fn the_search_for_the_speed_makes_no_long_queue() {
+    for mbit in [5.0, 7.0, 15.0, 22.0, 60.0, 400.0] {
+        for round_trip in [0.02, 0.1, 0.25] {
+            let mut model = Model::new(mbit, round_trip);
+            let long = (0..5_000).filter(|_| model.run(STEP).queue > 0.05).count();
+            assert!(long < 150, "{long} ms at {mbit} Mbit/s and {round_trip} s");
+        }
+    }
+}
+
+#[test]
+fn a_tcp_upload_leaves_us_a_third_and_keeps_a_third() {
+    for (mbit, starts_at) in [(20.0, 0.0), (5.0, 5.0), (20.0, 5.0)] {
+        let mut model = Model::new(mbit, 0.04);
+        model.run(starts_at);
+        model.rival = Some(Rival::new(mbit * MBIT, model.buffer));
+        model.run(10.0);
+        let outcome = model.run(120.0);
+        assert!((0.35..0.65).contains(&outcome.load), "{outcome:?} at {mbit} from {starts_at} s");
+        model.rival = None;
         model.run(3.0);
         model.assert_settled();
     }

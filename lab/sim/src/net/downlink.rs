@@ -7,7 +7,9 @@ use rand::RngExt;
 use super::connect::HANDSHAKE_MAX;
 use super::line::Line;
 use super::link::State;
-use super::packet::{Body, Chunk, Frame, HEADERS_LEN, PACKET_LEN, PAYLOAD_MAX, Packet, Signal};
+use super::packet::{
+    Body, Chunk, Frame, HEADERS_LEN, PACKET_LEN, PAYLOAD_MAX, Packet, Signal, with_headers,
+};
 use super::{Due, Net};
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, SECOND, seconds};
 
@@ -77,11 +79,11 @@ impl Net {
         if survived <= room { survived } else { room / PACKET_LEN * PACKET_LEN }
     }
 
-    /// Tells the downlink's controller of bytes that have come, after so long a `wait`.
-    fn observe(&mut self, id: LinkId, bytes: usize, wait: Nanos, at: Nanos) {
+    /// Tells the downlink's controller of bytes that have come of those `sent`, after so long a `wait`.
+    fn observe(&mut self, id: LinkId, (bytes, sent): (usize, usize), wait: Nanos, at: Nanos) {
         let (control, now) = (&mut self.downlink.control, seconds(at));
         let round_trip = self.links.get(&id).map_or(0, |link| link.round_trip.0);
-        control.received(id.0, bytes);
+        control.received(id.0, bytes, sent.saturating_sub(bytes).div_ceil(PACKET_LEN));
         control.waited(id.0, seconds(wait), seconds(round_trip));
         if control.is_due(now) && control.advance(now, None) {
             self.inputs.push_back(Input::DownlinkFull);
@@ -114,7 +116,7 @@ impl Net {
         }
         match signal {
             Signal::Chunk(chunk) => {
-                self.observe(id, packet.wire_len, packet.queued, now);
+                self.observe(id, (packet.wire_len, with_headers(chunk.len)), packet.queued, now);
                 self.receive(id, chunk, packet.wire_len, now);
             }
             Signal::Lost(chunk) => {
@@ -143,7 +145,7 @@ impl Net {
         if bytes < chunk.len {
             // The sender sees a gap only once later packets are acknowledged, or its timer ends.
             let lost = Signal::Lost(Chunk { len: chunk.len - bytes, ..chunk });
-            let mut ack = link.unacknowledged.take(self.downlink.control.cap(), now);
+            let mut ack = link.unacknowledged.take(self.downlink.control.cap(id.0), now);
             ack.echo += ACK_DELAY;
             let (to, body) = (link.host, Body::OnLink(link.remote, ack, lost));
             return self.transmit(to, body, HEADERS_LEN, ACK_DELAY, now);

@@ -154,7 +154,7 @@ impl Net {
     /// Sends on a link at once. Whatever waits to be acknowledged rides along.
     pub(super) fn signal(&mut self, id: LinkId, signal: Signal, wire_len: usize, now: Nanos) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let ack = link.unacknowledged.take(self.downlink.control.cap(), now);
+        let ack = link.unacknowledged.take(self.downlink.control.cap(id.0), now);
         let (to, body) = (link.host, Body::OnLink(link.remote, ack, signal));
         self.transmit(to, body, wire_len, 0, now);
     }
