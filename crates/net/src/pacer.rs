@@ -92,6 +92,8 @@ struct Link {
 #[derive(Default)]
 struct Told {
     is_awake: [bool; 3],
+    /// Whether the scheduler takes its next turn of Bulk for a repair.
+    is_repairing: bool,
     timer: Option<Instant>,
     unacknowledged: usize,
     traffic: Traffic,
@@ -348,6 +350,10 @@ impl Pacer {
         self.lost += (traffic.lost_bytes - before.lost_bytes) as usize;
         self.delivered += (traffic.delivered_bytes - before.delivered_bytes) as usize;
 
+        let has_lost = state.channel.has_lost(Lane::Bulk);
+        if std::mem::replace(&mut state.told.is_repairing, has_lost) != has_lost {
+            self.scheduler.set_repairing(link, has_lost);
+        }
         let mut is_sooner = false;
         for lane in Lane::ALL {
             let wants_turn = state.wants_turn(lane);

@@ -88,6 +88,13 @@ impl Scheduler {
         self.bulk.set_share(link, share);
     }
 
+    /// Says whether the link's turns of Bulk only send lost pieces again. Those go before any new
+    /// frame, since a frame that lacks one is of no use and has had its fair turn. But they keep to
+    /// the cap, or one overflow of the receiver's downlink would feed the next.
+    pub fn set_repairing(&mut self, link: u64, is_repairing: bool) {
+        self.bulk.set_repairing(link, is_repairing);
+    }
+
     /// Holds the link's Bulk lane to what its receiver can take.
     pub fn set_cap(&mut self, link: u64, cap: Option<Cap>) {
         self.bulk.set_cap(link, cap);

@@ -18,7 +18,12 @@ impl Channel {
 
     /// Whether the lane could use a turn.
     pub fn is_ready(&self, lane: Lane) -> bool {
-        self.flight.has_room(lane) && (self.can_cut(lane) || self.lost_lane(lane).is_some())
+        self.flight.has_room(lane) && (self.can_cut(lane) || self.has_lost(lane))
+    }
+
+    /// Whether pieces of the lane must be sent again. Bulk's next turn then sends nothing else.
+    pub fn has_lost(&self, lane: Lane) -> bool {
+        self.outboxes[lane as usize].has_lost()
     }
 
     /// Adds up to so many `packets` of a lane's turn to a batch that has room, with the note in the
@@ -32,6 +37,12 @@ impl Channel {
         now: Instant,
     ) -> bool {
         let (packets, mut ends_frame) = (packets.min(batch.room()), false);
+        // A repair goes out of turn, so it must not bring a new frame along.
+        let is_repair = lane == Lane::Bulk && self.has_lost(lane);
+        let is_over = |channel: &Self, ends_frame| match is_repair {
+            true => !channel.has_lost(lane),
+            false => ends_frame && lane == Lane::Bulk,
+        };
         if lane != Lane::Control {
             batch.bytes.reserve(packets * batch.packet_len());
         }
@@ -46,7 +57,7 @@ impl Channel {
                 Part::Ping(0).encode(&mut batch.bytes);
             }
             while has_room
-                && !(ends_frame && lane == Lane::Bulk)
+                && !is_over(self, ends_frame)
                 && let Some(size @ 1..) = batch.room_in_packet().checked_sub(PIECE_HEADER)
                 && let Some(span) = self.next_span(lane, size, &mut ends_frame, now)
             {
@@ -54,7 +65,7 @@ impl Channel {
                 self.flight.add(self.next_number, Load::Piece(span), now);
             }
             let is_full = self.end_packet(batch, now) == batch.packet_len();
-            if !is_full || !self.is_ready(lane) || (ends_frame && lane == Lane::Bulk) {
+            if !is_full || !self.is_ready(lane) || is_over(self, ends_frame) {
                 break;
             }
         }
@@ -102,17 +113,6 @@ impl Channel {
         self.outboxes[lane as usize].can_cut(self.has_memory || lane == Lane::Control)
     }
 
-    /// Whose lost pieces go in this lane's turn. Bulk's go in Evidence's: a frame that lacks one is
-    /// of no use, and it has had its fair turn already.
-    fn lost_lane(&self, turn: Lane) -> Option<Lane> {
-        let has_lost = |lane: Lane| self.outboxes[lane as usize].has_lost();
-        match turn {
-            Lane::Control | Lane::Evidence if has_lost(turn) => Some(turn),
-            Lane::Evidence if has_lost(Lane::Bulk) && !self.can_cut(turn) => Some(Lane::Bulk),
-            _ => None,
-        }
-    }
-
     fn next_span(
         &mut self,
         lane: Lane,
@@ -120,7 +120,7 @@ impl Channel {
         ends: &mut bool,
         now: Instant,
     ) -> Option<Span> {
-        if let Some(lane) = self.lost_lane(lane) {
+        if self.has_lost(lane) {
             return self.outboxes[lane as usize].take_lost(size);
         }
         self.can_cut(lane).then_some(())?;

@@ -35,6 +35,7 @@ struct Link {
     cost: u64,
     /// Part of that frame has left, so the rest goes before any new one.
     has_begun: bool,
+    is_repairing: bool,
     cap: Option<Cap>,
     /// When what it has sent would have left, at its cap.
     paid_until: f64,
@@ -45,7 +46,7 @@ struct Link {
 impl Link {
     /// Its place in the order.
     fn end(&self) -> u64 {
-        if self.has_begun { 0 } else { self.start + self.cost }
+        if self.has_begun || self.is_repairing { 0 } else { self.start + self.cost }
     }
 }
 
@@ -73,6 +74,14 @@ impl FairQueue {
     pub(super) fn set_share(&mut self, id: u64, share: f64) {
         let (link, was_waiting) = self.take(id);
         link.cost = (FRAME / share.max(1.0 / FRAME)) as u64;
+        if was_waiting {
+            self.wake(id);
+        }
+    }
+
+    pub(super) fn set_repairing(&mut self, id: u64, is_repairing: bool) {
+        let (link, was_waiting) = self.take(id);
+        link.is_repairing = is_repairing;
         if was_waiting {
             self.wake(id);
         }
@@ -119,7 +128,9 @@ impl FairQueue {
                 link.rests_until = Some(sortable(link.paid_until + burst_time));
             }
         }
-        link.has_begun = !sent.ends_frame;
+        if !link.is_repairing {
+            link.has_begun = !sent.ends_frame;
+        }
         if sent.ends_frame {
             link.start += link.cost;
             let end = link.start;
@@ -136,6 +147,7 @@ impl FairQueue {
             start: self.virtual_now,
             cost: FRAME as u64,
             has_begun: false,
+            is_repairing: false,
             cap: None,
             paid_until: f64::MIN,
             rests_until: None,

@@ -45,6 +45,24 @@ fn what_a_capped_link_cannot_take_goes_to_the_others() {
 }
 
 #[test]
+fn repairs_go_before_any_share_but_keep_to_the_cap() {
+    let mut scheduler = Scheduler::default();
+    scheduler.set_share(1, 1.0 / 256.0);
+    scheduler.set_cap(1, Some(Cap { rate: 100.0 * PACKET, burst: 4.0 * PACKET }));
+    scheduler.set_repairing(1, true);
+    let lanes = [(1, Lane::Bulk), (2, Lane::Bulk)];
+    lanes.iter().for_each(|&(link, lane)| scheduler.wake(link, lane));
+    let mut repairs = 0;
+    for now in (0..10_000).map(|step| f64::from(step) / 1e3) {
+        let (link, lane) = scheduler.next(now, Lane::Bulk, |_, _| true).unwrap();
+        repairs += usize::from(link == 1);
+        let sent = Sent { bytes: PACKET as usize, ends_frame: link == 2, has_more: true };
+        scheduler.sent(now, link, lane, sent);
+    }
+    assert_about(&[repairs], &[1_000]);
+}
+
+#[test]
 fn evidence_leaves_blocks_a_quarter_however_many_links_want_it() {
     let lanes = [(1, Lane::Bulk), (2, Lane::Evidence), (3, Lane::Evidence), (4, Lane::Evidence)];
     assert_about(&run(&mut Scheduler::default(), &lanes), &[2_500; 4]);
