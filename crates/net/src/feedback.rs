@@ -82,8 +82,12 @@ impl Feedback {
         now: Instant,
     ) -> Option<Duration> {
         let transit = arrived.wrapping_sub(sent);
-        let delay = transit.wrapping_sub(*self.first_transit.get_or_insert(transit)) as i32;
-        self.baseline.calibrate(seconds, f64::from(delay) / 1e6, known_queue);
+        let Some(first_transit) = self.first_transit else {
+            self.first_transit = Some(transit);
+            self.baseline = Baseline::behind(known_queue, seconds, 0.0);
+            return None;
+        };
+        let delay = transit.wrapping_sub(first_transit) as i32;
         let excess = self.baseline.excess_with_drains(seconds, f64::from(delay) / 1e6)?;
         let wait = Duration::from_secs_f64(excess).saturating_sub(nap::own_delay(now));
         let excess = wait.as_micros() as u32;

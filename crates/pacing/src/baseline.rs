@@ -33,10 +33,10 @@ struct Latest {
 }
 
 impl Baseline {
-    /// Says how long the first sample is thought to have stood in queues. A link that opens behind a
-    /// queue would otherwise take it for the path's own delay, and report none.
-    pub fn calibrate(&mut self, now: f64, delay: f64, queue: f64) {
-        self.latest.get_or_insert(Latest { at: now, delay, base: delay - queue });
+    /// Starts from a sample that is thought to have stood in queues for this long. A link that opens
+    /// behind a `queue` would otherwise take it for the path's own delay, and report none.
+    pub fn behind(queue: f64, now: f64, delay: f64) -> Self {
+        Self { latest: Some(Latest { at: now, delay, base: delay - queue }), stretch: None }
     }
 
     /// Takes a sample, and returns how much of it was spent in queues. The first only sets the base.
