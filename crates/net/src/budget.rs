@@ -85,9 +85,9 @@ impl Budget {
         (now - self.epoch).as_micros() as u32
     }
 
-    /// The milliseconds that we mean a packet to wait in our own uplink.
+    /// The milliseconds that we expect the next packet to wait in our own uplink.
     pub(crate) fn own_queue(&self) -> u8 {
-        (self.estimator.own_queue() * 1e3) as u8
+        (self.estimator.own_queue(self.prepaid) * 1e3) as u8
     }
 
     /// Brings the budget up to date. Takes what was sent and lost since the last call.

@@ -89,8 +89,10 @@ impl Feedback {
         };
         let delay = transit.wrapping_sub(first_transit) as i32;
         let excess = self.baseline.excess_with_drains(seconds, f64::from(delay) / 1e6)?;
-        let wait = Duration::from_secs_f64(excess).saturating_sub(nap::own_delay(now));
-        let excess = wait.as_micros() as u32;
+        let (excess, own_delay) = (Duration::from_secs_f64(excess), nap::own_delay(now));
+        let wait = excess.saturating_sub(own_delay);
+        // The sender believes the lowest of many echoes, so only half is excused in each.
+        let excess = excess.saturating_sub(own_delay / 2).as_micros() as u32;
         if self.echo.is_none_or(|(best, at)| excess <= best.excess || now - at > ECHO_SPAN) {
             self.echo = Some((Echo { sent, excess }, now));
         }

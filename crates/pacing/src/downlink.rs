@@ -27,6 +27,9 @@ const PLAYING_SPEED_FIRST: f64 = 500e3;
 /// Fewer links than this have no cap until the downlink has once been full. Their windows double
 /// each round trip, which is the only way to fill a long path soon.
 const CROWD: usize = 3;
+/// In a crowd, part of each wait is in its sender's uplink. So up to this much of a reading is doubted
+/// while the speed falls short of the line's best by the second figure: a queue of ours is unlikely then.
+const DOUBT: (f64, f64) = (0.012, 0.15);
 /// An error in the queue is worked off over this long, and over no less than half of the lag.
 const SETTLE_TIME: f64 = 0.1;
 /// Senders start and stop as they like, so a prediction may take only this much off the last reading.
@@ -167,6 +170,9 @@ impl Downlink {
             true => self.senders.shared_wait(self.governor.last_queue() - length / 4.0),
             false => 0.0,
         };
+        let is_crowd = self.senders.links().len() >= CROWD;
+        let doubt = DOUBT.0 * (self.governor.shortfall() / DOUBT.1).min(1.0);
+        let queue = (queue - if is_crowd { doubt } else { 0.0 }).max(0.0);
         let was_empty = queue < self.governor.empty() / 2.0;
         self.carried += self.senders.end_round(now, length, was_empty, &self.grants);
         let lag = self.senders.round_trip() + self.round();

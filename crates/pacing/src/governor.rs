@@ -118,6 +118,11 @@ impl Governor {
         (self.is_playing() && self.has_been_full).then_some(restraint::SHARE * self.speed)
     }
 
+    /// The share by which the speed is below the most that the line has carried.
+    pub(crate) fn shortfall(&self) -> f64 {
+        (1.0 - self.speed / self.rivalry.line()).max(0.0)
+    }
+
     /// The queue of the last reading.
     pub(crate) fn last_queue(&self) -> f64 {
         self.history.last().map_or(0.0, |last| last.queue)

@@ -25,6 +25,8 @@ const SPEED_FIRST: f64 = 250e3;
 const SPEED_MAX: f64 = 5e9;
 /// The queue to hold. It keeps the link busy through a nap and a late wake-up after it.
 pub const QUEUE_TARGET: f64 = 0.014;
+/// Readings are of the troughs between bursts, so they are held at less.
+const READING_TARGET: f64 = 0.010;
 /// The least time between readings of the queue.
 const ROUND: f64 = 0.025;
 /// The estimate never falls below this share of what neighbours have lately acknowledged.
@@ -68,7 +70,7 @@ pub struct Uplink {
 impl Default for Uplink {
     fn default() -> Self {
         Self {
-            governor: Governor::new(SPEED_FIRST, QUEUE_TARGET),
+            governor: Governor::new(SPEED_FIRST, READING_TARGET),
             limit: SPEED_MAX,
             ledger: Ledger::default(),
             loss: Loss::default(),
@@ -169,10 +171,13 @@ impl Uplink {
         self.witnesses.take_summons()
     }
 
-    /// The queue that we believe our uplink to have. Receivers take it off what they see.
-    pub fn own_queue(&self) -> f64 {
+    /// The queue that we believe our uplink to have, with so many bytes sent and not yet recorded.
+    /// Receivers take it off what they see.
+    pub fn own_queue(&self, unrecorded: usize) -> f64 {
+        let (read, noise) = (self.governor.last_queue(), self.governor.noise());
         // While the speed is too low, the prediction is of a queue that is not there.
-        self.queue.min(self.governor.last_queue() + self.governor.noise() / 2.0)
+        let burst = (unrecorded as f64 / self.speed()).min(2.0 * read);
+        self.queue.min(read + noise / 2.0) + burst
     }
 
     /// The rate to send at.

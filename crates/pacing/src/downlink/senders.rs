@@ -11,6 +11,8 @@ const RATE_MEMORY: f64 = 0.25;
 /// A link that opens behind a queue takes part of it for the path's own delay. Its word counts for
 /// less until it has met an empty queue, or for so many seconds.
 const YOUTH: f64 = 3.0;
+/// The shared wait is at most this many times that of the lowest quarter of the links.
+const BORNE_OUT: f64 = 2.0;
 /// A short buffer overflows before its delay shows, so heavy loss counts as this long a wait.
 const OVERFLOW_WAIT: f64 = 0.025;
 
@@ -53,22 +55,24 @@ impl Senders {
     /// The wait that the links have shared in this round. The rest of each one's is somewhere on its
     /// own path. If only young links were heard, it is taken to be `least` at the least.
     pub(super) fn shared_wait(&self, least: f64) -> f64 {
-        self.median_wait(YOUTH).unwrap_or_else(|| self.median_wait(0.0).unwrap_or(0.0).max(least))
+        self.wait_among(YOUTH).unwrap_or_else(|| self.wait_among(0.0).unwrap_or(0.0).max(least))
     }
 
-    /// A liar can show any wait that it likes, so the median counts. But links cost it nothing, and
-    /// bytes do, so most of those must have waited as long.
-    fn median_wait(&self, age: f64) -> Option<f64> {
+    /// Any one wait may be far too long, from a queue at its sender or from a lie, or too short.
+    /// So the median counts, but only as far as the lowest quarter bears it out.
+    fn wait_among(&self, age: f64) -> Option<f64> {
         let heard = self.0.values().filter(|sender| sender.age >= age);
         let mut waits: Vec<_> = heard.filter_map(|it| Some((it.wait?, it.bytes))).collect();
         waits.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let by_links = waits.len().checked_sub(1)? / 2;
+        let last = waits.len().checked_sub(1)?;
+        // Links cost a liar nothing, and bytes do, so most of those must have waited as long.
         let mut above = waits.iter().map(|(_, bytes)| bytes).sum::<f64>() / 2.0;
-        let by_bytes = waits[..by_links].iter().position(|(_, bytes)| {
+        let by_bytes = waits[..last / 2].iter().position(|(_, bytes)| {
             above -= bytes;
             above < 0.0
         });
-        Some(waits[by_bytes.unwrap_or(by_links)].0)
+        let median = waits[by_bytes.unwrap_or(last / 2)].0;
+        Some(median.min(BORNE_OUT * waits[last / 4].0))
     }
 
     /// Returns the bytes that the round has brought.
