@@ -21,6 +21,9 @@ const ROUND: f64 = 0.025;
 const ROUNDS_DRY: f64 = 10.0;
 /// The queue to hold, besides a packet's own time. The household's traffic waits in it too.
 const QUEUE_TARGET: f64 = 0.008;
+/// Many senders keep a slow line full only if the queue holds this many packets for each, up to the
+/// second figure in all.
+const CUSHION: (f64, f64) = (0.35, 8.0);
 /// The speeds to start from: 20 Mbit/s, and 4 in playing mode.
 const SPEED_FIRST: f64 = 2.5e6;
 const PLAYING_SPEED_FIRST: f64 = 500e3;
@@ -188,7 +191,9 @@ impl Downlink {
         let coming = self.senders.parts().sum::<f64>() * self.grants.bytes_each(now - lag, now);
         let queue = self.governor.last_queue();
         let growth = (coming / self.governor.speed() - lag).max(-PREDICTED_MAX * queue);
-        self.governor.rate(now, queue + growth, SETTLE_TIME.max(lag / 2.0))
+        let packets = (self.senders.links().len() as f64 * CUSHION.0).min(CUSHION.1);
+        let cushion = (packets * PACKET / self.governor.speed() - self.governor.target()).max(0.0);
+        self.governor.rate(now, queue + growth - cushion, SETTLE_TIME.max(lag / 2.0))
     }
 
     fn divide(&self, total: f64) -> Division {
