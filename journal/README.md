@@ -55,6 +55,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [What recoding buys](what-coding-buys.md)
 - [Where held blocks wait](where-held-blocks-wait.md)
 - [Three controllers and one scheduler](three-controllers.md), which extends [Congestion control](congestion-control.md)
+- [One governor for both directions](one-governor.md): the household's ping, and a share beside TCP
 - [BBR under the pacer](bbr-under-the-pacer.md)
 - [Patching the QUIC library](patching-quic.md)
 - [What it costs to open a link](opening-a-link.md)

@@ -1,5 +1,7 @@
 # Playing mode
 
+> **Partly replaced.** Half of the line is still the rule. [One governor for both directions](one-governor.md) changed how the line is measured.
+
 ## The problem
 
 A player wants to play while the next patch comes. The aim was that the download adds at most 5 ms to the household's median ping, and 20 at p99.

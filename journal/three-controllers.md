@@ -1,5 +1,7 @@
 # Three controllers and one scheduler
 
+> **Partly replaced.** [One governor for both directions](one-governor.md) replaced how the uplink and the downlink find their speeds, and mended most of what is left here.
+
 This extends [Congestion control](congestion-control.md), whose estimate of the uplink stays. [Standing credit](standing-credit.md) is the protocol's half.
 
 ## The problems
