@@ -46,6 +46,9 @@ const PROMISED_MAX: f64 = 1.15;
 /// This much of that is shared evenly, so that a link can start. The rest goes by each link's rate,
 /// up to the second figure times that rate.
 const PORTION: (f64, f64) = (0.2, 4.0);
+/// On a slow downlink an even share is so small that a new link's first block would take seconds, and
+/// be cancelled or come too late for its key.
+const PORTION_MIN: f64 = 40.0 * PACKET;
 /// A link that sends this much of its cap is held back by it, and so are all at this much of the total.
 const CAPPED: (f64, f64) = (0.7, 0.85);
 /// A sender may send this long a part of the downlink at once, and at least two packets.
@@ -129,7 +132,7 @@ impl Downlink {
     /// What this link's sender is to be told.
     pub fn cap(&self, link: u64) -> Option<Cap> {
         let Division { total, each, even, per_rate } = self.division?;
-        let rate = each.min(even + per_rate * self.senders.rate_of(link)).max(RATE_MIN);
+        let rate = each.min((even + per_rate * self.senders.rate_of(link)).max(PORTION_MIN));
         // Senders refuse a burst that takes over a second to earn, as one of hundreds would.
         Some(Cap { rate, burst: (total * BURST_TIME).clamp(2.0 * PACKET, rate) })
     }
