@@ -1,6 +1,8 @@
 # Congestion control
 
 > **Partly replaced.** The one pacer stands. [Three controllers and one scheduler](three-controllers.md) changed its timestamps, its windows and the control of the downlink.
+>
+> [One governor for both directions](one-governor.md) then replaced its estimate of the uplink.
 
 **The problem.** A peer is not told its link's speed. It uploads all the time, in bursts of about
 100 ms, to a few of its two dozen neighbours. The uplink must be full, because the score is set by

@@ -58,34 +58,37 @@ generation will occupy, and is decoded in place.
 ## 7. Uplinks go to whoever is furthest behind
 
 The aim is the slowest players' wait. Serving those who expect the longest wait took a simulated launch from about 1.40 to 1.15,
-and cost the median player a second or two. This rule, and not the coding, is where most of our lead over BitTorrent comes from.
-Coding pays when seeders are scarce.
+and cost the median player a second or two. A player whose own downlink is the limit is measured against what that downlink
+allows. This rule, and not the coding, is where most of our lead over BitTorrent comes from. Coding pays when seeders are scarce.
 
-[Who is served next](who-is-served-next.md), [Fair waits](fair-waits.md), [Equal waits, leeches and fast uplinks](equal-waits.md), [What recoding
-buys](what-coding-buys.md)
+[Who is served next](who-is-served-next.md), [Fair waits](fair-waits.md), [Fair waits, when downlinks differ](fair-waits.md),
+[What recoding buys](what-coding-buys.md)
 
 ## 8. Receivers keep requests queued at senders, and say what they already have
 
 We first had senders offer their free capacity, which needed an estimate of every round trip and failed on long paths. Now each
 link has a credit that grows with what it delivers. A request also describes the blocks that the receiver has, so that the sender
-never mixes a useless one.
+never mixes a useless one. Requests are large where they can be, because a mix reads a whole generation however few blocks it
+makes.
 
-[Standing credit](standing-credit.md), [Avoiding useless blocks](useless-blocks.md)
+[Standing credit](standing-credit.md), [Avoiding useless blocks](useless-blocks.md), [The cost of a
+payload](the-cost-of-a-payload.md)
 
 ## 9. One pacer controls the whole uplink
 
 A peer sends to each of its two dozen neighbours only now and then, so a congestion controller for each connection never learns
 the uplink's speed. One pacer finds it from one-way delays, keeps the queue short, and lets keys and evidence overtake blocks on
-all links. The QUIC library's own BBR did worse when we tried it. The pacer writes its own sealed packets, because
-QUIC's streams cost twice the processor time. QUIC only opens links and keeps their paths.
+all links. The QUIC library's own BBR did worse when we tried it. The pacer writes its own sealed packets, because QUIC's streams
+cost twice the processor time. QUIC only opens links and keeps their paths.
 
-[Congestion control](congestion-control.md), [Three controllers and one scheduler](three-controllers.md), [BBR under the
+[Congestion control](congestion-control.md), [One governor for both directions](one-governor.md), [BBR under the
 pacer](bbr-under-the-pacer.md), [Packets beside QUIC](packets-beside-quic.md)
 
 ## 10. QUIC opens a link, and our own packets carry its data
 
-QUIC gives us an authenticated handshake and ways through NATs. But its streams cost more processor time than all the coding and
-hashing. So frames travel beside it in simple packets of our own, encrypted with secrets from its handshake.
+QUIC gives us an authenticated handshake and ways through NATs. But its streams were costly, and processor time had begun to limit
+the score. So frames travel beside it in simple packets of our own, encrypted with secrets from its handshake. That cut the
+processor time on home networks by about a third. The price is 1,600 lines of our own reliable transport.
 
 [Packets beside QUIC](packets-beside-quic.md), [Patching the QUIC library](patching-quic.md)
 
