@@ -78,6 +78,17 @@ For six such launches on an earlier build, the simulator was within 5% in three,
 filled all 32 cores: each takes some 860 processor seconds, and we had guessed 300. Every promise held, but only one launch was within 1.2, and
 the mean was 1.88. So starved processors cost far more than any rule here gains.
 
+There was time to run the first four again, 100 s apart, at `05a1949` (`--count 4 --gap 100`). Every promise held, and **none was within 1.2**.
+
+| seed | score | equal sharing's | ratio | simulated score | cores busy at the peak |
+| --- | --- | --- | --- | --- | --- |
+| 52000 | 1.42 | 1.05 | 1.35 | 1.41 | 87% |
+| 52001 | 1.59 | 1.17 | 1.36 | **1.32** | 87% |
+| 52004 | 1.81 | 1.42 | 1.27 | 1.77 | 53% |
+| 52005 | 1.68 | 1.19 | 1.41 | **1.50** | 62% |
+
+The simulator is over 10% too low in two of them. We have not found out why. In 52001 the slowest player had a satellite link.
+
 ## What went wrong
 
 - **A low estimate of the downlink locks itself in.** The player states a long solo wait, gives way, and never fills its downlink again.
