@@ -1,8 +1,7 @@
 # Patching the QUIC library
 
-> **Partly replaced.** [Packets beside QUIC](packets-beside-quic.md) took the frames out of QUIC, and the library has since moved to version 1.7. [vendor/README.md](../vendor/README.md) lists the patches that remain.
-
-[A later entry](embedding.md) moves to release 1.7, and makes these changes a series of patches.
+> **Partly replaced.** [Packets beside QUIC](packets-beside-quic.md) took the frames out of QUIC.
+> [A later entry](embedding.md) moves to release 1.7, and makes these changes a series of patches.
 
 **The problem.** noq 1.6 writes the acknowledgements of all of a link's paths into one packet, and panics if they
 do not fit. We had found that by reading, and listed it as a risk. It is real: `crates/net/tests/links/gaps.rs`
