@@ -27,6 +27,14 @@ def start(line):
     return started[-1]
 
 
+def wait_for_origin():
+    """An origin that lost its port to another program would otherwise look like a download that hangs."""
+    deadline = time.monotonic() + 30
+    while '"started"' not in Path("log-0").read_text():
+        assert started[0].poll() is None and time.monotonic() < deadline, Path("log-0").read_text()
+        time.sleep(0.01)
+
+
 def exits(codes, what, line):
     try:
         done = subprocess.run([PROGRAM, *line.split()], capture_output=True, text=True, timeout=30)
@@ -149,7 +157,8 @@ if __name__ == "__main__":
         os.chdir(folder)
         try:
             publishing(origin)
-            start(f"origin a/patch.manifest patch --key a/origin-0.key --no-http --listen {origin}")
+            start(f"origin a/patch.manifest patch --key a/origin-0.key --no-http --json --listen {origin}")
+            wait_for_origin()
             getting(origin)
             meddling()
         finally:
