@@ -340,3 +340,46 @@ Not checked: power cuts, Windows, pinning, HTTPS and proxies, `--also`, playing 
 | `6d1c606`, flooders at the relays | Stricter. |
 | `664e904`, a large file repaired in place | The old test asserted what 1f forbids. Its two replacements keep its limit of one generation, and are as strict. **One limit went:** `bench/updates/large_pak.py` no longer repairs within 1 GB of disk, since a repair now needs room for a whole copy. |
 | `commands.py`, a changed output | It expected an edited file to be repaired, which 1f now forbids. Rot now keeps the file's time, and an edit must need `--repair`. The check made this change itself, and nobody else has read it. |
+
+## After the new packets, batch signatures and one governor, on `efefe89`
+
+An independent check ran eleven launches of real processes on 8-core machines, built with `--profile quick`. Each seed was drawn at random and ran once.
+**Both checkers passed all eleven.** No wrong file was saved, no bad block was passed or sent on, no honest peer was expelled, and no peer panicked.
+
+| | the five of `repeat` | five more | `power-cuts`, on six machines |
+| --- | --- | --- | --- |
+| blocks sent by honest peers, all good | 154,769 | 142,166 | 472,315 |
+| bad blocks received | 133 | 104 | 198 |
+| injectors proved | 71 of 71 | 24 of 24 | 57 of 57 |
+| slowest shutting out, in intervals | 1.29 | 1.07 | 1.08 |
+| scored players saved | 81 of 81 | 77 of 77 | 132 of 132 |
+| most unchecked at one peer, MiB | 6.4 | 8.9 | 14.9 |
+
+The seeds of `repeat` were 18351449, 13675627, 17207792, 16804710 and 12622480, in its order. The five more were `relays` (12198411), `false-queues` (16713275), `pests` (12931514),
+and `tools/independent-check/rough-homes.toml` (18484893 and 12137598), which has NATs, up to 140 ms and up to 2% loss.
+
+In `power-cuts` (19318343), four machines lost power six times in all, one of them with an origin, and the harness found a saved file whole after a cut 79 times. Two files that we had not synced came back empty,
+so the cuts were real. A firewall cut two machines off for 14 s, and one machine's processes were stopped for 7 s. For the second checker we joined the six machines' records on one clock.
+The launch was stopped at 170 s, when everyone had saved.
+
+All 22 alterations of a record were caught, no proof with a flipped bit convicted, and all 129 expectations about files, updates and mirrors held.
+**The first run of `commands.py` failed:** a download did not finish in 30 s, and its logs were not kept. Under load that happened again in 23 of 574 runs, and in each the origin had exited at its start because another program
+had its port. We had reserved a range of ports, and the kernel seems then to give many programs the port just after it. The script now waits for its origin, and says so if it has none; nobody else has read that change.
+All 58 expectations held in each of the 68 full runs whose origin started.
+
+Not checked: the odds of a forgery (2f), the cap of 6b at 50 MB/s, a power cut during an update, a real reboot, a shared address, the endpoints and metrics, Windows, and any large launch.
+
+| change to the tests since `3e9d9da`, judged by reading | verdict |
+| --- | --- |
+| `c1fdcc6`, a call counts once it is answered | **Weaker on real processes.** A build that hung up on a suspended caller without a word, and fetched no proof, would owe nothing for that call. One answered call in the run is enough, even at a peer that has the proof already. The simulator still notes every call, and the owner's question is unchanged. No test requires the goodbye, and the report does not count unanswered calls. |
+| `07f83e8`, a longer route | **Weaker, along with the rule.** A route that grew by 15 ms had to be learnt to the millisecond. The test now takes one of 60 ms, and lets 20 ms of it pass for a queue. The other limits in the pacer's tests are unchanged. |
+| `bc511ea`, the hostile tests | As strict or stricter. Malformed packets must now close the link sooner than a timeout would, and the limit on half-sent frames is exact. That test asks for 80 frames, where it asked for 100. |
+| `bc511ea`, the flooder | It has the same abuses, but **its half-sent frames are weaker.** They leave in one burst and are never sent again, so a slow link loses most of their bytes. The victim still reserves and counts the whole length. |
+| `3ba83fb`, rot in the simulator | As strict: every rot changes a byte. It draws fewer random numbers, so a seed that a regression test names now rots other bytes than when it failed. |
+| `d970d3f`, shares | The tests were replaced along with the rule. What a lie can earn is still bounded. |
+| `e09be83`, the log's first line | As strict, but for the line's place, which nothing promises. |
+| `4a237b8`, `a9a4f36`, the checker | They add words to a breach, and excuse none. |
+| the rules' tests and their removals | As strict or stricter, and every removal applies. Removal 05b now takes out only the origin's later check, so none takes out the hash at its first reading, which has a test. |
+| `scripts/flaws` | `lapses-early` matched nothing in the source, and had not at `3e9d9da` either. Its text is mended, but the flaw was not built. |
+
+No seed, limit or workload changed in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`.
