@@ -1,6 +1,6 @@
 //! An origin's log shuts culprits out at once, and a player fetches a proof only when it needs one.
 
-use patchswarm_protocol::wire::{Message, Status};
+use patchswarm_protocol::wire::{CloseReason, Message, Status};
 use patchswarm_protocol::{Event, Fault, Input, Role};
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId};
 
@@ -75,6 +75,15 @@ fn a_log_shuts_a_crowd_out_at_once_and_a_proof_is_fetched_only_for_one_that_call
     let proof = rig.proof_against(150);
     rig.say(ORIGIN, Message::Proof(Box::new(proof)));
     assert!(rig.has_expelled(150));
+}
+
+/// The lab knows of a real attacker's call only by this answer, so silence would escape promise 3b.
+#[test]
+fn a_suspended_caller_is_told_that_it_is_expelled() {
+    let mut rig = notified_player();
+    assert!(!rig.link(150));
+    let said = rig.take(150, |message| Some(message.clone()));
+    assert_eq!(said, [Message::Goodbye(CloseReason::Expelled)]);
 }
 
 #[test]
