@@ -13,6 +13,7 @@ mod ranges;
 mod size;
 #[cfg(test)]
 mod tests;
+mod waste;
 mod writing;
 
 use std::{
@@ -29,6 +30,7 @@ use self::{
     inbox::Inbox,
     keys::{Key, PACKETS_MAX},
     outbox::Outbox,
+    waste::{Totals, Waste},
 };
 pub use self::{batch::Batch, flight::Traffic, keys::Secret};
 use crate::wire::{self, Note, PACKET_HEADERS, Part};
@@ -51,6 +53,7 @@ pub struct Channel {
     has_memory: bool,
     inboxes: [Inbox; 3],
     arrivals: Arrivals,
+    waste: Waste,
     /// What the next packet must have in it.
     owes_credit: bool,
     owes_ping: bool,
@@ -102,6 +105,7 @@ impl Channel {
             has_memory: true,
             inboxes: frame_max.map(Inbox::new),
             arrivals: Arrivals::default(),
+            waste: Waste::new(now),
             owes_credit: false,
             owes_ping: false,
             owes_response: None,
@@ -278,6 +282,12 @@ impl Channel {
             } else if self.inboxes[lane as usize].is_overdue(now) {
                 return Err(Misuse("a frame was left half sent"));
             }
+        }
+        let Traffic { received_bytes, sent_packets, .. } = self.traffic();
+        let frame_bytes = self.inboxes.iter().map(Inbox::charged).sum();
+        let totals = Totals { received_bytes, frame_bytes, sent_packets };
+        if self.waste.is_excessive(totals, self.held(), now) {
+            return Err(Misuse("too many packets bring no frame"));
         }
         match self.next_number < PACKETS_MAX {
             true => Ok(()),

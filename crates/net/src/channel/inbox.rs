@@ -107,6 +107,11 @@ impl Inbox {
         self.open.values().any(|frame| frame.due < now)
     }
 
+    /// The cost of all the frames that have begun to arrive.
+    pub(super) fn charged(&self) -> u64 {
+        self.charged
+    }
+
     /// The cost of the frames that have begun to arrive, and that the owner has not taken.
     pub(super) fn held(&self) -> usize {
         (self.charged - self.taken) as usize

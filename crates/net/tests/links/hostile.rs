@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use patchswarm_net::{
     Config, Event, Lane,
-    wire::{Ack, Part, Piece},
+    wire::{Ack, Note, Part, Piece},
 };
 use tokio::time::{sleep, timeout};
 
@@ -174,4 +174,17 @@ async fn a_flood_of_pings_does_not_silence_a_limited_uplink_after_it_has_ended()
     a.network.close(ours);
     a.network.send(link, Lane::Control, pattern(1));
     timeout(AT_ONCE, honest.frame()).await.expect("the uplink is still silent");
+}
+
+#[tokio::test]
+async fn a_neighbour_that_fills_our_downlink_with_packets_of_no_frame_loses_the_link() {
+    let (mut a, mut hostile) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
+    let (theirs, ours) = hostile.link(&mut a).await;
+    let notes = Part::Note(Note::default()).to_vec().repeat(128);
+    // Ten seconds of the slowest downlink.
+    while let Some(traffic) = a.network.traffic(ours) {
+        assert!(traffic.received_bytes < 4_700_000, "the link is still open");
+        hostile.network.send_raw(theirs, &notes);
+        sleep(Duration::from_millis(3)).await;
+    }
 }
