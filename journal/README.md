@@ -75,7 +75,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## Scale
 
 - [Many machines](many-machines.md)
-- [The stampede on 128 machines](the-stampede.md)
+- [The stampede at full size](the-stampede.md)
 - [An origin under load](origin-under-load.md)
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [Modelling the full launch](modelling-the-full-launch.md)

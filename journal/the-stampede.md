@@ -1,20 +1,22 @@
-# The stampede on 128 machines
+# The stampede at full size
 
 **The problem.** `scenarios/stampede-10k.toml` is the launch's worst day: 8,300 players arrive within eight seconds, and at 45 s all 500
 attackers turn, as two of four origins and a thousand players crash. Before the control plane was rewritten it broke promise 4.
 [Small twins](a-twin-of-the-stampede.md) do not show all that goes wrong, so we ran it at full size.
 
 Each origin had a machine of its own, and 124 machines of 8 cores had about 83 peers each, in two regions 80 ms apart. Peers kept to
-their own rates, and had no NATs. The machines were virtual and of uneven speed. Each column is one run, on seed 1.
+their own rates, and had no NATs. The machines were virtual and of uneven speed. Each column is one run. The last was on seed 2,
+with a release build and 160 machines, and the others were on seed 1. So a part of its gain is the test bed's.
 
-| | aim | `5455195` | `3e9d9da` |
-| --- | --- | --- | --- |
-| saved, of 9,500 | all | all | all |
-| violations | none | 11, four of them of promise 4 | 19, all of 3b |
-| slowest expulsion, in key intervals | 1.6 | 2.75 | 1.74 |
-| score | 1.30 | 1.63 | 1.52 |
-| overhead | 2% | 8.2% | 3.9% |
-| honest links cut as stalled | under 100 | 8,039 | 41 |
+| | aim | `5455195` | `3e9d9da` | `efefe89` |
+| --- | --- | --- | --- | --- |
+| saved, of 9,500 | all | all | all | all |
+| violations | none | 11, four of them of promise 4 | 19, all of 3b | **3, of 4a** |
+| slowest expulsion, in key intervals | 1.6 | 2.75 | 1.74 | **2.75** |
+| score | 1.30 | 1.63 | 1.52 | **1.312** |
+| overhead | 2% | 8.2% | 3.9% | **3.9%** |
+| honest links cut as stalled | under 100 | 8,039 | 41 | 10 |
+| CPU-seconds a GB | | | 148 | 80 |
 
 ## What the run at `3e9d9da` showed
 
