@@ -85,7 +85,9 @@ impl Stage {
 
     /// Blocks on their way out, over all links.
     pub(crate) fn leaving(&self) -> usize {
-        self.links.values().map(|link| link.leaving.len()).sum()
+        // The honest node may have left a whole batch on a link that it dropped as dead.
+        let counts = |link: &Link, maker: &Maker| !link.adopted || *maker == Maker::Attacker;
+        self.links.values().flat_map(|it| it.leaving.iter().filter(move |m| counts(it, m))).count()
     }
 
     pub(crate) fn count(&mut self, deed: Deed) {
