@@ -45,3 +45,9 @@ prompted changes, not the present ones.
 | `withhold`, 16 of 405 | 20.6 s | 5.8% | for comparison |
 | `eclipse`, 16 of 405 | 36.8 s | 5.7% | a player's last blocks went from one trickling attacker to the next for 25 s, as theirs were the oldest offers |
 | `time-lie`, 16 of 405 | 17.2 s | 6.1% | liars were most of the origin's first links, and it doubted a right clock, which breaks promise 5f |
+
+## An attacker that fell silent
+
+The test `bad_mirrors` once failed because its forger had reached nobody. The forger's honest node had sent a batch of eight blocks to a player that had just crashed,
+and the attacker kept that dead link. It serves only while fewer than six blocks are leaving, so it sent nothing more. Batches had been smaller before. Blocks that the
+honest node left on a link that it has dropped no longer count. The test is unchanged.

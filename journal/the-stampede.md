@@ -32,6 +32,26 @@ among twenty neighbours. Cable players, whose machines had no seeders, scored 1.
 The bound counts no headers, and lets the 1,200 late players wait until the others are done. Before the attack, seeders sent 88 to 91% of their
 line as blocks, where headers allow 94%. After it they sent about 84%.
 
+## What the run at `efefe89` showed
+
+No proof was late, and the fibre and cable players finished within 7 s of their medians. But three players on slow lines were late to expel.
+From 50 s to 70 s they went on sending, and received almost no messages. Four more of the 1,900 had such a gap.
+
+**A flooder had filled their downlinks with packets that no budget counted.** The protocol charges a neighbour for its messages. The
+transport's own notes carry no message, and the lab's flooder sends those at 5 Mbit/s to a line of 3.75. We inferred this, since records show no
+packets. `scenarios/flooded.toml` has the same gaps with 25 peers, and has none when the flooders' uplinks are 1 Mbit/s.
+
+A link is now closed when the packets that bring no frame exceed an allowance (`crates/net/src/channel/waste.rs`).
+
+| `flooded`, on real processes, seeds 1 to 4 | before | after |
+| --- | --- | --- |
+| players, of 16, who received under a quarter of their line for 5 s | 5, 1, 2, 2 | 0, 0, 0, 0 |
+| score | 1.64, 1.57, 1.62, 1.54 | 1.38, 1.37, 1.40, 1.38 |
+
+On a path of 300 ms with 5% loss, four runs of the new build closed no link after their first 4 s, so the allowance seems to be enough for honest peers.
+We did not just forbid a second note in a packet, since pings or repeated pieces would do as well. **The flooder is not banned, and can call again.** Nor can any
+peer stop packets that are sent to it without a link. The stampede has not run since this change.
+
 ## What the overhead is made of
 
 The simulator's report counts what players receive by kind of message. These are the shares of the patch in a twin with one peer in 25
