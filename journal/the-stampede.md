@@ -39,7 +39,7 @@ From 50 s to 70 s they went on sending, and received almost no messages. Four mo
 
 **A flooder had filled their downlinks with packets that no budget counted.** The protocol charges a neighbour for its messages. The
 transport's own notes carry no message, and the lab's flooder sends those at 5 Mbit/s to a line of 3.75. We inferred this, since records show no
-packets. `scenarios/flooded.toml` has the same gaps with 25 peers, and has none when the flooders' uplinks are 1 Mbit/s.
+packets. `scenarios/flooded.toml` has the same gaps with 25 peers, and in one run with the flooders' uplinks at 1 Mbit/s, none of the 13 players that we looked at had one.
 
 A link is now closed when the packets that bring no frame exceed an allowance (`crates/net/src/channel/waste.rs`).
 
