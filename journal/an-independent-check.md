@@ -380,6 +380,6 @@ Not checked: the odds of a forgery (2f), the cap of 6b at 50 MB/s, a power cut d
 | `e09be83`, the log's first line | As strict, but for the line's place, which nothing promises. |
 | `4a237b8`, `a9a4f36`, the checker | They add words to a breach, and excuse none. |
 | the rules' tests and their removals | As strict or stricter, and every removal applies. Removal 05b now takes out only the origin's later check, so none takes out the hash at its first reading, which has a test. |
-| `scripts/flaws` | `lapses-early` matched nothing in the source, and had not at `3e9d9da` either. Its text is mended, but the flaw was not built. |
+| `scripts/flaws` | `lapses-early` seemed to match nothing in the source, but it edits what `lapses-late` writes. A test now plants every flaw in order. |
 
 No seed, limit or workload changed in `lab/sim/tests`, `lab/cli/tests` or `scenarios/faults`.

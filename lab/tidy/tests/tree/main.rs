@@ -1,6 +1,7 @@
 //! Tests of the tree itself.
 
 mod circles;
+mod flaws;
 mod imports;
 #[cfg(target_os = "linux")]
 mod vendor;
