@@ -92,6 +92,11 @@ pub enum Error {
     #[error("{0} was moved or replaced while in use; put it back if you can, and start again")]
     Moved(PathBuf),
 
+    #[error(
+        "{0} is a link or belongs to another user, so what is in it cannot be trusted; remove it, \
+         or run as the user who owns it"
+    )]
+    NotOurs(PathBuf),
     #[error("another patchswarm is using the state folder {0}; stop it, or choose another --state")]
     StateInUse(PathBuf),
     #[error("another patchswarm is downloading to {0}; stop it, or choose another --output")]
@@ -150,6 +155,7 @@ impl Error {
             | Self::Mismatch(_)
             | Self::Unrepairable { .. }
             | Self::OutputChanged(_)
+            | Self::NotOurs(_)
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,

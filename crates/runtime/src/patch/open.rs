@@ -10,7 +10,7 @@ use patchswarm_trust::Manifest;
 use super::file::PatchFile;
 use super::folder::PatchFolder;
 use super::storage::Storage;
-use crate::files::{self, FileContext};
+use crate::files::{self, FileContext, Lock};
 use crate::{Error, platform};
 
 type Opened = Result<Arc<dyn Storage>, Error>;
@@ -76,12 +76,9 @@ pub(super) fn partial(partial: &Path, output: &Path, manifest: &Manifest, known:
     Ok(Arc::new(folder))
 }
 
-fn locked(path: &Path, output: &Path) -> Result<File, Error> {
-    let file = platform::lock_for(path, output).to("lock", path)?;
-    match files::try_lock(&file, output)? {
-        true => Ok(file),
-        false => Err(Error::OutputInUse(output.into())),
-    }
+fn locked(path: &Path, output: &Path) -> Result<Lock, Error> {
+    let lock = platform::lock_for(path, output).and_then(Lock::on).to("lock", path)?;
+    lock.ok_or_else(|| Error::OutputInUse(output.into()))
 }
 
 /// A download can do without its labels, so this is no reason to stop it.

@@ -8,7 +8,6 @@ mod journal;
 mod ownership;
 mod resume;
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
@@ -19,7 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::files::{self, FileContext, Readers};
+use crate::files::{self, FileContext, Lock, Readers};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 use ownership::KeptOwnership;
@@ -66,7 +65,7 @@ pub(crate) struct State {
     folder: PathBuf,
     manifest: Manifest,
     /// Held while writing, since two writers of one file would share a draft.
-    lock: Mutex<File>,
+    lock: Mutex<Lock>,
     ownership_unsynced: AtomicBool,
 }
 
@@ -193,14 +192,9 @@ fn statement_path(folder: &Path, manifest: &Manifest) -> PathBuf {
     folder.join(format!("{}.statement", manifest.id()))
 }
 
-fn lock(folder: &Path) -> Result<File, Error> {
+fn lock(folder: &Path) -> Result<Lock, Error> {
     files::create_folder(folder)?;
-    let path = folder.join("lock");
-    let file = File::create(&path).to("create", &path)?;
-    match files::try_lock(&file, &path)? {
-        true => Ok(file),
-        false => Err(Error::StateInUse(folder.into())),
-    }
+    Lock::take(&folder.join("lock"))?.ok_or_else(|| Error::StateInUse(folder.into()))
 }
 
 fn load_or_make_identity(folder: &Path) -> Result<Identity, Error> {

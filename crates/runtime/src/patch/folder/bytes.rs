@@ -84,7 +84,7 @@ impl Disk for PatchFolder {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let root = self.root();
         for Piece { index, offset_in_file, in_range } in self.pieces(offset, buffer.len()) {
-            match shape::if_present(self.file(&root, index, false))? {
+            match files::if_present(self.file(&root, index, false))? {
                 Some(file) => read_or_zeros(&file, offset_in_file, &mut buffer[in_range])?,
                 None => buffer[in_range].fill(0),
             }

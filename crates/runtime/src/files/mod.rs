@@ -1,6 +1,8 @@
 //! Small files: manifests, keys and tickets, and writing them so that a crash leaves no half.
 
-use std::fs::{self, File, TryLockError};
+mod own;
+
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 use std::time::Duration;
@@ -9,8 +11,9 @@ use patchswarm_trust::{Identity, Manifest, Ticket};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
-pub use crate::platform::{is_executable, set_executable};
+pub use crate::platform::{Marks, is_executable, marks_at, open_to_sync, set_executable};
 use crate::{Error, platform};
+pub use own::{Lock, create_own_folder, open_own, open_plain, read_own};
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file
 /// gets an error, and not 40 GB read into memory.
@@ -105,32 +108,55 @@ pub fn create_folder(path: &Path) -> Result<(), Error> {
     }
     create_folder(folder_of(path))?;
     fs::create_dir_all(path).to("create the folder", path)?;
-    sync_folder_of(path)
+    match platform::sync_folder(folder_of(path)) {
+        // Windows lets a user make a folder in `C:\`, but not open that to sync it. Syncing the new
+        // folder writes out the same log.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => sync_folder(path),
+        result => result,
+    }
+    .to("sync", folder_of(path))
+}
+
+/// Renames a file, a link or a folder, but fails with `AlreadyExists` if anything is at `to`.
+pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
+    patiently(|| platform::rename_new(from, to))
+}
+
+/// Makes the next reads of a file come from the disk, except for what is yet to be written there.
+///
+/// The system reports a failed write-back once, and then keeps the lost bytes in its cache as if
+/// they were safe. So call this before hashing what an earlier run wrote, and sync it as well.
+pub fn forget_cached(path: &Path) -> io::Result<()> {
+    patiently(|| platform::forget_cached(path))
+}
+
+/// `None` only if the path, or a folder on the way to it, is not there.
+pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Makes the names in a folder survive a power cut, on any disk that can be asked to.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    patiently(|| platform::sync_folder(path))
 }
 
 pub(crate) fn sync_file(path: &Path) -> Result<(), Error> {
     // Windows syncs only what is open for writing.
-    patiently(|| File::options().write(true).open(path))
-        .and_then(|file| file.sync_all())
-        .to("sync", path)
+    open_plain(path, File::options().write(true)).and_then(|file| file.sync_all()).to("sync", path)
 }
 
 /// Makes the creation or renaming of `path` survive a power cut.
 pub(crate) fn sync_folder_of(path: &Path) -> Result<(), Error> {
-    platform::sync_folder(folder_of(path)).to("sync", folder_of(path))
+    sync_folder(folder_of(path)).to("sync", folder_of(path))
 }
 
 pub(crate) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
-/// Whether we got the lock. The system releases it however the process ends.
-pub(crate) fn try_lock(file: &File, path: &Path) -> Result<bool, Error> {
-    match file.try_lock() {
-        Ok(()) => Ok(true),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => Err(error).to("lock", path),
-    }
 }
 
 pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
@@ -150,4 +176,23 @@ fn write_draft(draft: &Path, bytes: &[u8], readers: Readers) -> io::Result<File>
     let mut file = options.write(true).create_new(true).open(draft)?;
     file.write_all(bytes)?;
     Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rename_replaces_neither_a_file_nor_an_empty_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        ["a", "b"].into_iter().for_each(|name| fs::write(path(name), name).unwrap());
+        ["c", "d"].into_iter().for_each(|name| fs::create_dir(path(name)).unwrap());
+        for (from, to) in [("a", "b"), ("c", "d")] {
+            let refused = rename_new(&path(from), &path(to)).unwrap_err();
+            assert_eq!(refused.kind(), ErrorKind::AlreadyExists);
+        }
+        rename_new(&path("a"), &path("e")).unwrap();
+        assert_eq!([fs::read(path("b")).unwrap(), fs::read(path("e")).unwrap()], [b"b", b"a"]);
+    }
 }

@@ -1,0 +1,163 @@
+//! Our own files and folders. Others may have put anything there, so nothing is reached through a link.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind, Read, Seek};
+use std::path::Path;
+
+use super::{SMALL_FILE_MAX, create_folder, if_present, patiently, remove_if_present};
+use crate::error::FileContext;
+use crate::{Error, platform};
+
+/// Keeps other processes out until it is dropped, or until this one ends, however it ends.
+#[derive(Debug)]
+pub struct Lock(File);
+
+impl Lock {
+    /// Locks the file at `path`, which is made if need be and never written to. `None` if somebody
+    /// else holds it.
+    pub fn take(path: &Path) -> Result<Option<Self>, Error> {
+        let file = open_plain(path, File::options().write(true).create(true).truncate(false));
+        Self::on(file.to("create", path)?).to("lock", path)
+    }
+
+    /// Locks what is open already. `None` if somebody else holds it.
+    pub fn on(file: File) -> io::Result<Option<Self>> {
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self(file))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+impl Drop for Lock {
+    /// Closing is not enough: a child of the launcher shares the lock from its fork until its exec.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+/// Opens a plain file, and refuses a link, a pipe or a device in its place. Links among the folders
+/// above it are followed, so check those with [`create_own_folder`].
+pub fn open_plain(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    let refusal = || io::Error::other("it is a link or something else that is not a plain file");
+    let is_other = || path.symlink_metadata().is_ok_and(|found| !found.is_file());
+    // Windows has no flag for it that leaves compressed and cloud files readable.
+    if cfg!(windows) && is_other() {
+        return Err(refusal());
+    }
+    platform::follow_no_link(options);
+    match patiently(|| options.open(path)) {
+        Ok(file) if file.metadata()?.is_file() => Ok(file),
+        Err(error) if !is_other() => Err(error),
+        _ => Err(refusal()),
+    }
+}
+
+/// Opens a file of ours to be read and written in place, made if need be and never truncated.
+/// One that has other names is first replaced by a copy, so that what they hold stays as it is.
+pub fn open_own(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    let mut file = open_plain(path, options.read(true).write(true).create(true).truncate(false))?;
+    if platform::marks_of(&file, &file.metadata()?)?.names <= 1 {
+        return Ok(file);
+    }
+    let draft = path.with_file_name(format!("patchswarm-{:016x}.new", rand::random::<u64>()));
+    platform::owner_only(&mut options);
+    let mut copy = options.create_new(true).open(&draft)?;
+    let replace = || {
+        io::copy(&mut file, &mut copy)?;
+        copy.set_permissions(file.metadata()?.permissions())?;
+        drop(file);
+        copy.sync_all()?;
+        patiently(|| fs::rename(&draft, path))
+    };
+    replace().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    copy.rewind()?;
+    Ok(copy)
+}
+
+/// Reads a small file of ours. `None` only if there is none.
+pub fn read_own(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    let Some(file) = if_present(open_plain(path, File::options().read(true)))? else {
+        return Ok(None);
+    };
+    let mut bytes = Vec::new();
+    file.take(SMALL_FILE_MAX).read_to_end(&mut bytes)?;
+    Ok(Some(bytes))
+}
+
+/// Like [`create_folder`], but refuses a link in its place, and a folder of another user, who could
+/// swap what is in it at any moment.
+pub fn create_own_folder(path: &Path) -> Result<(), Error> {
+    // With a last `/`, even this look would follow a link.
+    let path = path.components().as_path();
+    if if_present(path.symlink_metadata()).to("read", path)?.is_none() {
+        create_folder(path)?;
+    }
+    let found = path.symlink_metadata().to("read", path)?;
+    if found.is_symlink() || (found.is_dir() && !is_ours(path, &found).to("write in", path)?) {
+        return Err(Error::NotOurs(path.into()));
+    }
+    match found.is_dir() {
+        true => Ok(()),
+        false => Err(ErrorKind::NotADirectory.into()).to("create the folder", path),
+    }
+}
+
+fn is_ours(folder: &Path, found: &fs::Metadata) -> io::Result<bool> {
+    let Some(stranger) = platform::other_owner(found) else { return Ok(true) };
+    // Disks such as exFAT show one owner for everything, even for what we have just made.
+    let trial = folder.join(format!("owner.{:016x}", rand::random::<u64>()));
+    let made = match File::create_new(&trial) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(false),
+        made => made?.metadata(),
+    };
+    remove_if_present(&trial)?;
+    Ok(platform::other_owner(&made?) == Some(stranger))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn a_lock_ends_when_it_is_dropped_though_a_child_shares_its_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("lock");
+        fs::write(&path, "kept").unwrap();
+        let lock = Lock::take(&path).unwrap().unwrap();
+        assert!(Lock::take(&path).unwrap().is_none());
+        let _as_after_a_fork = lock.0.try_clone().unwrap();
+        drop(lock);
+        assert!(Lock::take(&path).unwrap().is_some());
+        assert_eq!(fs::read(&path).unwrap(), b"kept");
+    }
+
+    #[test]
+    #[cfg(unix)]
+    fn nothing_of_ours_is_reached_through_a_link() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        fs::write(path("file"), "the victim's").unwrap();
+        for (target, link) in [("file", "link"), ("absent", "dangling"), (".", "to-folder")] {
+            std::os::unix::fs::symlink(target, path(link)).unwrap();
+            assert!(Lock::take(&path(link)).is_err() && open_own(&path(link)).is_err());
+            assert!(read_own(&path(link)).is_err());
+            assert!(matches!(create_own_folder(&path(link).join("")), Err(Error::NotOurs(_))));
+        }
+        assert!(read_own(&path("absent")).unwrap().is_none());
+    }
+
+    #[test]
+    fn writing_our_file_leaves_its_other_names_alone() {
+        let folder = tempfile::tempdir().unwrap();
+        let (ours, other) = (folder.path().join("ours"), folder.path().join("other"));
+        fs::write(&other, "old").unwrap();
+        fs::hard_link(&other, &ours).unwrap();
+        open_own(&ours).unwrap().write_all(b"n").unwrap();
+        assert_eq!([fs::read(ours).unwrap(), fs::read(other).unwrap()], [b"nld", b"old"]);
+    }
+}
