@@ -1,0 +1,1 @@
+"""Histories of real launches under faults: `recorder` makes one, and `judge` checks it."""

@@ -1,0 +1,48 @@
+"""Checks a history against docs/promise-list.md.
+
+The verdicts rest on what clients sent and got. Only the promises about single blocks, keys and links use the peers' `--record`
+files. A breach that the documents admit is a breach all the same, and its label says which condition was missing.
+"""
+
+from collections import Counter, defaultdict
+
+from . import blocks, clocks, endings, evidence, expulsions, files, launcher, monitoring, progress, statements
+from .history import History, load
+
+# `blocks` finds the injections and `evidence` who was shut out, so they come before the checks that need those.
+CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, monitoring
+EXAMPLES = 4
+
+
+def judge(kept, entries, records, hashes=None):
+    h = History(kept, entries, records, hashes or {})
+    for subject in CHECKS:
+        subject.check(h)
+    return h
+
+
+def describe(h):
+    busy, lag = [it["busy"] for it in h.machine], max(it["lag"] for it in h.machine)
+    print(f"seed {h.world['seed']}, {'an open' if h.world['open'] else 'a'} {h.world['patch']}: {len(h.runs)} honest processes")
+    print(
+        f"  {h.machine[0]['cores']} cores, busy {sum(busy) / len(busy):.0%} on average and {max(busy):.0%} at most; the recorder lagged by {lag:.2f} s at most"
+    )
+    print("  most peers at once:", max(len(it["memory"]) for it in h.machine))
+    print("  faults:", dict(Counter(it["fault"] for it in h.of_kind("fault")), cut=sum(bool(it["side"]) for it in h.of_kind("cut"))))
+    for name, value in h.figures.items():
+        print(f"  {name}: {dict(value) if isinstance(value, dict) else value}")
+    print("  tried:", " ".join(f"{promise}:{count}" for promise, count in sorted(h.tried.items())))
+
+
+def report(kept):
+    h, groups = judge(kept, *load(kept)), defaultdict(list)
+    describe(h)
+    for promise, label, *case in h.breaches:
+        groups[promise, label].append(case)
+    for (promise, label), cases in sorted(groups.items()):
+        print(f"BROKEN {promise}, {len(cases)} times: {label}")
+        for name, t, detail in sorted(cases, key=lambda it: it[1])[:: -(-len(cases) // EXAMPLES)]:
+            busy = max([it["busy"] for it in h.machine if t <= it["t"] <= t + 2 * h.T + 1], default=0)
+            print(f"    {name} at {t - h.zero:.2f} s, cores {busy:.0%} busy: {str(detail)[:400]}")
+    print("Something did not hold." if groups else "Everything held.")
+    return int(bool(groups))

@@ -1,0 +1,118 @@
+"""Promise 2, from the peers' records.
+
+All blocks that attackers sent, all that failed a check, and a sample of the others are computed again from the patch.
+"""
+
+import multiprocessing
+import os
+import zlib
+from collections import Counter, defaultdict
+from math import inf
+
+from . import maths
+
+inherited = {}  # By the workers, which are forked.
+
+
+def good_hashes(job):
+    generation, vectors = job
+    rows, hashes = inherited["manifest"].source_blocks(inherited["patch"], generation), []
+    for at in range(0, len(vectors), 256):
+        hashes += maths.blake3_many([maths.combine(bytes.fromhex(it), rows) for it in vectors[at : at + 256]])
+    return {(generation, vector): it.hex() for vector, it in zip(vectors, hashes)}
+
+
+def compute_again(h):
+    wanted = defaultdict(set)
+    for run in h.runs:
+        failed = {it for line in run.recorded("check") if line["verdict"] == "fail" for it in line["arrivals"]}
+        for line in run.recorded("send", "recv"):
+            suspect = "from" in line and (line["arrival"] in failed or not h.is_honest(line["from"]))
+            for block in line.get("blocks") or [line["block"]]:
+                drawn = zlib.crc32(block["coefficients"].encode()) % (4 if line.get("inputs") else 40) == 0
+                if (suspect or drawn) and (block["generation"], block["coefficients"]) not in h.hashes:
+                    wanted[block["generation"]].add(block["coefficients"])
+    inherited.update(manifest=h.manifest, patch=h.patch)
+    with multiprocessing.get_context("fork").Pool(min(4, len(os.sched_getaffinity(0))), os.nice, (19,)) as pool:
+        for hashes in pool.imap_unordered(good_hashes, [(generation, list(it)) for generation, it in wanted.items()]):
+            h.hashes.update(hashes)
+
+
+def is_good(h, block):
+    """A block that was not computed again is one from an honest peer, which no receiver faulted."""
+    return h.hashes.get((block["generation"], block["coefficients"]), block["hash"]) == block["hash"]
+
+
+def key_name(line):
+    return line["chain"]["origin"], tuple(line["chain"]["anchor"]), line["index"]
+
+
+def keys(h, run, disclosed):
+    times = [line["t"] for line in run.recorded("disclose")]
+    for n, t in enumerate(times):
+        h.check("2g", t - run.start > (n - 1) * h.T - 0.1 and (n < 2 or t - times[n - 2] > h.T - 0.1), run.node, t, "keys came too fast")
+    for line in run.recorded("accept_key"):
+        true = disclosed.get(key_name(line), {"secret": None, "t": inf})
+        h.check(
+            "2g",
+            true["secret"] == line["secret"] and true["t"] <= line["t"],
+            run.node,
+            line["t"],
+            "it accepted a key that no origin had disclosed",
+        )
+
+
+def verdict(h, node, line, block, disclosed):
+    t, gate = line["t"], line["gate"]
+    block["judged"] = min(t, block.get("judged", inf))
+    if line["verdict"] == "fail":
+        rotted = any(rot["t"] < t for rot in node.rots)
+        return h.check("3d", not block["good"] or gate == "hash" or rotted, node, t, "a good block failed a check", gate)
+    h.check("2c", block["good"], node, t, "a bad block passed")
+    block["checked"] = block.get("checked") or gate != "hash"
+    if isinstance(gate, dict):
+        h.tried["7d"] += 1
+        key = disclosed.get(key_name(gate["mac"]), {"t": -inf})
+        h.check("2d", key["t"] > block["at"], node, t, "a block passed on a key that was public when it came")
+
+
+def trade(h, run, disclosed):
+    """Follows each block from its arrival, and notes the bad ones in `h.injections`."""
+    node, arrivals, whole, owed = run.node, {}, set(), Counter()
+    for line in run.record:
+        t, event = line["t"], line["event"]
+        if event == "up":
+            arrivals, whole, owed = {}, set(), Counter()
+        elif event == "whole":
+            whole.add(line["generation"])
+        elif event == "asked":
+            owed[line["peer"], line["generation"]] += line["blocks"]
+        elif event == "recv":
+            arrivals[line["arrival"]], request = line, (line["from"], line["block"]["generation"])
+            line.update(good=is_good(h, line["block"]), at=t - line["age_us"] / 1e6, until=inf, asked=owed[request] > 0)
+            owed[request] -= line["asked"]
+            if h.is_honest(line["from"]):
+                h.check("2b", line["good"], h.owner[line["from"]], t, "an honest peer's block arrived bad")
+            elif not line["good"]:
+                h.injections.append((run, line))
+        elif event == "drop":
+            arrivals[line["arrival"]].update(until=t, why=line["why"])
+        elif event == "check":
+            for arrival in line["arrivals"]:
+                verdict(h, node, line, arrivals[arrival], disclosed)
+        elif event == "send":
+            h.count("blocks sent", "remixed" if line["inputs"] else "from a whole generation", len(line["blocks"]))
+            has_whole = node.role != "player" or line["blocks"][0]["generation"] in whole
+            has = all(arrivals.get(it, {}).get("checked") for it in line["inputs"]) if line["inputs"] else has_whole
+            h.check("2a" if run is node.runs[0] else "2e", has, node, t, "it mixed from unchecked data")
+            h.check("2b", all(is_good(h, it) for it in line["blocks"]), node, t, "an honest peer sent a bad block")
+
+
+def check(h):
+    compute_again(h)
+    h.injections, disclosed = [], {key_name(line): line for run in h.runs for line in run.recorded("disclose")}
+    for run in h.runs:
+        keys(h, run, disclosed)
+        trade(h, run, disclosed)
+    h.check("7c", h.figures["blocks sent"]["remixed"] > 0, None, h.zero, "no player remixed")
+    h.figures["bad blocks received"], h.figures["blocks computed again"] = len(h.injections), len(h.hashes)

@@ -1,0 +1,114 @@
+"""Promise 1: what lies on a player's disk."""
+
+from math import inf
+
+
+def differences(found, truth):
+    """The paths at which an output is not the publisher's. That of a lone file is the empty path."""
+    if not isinstance(truth, dict) or not isinstance(found, dict):
+        return {} if found == truth else {"": found}
+    return {path: found.get(path) for path in found.keys() | truth.keys() if found.get(path) != truth.get(path)}
+
+
+def is_unlisted(path):
+    return path.startswith("saves") or path.endswith(".mod")
+
+
+def wrong_paths(h, found):
+    wrong = {path: it for path, it in differences(found, h.world["truth"]).items() if not is_unlisted(path)}
+    return {path: it for path, it in wrong.items() if not (path == "gone" and "gone/dropped.pak" in wrong)}
+
+
+def own_files(h, node, t):
+    """What the player has written, by path, and has not since overwritten, wiped or asked to have repaired."""
+    own = dict(node.facts.get("own", {}))
+    for edit in (it for it in node.edits if it["t"] < t):
+        own[edit["path"]] = edit["hash"]
+        wiped = not h.is_update and any(kept < edit["t"] < lost < t for lost, kept in node.losses)
+        if wiped or not is_unlisted(edit["path"]) and any(asked < t for asked in node.repairs):
+            del own[edit["path"]]
+    return own
+
+
+def last_save(h, node, t):
+    """The run and the time of the last save that no wipe or rollback has undone. A wipe leaves an installed game."""
+    losses = [(lost, kept) for lost, kept in node.losses if not (h.is_update and kept == -inf)]
+    saves = [(run, at) for run in node.runs for at, _ in run.said("saved") if at <= t]
+    return ([(run, at) for run, at in saves if not any(kept - 0.2 < at < lost < t for lost, kept in losses)] or [(None, -inf)])[-1]
+
+
+def nothing_of_the_players_is_lost(h, node, look):
+    t, found = look["t"], look["output"]
+    for path, content in own_files(h, node, t).items():
+        h.check("U4" if h.is_update and not is_unlisted(path) else "1f", content in look["kept"], node, t, "a player's file was lost", path)
+        if is_unlisted(path) and (h.is_update or look["moment"] == "saved"):
+            h.check(
+                "U3" if h.is_update else "1f", (found or {}).get(path) == content, node, t, "an unlisted file was moved or changed", path
+            )
+
+
+def output_is_right(h, node, look):
+    t, found, wrong = look["t"], look["output"], wrong_paths(h, look["output"])
+    run, saved_at = last_save(h, node, t)
+    edits = [it for it in node.edits if (run.start if run else -inf) < it["t"] < t and not is_unlisted(it["path"])]
+    rotted = any(rot["saved"] and saved_at < rot["t"] < t for rot in node.rots)
+    if look["moment"] == "saved":
+        wrong = [path for path, it in wrong.items() if not any((edit["path"], edit["hash"]) == (path, it) for edit in edits)]
+        wrong = [path for path in wrong if path != "gone" or not edits]
+        h.check("1a", not wrong, node, t, "`saved`, but the output is not the publisher's", wrong)
+        if any(rot["t"] < t for rot in node.rots):
+            h.check("1d", not wrong, node, t, "rot reached a saved output", wrong)
+        return
+    edited = {it["path"] for it in edits}
+    unexplained = [path for path in wrong if path not in edited and not (path == "gone" and edited)]
+    if h.is_update:
+        known = [h.world["old"], node.facts["own"], *({it["path"]: it["hash"]} for it in node.edits)]
+        torn = [path for path, it in wrong.items() if it and not any(version.get(path) == it for version in known)]
+        h.check("1g", not torn, node, t, "a file is neither old nor new", torn)
+    else:
+        h.check("1b", not unexplained or found is None or rotted, node, t, "the output is wrong", unexplained)
+    if run and not rotted and not any(saved_at < asked < t for asked in node.repairs):
+        h.check("1c", not unexplained, node, t, "a saved output has gone or changed", (look["moment"], unexplained))
+        if look["moment"] == "power_cut":
+            h.check("X4", not unexplained, node, t, "a power cut spoiled a saved output", unexplained)
+
+
+def resumes(h, earlier, run):
+    node = run.node
+    meddled = any(it["t"] < run.start + 2 for it in node.rots + node.edits)
+    if meddled or any(earlier.start < lost < run.start for lost, _ in node.losses) or earlier.how == "cancel":
+        return
+    undisturbed = node.steady(run.start, min(run.start + 2, run.end - 0.001)) and min(run.told, h.withdrawn_at) > run.start + 2
+    if earlier.first("saved") < inf and undisturbed:
+        h.check("X10", run.first("saved") < run.start + 2, node, run.start, "an output that was there was not saved at once")
+    was_cut = any(earlier.start < it < run.start for it in node.power_cuts)
+    # A power cut may cost about a minute.
+    before, after = [it for it in earlier.said("progress") if not was_cut or it[0] < earlier.end - 65][-1:], run.said("progress")[:1]
+    if before and after and not h.is_update and not any(node.failing.over(run.start, after[0][0])):
+        had, has = before[0][1]["verified_bytes"], after[0][1]["verified_bytes"]
+        promise = "X4" if was_cut else "X5" if earlier.code == 8 else "X3"
+        h.check(promise, has >= had, node, run.start, "a restart lost verified data", f"{had} before, {has} after")
+
+
+def fetches_only_changes(h, node):
+    """A payload is fetched in whole generations. A mod may spoil a whole segment of the delta, so those players are left out."""
+    if node.facts["has_old"] and len(node.facts["own"]) == 1 and node.runs:
+        for t, event in node.runs[0].said("planned")[:1]:
+            if not any(it["t"] < t for it in node.edits):
+                most = 1.02 * h.world["changed_bytes"] + 2 * 32 * h.manifest.block_len
+                h.check("U2", event["download_bytes"] <= most, node, t, "it fetches more than has changed", event)
+
+
+def check(h):
+    for node in h.players:
+        for look in node.looks:
+            output_is_right(h, node, look)
+            nothing_of_the_players_is_lost(h, node, look)
+        for earlier, run in zip(node.runs, node.runs[1:]):
+            resumes(h, earlier, run)
+        if h.is_update:
+            fetches_only_changes(h, node)
+    for entry in h.of_kind("verify"):
+        if "gone" not in entry["output"]:
+            code = 5 if wrong_paths(h, entry["output"]) else 0
+            h.check("U9", entry["code"] == code, h.nodes[entry["node"]], entry["t"], "`verify` is wrong", entry["code"])

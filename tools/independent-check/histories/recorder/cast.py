@@ -1,0 +1,78 @@
+"""Who takes part: the sources, the players who come and go, and the attackers."""
+
+import asyncio
+import time
+
+from .disks import digest, write_tree
+from .network import CORE
+from .shell import aside
+
+INJECTORS = ["corrupt", "corrupt", "wrong-coefficients", "stale-key", "on-off", "rejoin", "bury"]
+SABOTEURS = ["frame", "tag-pollution", "flood", "withhold", "time-lie", "useless", "eclipse", "nag", "squat", "tease", "stonewall"]
+
+
+async def add_source(launch, role, place, manifest=None):
+    peer = await launch.peer(role, place, can_lose_power=True)
+    await aside(launch.patch.copy_to, peer.output)
+    argv = [launch.program, "origin" if role == "origin" else "seed", manifest or peer.manifest, peer.output]
+    argv += ["--key", launch.patch.keys / f"{peer.name}.key"] * (role == "origin")
+    await peer.enrol(argv, added=bool(manifest))
+    launch.spawn(peer.supervise())
+    return peer
+
+
+def furnish(peer, rng):
+    """Gives an updating player a saved game and, mostly, the old version, sometimes with a mod."""
+    has_old, own = rng.random() < 0.7, {"saves/slot.sav": rng.randbytes(3000)}
+    if has_old:
+        write_tree(peer.output, peer.launch.patch.old)
+        own |= {"data/3.pak": rng.randbytes(90_000)} if rng.random() < 0.3 else {}
+    write_tree(peer.output, own)
+    peer.own = set(map(digest, own.values()))
+    return dict(has_old=has_old, own={name: digest(data) for name, data in own.items()})
+
+
+async def add_player(launch, place, rng, linger=None):
+    peer = await launch.peer("player", place, can_lose_power=rng.random() < launch.size.share_on_ext4)
+    facts = await aside(furnish, peer, rng) if peer.is_update else {}
+    contacts = [it for it in launch.seeders if rng.random() < 0.4]
+    facts |= dict(linger=linger or rng.choice(launch.size.lingers), contacts=[it.name for it in contacts])
+    argv = [launch.program, *(("update", peer.manifest, "--install") if peer.is_update else ("get", peer.manifest, "--output"))]
+    argv += [peer.output, "--linger", f"{facts['linger']}s", *(word for it in contacts for word in it.contact)]
+    for option, value, share in (("up_mbit", place.up / 2, 0.2), ("upload_budget", 1_500_000, 0.1), ("correct_clock", None, 0.15)):
+        if rng.random() < share:
+            facts[option] = value or True
+            argv += ["--" + option.replace("_", "-")] + [value] * bool(value)
+    if rng.random() < 0.12:
+        facts["mirror"] = True
+        argv += ["--mirror", f"http://{CORE}:8000/lying/patch", "--mirror", f"http://{CORE}:8000/true/patch"]
+    await peer.enrol(argv, **facts)
+    if launch.is_arriving and "clock" in launch.faults:
+        peer.set_clock(rng.choice([0, 0, 0, 0.35, -0.35]), 0)
+    return peer
+
+
+async def players_at(launch, place):
+    rng = launch.stream("players", place.name)
+    await asyncio.sleep(rng.uniform(0, launch.size.arrival_s))
+    while launch.is_arriving:
+        peer = await add_player(launch, place, rng)
+        await peer.supervise()
+        await peer.retire()
+        await asyncio.sleep(rng.uniform(0, 2))
+
+
+async def attackers_at(launch, place, kinds):
+    rng = launch.stream("attackers", place.name)
+    await asyncio.sleep(rng.uniform(0, 15))
+    while launch.is_arriving:
+        peer, attack, turns = await launch.peer("attacker", place), rng.choice(kinds), time.monotonic() + rng.uniform(1, 5)
+        argv = [f"{launch.program}-lab", "attacker", peer.manifest, "--output", peer.output, "--linger", "1h", "--attack", attack]
+        argv += ["--from-us", int(1e6 * turns), "--seed", rng.getrandbits(32), "--patch", launch.out / "patch.bin"]
+        argv += ["--coven", launch.work / "coven", "--admission-key", launch.patch.keys / "admission.key"]
+        argv += ["--per-s", rng.choice([0.3, 1, 5, 20])] * (attack in INJECTORS)
+        await peer.enrol(argv, attack=attack, turns=turns)
+        await peer.start()
+        await asyncio.sleep(turns - time.monotonic() + rng.uniform(10, 22))
+        await peer.end()
+        await peer.retire()

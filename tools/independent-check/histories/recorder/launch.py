@@ -1,0 +1,163 @@
+"""A launch from its start to its end. Every peer has a network and a disk of its own, and all of them end with this process."""
+
+import asyncio
+import json
+import random
+import sys
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+from subprocess import DEVNULL, PIPE
+
+from . import cast, faults, monitor, network, publisher
+from .disks import Ext4, Memory, digest
+from .patch import Patch
+from .peer import Peer
+from .shell import aside
+
+SETTLE_S = 120
+HOME_LINES = [(1, 5), (2, 8), (4, 12), (4, 12), (10, 25)]
+NATS = [None, None, None, "cone", "cone", "symmetric"]
+
+
+@dataclass
+class Size:
+    players: int
+    interval_s: float
+    shrink: int
+    arrival_s: float
+    lingers: list
+    share_on_ext4: float
+
+
+SMALL = Size(players=24, interval_s=2.0, shrink=1, arrival_s=12, lingers=[0, 0, 2, 5, 10, 20], share_on_ext4=0.6)
+# More than an origin keeps links to, so that some players get their stamps and keys through others.
+CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05)
+
+
+class Launch:
+    def __init__(self, programs, seed, out, work, seconds, size, only_faults):
+        self.program, self.seed, self.out, self.work, self.seconds, self.size = programs / "patchswarm", seed, out, work, seconds, size
+        self.faults = {name: weight for name, weight in faults.WEIGHTS.items() if only_faults is None or name in only_faults}
+        self.has_stranger = only_faults is None or "stranger" in only_faults
+        self.history, self.chance = open(out / "history.jsonl", "w"), self.stream("chance")
+        self.peers, self.seeders, self.places, self.tasks, self.proofs, self.counts = [], [], [], set(), {}, Counter()
+        self.is_arriving, self.is_cut, self.failure = True, False, None
+        self.patch = Patch(self, size.interval_s, size.shrink)
+
+    def stream(self, *name):
+        return random.Random(repr((self.seed, name)))
+
+    def note(self, kind, **fields):
+        self.history.write(json.dumps({"t": round(time.monotonic(), 4), "kind": kind, **fields}) + "\n")
+
+    def spawn(self, job):
+        def ended(task):
+            self.tasks.discard(task)
+            self.failure = self.failure or (None if task.cancelled() else task.exception())
+
+        task = asyncio.ensure_future(job)
+        self.tasks.add(task)
+        task.add_done_callback(ended)
+        return task
+
+    async def until(self, holds, seconds):
+        end = time.monotonic() + seconds
+        while not holds() and time.monotonic() < end:
+            await asyncio.sleep(0.2)
+            if self.failure:
+                raise self.failure
+
+    def place(self, up, down, nat=None):
+        self.places.append(network.Place(len(self.places) + 1, up, down, nat))
+        return self.places[-1]
+
+    async def peer(self, role, place, can_lose_power=False):
+        name = f"{role}-{self.counts[role]}"
+        self.counts[role] += 1
+        return Peer(self, name, role, place, await aside(Ext4 if can_lose_power else Memory, self.work / name))
+
+    async def cut(self, side, one_way=False):
+        """The history has it begin no later, and end no sooner, than it does."""
+        if side:
+            self.note("cut", side=[place.name for place in side], one_way=one_way)
+        await aside(network.cut, side, one_way)
+        if not side:
+            self.note("cut", side=[])
+
+    def keep_proof(self, data):
+        if digest(data) not in self.proofs:
+            self.proofs[digest(data)] = data
+            self.note("proof", id=digest(data), bytes=data.hex())
+        return digest(data)
+
+    async def command(self, *argv):
+        sent, argv = time.monotonic(), list(map(str, argv))
+        process = await asyncio.create_subprocess_exec(self.program, *argv, stdout=PIPE, stderr=PIPE)
+        out, errors = (text.decode() for text in await process.communicate())
+        self.note("command", argv=argv, sent=sent, code=process.returncode, out=out, errors=errors)
+        if process.returncode and argv[0] in ("publish", "release", "identity", "ticket"):
+            raise RuntimeError(f"{argv}: {errors}")
+        return process.returncode, out
+
+    async def script(self, name, *argv, place=None):
+        argv = [sys.executable, "-B", Path(__file__).with_name(name), *argv]
+        await asyncio.create_subprocess_exec(*(place.inside(argv) if place else argv), stderr=DEVNULL)
+
+    async def begin(self, rng):
+        """Starts everyone. Returns the tasks that bring players and attackers."""
+        network.make_router()
+        uplink = rng.choice([6, 12, 20]) * (self.size.shrink // 2 or 1)
+        origins, seeders = ([self.place(uplink, 40) for _ in range(rng.choice([2, 3]))] for _ in range(2))
+        homes = [self.place(*rng.choice(HOME_LINES), rng.choice(NATS)) for _ in range(self.size.players)]
+        for home in homes[::4]:
+            home.filter("slight_loss", True)
+        lairs, self.spare = [self.place(6, 20) for _ in range(5)], self.place(uplink, 40)
+        self.latecomers = [self.place(*rng.choice(HOME_LINES)) for _ in range(6)]
+        await self.patch.publish(origins)
+        await self.script("mirror.py", network.CORE, self.work / "mirror")
+        for place in origins:
+            await cast.add_source(self, "origin", place)
+        self.seeders = [await cast.add_source(self, "seeder", place) for place in seeders]
+        victims = (",".join(it.ip for it in places) for places in (origins + seeders, homes))
+        if self.has_stranger:
+            await self.script("stranger.py", self.seed, *victims, place=lairs[-1])
+        crowd = [cast.players_at(self, place) for place in homes]
+        crowd += [cast.attackers_at(self, place, kinds) for place, kinds in zip(lairs, [cast.SABOTEURS] + [cast.INJECTORS] * 3)]
+        return list(map(self.spawn, crowd))
+
+    async def inflict_faults(self, rng):
+        end = time.monotonic() + self.seconds
+        jobs = [self.spawn(publisher.add_origin(self, self.spare, rng.uniform(0.3, 0.7) * self.seconds))]
+        await asyncio.sleep(5)
+        while time.monotonic() < end and self.faults:
+            name = rng.choices(list(self.faults), self.faults.values())[0]
+            jobs.append(self.spawn(faults.inflict(self, name, random.Random(rng.random()))))
+            await self.until(lambda: False, rng.expovariate(1 / 0.6))
+        await self.until(lambda: time.monotonic() > end and all(it.done() for it in jobs), self.seconds + 60)
+
+    async def run(self):
+        rng = self.stream("world")
+        crowd = await self.begin(rng)
+        watchers = [self.spawn(monitor.ask(self)), self.spawn(monitor.measure(self))]
+        self.note("phase", phase="faults")
+        await self.inflict_faults(rng)
+        self.is_arriving = False
+        self.note("phase", phase="calm")
+        await self.until(lambda: all(it.done() for it in crowd), SETTLE_S + max(self.size.lingers))
+        self.note("phase", phase="withdrawal")
+        await publisher.withdraw(self, self.latecomers, rng)
+        self.note("phase", phase="end")
+        for task in watchers + crowd:
+            task.cancel()
+        for peer in self.peers:
+            peer.done = True
+        await asyncio.gather(*(it.end("KILL" if it.role == "attacker" else "TERM") for it in self.peers if it.watcher))
+        for name, data in self.proofs.items():
+            (self.work / name).write_bytes(data)
+            await self.command("evidence", "verify", self.patch.manifest, self.work / name)
+        self.note("phase", phase="over")
+        self.history.close()
+        if self.failure:
+            raise self.failure

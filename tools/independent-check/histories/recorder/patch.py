@@ -1,0 +1,59 @@
+"""What is launched: a file, a folder, or a release with a delta from an older game."""
+
+import shutil
+from pathlib import Path
+
+from .disks import tree, write_tree
+from .network import PORT
+
+KINDS = "file", "release", "folder"
+SKEW_S = 0.5
+
+
+class Patch:
+    def __init__(self, launch, interval_s, shrink):
+        rng, self.launch, self.interval_s = launch.stream("patch"), launch, interval_s
+        self.kind, self.is_open, self.keys = KINDS[launch.seed % 3], launch.seed % 4 == 0, launch.work / "launch"
+        self.block_size = rng.choice(["16KiB", "16KiB", "64KiB"]) if shrink == 1 else "16KiB"
+
+        def noise(least, most):
+            return rng.randbytes(rng.randint(least, most) // shrink)
+
+        self.old = {f"data/{i}.pak": noise(500_000, 1_700_000) for i in range(12)}
+        self.old |= {"run.sh": b"old", "empty": b"", "gone/dropped.pak": noise(50_000, 50_000)}
+        kept, fresh = 200_000 // shrink, {f"data/{i}.pak": noise(500_000, 1_200_000) for i in range(8)}
+        fresh |= {"more/added.pak": noise(900_000, 900_000)}
+        self.changed_bytes = sum(map(len, fresh.values()))
+        self.new = {name: data for name, data in self.old.items() if not name.startswith("gone")} | {"run.sh": b"new"}
+        self.new |= {name: self.old.get(name, b"")[:kept] + data for name, data in fresh.items()}
+
+    async def publish(self, origins):
+        launch, work = self.launch, self.launch.work
+        terms = ["--out", self.keys, "--key-interval", f"{self.interval_s}s", "--max-skew", f"{SKEW_S}s", "--block-size", self.block_size]
+        terms += ["--open"] * self.is_open + ["--origin", *(f"{place.ip}:{PORT}" for place in origins)]
+        write_tree(work / "old", self.old)
+        write_tree(work / "new", self.new)
+        self.source, whole = work / "new", b"".join(self.new[name] for name in sorted(self.new))
+        if self.kind == "file":
+            self.source = work / "patch.bin"
+            self.source.write_bytes(whole)
+        truth = tree(self.source)
+        if self.kind == "release":
+            await launch.command("release", work / "new", "--from", work / "old", "--level", "1", *terms)
+            self.source, manifest = self.keys / "public", self.keys / "public/release.manifest"
+            whole = (self.source / "release.payloads").read_bytes()
+        else:
+            await launch.command("publish", self.source, *terms)
+            manifest = self.keys / "patch.manifest"
+        (launch.out / "patch.bin").write_bytes(whole)
+        (work / "mirror").mkdir()
+        self.copy_to(work / "mirror/patch")
+        self.manifest = Path(shutil.copy(manifest, launch.out / "manifest"))
+        facts = dict(patch=self.kind, open=self.is_open, T=self.interval_s, S=SKEW_S, changed_bytes=self.changed_bytes)
+        launch.note("world", seed=launch.seed, truth=truth, old=tree(work / "old"), **facts)
+
+    def copy_to(self, path):
+        if self.source.is_dir():
+            shutil.copytree(self.source, path, dirs_exist_ok=True)
+        else:
+            shutil.copy(self.source, path)

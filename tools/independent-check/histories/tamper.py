@@ -1,0 +1,187 @@
+"""Alters a kept history in one way at a time. Each alteration must bring a new breach of the promise that it is about."""
+
+import copy
+import json
+
+from .judge import judge, load
+
+
+def events(history, name, role=""):
+    return [it for it in history if it["kind"] == "event" and it["answer"]["event"] == name and it["node"].startswith(role)]
+
+
+def of(history, kind, **fields):
+    return [it for it in history if it["kind"] == kind and all(it.get(name) == value for name, value in fields.items())]
+
+
+def spoil(look):
+    if isinstance(look["output"], dict):
+        look["output"]["data/0.pak"] = "0" * 24
+    else:
+        look["output"] = "0" * 24
+
+
+def edit(records, event, change, where=lambda line: True, role="player"):
+    """Changes every such line in the records of one role. A change that returns True removes the line."""
+    for name, lines in records.items():
+        for i, text in enumerate(lines):
+            if name.startswith(role) and f'"event":"{event}"' in text and text.endswith("}") and where(line := json.loads(text)):
+                lines[i] = "" if change(line) is True else json.dumps(line, separators=(",", ":"))
+
+
+def wrong_save(history, records):
+    spoil(of(history, "look", moment="saved")[0])
+
+
+def lost_save(history, records):
+    node = next(
+        it["node"] for it in of(history, "exit", code=0) if it["node"].startswith("player") and not of(history, "fault", node=it["node"])
+    )
+    spoil(of(history, "look", node=node)[-1])
+
+
+def lost_in_a_power_cut(history, records):
+    for look in of(history, "look", moment="power_cut"):
+        look["output"] = look["output"] and ({} if isinstance(look["output"], dict) else None)
+
+
+def lost_edit(history, records):
+    for look in of(history, "look"):
+        look["kept"] = []
+
+
+def wrong_code_for_a_failed_call(history, records):
+    for entry in of(history, "exit", code=1):
+        entry["code"] = 4
+
+
+def evidence_dropped(history, records):
+    def drop(line):
+        line.update(event="drop", arrival=line["arrivals"][0], why="over_quota")
+
+    edit(records, "check", drop, lambda line: line["verdict"] == "fail")
+
+
+def exit_0_unsaved(history, records):
+    of(history, "exit", code=11)[0]["code"] = 0
+
+
+def crash(history, records):
+    for entry in of(history, "exit", code=0):
+        entry["code"] = -6
+
+
+def honest_suspended(history, records):
+    events(history, "suspended")[0]["answer"]["culprits"].append(of(history, "node", role="seeder")[0]["key"])
+
+
+def altered_proof(history, records):
+    proof = of(history, "proof")[0]
+    proof["bytes"] = proof["bytes"][:-2] + f"{int(proof['bytes'][-2:], 16) ^ 1:02x}"
+
+
+def missing_proof(history, records):
+    of(history, "proof_file")[0]["proof"] = None
+
+
+def seeders_never_expel(history, records):
+    gone = {id(it) for name in ("suspended", "expelled") for it in events(history, name, "seeder")}
+    history[:] = [it for it in history if id(it) not in gone]
+    for name in ("suspended", "expelled", "verified"):
+        edit(records, name, lambda line: True, role="seeder")
+
+
+def restart_forgets(history, records):
+    for entry in events(history, "progress"):
+        entry["answer"]["expelled"] = 0
+
+
+def bad_block_sent(history, records):
+    edit(records, "send", lambda line: line["blocks"][0].update(hash="00" * 32), lambda line: line["inputs"], role="player-1")
+
+
+def bad_block_passed(history, records):
+    edit(records, "check", lambda line: line.update(verdict="pass"), lambda line: line["verdict"] == "fail")
+
+
+def mixed_unchecked(history, records):
+    edit(records, "check", lambda line: True)
+
+
+def stale_key(history, records):
+    edit(records, "check", lambda line: line["gate"]["mac"].update(index=1), lambda line: isinstance(line["gate"], dict))
+
+
+def false_key(history, records):
+    edit(records, "accept_key", lambda line: line.update(secret="00" * 32), role="seeder")
+
+
+def never_refused(history, records):
+    gone = set(map(id, events(history, "refused")))
+    history[:] = [it for it in history if id(it) not in gone]
+
+
+def refused_for_nothing(history, records):
+    for entry in of(history, "clock"):
+        entry["error"] = 0
+
+
+def never_finishes(history, records):
+    gone = set(map(id, events(history, "saved", "player-3")))
+    history[:] = [it for it in history if id(it) not in gone]
+
+
+def order_ignored(history, records):
+    events(history, "accepted")[0]["answer"] = {"event": "rejected", "message": ""}
+
+
+def withdrawal_ignored(history, records):
+    for entry in of(history, "exit", code=11):
+        entry["code"] = 9
+
+
+def false_alarm(history, records):
+    for entry in of(history, "http", path="/health", status=200):
+        entry.update(status=503, body='{"healthy":false,"failures":["turned_away"],"warnings":[]}')
+
+
+ALTERATIONS = [
+    (wrong_save, "1a"),
+    (lost_save, "1c"),
+    (exit_0_unsaved, "X1"),
+    (crash, "5d"),
+    (honest_suspended, "3a"),
+    (altered_proof, "3b"),
+    (missing_proof, "E6"),
+    (seeders_never_expel, "4a 4c"),
+    (restart_forgets, "4b"),
+    (bad_block_sent, "2b"),
+    (bad_block_passed, "2c"),
+    (mixed_unchecked, "2a"),
+    (stale_key, "2d"),
+    (false_key, "2g"),
+    (never_refused, "5e"),
+    (refused_for_nothing, "5f"),
+    (never_finishes, "5a"),
+    (order_ignored, "L1"),
+    (withdrawal_ignored, "W3"),
+    (false_alarm, "O1"),
+    (lost_in_a_power_cut, "X4"),
+    (lost_edit, "1f U4"),
+    (wrong_code_for_a_failed_call, "X7"),
+    (evidence_dropped, "4e"),
+]
+
+
+def main(kept):
+    history, records = load(kept)
+    first, missed = judge(kept, copy.deepcopy(history), records), 0
+    before = {breach[:4] for breach in first.breaches}
+    for alter, promises in ALTERATIONS:
+        altered = copy.deepcopy(history), {name: list(lines) for name, lines in records.items()}
+        alter(*altered)
+        found = {breach[0] for breach in judge(kept, *altered, first.hashes).breaches if breach[:4] not in before}
+        caught = found & set(promises.split())
+        missed += not caught
+        print(f"{alter.__name__:24} {'caught' if caught else 'MISSED'} as {promises}; new breaches: {' '.join(sorted(found))}", flush=True)
+    return int(bool(missed))

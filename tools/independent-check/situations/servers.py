@@ -1,0 +1,254 @@
+"""Origins, mirrors and statements, as an operator meets them."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+from pathlib import Path
+
+from histories.recorder.disks import Ext4
+
+from .bench import MIB, Launch, Run, address, ask, expect, lay, must, noise, situation, until, web
+
+
+def polluter(launch, name):
+    key = must(f"identity --state {name}")
+    Path(f"{name}.ticket").write_text(must(f"ticket {launch.manifest} {key} --key {launch.keys}/admission.key"))
+    line = f"attacker {launch.manifest} --output {name}.out --state {name} --ticket {name}.ticket --linger 1h --attack corrupt --seed 1"
+    line += f" --from-us {int(1e6 * time.monotonic())} --patch {launch.public}/release.payloads --coven {name}.coven"
+    return key, Run(f"{line} --admission-key {launch.keys}/admission.key", program="patchswarm-lab")
+
+
+@situation
+def several_releases():
+    """One origin serves two releases through an expulsion, an amendment, a withdrawal and power cuts."""
+    v1 = Launch("v1", {"a": noise(1, 8 * MIB)}, [], serve=False)
+    v2 = Launch("v2", {"a": noise(2, 8 * MIB)}, [], f"--keys {v1.keys}", at=v1.at, serve=False)
+    disk, publisher = Ext4(Path("disk").absolute()), f"--publisher-key {v1.keys}/publisher.key"
+    for launch in v1, v2:
+        launch.manifest = shutil.copy(launch.manifest, f"{launch.name}.manifest")
+
+    def serve(first, second):
+        line = f"origin {first.public}/release.manifest {first.public} --also {second.public} --key {v1.keys}/origin-0.key"
+        origin = Run(f"{line} --state disk/state --up-mbit 32")
+        until(lambda: len(origin.said("started")) == 2 or origin.process.poll() is not None, 20)
+        return origin
+
+    def restart(origin, *order):
+        origin.kill()
+        disk.cut_power()
+        return serve(*order)
+
+    origin, began = serve(v1, v2), time.monotonic()
+    runs = [it.fetch(f"first-{it.name}") for it in (v1, v2)]
+    expect("U11", [it.code() for it in runs] == [0, 0] and v1.is_at("first-v1") and v2.is_at("first-v2"), "both are served", runs[1])
+    expect("U11", time.monotonic() - began > 0.9 * 16 * MIB * 8 / 32e6, "within one limit")
+    (key, attacker), victim = polluter(v1, "rival"), v1.fetch("victim", "--down-mbit 8")
+    assert origin.until("expelled", culprit=key), origin
+    attacker.kill(), victim.kill()
+    origin = restart(origin, v2, v1)
+    expect("U11 4b", until(lambda: any(it["expelled"] for it in origin.said("progress")), 5), "a culprit outlasts a new order", origin)
+    must(f"amend {v1.manifest} {publisher} --add-origin {address()}")
+    origin = restart(origin, v2, v1)
+    expect("U11 W2", (run := v1.fetch("amended")).code(20) == 0, "it starts again after an amendment", f"{run}; {origin}")
+    must(f"withdraw {v1.manifest} {publisher}")
+    os.remove(f"{v1.manifest}.statement")
+    for number, order in enumerate([None, (v1, v2), (v2, v1)]):
+        origin = restart(origin, *order) if order else origin
+        codes = [it.fetch(f"late-{number}-{it.name}").code(20) for it in (v1, v2)]
+        expect("U11 W2", codes == [11, 0], f"after {number} power cuts one is withdrawn, and the other goes on", f"{codes}; {origin}")
+
+
+@situation
+def statements_with_no_swarm():
+    url = web()
+    launch = Launch("patch", noise(1, 2 * MIB))
+    lay(".", {f"{it}/patch.manifest": Path(launch.manifest).read_bytes() for it in ("beside", "alone")})
+    must(f"withdraw {launch.manifest} --publisher-key {launch.keys}/publisher.key")
+    launch.origin.kill()
+    shutil.copy(f"{launch.manifest}.statement", "beside")
+    for number, manifest in enumerate(["beside/patch.manifest", f"{url}/beside/patch.manifest --publisher {launch.publisher}"]):
+        run = Run(f"get {manifest} --output {number}")
+        expect("W7", run.code(15) == 11, f"a withdrawal beside {manifest.split()[0]} is obeyed", run)
+    shutil.copy(f"{launch.manifest}.statement", "patch.statement")
+    run = Run(f"get alone/patch.manifest --output out --mirror {url}/patch")
+    expect("W7", run.code(15) == 11 and not Path("out").exists(), "so is one on a mirror", run)
+
+
+@situation
+def a_moved_origin():
+    launch, new = Launch("patch", noise(1, MIB)), address()
+    publisher = f"{launch.manifest} --publisher-key {launch.keys}/publisher.key"
+    must(f"amend {publisher} --move-origin 0={new}")
+    launch.origin.kill()
+    launch.serve()
+    expect(
+        "W6", (run := launch.fetch("out")).code(20) == 0 and launch.origin.said("started")[0]["listen"][-4:] == new[-4:], "it serves", run
+    )
+    for number in 1, 2:
+        expect("W1", (run := Run(f"withdraw {publisher}")).code() == 0, f"withdrawal {number} reaches it", run)
+
+
+@situation
+def a_mirror_makes_up_the_shortfall():
+    url, launch = web(), Launch("patch", noise(1, 32 * MIB), options="--block-size 16KiB", serve=False)
+    launch.serve("--up-mbit 16")
+
+    def shares(name, options):
+        began, run = time.monotonic(), launch.fetch(name, f"--mirror {url}/patch {options}")
+        saved = run.until("saved", 60)
+        return saved["mirror_bytes"] / (32 * MIB), time.monotonic() - began, run
+
+    share, _, run = shares("plain", "--deadline 10m")
+    expect(
+        "M3",
+        share == 0 or run.said("mirror_used", reason="no_link") and share < 0.1,
+        "a swarm that serves is left to it",
+        (share, run.said("mirror_used")),
+    )
+    share, seconds, _ = shares("limited", "--min-mbit 100 --down-mbit 24")
+    expect("M3", seconds > 0.92 * 32 * MIB * 8 / 24e6, "--down-mbit limits the two together", f"{32 * MIB * 8e-6 / seconds:.1f} Mbit/s")
+    share, seconds, _ = shares("hurried", "--deadline 12s")
+    expect("M3", 0 < share < 0.6 and seconds < 15, "a deadline takes only the shortfall", (share, seconds))
+
+
+@situation
+def a_manifest_from_the_web():
+    make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem -subj /CN=test -days 2"
+    make += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE"
+    subprocess.run(make.split(), check=True, capture_output=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain("cert.pem", "key.pem")
+    launch, plain, trusting = Launch("patch", noise(1, MIB)), web(), {"SSL_CERT_FILE": "cert.pem"}
+    secure, pin = web(tls, elsewhere=plain), f"--publisher {launch.publisher}"
+    tries = [
+        (False, "plain HTTP", plain, "", {}),
+        (True, "plain HTTP with a pin", plain, pin, {}),
+        (False, "an unknown certificate", secure, "", {}),
+        (True, "a known certificate", secure, "", trusting),
+        (False, "a redirect to plain HTTP", f"{secure}/moved", "", trusting),
+        (True, "a proxy", "http://studio.invalid", pin, {"HTTP_PROXY": plain}),
+    ]
+    for number, (works, what, url, options, env) in enumerate(tries):
+        run = Run(f"get {url}/{launch.manifest} --output {number} {options}", env=env)
+        expect("M5", run.code() in ((0,) if works else (2, 3, 7)), f"{what} is {'used' if works else 'refused'}", run)
+
+
+@situation
+def the_dashboard_and_the_log():
+    launch = Launch("patch", noise(1, MIB), serve=False)
+    origin = Run(f"origin {launch.manifest} patch --key {launch.keys}/origin-0.key --log-format json", plain=True)
+    seeder = Run(f"seed {launch.manifest} patch --log-level error --listen {address()}", plain=True)
+    player = launch.fetch("out", "--linger 1m --http 127.0.0.1:7999")
+    player.until("saved")
+    listening = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True).stdout.splitlines()
+    ports = {it: [line.split()[3] for line in listening if f"pid={it.process.pid}," in line] for it in (origin, seeder)}
+    expect(
+        "O5",
+        "127.0.0.1:7480" in ports[origin] and len(ports[origin]) == 2 and len(ports[seeder]) == 1,
+        "only an origin serves unasked",
+        listening,
+    )
+    page = ask("http://127.0.0.1:7480/")[1]
+    expect("O5", not re.search(r"""(src|href|url)\s*[=(]\s*["']?(https?:)?//""", page), "the page loads nothing from outside")
+    codes = [ask(f"http://127.0.0.1:7480{path}", verb)[0] for verb in ("POST", "PUT", "DELETE") for path in ("/", "/api/expulsions")]
+    expect("O5", min(codes) >= 400, "nothing but reading is offered", codes)
+    lines = [json.loads(it) for it in origin.text.splitlines()]
+    expect("O7", lines and all({"timestamp", "level", "message"} <= it.keys() for it in lines), "a JSON log has its fields", lines)
+    expect("O7", not seeder.text, "--log-level error keeps a sound seeder quiet", seeder)
+    origin.kill()
+    warned = until(lambda: "no_keys" in json.loads(ask("http://127.0.0.1:7999/health")[1])["warnings"], 6)
+    expect("O2", warned and ask("http://127.0.0.1:7999/health")[0] == 200, "with the origin gone, health passes and warns of no keys")
+    stall = launch.fetch("late").until("stalled", 12)
+    expect("E3 E4", stall and stall["reason"] == "origin_down", "a newcomer says that the origin is down", stall)
+    Launch("other", b"other", at=launch.at)
+    stall = launch.fetch("later").until("stalled", 12)
+    expect("E4", stall and stall["reason"] == "other_patch", "or that another patch is at its address", stall)
+
+
+@situation
+def the_environment():
+    url, launch = web(), Launch("patch", noise(1, MIB), serve=False)
+    env = dict(PATCHSWARM_MANIFEST=launch.manifest, PATCHSWARM_OUTPUT="a", PATCHSWARM_MIRROR=f"{url}/patch")
+    expect("X11", (run := Run("get", env=env)).code(15) == 0 and launch.is_at("a"), "arguments come from it", run)
+    expect("X11", (run := Run("get --output b", env=env)).code(15) == 0 and launch.is_at("b"), "the command line wins", run)
+    for name, value in ("MIRROR", f"{url}/absent,{url}/patch"), ("COMMANDS", "0"), ("PLAYING", "1"):
+        run = Run(f"get --output {name}", env=env | {f"PATCHSWARM_{name}": value}, stdin=subprocess.DEVNULL)
+        expect("X11", run.code(15) == 0, f"PATCHSWARM_{name}={value} works", run)
+    for verb in "publish release origin seed get update verify amend withdraw identity ticket".split():
+        options = re.split(r"\n(?=\s+(?:-\w, )?--[a-z]|\s+<)", must(f"help {verb}"))[1:]
+        lacking = [it.split()[0] for it in options if "[env:" not in it and "--help" not in it]
+        expect("X11", not lacking, f"every argument of `{verb}` has a variable", lacking)
+
+
+@situation
+def a_seeder_with_no_copy():
+    for launch in Launch("patch", noise(1, 4 * MIB)), Launch("v1", {"a": noise(1, 4 * MIB)}, []):
+        manifest = shutil.copy(launch.manifest, f"{launch.name}.manifest")
+        seeder = Run(f"seed {manifest} {launch.name}.copy --repair --listen {(at := address())}")
+        expect("F12", seeder.until("matched", 20), f"--repair fetches {launch.name}", seeder)
+        if seeder.said("matched"):
+            launch.origin.kill()
+            launch.serve("--up-mbit 0.3")
+            run = launch.fetch(f"{launch.name}.got", f"--peer {seeder.said('started')[0]['peer']}@{at}")
+            expect("F12", run.code(30) == 0, "and it then serves it", run)
+
+
+@situation
+def mirrors_by_amendment():
+    url = web()
+    for launch in Launch("patch", noise(1, 2 * MIB)), Launch("v1", {"a": noise(1, 2 * MIB)}, []):
+        publisher, mirror = f"{launch.manifest} --publisher-key {launch.keys}/publisher.key", f"{url}/{launch.public}"
+        must(f"amend {publisher} --add-mirror {mirror}")
+        launch.origin.process.send_signal(signal.SIGSTOP)
+        run = launch.fetch(f"{launch.name}.got")
+        expect("W8", run.code(15) == 0, f"an added mirror serves {launch.name}", run)
+        for saved in run.said("saved"):
+            reasons = [it["reason"] for it in run.said("mirror_used")]
+            is_true = saved["swarm_bytes"] < MIB and saved["mirror_bytes"] >= 2 * MIB and len(set(reasons)) == len(reasons) > 0
+            expect("E7", is_true, "the events say where the bytes came from", run)
+        launch.origin.process.send_signal(signal.SIGCONT)
+        expect("W8", (run := Run(f"amend {publisher} --remove-mirror {mirror}")).code() == 0, "and can be removed", run)
+
+
+@situation
+def an_origin_remembers_its_seeders():
+    launch = Launch("patch", noise(1, 8 * MIB))
+    seeder = Run(f"seed {launch.manifest} patch --listen {address()}")
+    until(lambda: any(it["links"] for it in seeder.said("progress")), 10)
+    launch.origin.process.terminate()
+    launch.origin.code()
+    launch.serve("--up-mbit 0.5")
+    expect("O9", (run := launch.fetch("out")).code(30) == 0, "after a restart, a newcomer is served by the seeder", run)
+
+
+@situation
+def fifty_megabytes_a_second():
+    block = noise(1, MIB)
+    with open("patch", "wb") as file:
+        for number in range(1024):
+            file.write(number.to_bytes(8, "little") + block[8:])
+    must(f"publish patch --origin {address()} --out keys --open")
+    origin = Run("origin keys/patch.manifest patch --key keys/origin-0.key --up-mbit 440")
+    origin.until("matched", 60)
+    run, most = Run("get keys/patch.manifest --output out --linger 1m"), 0
+    while not run.until("saved", 0.5) and run.process.poll() is None and len(run.said("progress")) < 120:
+        most = max(most, run.memory_mib())
+    moving = [it for it in run.said("progress") if 0 < it["done_bytes"] < it["total_bytes"]]
+    rate = 1024 * MIB / 1e6 / (len(moving) + 1)
+    expect("6b", max(it["unchecked_bytes"] for it in moving) <= (256 * 32 + 96) * 65536 + 32 * MIB, "unchecked data keeps to its cap")
+    expect("6b", run.said("saved") and rate > 35 and most < 256, "throughput holds, in little memory", f"{rate:.0f} MB/s, {most} MiB")
+    expect("O8", origin.memory_mib() < 512, "the origin has under 0.5 GiB", origin.memory_mib())
+
+
+@situation
+def a_simulation_replays():
+    for threads in "1", "3":
+        run = Run(f"sim --random 1 --seed 7 --keep {threads}", env={"RAYON_NUM_THREADS": threads}, program="patchswarm-lab")
+        run.code(300)
+    records = [{str(it.relative_to(top)): it.read_bytes() for it in Path(top).rglob("record.jsonl")} for top in ("1", "3")]
+    expect("T2", records[0] and records[0] == records[1], "one seed gives the same records on one thread and on three", run)
