@@ -63,15 +63,31 @@ function check(code) {
   if (code !== 0) throw failure(code, c.last_error());
 }
 
+/** C would read Infinity, NaN and fractions as 0, which means something else. */
+function count(name, value) {
+  if (typeof value === "bigint" && value >= 0) return value;
+  if (typeof value !== "number" || !(value >= 0)) throw new RangeError(`${name} cannot be ${value}`);
+  return Math.min(Math.ceil(value), Number.MAX_SAFE_INTEGER);
+}
+
+function checked(options) {
+  // A misspelled or undefined `publisher` would otherwise leave the manifest unchecked.
+  const unknown = Object.keys(options).find((name) => !Object.hasOwn(OPTIONS, name));
+  if (unknown) throw new TypeError(`there is no option ${unknown}`);
+  if (options.publisher !== null && !(typeof options.publisher === "string" && options.publisher)) {
+    throw new TypeError("publisher must be the publisher's key, or null to trust any manifest");
+  }
+  const given = Object.entries(options).filter(([, value]) => value !== undefined);
+  const convert = (name, value) => (OPTIONS[name] === "uint64_t" ? count(name, value) : value);
+  return Object.fromEntries(given.map(([name, value]) => [name, convert(name, value)]));
+}
+
 class Job {
   #job;
 
   constructor(start, options) {
-    // A misspelled `publisher` would otherwise leave the manifest unchecked.
-    const unknown = Object.keys(options).find((name) => !(name in OPTIONS));
-    if (unknown) throw new TypeError(`there is no option ${unknown}`);
     const job = [null];
-    check(start({ ...options, size: koffi.sizeof(Options) }, job));
+    check(start({ ...checked(options), size: koffi.sizeof(Options) }, job));
     this.#job = job[0];
   }
 
@@ -94,11 +110,13 @@ class Job {
 
   pause = () => c.pause(this.#job);
   resume = () => c.resume(this.#job);
-  setLimits = (upBitsPerS, downBitsPerS) => c.set_limits(this.#job, upBitsPerS, downBitsPerS);
+  setLimits = (upBitsPerS, downBitsPerS) =>
+    c.set_limits(this.#job, count("a limit", upBitsPerS), count("a limit", downBitsPerS));
   setPlaying = (playing) => c.set_playing(this.#job, playing);
   setUploading = (uploading) => c.set_uploading(this.#job, uploading);
-  setUploadBudget = (bytes) => c.set_upload_budget(this.#job, bytes);
-  setGoal = (deadlineS, leastBitsPerS) => c.set_goal(this.#job, deadlineS, leastBitsPerS);
+  setUploadBudget = (bytes) => c.set_upload_budget(this.#job, count("a budget", bytes));
+  setGoal = (deadlineS, leastBitsPerS) =>
+    c.set_goal(this.#job, count("a deadline", deadlineS), count("a rate", leastBitsPerS));
   stop = () => c.stop(this.#job);
   cancel = () => c.cancel(this.#job);
 }

@@ -85,7 +85,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let withdrawal = Change::Withdrawal { reason: "it crashes".into() };
     for change in [Change::Servers { serial: 1, origins, mirrors }, withdrawal] {
         let statement = Statement::issue(&LAUNCH.manifest, &identity(PUBLISHER), change);
-        seeds.push(tagged(STATEMENT, statement.to_bytes()));
+        seeds.push(tagged(STATEMENT, Statement::to_file([&statement])));
         messages.push(Message::Statement(Box::new(statement)));
     }
     messages.extend(rig.sent.into_iter().map(|(_, message)| message));
@@ -168,13 +168,15 @@ fn evidence(bytes: &[u8]) {
 
 /// Signed again as well, so that the fuzzer reaches what lies behind the signature.
 fn statement(bytes: &[u8]) {
-    let Ok(statement) = Statement::from_bytes(bytes) else { return };
-    assert_eq!(Statement::from_bytes(&statement.to_bytes()).as_ref(), Ok(&statement));
+    let Ok(mut all) = Statement::from_file(bytes) else { return };
+    assert_eq!(Statement::from_file(&Statement::to_file(&all)).as_ref(), Ok(&all));
+    let statement = all.pop().unwrap();
     let manifest = &LAUNCH.manifest;
     let signed = Statement::issue(manifest, &identity(PUBLISHER), statement.change.clone());
     assert!(statement == signed || manifest.amended(&statement).is_err());
     let Ok(amended) = manifest.amended(&signed) else { return };
-    assert!(signed.to_bytes().len() <= Statement::LEN_MAX && !signed.outranks(amended.statement()));
+    assert!(Statement::to_file([&signed]).len() <= Statement::LEN_MAX);
+    assert!(!signed.outranks(amended.statement()));
     assert!(amended.terms().origins.len() >= manifest.terms().origins.len());
     for (index, origin) in (0..).zip(&amended.terms().origins) {
         assert_eq!(manifest.origin_index(&origin.key), Some(index));

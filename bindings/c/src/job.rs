@@ -1,7 +1,7 @@
 //! A download or an update on a thread of its own, and the events that it sends.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,11 @@ pub(crate) struct Owner {
 }
 
 impl Owner {
+    /// What the launcher steers by now.
+    pub(crate) fn controls(&self) -> Controls {
+        self.fuse.controls().clone()
+    }
+
     /// From now on the launcher steers by `controls`, which take over what it has asked so far.
     pub(crate) fn steer_by(&self, controls: &Controls) {
         let mut ours = self.fuse.controls();
@@ -74,11 +79,23 @@ impl Job {
 
     pub(crate) fn next_event(&self, timeout: Duration) -> Option<Event> {
         let deadline = Instant::now() + timeout;
-        let mut inbox = self.inbox.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut inbox = self.inbox_by(deadline)?;
         if inbox.latest.as_ref().is_none_or(|latest| latest.kind() != Kind::Ended) {
             inbox.latest = Some(self.receive(&inbox.events, deadline)?);
         }
         inbox.latest.as_ref().map(Told::lend)
+    }
+
+    /// Another thread may hold it for the whole of a longer wait.
+    fn inbox_by(&self, deadline: Instant) -> Option<MutexGuard<'_, Inbox>> {
+        loop {
+            match self.inbox.try_lock() {
+                Ok(inbox) => return Some(inbox),
+                Err(TryLockError::Poisoned(poisoned)) => return Some(poisoned.into_inner()),
+                Err(TryLockError::WouldBlock) if Instant::now() >= deadline => return None,
+                Err(TryLockError::WouldBlock) => thread::sleep(Duration::from_millis(1)),
+            }
+        }
     }
 
     fn receive(&self, events: &Receiver<Told>, deadline: Instant) -> Option<Told> {
@@ -160,6 +177,13 @@ mod tests {
             assert!(code == Code::Bug && message.contains("planted"), "{message}");
         }
         was_stopped.recv_timeout(PATIENCE).unwrap();
+    }
+
+    #[test]
+    fn a_poll_does_not_wait_for_another_threads_wait() {
+        let job = Job::start(Limits::default(), Manners::default(), |_| Ok(())).unwrap();
+        let _waiting = job.inbox.lock().unwrap();
+        assert!(job.next_event(Duration::ZERO).is_none());
     }
 
     #[test]

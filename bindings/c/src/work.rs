@@ -11,7 +11,11 @@ use crate::options::Request;
 pub(crate) type Work = fn(Request, &Owner) -> Result<(), Failure>;
 
 pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
-    let manifest = runtime::load_manifest(&request.manifest, request.publisher)?;
+    let manifest = runtime::load_manifest_unless_stopped(
+        &request.manifest,
+        request.publisher,
+        &owner.controls(),
+    )?;
     let Request { linger, repair, .. } = request;
     let part = Part::Player { output: request.path.clone(), linger, repair };
     let state = files::with_suffix(&request.path, ".state");
@@ -28,7 +32,9 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
 }
 
 pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure> {
-    let manifest = update::load_manifest(&request.manifest, request.publisher, &request.path)?;
+    let Request { manifest, publisher, path, .. } = &request;
+    let manifest =
+        update::load_manifest_unless_stopped(manifest, *publisher, path, &owner.controls())?;
     request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let defaults = update::Options::new(manifest, request.path.clone());
     let Request { linger, allow_older, disk_max, .. } = request;

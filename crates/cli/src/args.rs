@@ -7,10 +7,10 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
-    Error, Goal, Limits, Manifest, Manners, Options, Part, files, load_manifest, peer_key,
+    Controls, Error, Goal, Limits, Manifest, Manners, Options, Part, files,
+    load_manifest_unless_stopped, peer_key,
 };
 use patchswarm_trust::PeerId;
-use patchswarm_update::Release;
 
 use crate::http::HttpArgs;
 use crate::log::LogArgs;
@@ -113,8 +113,8 @@ pub(crate) struct PeerArgs {
     /// Print events as lines of JSON on standard output
     #[arg(long)]
     pub(crate) json: bool,
-    /// Take commands as lines of JSON on standard input, and stop when it ends
-    #[arg(long, requires = "json")]
+    /// With --json, take commands as lines of JSON on standard input, and stop when it ends
+    #[arg(long)]
     pub(crate) commands: bool,
     #[command(flatten)]
     pub(crate) http: HttpArgs,
@@ -129,19 +129,20 @@ pub(crate) struct PeerArgs {
 }
 
 impl OriginArgs {
-    pub(crate) fn options(&self) -> Result<Vec<Options>, Error> {
+    pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
         let SeedArgs { peer, path, repair, .. } = &self.source;
         let key = Box::new(files::read_key(&self.key)?);
         let part = Part::Origin { key, path: path.clone(), repair: *repair };
         let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
-        self.source.with_others(Options { relay_limit, ..peer.options(part, &self.key, ".state")? })
+        let first = peer.options(part, &self.key, ".state", controls)?;
+        self.source.with_others(Options { relay_limit, ..first })
     }
 }
 
 impl SeedArgs {
-    pub(crate) fn options(&self) -> Result<Vec<Options>, Error> {
+    pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
         let part = Part::Seeder { path: self.path.clone(), repair: self.repair };
-        self.with_others(self.peer.options(part, &self.path, ".seed-state")?)
+        self.with_others(self.peer.options(part, &self.path, ".seed-state", controls)?)
     }
 
     fn with_others(&self, mut first: Options) -> Result<Vec<Options>, Error> {
@@ -151,33 +152,41 @@ impl SeedArgs {
             .iter()
             .map(|path| files::read_ticket(path))
             .collect::<Result<_, _>>()?;
-        let mut all = vec![first];
-        for public in &self.also {
-            let mut other = payloads::beside(&all[0], public)?;
+        let mut all = payloads::with_others(first, &self.also)?;
+        for other in &mut all[1..] {
             if !tickets.is_empty() {
                 let peer = peer_key(&other.state)?;
                 let fitting = tickets.iter().find(|it| it.verify(&other.manifest, &peer).is_ok());
                 other.ticket = fitting.cloned();
             }
-            all.push(other);
         }
         Ok(all)
     }
 }
 
 impl GetArgs {
-    /// Reads the manifest and the ticket.
+    /// Reads the manifest and the ticket, for a peer that stops on signals by itself.
     pub fn options(&self) -> Result<Options, Error> {
+        Ok(Options { stop_on_signals: true, ..self.steered_options(&Controls::default())? })
+    }
+
+    pub(crate) fn steered_options(&self, controls: &Controls) -> Result<Options, Error> {
         let part =
             Part::Player { output: self.output.clone(), linger: self.linger, repair: self.repair };
-        self.peer.options(part, &self.output, ".state")
+        self.peer.options(part, &self.output, ".state", controls)
     }
 }
 
 impl PeerArgs {
     /// By default the state lies beside the file that tells this peer from others on the machine.
-    fn options(&self, part: Part, beside: &Path, suffix: &str) -> Result<Options, Error> {
-        let manifest = load_manifest(&self.manifest, self.publisher)?;
+    fn options(
+        &self,
+        part: Part,
+        beside: &Path,
+        suffix: &str,
+        controls: &Controls,
+    ) -> Result<Options, Error> {
+        let manifest = load_manifest_unless_stopped(&self.manifest, self.publisher, controls)?;
         self.options_for(manifest, part, files::with_suffix(beside, suffix))
     }
 
@@ -187,10 +196,8 @@ impl PeerArgs {
         part: Part,
         default_state: PathBuf,
     ) -> Result<Options, Error> {
-        let is_release = manifest.index().is_some();
-        let mirror =
-            |url: &String| if is_release { Release::payloads_url(url) } else { url.clone() };
         Ok(Options {
+            mirrors: payloads::mirror_urls(&manifest, &self.mirrors),
             manifest,
             publisher: self.publisher,
             part,
@@ -199,19 +206,26 @@ impl PeerArgs {
             listen: self.listen,
             host: None,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,
-            limits: Limits { up: self.up_mbit, down: self.down_mbit },
+            limits: self.limits(),
             map_port: self.map_port,
-            manners: Manners { playing: self.playing, upload_budget: self.upload_budget },
+            manners: self.manners(),
             relay_limit: Options::RELAY_LIMIT,
             contacts: self.contacts.clone(),
-            mirrors: self.mirrors.iter().map(mirror).collect(),
             goal: Goal { deadline: self.deadline, least_rate: self.min_mbit },
             record: self.record.clone(),
             clock_shift: self.clock_shift.clone(),
             correct_clock: self.correct_clock,
-            stop_on_signals: true,
+            stop_on_signals: false,
             surveys: false,
         })
+    }
+
+    pub(crate) fn limits(&self) -> Limits {
+        Limits { up: self.up_mbit, down: self.down_mbit }
+    }
+
+    pub(crate) fn manners(&self) -> Manners {
+        Manners { playing: self.playing, upload_budget: self.upload_budget }
     }
 }
 

@@ -6,7 +6,7 @@ use clap::{Parser, Subcommand};
 use clap_complete::Shell;
 use patchswarm_trust::PeerId;
 
-use crate::args::{GetArgs, OriginArgs, SeedArgs};
+use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::statements::{AmendArgs, WithdrawArgs};
@@ -78,6 +78,18 @@ pub(crate) enum EvidenceCommand {
         /// A file from a peer's STATE/evidence/
         proof: PathBuf,
     },
+}
+
+impl Command {
+    /// `None` unless it runs a peer.
+    pub(crate) fn peer(&self) -> Option<&PeerArgs> {
+        match self {
+            Self::Origin(OriginArgs { source: args, .. }) | Self::Seed(args) => Some(&args.peer),
+            Self::Get(args) => Some(&args.peer),
+            Self::Update(args) => Some(&args.peer),
+            _ => None,
+        }
+    }
 }
 
 #[cfg(test)]

@@ -1,5 +1,7 @@
 //! Every argument can also come from the environment: `--up-mbit` from `PATCHSWARM_UP_MBIT`.
 
+use std::env;
+
 use clap::builder::BoolishValueParser;
 use clap::{Arg, ArgAction, Command};
 
@@ -8,14 +10,45 @@ pub(crate) fn with_variables(command: Command) -> Command {
     command.mut_args(with_variable).mut_subcommands(with_variables)
 }
 
+/// Whether `--json` is given, which must be known even if the rest cannot be read.
+pub(crate) fn asks_for_json() -> bool {
+    let is_on =
+        |text: String| ["1", "y", "yes", "t", "true", "on"].contains(&&*text.to_lowercase());
+    env::args_os().any(|word| word == "--json") || env::var("PATCHSWARM_JSON").is_ok_and(is_on)
+}
+
 fn with_variable(arg: Arg) -> Arg {
     let name = arg.get_long().unwrap_or(arg.get_id().as_str()).replace('-', "_").to_uppercase();
-    let arg = arg.env(format!("PATCHSWARM_{name}"));
-    match arg.get_action() {
-        ArgAction::SetTrue => arg.value_parser(BoolishValueParser::new()),
-        // A variable cannot be repeated. A URL may hold a comma, but no space.
-        ArgAction::Append if name == "MIRROR" => arg.value_delimiter(' '),
-        ArgAction::Append => arg.value_delimiter(','),
-        _ => arg,
+    let name = format!("PATCHSWARM_{name}");
+    match (arg.get_action(), env::var(&name)) {
+        (ArgAction::SetTrue, _) => arg.env(name).value_parser(BoolishValueParser::new()),
+        // A variable cannot be repeated. A delimiter would split the command line's values too.
+        (ArgAction::Append, Ok(list)) if !list.is_empty() => {
+            let items = if name.ends_with("MIRROR") { urls(&list) } else { items(&list) };
+            arg.required(false).default_values(items)
+        }
+        _ => arg.env(name),
+    }
+}
+
+fn items(list: &str) -> Vec<String> {
+    list.split(',').map(String::from).collect()
+}
+
+/// A URL may hold a comma, but no space.
+fn urls(list: &str) -> Vec<String> {
+    let spaced =
+        list.replace(", ", " ").replace(",http://", " http://").replace(",https://", " https://");
+    spaced.split_whitespace().map(String::from).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_comma_parts_urls_only_where_another_begins() {
+        let list = "http://a/1,2,https://b/3 http://c/4, http://d/5";
+        assert_eq!(urls(list), ["http://a/1,2", "https://b/3", "http://c/4", "http://d/5"]);
     }
 }

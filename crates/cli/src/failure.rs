@@ -54,6 +54,18 @@ pub(crate) enum Failure {
          with --peer, or start an origin or a seeder with {0} beside its manifest"
     )]
     NobodyTold(PathBuf),
+    #[error(
+        "no peer has confirmed that the statement is on its disk, so a restart could undo it; see \
+         whether their disks are full, and run this again"
+    )]
+    NobodySaved,
+    #[error(
+        "no peer answered, so this could undo an amendment that was made elsewhere, and nothing was \
+         written; run this again, name a running seeder with --peer, or add --origins-down"
+    )]
+    NobodyAsked,
+    #[error("another statement was made meanwhile, and it stands; run this again")]
+    Outranked,
 }
 
 impl Failure {
@@ -76,8 +88,8 @@ impl Failure {
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
-            Self::OriginKeyTaken(_) => Code::Conflict,
-            Self::NobodyTold(_) => Code::Network,
+            Self::OriginKeyTaken(_) | Self::Outranked => Code::Conflict,
+            Self::NobodyTold(_) | Self::NobodySaved | Self::NobodyAsked => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::Proof { .. } => Code::BadProof,
         }

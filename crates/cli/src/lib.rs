@@ -10,6 +10,7 @@ mod http;
 mod log;
 mod offline;
 mod orders;
+mod outlet;
 mod payloads;
 mod publish;
 mod release;
@@ -20,7 +21,10 @@ mod update;
 
 use std::process::ExitCode;
 
+use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches};
+use patchswarm_protocol::Role;
+use patchswarm_runtime::{Code, Controls};
 
 pub use args::GetArgs;
 use args::OriginArgs;
@@ -31,8 +35,25 @@ use screen::Voice;
 impl Cli {
     /// Reads the command line and the environment, or says what is wrong with them and exits.
     pub fn read() -> Self {
-        Self::from_arg_matches(&Self::definition().get_matches())
-            .unwrap_or_else(|error| error.exit())
+        Self::try_read().unwrap_or_else(|error| {
+            if error.use_stderr() && environment::asks_for_json() {
+                let text = error.render().to_string();
+                let message = text.split("\n\n").next().unwrap_or_default();
+                screen::show_error_event(Code::Usage as u8, message.trim_start_matches("error: "));
+                outlet::drain();
+            }
+            error.exit()
+        })
+    }
+
+    fn try_read() -> Result<Self, clap::Error> {
+        let cli = Self::from_arg_matches(&Self::definition().try_get_matches()?)?;
+        // Clap's own rule would also apply to a variable that turns `--commands` off.
+        if cli.command.peer().is_some_and(|peer| peer.commands && !peer.json) {
+            let kind = ErrorKind::MissingRequiredArgument;
+            return Err(Self::definition().error(kind, "--commands needs --json"));
+        }
+        Ok(cli)
     }
 
     /// Runs the command, and says why if it fails.
@@ -50,9 +71,19 @@ impl Cli {
             Command::Publish(args) => publish::publish(&args),
             Command::Withdraw(args) => statements::withdraw(&args),
             Command::Amend(args) => statements::amend(&args),
-            Command::Origin(args) => serve::run(args.options(), &args.source.peer, voice),
-            Command::Seed(args) => serve::run(args.options(), &args.peer, voice),
-            Command::Get(args) => serve::run(args.options().map(|it| vec![it]), &args.peer, voice),
+            Command::Origin(args) => serve::run(
+                Role::Origin,
+                |controls| args.options(controls),
+                &args.source.peer,
+                voice,
+            ),
+            Command::Seed(args) => {
+                serve::run(Role::Seeder, |controls| args.options(controls), &args.peer, voice)
+            }
+            Command::Get(args) => {
+                let load = |controls: &Controls| Ok(vec![args.steered_options(controls)?]);
+                serve::run(Role::Player, load, &args.peer, voice)
+            }
             Command::Release(args) => release::release(&args),
             Command::Update(args) => update::update(&args, voice),
             Command::Verify(args) => update::verify(&args),
@@ -65,13 +96,11 @@ impl Cli {
             }
             Command::Completions { shell } => offline::completions(shell, Self::definition()),
         };
-        match result {
-            Ok(()) => ExitCode::SUCCESS,
-            Err(failure) => {
-                screen::show_failure(&failure, voice);
-                ExitCode::from(failure.exit_code())
-            }
+        if let Err(failure) = &result {
+            screen::show_failure(failure, voice);
         }
+        outlet::drain();
+        result.map_or_else(|failure| failure.exit_code().into(), |()| ExitCode::SUCCESS)
     }
 
     fn definition() -> clap::Command {

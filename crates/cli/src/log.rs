@@ -1,13 +1,13 @@
 //! Structured logs, on standard error.
 
-use std::io::stderr;
-
 use clap::{Args, ValueEnum};
 use patchswarm_runtime::{Report, Status};
 use tracing::level_filters::LevelFilter;
 use tracing::{debug, error, info, warn};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
+
+use crate::outlet::REMARKS;
 
 #[derive(Debug, Args)]
 pub(crate) struct LogArgs {
@@ -39,8 +39,7 @@ impl LogArgs {
         };
         let filter =
             Targets::new().with_default(libraries).with_target("patchswarm", self.log_level);
-        // A closed pipe would otherwise be reported to that same pipe, by a call that panics.
-        let lines = tracing_subscriber::fmt::layer().log_internal_errors(false).with_writer(stderr);
+        let lines = tracing_subscriber::fmt::layer().with_writer(|| &REMARKS);
         let lines = match self.log_format {
             Some(Format::Json) => lines.json().flatten_event(true).boxed(),
             Some(Format::Text) | None => lines.with_ansi(false).with_target(false).boxed(),

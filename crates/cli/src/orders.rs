@@ -1,15 +1,17 @@
-//! `--commands`: a launcher in any language steers the peer through standard input.
+//! How a command is steered: by signals and, with `--commands`, by a launcher through standard input.
 
-use std::io::{BufRead, Write, stdin, stdout};
+use std::io::{BufRead, stdin};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use patchswarm_runtime::{Controls, Error, Goal, Limits};
+use patchswarm_runtime::{Controls, Error, Goal, Limits, on_stop_signal};
 use patchswarm_trust::PeerId;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::args::bits_per_second;
+use crate::args::{PeerArgs, bits_per_second};
+use crate::outlet::{self, EVENTS};
 
 /// One line of input. docs/launcher.md describes each.
 #[derive(Deserialize)]
@@ -27,25 +29,70 @@ enum Order {
     Cancel,
 }
 
-/// Obeys and answers each line, on a thread that ends with the process.
-pub(crate) fn follow(controls: Vec<Controls>) -> Result<(), Error> {
-    let follow = move || {
+/// The controls of the command's peers. Until they have started, one stands in for them.
+#[derive(Clone)]
+pub(crate) struct Steering(Arc<Mutex<Vec<Controls>>>);
+
+impl Steering {
+    /// Listens from now on, on threads that end with the process.
+    pub(crate) fn start(args: &PeerArgs) -> Result<Self, Error> {
+        let steering = Self(Arc::new(vec![Controls::new(args.limits(), args.manners())].into()));
+        let (for_signals, for_orders) = (steering.clone(), steering.clone());
+        on_stop_signal(move || for_signals.stop()).map_err(Error::System)?;
+        if args.commands {
+            let thread = thread::Builder::new().name("commands".into());
+            thread.spawn(move || for_orders.follow_orders()).map_err(Error::System)?;
+        }
+        Ok(steering)
+    }
+
+    /// The first peer's, or the stand-in.
+    pub(crate) fn controls(&self) -> Controls {
+        self.all()[0].clone()
+    }
+
+    /// The peers take over what has been asked so far.
+    pub(crate) fn hand_over(&self, peers: Vec<Controls>) {
+        let mut all = self.all();
+        peers.iter().for_each(|peer| all[0].copy_to(peer));
+        *all = peers;
+    }
+
+    /// Ends every peer, without hurrying the reader of the events.
+    pub(crate) fn end_peers(&self) {
+        self.all().iter().for_each(Controls::stop);
+    }
+
+    fn stop(&self) {
+        self.end_peers();
+        outlet::lose_patience();
+    }
+
+    fn follow_orders(&self) {
         for line in stdin().lock().split(b'\n').map_while(Result::ok) {
             if line.trim_ascii().is_empty() {
                 continue;
             }
-            // Held meanwhile, so that the answer comes before any event that the order causes.
-            let mut output = stdout().lock();
-            let answer = match controls.iter().try_fold(Value::Null, |_, it| obey(&line, it)) {
-                Ok(command) => json!({ "event": "accepted", "command": command }),
-                Err(message) => json!({ "event": "rejected", "message": message }),
-            };
-            writeln!(output, "{answer}").ok();
+            // So that the answer comes before any event that the order causes.
+            EVENTS.offer(|| format!("{}\n", self.answer(&line)).into());
+            if self.controls().is_stopped() {
+                self.stop();
+            }
         }
         // The launcher has gone, and nobody would know that this went on uploading.
-        controls.iter().for_each(Controls::stop);
-    };
-    thread::Builder::new().name("commands".into()).spawn(follow).map(drop).map_err(Error::System)
+        self.stop();
+    }
+
+    fn answer(&self, line: &[u8]) -> Value {
+        match self.all().iter().try_fold(Value::Null, |_, controls| obey(line, controls)) {
+            Ok(command) => json!({ "event": "accepted", "command": command }),
+            Err(message) => json!({ "event": "rejected", "message": message }),
+        }
+    }
+
+    fn all(&self) -> MutexGuard<'_, Vec<Controls>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 /// Returns the command's name.

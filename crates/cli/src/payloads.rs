@@ -1,8 +1,10 @@
 //! Points a server's options at the payloads of the releases that it is to serve.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::{Error, Options, Part, files};
+use patchswarm_runtime::{
+    Error, Manifest, Options, Part, amended_manifest, load_manifest, move_records,
+};
 use patchswarm_update::Release;
 
 /// A server is given a release's public folder, in which the patch is one file.
@@ -15,11 +17,46 @@ pub(crate) fn find_payloads(options: &mut Options) {
     }
 }
 
-/// The options for serving the release in `public` beside the patch of `first`. It has a state
-/// folder of its own inside the first's, with the same identity.
-pub(crate) fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
-    let manifest = files::read_manifest(&public.join(Release::MANIFEST))?;
-    let state = first.state.join("also").join(&manifest.id().to_string()[..16]);
+/// For a release, a mirror may be given as the URL of the public folder.
+pub(crate) fn mirror_urls(manifest: &Manifest, urls: &[String]) -> Vec<String> {
+    let in_full =
+        |url: &String| manifest.index().map_or(url.clone(), |_| Release::payloads_url(url));
+    urls.iter().map(in_full).collect()
+}
+
+/// The options of `first`, and then those for serving each of these public folders beside it.
+///
+/// The others have state folders of their own inside the first's. Any release may have come first in
+/// an earlier run, so what is known of each is moved to where this run looks for it.
+pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Options>, Error> {
+    let mut all = vec![first];
+    for public in also {
+        let other = beside(&all[0], public)?;
+        if all.iter().all(|it| it.manifest.id() != other.manifest.id()) {
+            all.push(other);
+        }
+    }
+    let top = all[0].state.clone();
+    // The first comes last, once the others have left its folder.
+    for options in all.iter_mut().rev() {
+        let inner = inner_state(&top, &options.manifest);
+        let elsewhere = if options.state == top { &inner } else { &top };
+        for state in [&top, &inner] {
+            options.manifest = amended_manifest(state, &options.manifest)?;
+        }
+        move_records(elsewhere, &options.state, &options.manifest)?;
+    }
+    Ok(all)
+}
+
+fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
+    top.join("also").join(format!("{:.16}", manifest.id()))
+}
+
+/// It has the same identity as `first`.
+fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
+    let manifest = load_manifest(&public.join(Release::MANIFEST), first.publisher)?;
+    let state = inner_state(&first.state, &manifest);
     let mut options = Options { manifest, state, ticket: None, record: None, ..first.clone() };
     options.mirrors.clear();
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {

@@ -1,6 +1,4 @@
 //! Shows a peer's reports: as JSON on standard output, and as a log or to a person on standard error.
-//!
-//! Failures to print are ignored. A launcher that closed its pipe should not end a download.
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stderr, stdout};
@@ -17,6 +15,7 @@ use serde::Serialize;
 use crate::args::PeerArgs;
 use crate::failure::Failure;
 use crate::log;
+use crate::outlet::{EVENTS, REMARKS};
 
 /// Without a terminal, one progress report in this many is printed, so that logs stay short.
 const PLAIN_EVERY: u32 = 5;
@@ -81,7 +80,7 @@ impl Screen {
         if self.voice.json
             && let Ok(line) = serde_json::to_string(&Line { event, patch: self.patch })
         {
-            writeln!(stdout(), "{line}").ok();
+            EVENTS.send(&line);
         }
     }
 
@@ -157,8 +156,10 @@ impl Screen {
     }
 
     fn say(&self, line: &str) {
-        let print = || writeln!(stderr(), "{line}").ok();
-        self.bar.as_ref().map_or_else(print, |bar| bar.suspend(print));
+        match self.bar.as_ref().filter(|bar| !bar.is_hidden()) {
+            Some(bar) => drop(bar.suspend(|| writeln!(stderr(), "{line}"))),
+            None => REMARKS.send(line),
+        }
     }
 
     fn describe(&mut self, report: &Report) -> Option<String> {
@@ -254,15 +255,18 @@ pub(crate) fn answer(line: impl Display) -> Result<(), Failure> {
 
 pub(crate) fn show_failure(failure: &Failure, voice: Voice) {
     if voice.json {
-        let (code, message) = (failure.exit_code(), failure.to_string());
-        let line = serde_json::json!({ "event": "error", "code": code, "message": message });
-        writeln!(stdout(), "{line}").ok();
+        show_error_event(failure.exit_code(), &failure.to_string());
     }
     if voice.log && tracing::enabled!(tracing::Level::ERROR) {
         tracing::error!(code = failure.exit_code(), reason = %failure, "failed");
     } else {
-        writeln!(stderr(), "error: {failure}").ok();
+        REMARKS.send(&format!("error: {failure}"));
     }
+}
+
+pub(crate) fn show_error_event(code: u8, message: &str) {
+    let line = serde_json::json!({ "event": "error", "code": code, "message": message });
+    EVENTS.send(&line.to_string());
 }
 
 pub(crate) fn bar_style() -> ProgressStyle {

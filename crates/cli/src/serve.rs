@@ -3,25 +3,32 @@
 use std::sync::{Mutex, PoisonError};
 use std::thread;
 
-use patchswarm_runtime::{Controls, Ending, Error, Host, Options, Part, Peer, Report};
+use patchswarm_protocol::Role;
+use patchswarm_runtime::{Controls, Ending, Error, Host, Options, Peer, Report};
 
 use crate::args::PeerArgs;
 use crate::failure::Failure;
-use crate::orders;
+use crate::orders::Steering;
 use crate::screen::{Screen, Voice};
 
+/// `load` reads the manifests, which may take long, and gives each peer's options.
 pub(crate) fn run(
-    all: Result<Vec<Options>, Error>,
+    role: Role,
+    load: impl FnOnce(&Controls) -> Result<Vec<Options>, Error>,
     args: &PeerArgs,
     voice: Voice,
 ) -> Result<(), Failure> {
     args.log.install();
-    let mut all = all?;
-    let is_player = matches!(all[0].part, Part::Player { .. });
+    let is_player = role == Role::Player;
     patchswarm_runtime::reuse_freed_blocks();
     if is_player {
         patchswarm_runtime::share_one_heap();
     }
+    let steering = Steering::start(args)?;
+    let mut all = match load(&steering.controls()) {
+        Err(Error::Stopped) if !is_player => return Ok(()),
+        loaded => loaded?,
+    };
     let is_shared = all.len() > 1;
     if is_shared {
         let host = Host::new(all.iter().map(|options| options.manifest.clone()).collect())?;
@@ -33,15 +40,12 @@ pub(crate) fn run(
         let screen = Screen::new(&options, voice).naming(is_shared.then(|| options.manifest.id()));
         peers.push((Peer::start(options)?, monitor, screen));
     }
-    let controls: Vec<Controls> = peers.iter().map(|(peer, ..)| peer.controls().clone()).collect();
-    if args.commands {
-        orders::follow(controls.clone())?;
-    }
+    steering.hand_over(peers.iter().map(|(peer, ..)| peer.controls().clone()).collect());
 
     let failure = Mutex::new(None);
     thread::scope(|scope| {
         for (mut peer, monitor, mut screen) in peers {
-            let (controls, failure) = (&controls, &failure);
+            let (steering, failure) = (&steering, &failure);
             scope.spawn(move || {
                 let mut has_started = false;
                 while let Some(report) = peer.next_report() {
@@ -55,7 +59,7 @@ pub(crate) fn run(
                 let failed = match peer.wait() {
                     Ok(ending) => {
                         screen.show_end();
-                        let is_cancelled = controls[0].is_cancelled();
+                        let is_cancelled = steering.controls().is_cancelled();
                         let failure =
                             if is_cancelled { Failure::Cancelled } else { Failure::Unfinished };
                         (is_player && ending == Ending::Stopped).then_some(failure)
@@ -66,7 +70,7 @@ pub(crate) fn run(
                         Some(error.into())
                     }
                     Err(error) => {
-                        controls.iter().for_each(Controls::stop);
+                        steering.end_peers();
                         Some(error.into())
                     }
                 };

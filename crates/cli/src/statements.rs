@@ -6,11 +6,14 @@ use std::time::SystemTime;
 use clap::Args;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::files::{self, Readers};
-use patchswarm_runtime::{exchange_statements, is_url, load_manifest, statement_location};
+use patchswarm_runtime::{
+    Exchange, exchange_statements, is_url, load_manifest, statement_location,
+};
 use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
 
 use crate::args::parse_contact;
 use crate::failure::Failure;
+use crate::payloads::mirror_urls;
 use crate::screen::print;
 
 #[derive(Debug, Args)]
@@ -50,6 +53,9 @@ pub(crate) struct AmendArgs {
     /// Stop using a web mirror
     #[arg(long, value_name = "URL")]
     remove_mirror: Vec<String>,
+    /// Go on if no peer answers; the statement beside the manifest must then be the latest
+    #[arg(long)]
+    origins_down: bool,
 }
 
 pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
@@ -68,6 +74,9 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
         return Err(patchswarm_runtime::Error::Withdrawn(reason.into()).into());
     }
     let new = sign(old, &publisher, args.change(old)?)?;
+    if before.answered.is_empty() && !args.origins_down {
+        return Err(Failure::NobodyAsked);
+    }
 
     let (old, origins) = (&old.terms().origins, &new.terms().origins);
     for index in old.len()..origins.len() {
@@ -82,7 +91,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     }
     // An origin that is to move may not have done so yet, and one that is added has had no key.
     let running =
-        old.iter().zip(origins).map(|(old, new)| match before.informed.contains(&old.key) {
+        old.iter().zip(origins).map(|(old, new)| match before.answered.contains(&old.key) {
             true => old.clone(),
             false => new.clone(),
         });
@@ -97,12 +106,12 @@ impl AmendArgs {
             origins.get_mut(*index).ok_or_else(missing)?.clone_from(address);
         }
         let mut mirrors = old.terms().mirrors.clone();
-        for url in &self.remove_mirror {
+        for url in &mirror_urls(old, &self.remove_mirror) {
             let missing = || Failure::NoSuchServer(format!("mirror {url}"));
             mirrors.remove(mirrors.iter().position(|it| it == url).ok_or_else(missing)?);
         }
         add_missing(&mut origins, &self.add_origin);
-        add_missing(&mut mirrors, &self.add_mirror);
+        add_missing(&mut mirrors, &mirror_urls(old, &self.add_mirror));
 
         // By the clock too, so that it outranks a statement that nobody could show us.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -129,24 +138,41 @@ impl StatementArgs {
 
     /// The file comes first: with it, the statement takes effect even if nobody answers now.
     fn announce(&self, manifest: &Manifest, peers: &[Origin]) -> Result<(), Failure> {
-        let statement = manifest.statement().expect("it has just been signed");
         let path = statement_location(&match self.manifest.file_name() {
             Some(name) if is_url(&self.manifest) => self.publisher_key.with_file_name(name),
             _ => self.manifest.clone(),
         });
-        files::write_durably(&path, &statement.to_bytes(), Readers::Anyone)?;
+        let write = |manifest: &Manifest| {
+            files::write_durably(&path, &Statement::to_file(manifest.statements()), Readers::Anyone)
+        };
+        write(manifest)?;
         print(format_args!("public     {}", path.display()));
 
-        let informed = exchange_statements(manifest, peers)?.informed;
+        let Exchange { manifest: latest, answered, informed } =
+            exchange_statements(manifest, peers)?;
+        if !latest.statements().eq(manifest.statements()) {
+            write(&latest)?;
+        }
+        if latest.statement() != manifest.statement() {
+            return Err(Failure::Outranked);
+        }
         for Origin { key, address } in peers {
-            let outcome = if informed.contains(key) { "told      " } else { "no answer " };
+            let outcome = match (informed.contains(key), answered.contains(key)) {
+                (true, _) => "told      ",
+                (false, true) => "not saved ",
+                (false, false) => "no answer ",
+            };
             print(format_args!("{outcome} {address}"));
         }
-        for url in &manifest.terms().mirrors {
+        for url in &latest.terms().mirrors {
             let copy = statement_location(Path::new(url));
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
         }
-        if informed.is_empty() { Err(Failure::NobodyTold(path)) } else { Ok(()) }
+        match (informed.is_empty(), answered.is_empty()) {
+            (false, _) => Ok(()),
+            (true, false) => Err(Failure::NobodySaved),
+            (true, true) => Err(Failure::NobodyTold(path)),
+        }
     }
 }
 

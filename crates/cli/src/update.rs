@@ -7,12 +7,15 @@ use clap::Args;
 use indicatif::HumanBytes;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
-use patchswarm_update::{Error, Options, Phase, Problem, Release, Report, Updater, load_manifest};
+use patchswarm_update::{
+    Error, Options, Phase, Problem, Release, Report, Updater, load_manifest,
+    load_manifest_unless_stopped,
+};
 use serde_json::json;
 
 use crate::args::PeerArgs;
 use crate::failure::Failure;
-use crate::orders;
+use crate::orders::Steering;
 use crate::screen::{Screen, Voice, answer};
 
 #[derive(Debug, Args)]
@@ -57,7 +60,10 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     args.peer.log.install();
     runtime::share_one_heap();
     runtime::reuse_freed_blocks();
-    let manifest = load_manifest(&args.peer.manifest, args.peer.publisher, install)?;
+    let steering = Steering::start(&args.peer)?;
+    let PeerArgs { manifest, publisher, .. } = &args.peer;
+    let manifest =
+        load_manifest_unless_stopped(manifest, *publisher, install, &steering.controls())?;
     let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
     let mut peer = args.peer.options_for(manifest, part, Options::default_state(install))?;
     let monitor = args.peer.http.start(&mut peer)?;
@@ -65,9 +71,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let (install, linger, allow_older, disk_max) =
         (install.clone(), *linger, *allow_older, *disk_max);
     let mut updater = Updater::start(Options { install, linger, allow_older, disk_max, peer })?;
-    if args.peer.commands {
-        orders::follow(vec![updater.controls().clone()])?;
-    }
+    steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
     while let Some(report) = updater.next_report() {
         let for_monitor = match &report {

@@ -9,6 +9,7 @@ use reqwest::header::{ACCEPT_ENCODING, RANGE};
 use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
 use crate::Throttle;
@@ -22,6 +23,10 @@ const TRICKLE_BYTES: usize = 16 << 10;
 /// `HTTP_PROXY`, `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` name. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Client(reqwest::Client);
+
+/// A [`Client`] that is made at its first use, since most players never need one. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct LazyClient(Arc<OnceCell<Client>>);
 
 /// Why a fetch failed. Each message completes a sentence about the server.
 #[derive(Debug, thiserror::Error)]
@@ -113,6 +118,41 @@ impl Client {
         }
         Ok(())
     }
+}
+
+impl LazyClient {
+    /// The client, which follows redirects to plain HTTP.
+    pub async fn get(&self) -> Result<&Client, FetchError> {
+        let make = || async {
+            let made = tokio::task::spawn_blocking(|| Client::new(false)).await;
+            made.unwrap_or_else(|error| Err(FetchError::Unreachable(error.to_string())))
+        };
+        self.0.get_or_try_init(make).await
+    }
+}
+
+impl FetchError {
+    /// Whether the server has said that it has no such file. Storage buckets say 403 for that, and
+    /// some sites send a long page.
+    pub fn means_absent(&self) -> bool {
+        match self {
+            Self::Status(StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS) => false,
+            Self::Status(status) => !status.is_server_error(),
+            other => matches!(other, Self::TooLong),
+        }
+    }
+}
+
+/// The URL as it may be shown.
+pub fn without_password(url: &str) -> String {
+    let hidden = || {
+        let (scheme, rest) = url.split_once("://")?;
+        let authority = rest.split(['/', '?', '#']).next()?;
+        let (login, _) = authority.rsplit_once('@')?;
+        let (user, _) = login.split_once(':')?;
+        Some(format!("{scheme}://{user}:***{}", &rest[login.len()..]))
+    };
+    hidden().unwrap_or_else(|| url.into())
 }
 
 impl Body {

@@ -15,7 +15,7 @@ mod planner;
 mod ranges;
 mod throttle;
 
-pub use client::{Client, FetchError};
+pub use client::{Client, FetchError, LazyClient, without_password};
 pub use need::{Goal, Reason};
 pub use planner::{Action, Fetch, Planner, View};
 pub use throttle::Throttle;

@@ -22,14 +22,32 @@ pub struct Throttle(Mutex<Account>);
 struct Account {
     bits_per_s: Option<u64>,
     bucket: Bucket<Instant>,
+    /// What that would be with no mirror.
+    swarm_alone: Bucket<Instant>,
+    /// All that the swarm has been charged.
+    swarm_cost: Duration,
     mirror_bytes: u64,
     swarm_bytes: u64,
+}
+
+/// The account just after a mirror's bytes were charged.
+#[derive(Clone, Copy)]
+struct Turn {
+    bucket: Bucket<Instant>,
+    swarm_cost: Duration,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
         let bucket = Bucket::new(Instant::now());
-        Self(Mutex::new(Account { bits_per_s: None, bucket, mirror_bytes: 0, swarm_bytes: 0 }))
+        Self(Mutex::new(Account {
+            bits_per_s: None,
+            bucket,
+            swarm_alone: bucket,
+            swarm_cost: Duration::ZERO,
+            mirror_bytes: 0,
+            swarm_bytes: 0,
+        }))
     }
 }
 
@@ -39,6 +57,7 @@ impl Throttle {
         let mut account = self.account();
         if std::mem::replace(&mut account.bits_per_s, bits_per_s) != bits_per_s {
             account.bucket = Bucket::new(Instant::now());
+            account.swarm_alone = account.bucket;
         }
     }
 
@@ -47,8 +66,10 @@ impl Throttle {
         let mut account = self.account();
         let bytes = total_bytes - std::mem::replace(&mut account.swarm_bytes, total_bytes);
         // The swarm keeps to the limit by itself, and what it overshoots must not pile up.
-        if account.bucket.debt(Instant::now()) < SWARM_DEBT_MAX {
-            account.charge(bytes);
+        if account.swarm_alone.debt(Instant::now()) < SWARM_DEBT_MAX {
+            let cost = account.charge(bytes);
+            account.swarm_alone.charge(Instant::now() - BURST, cost);
+            account.swarm_cost += cost;
         }
     }
 
@@ -59,16 +80,10 @@ impl Throttle {
 
     /// Counts bytes from a mirror, and waits until more may be read.
     pub(crate) async fn pass(&self, bytes: usize) {
-        let after_these = {
-            let mut account = self.account();
-            account.mirror_bytes += bytes as u64;
-            account.charge(bytes as u64);
-            account.bucket
-        };
+        let turn = self.account().take_turn(bytes as u64);
         // In steps, so that a limit that is lifted meanwhile ends the wait.
         loop {
-            let now = Instant::now();
-            let wait = after_these.debt(now).min(self.account().bucket.debt(now));
+            let wait = self.account().wait_for(turn);
             if wait.is_zero() {
                 return;
             }
@@ -82,9 +97,67 @@ impl Throttle {
 }
 
 impl Account {
-    fn charge(&mut self, bytes: u64) {
-        let Some(bits_per_s) = self.bits_per_s else { return };
+    fn take_turn(&mut self, bytes: u64) -> Turn {
+        self.mirror_bytes += bytes;
+        self.charge(bytes);
+        Turn { bucket: self.bucket, swarm_cost: self.swarm_cost }
+    }
+
+    /// What the swarm has brought since goes ahead, and what other mirrors have does not.
+    fn wait_for(&self, Turn { mut bucket, swarm_cost }: Turn) -> Duration {
+        bucket.postpone(self.swarm_cost - swarm_cost);
+        let now = Instant::now();
+        bucket.debt(now).min(self.bucket.debt(now))
+    }
+
+    /// Returns how long these bytes take at the limit.
+    fn charge(&mut self, bytes: u64) -> Duration {
+        let Some(bits_per_s) = self.bits_per_s else { return Duration::ZERO };
         let cost_s = bytes as f64 * 8.0 * (1.0 + HEADER_SHARE) / bits_per_s.max(1) as f64;
-        self.bucket.charge(Instant::now() - BURST, Duration::from_secs_f64(cost_s));
+        let cost = Duration::from_secs_f64(cost_s);
+        self.bucket.charge(Instant::now() - BURST, cost);
+        cost
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A minute's worth at the limit.
+    const MINUTE: u64 = 7_500_000;
+
+    fn limited() -> Throttle {
+        let throttle = Throttle::default();
+        throttle.set_limit(Some(1_000_000));
+        throttle
+    }
+
+    fn minutes_owed(throttle: &Throttle) -> f64 {
+        (throttle.account().bucket.debt(Instant::now()).as_secs_f64() / 60.0).round()
+    }
+
+    #[test]
+    fn the_swarms_bytes_count_while_a_mirror_is_in_debt() {
+        let throttle = limited();
+        throttle.account().charge(MINUTE);
+        throttle.count_swarm(MINUTE);
+        assert_eq!(minutes_owed(&throttle), 2.0);
+    }
+
+    #[test]
+    fn a_waiting_mirror_yields_to_the_swarm_and_not_to_other_mirrors() {
+        let throttle = limited();
+        let turn = throttle.account().take_turn(MINUTE);
+        throttle.account().take_turn(5 * MINUTE);
+        throttle.count_swarm(MINUTE);
+        assert_eq!((throttle.account().wait_for(turn).as_secs_f64() / 60.0).round(), 2.0);
+    }
+
+    #[test]
+    fn what_the_swarm_overshoots_does_not_pile_up() {
+        let throttle = limited();
+        (1..=5).for_each(|minutes| throttle.count_swarm(minutes * MINUTE));
+        assert_eq!(minutes_owed(&throttle), 1.0);
     }
 }

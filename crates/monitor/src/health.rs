@@ -42,9 +42,11 @@ impl Health {
             (board.turned_away && detail.links == 0, "turned_away"),
             (keyless && is_origin, "not_disclosing_keys"),
         ]);
+        let size = board.manifest.layout().size();
         let warnings = those_that_hold([
             (detail.links == 0, "no_neighbours"),
             (keyless && !is_origin, "no_keys"),
+            (board.role != Role::Player && detail.verified_bytes < size, "incomplete"),
             (board.doubted_ms.is_some(), "clock_doubted"),
             (status.totals.generations_damaged > 0, "disk_has_rotted"),
         ]);

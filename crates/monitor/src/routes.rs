@@ -1,12 +1,14 @@
 //! The answer to each request.
 
 use std::cmp::Reverse;
+use std::net::IpAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
+use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode};
 use patchswarm_protocol::Role;
 use patchswarm_trust::PeerId;
@@ -35,7 +37,13 @@ const ASSETS: [(&str, &str, &str); 6] = [
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
 ];
 
-pub(crate) fn respond(request: &Request<Incoming>, board: &Shared) -> Response {
+/// `is_private` if only this machine can call.
+pub(crate) fn respond(request: &Request<Incoming>, board: &Shared, is_private: bool) -> Response {
+    if is_private && request.uri().path() != "/health" && names_another_host(request) {
+        let advice =
+            "ask for localhost or an IP address; a proxy must put one in the Host header\n";
+        return reply(StatusCode::MISDIRECTED_REQUEST, TEXT, advice);
+    }
     if !matches!(*request.method(), Method::GET | Method::HEAD) {
         return reply(StatusCode::METHOD_NOT_ALLOWED, TEXT, "nothing here can be changed\n");
     }
@@ -56,6 +64,14 @@ pub(crate) fn respond(request: &Request<Incoming>, board: &Shared) -> Response {
     let advice =
         "not found; every peer has /health and /metrics, and an origin has a dashboard at /\n";
     found.unwrap_or_else(|| reply(StatusCode::NOT_FOUND, TEXT, advice))
+}
+
+/// A web page can point a name of its own at this machine, and have the operator's browser call.
+fn names_another_host(request: &Request<Incoming>) -> bool {
+    let Some(host) = request.headers().get(header::HOST) else { return false };
+    let Ok(authority) = Authority::try_from(host.as_bytes()) else { return true };
+    let name = authority.host().trim_matches(['[', ']']);
+    !name.eq_ignore_ascii_case("localhost") && name.parse::<IpAddr>().is_err()
 }
 
 fn health(board: &Board, now: Instant) -> Response {

@@ -1,7 +1,7 @@
 //! An HTTP server whose threads, connections and memory a stranger cannot multiply.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{future, io, net};
@@ -10,7 +10,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{Shared, routes};
 
@@ -19,6 +20,9 @@ const CONNECTIONS_MAX: usize = 64;
 
 /// A connection serves one request, and gives up its place after this long.
 const CONNECTION_LIFE: Duration = Duration::from_secs(5);
+
+/// Or after this long if another caller needs it, so that idle callers cannot hold up a health check.
+const CROWDED_LIFE: Duration = Duration::from_millis(250);
 
 const REQUEST_BYTES_MAX: usize = 16 * 1024;
 
@@ -53,22 +57,28 @@ impl Drop for Server {
 }
 
 async fn accept(listener: TcpListener, board: Shared) {
-    let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(place) = places.clone().acquire_owned().await {
+    let is_private = listener.local_addr().is_ok_and(|address| address.ip().is_loopback());
+    let mut open = VecDeque::<(Instant, tokio::task::JoinHandle<_>)>::new();
+    loop {
         let Ok((stream, _)) = listener.accept().await else {
             tokio::time::sleep(REST).await;
             continue;
         };
-        let board = board.clone();
-        tokio::spawn(async move {
-            tokio::time::timeout(CONNECTION_LIFE, converse(stream, board)).await.ok();
-            drop(place);
-        });
+        open.retain(|(_, task)| !task.is_finished());
+        if open.len() >= CONNECTIONS_MAX
+            && let Some((since, mut oldest)) = open.pop_front()
+        {
+            timeout_at(since + CROWDED_LIFE, &mut oldest).await.ok();
+            oldest.abort();
+        }
+        let conversation = timeout(CONNECTION_LIFE, converse(stream, board.clone(), is_private));
+        open.push_back((Instant::now(), tokio::spawn(conversation)));
     }
 }
 
-async fn converse(stream: TcpStream, board: Shared) {
-    let respond = |request| future::ready(Ok::<_, Infallible>(routes::respond(&request, &board)));
+async fn converse(stream: TcpStream, board: Shared, is_private: bool) {
+    let respond =
+        |request| future::ready(Ok::<_, Infallible>(routes::respond(&request, &board, is_private)));
     let connection = http1::Builder::new()
         .keep_alive(false)
         .max_buf_size(REQUEST_BYTES_MAX)

@@ -16,11 +16,6 @@ pub enum BindError {
         /// The system's reason.
         reason: String,
     },
-    /// An entry of [`Config::relays`] is malformed.
-    #[error(
-        "the origin address {0:?} is not of the form HOST:PORT; publish the patch again with one that is"
-    )]
-    RelayName(String),
     /// Anything else.
     #[error("cannot start the network: {0}")]
     Transport(String),

@@ -29,6 +29,11 @@ impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Output = Duration>> Bucket<
         self.paid_at = self.paid_at.max(since) + cost;
     }
 
+    /// Has all that was taken be earned back this much later.
+    pub fn postpone(&mut self, by: Duration) {
+        self.paid_at = self.paid_at + by;
+    }
+
     /// Cuts the debt to this much.
     pub fn forgive_beyond(&mut self, now: T, debt: Duration) {
         self.paid_at = self.paid_at.min(now + debt);

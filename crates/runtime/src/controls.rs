@@ -27,6 +27,12 @@ pub(crate) struct Wishes {
     pub(crate) discard: bool,
 }
 
+impl Default for Controls {
+    fn default() -> Self {
+        Self::new(Limits::default(), Manners::default())
+    }
+}
+
 impl Controls {
     /// Controls for something that runs peers in turn; see [`copy_to`](Self::copy_to).
     pub fn new(limits: Limits, manners: Manners) -> Self {
@@ -125,17 +131,13 @@ impl Controls {
 
     /// Takes over Ctrl-C and SIGTERM for the whole process, and has them [`stop`](Self::stop).
     pub fn stop_on_signals(&self) -> std::io::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let signal = {
-            let _inside = runtime.enter();
-            crate::platform::stop_signal()?
-        };
         let controls = self.clone();
-        let wait = move || {
-            runtime.block_on(signal);
-            controls.stop();
-        };
-        std::thread::Builder::new().name("signals".into()).spawn(wait).map(drop)
+        on_stop_signal(move || controls.stop())
+    }
+
+    /// Waits until [`is_stopped`](Self::is_stopped).
+    pub(crate) async fn stopped(&self) {
+        self.0.subscribe().wait_for(|wishes| wishes.stop).await.ok();
     }
 
     pub(crate) fn wishes(&self) -> Wishes {
@@ -148,4 +150,18 @@ impl Controls {
         receiver.mark_changed();
         receiver
     }
+}
+
+/// Takes over Ctrl-C and SIGTERM for the whole process, and calls `stop` at the first of them.
+pub fn on_stop_signal(stop: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let signal = {
+        let _inside = runtime.enter();
+        crate::platform::stop_signal()?
+    };
+    let wait = move || {
+        runtime.block_on(signal);
+        stop();
+    };
+    std::thread::Builder::new().name("signals".into()).spawn(wait).map(drop)
 }

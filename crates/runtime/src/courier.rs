@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use patchswarm_net::{self as net, Event, Events, Network};
 use patchswarm_protocol::wire::{Lane, Message};
-use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
+use patchswarm_trust::{Manifest, Origin, PeerId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +23,9 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 pub struct Exchange {
     /// With the best statement that anyone held.
     pub manifest: Manifest,
-    /// Those who showed that they hold our statement, or one that outranks it.
+    /// Those who showed what they hold.
+    pub answered: BTreeSet<PeerId>,
+    /// Those who have synced our statement, or one that outranks it.
     pub informed: BTreeSet<PeerId>,
 }
 
@@ -34,7 +36,11 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
     let runtime = runtime.map_err(Error::System)?;
     let exchange = runtime.block_on(async {
         let (network, events) = Network::bind(base_config(manifest, rand::random())).await?;
-        let mut exchange = Exchange { manifest: manifest.clone(), informed: BTreeSet::new() };
+        let mut exchange = Exchange {
+            manifest: manifest.clone(),
+            answered: BTreeSet::new(),
+            informed: BTreeSet::new(),
+        };
         timeout(EXCHANGE_MAX, exchange.run(&network, events, peers)).await.ok();
         network.shutdown().await;
         Ok(exchange)
@@ -62,8 +68,14 @@ impl Exchange {
                     }
                     None
                 }
-                Event::Frame { link, bytes, .. } if self.hear(&bytes, ours.as_ref()) => {
-                    self.informed.extend(awaited.remove(links.get(&link)?).map(|peer| peer.key));
+                Event::Frame { link, bytes, .. } => {
+                    let peer = *links.get(&link)?;
+                    self.hear(peer, &bytes);
+                    if self.informed.contains(&peer)
+                        || (ours.is_none() && self.answered.contains(&peer))
+                    {
+                        awaited.remove(&peer);
+                    }
                     None
                 }
                 Event::Closed { link } => links.remove(&link),
@@ -77,15 +89,19 @@ impl Exchange {
         Some(())
     }
 
-    /// Says whether the sender holds all that we have to give. A peer sends its statement before
-    /// anything else, and again once it has taken a better one.
-    fn hear(&mut self, frame: &[u8], ours: Option<&Statement>) -> bool {
-        let Ok(Message::Statement(theirs)) = Message::decode(Lane::Control, frame) else {
-            return ours.is_none();
-        };
-        let Ok(manifest) = self.manifest.amended(&theirs) else { return false };
-        self.manifest = manifest;
-        ours.is_none_or(|ours| !ours.outranks(Some(&theirs)))
+    /// A peer sends its statement before anything else, and again once it has taken a better one.
+    fn hear(&mut self, peer: PeerId, frame: &[u8]) {
+        match Message::decode(Lane::Control, frame) {
+            Ok(Message::Statement(theirs)) => match self.manifest.amended(&theirs) {
+                Ok(manifest) => self.manifest = manifest,
+                Err(_) => return,
+            },
+            Ok(Message::Receipt) => _ = self.informed.insert(peer),
+            Ok(_) => {}
+            // One on another lane may have overtaken the statement.
+            Err(_) => return,
+        }
+        self.answered.insert(peer);
     }
 }
 

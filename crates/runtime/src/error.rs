@@ -28,6 +28,8 @@ pub enum Error {
     UnpinnedUrl(String),
     #[error("{url} {reason}; check the address, the connection and any proxy")]
     Fetch { url: String, reason: patchswarm_mirror::FetchError },
+    #[error("stopped while the manifest was being fetched, and nothing was changed")]
+    Stopped,
     #[error("{path}: {reason}")]
     Statement { path: PathBuf, reason: StatementError },
     #[error(
@@ -160,6 +162,7 @@ impl Error {
             Self::StateInUse(_) | Self::OutputInUse(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
             Self::Statement { .. } | Self::NoAddress => Code::Manifest,
+            Self::Stopped => Code::Stopped,
             Self::Withdrawn(_) => Code::Withdrawn,
             Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
         }

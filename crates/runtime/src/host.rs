@@ -35,7 +35,7 @@ impl Host {
     /// For the peers of these patches, which must list the same origins: a peer names its relay
     /// by its place in that list.
     pub fn new(manifests: Vec<Manifest>) -> Result<Self, Error> {
-        if manifests.windows(2).any(|pair| pair[0].terms().origins != pair[1].terms().origins) {
+        if !manifests.iter().all(|other| have_the_same_origins(&manifests[0], other)) {
             return Err(Error::CannotShare);
         }
         Ok(Self(Arc::new(Shared {
@@ -78,6 +78,16 @@ impl Host {
 impl std::fmt::Debug for Host {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Host").field("patches", &self.0.manifests.len()).finish_non_exhaustive()
+    }
+}
+
+/// Each patch is amended by itself, and a server must be able to start between the two commands. So
+/// once either has been, only the keys are compared.
+fn have_the_same_origins(one: &Manifest, other: &Manifest) -> bool {
+    let (ours, theirs) = (one.published_origins(), other.published_origins());
+    match one.statement().or(other.statement()) {
+        Some(_) => ours.iter().zip(theirs).all(|(ours, theirs)| ours.key == theirs.key),
+        None => ours == theirs,
     }
 }
 

@@ -66,12 +66,12 @@ mod totals;
 mod workers;
 
 pub use code::Code;
-pub use controls::Controls;
+pub use controls::{Controls, on_stop_signal};
 pub use courier::{Exchange, exchange_statements};
 pub use driver::backlog::Backlog;
 pub use error::Error;
 pub use host::Host;
-pub use location::{is_url, load_manifest, statement_location};
+pub use location::{is_url, load_manifest, load_manifest_unless_stopped, statement_location};
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::Selected;
 pub use patchswarm_mirror::{Goal, Reason as MirrorReason};
@@ -80,7 +80,7 @@ pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use peer::Peer;
 pub use report::{Ending, Report, Status};
 pub use stall::Stall;
-pub use state::{amended_manifest, peer_key, proofs, share_identity};
+pub use state::{amended_manifest, move_records, peer_key, proofs, share_identity};
 pub use totals::Totals;
 
 /// Saves a player about 5 MiB, by having its few threads allocate from one heap. This holds for

@@ -1,12 +1,16 @@
 //! Reading a manifest from a file or from the web.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use patchswarm_mirror::Client;
+use patchswarm_mirror::{Client, without_password};
 use patchswarm_trust::{Manifest, PeerId, Statement};
 
-use crate::files::{self, SMALL_FILE_MAX};
-use crate::{Error, workers};
+use crate::files::{self, FileContext, SMALL_FILE_MAX};
+use crate::{Controls, Error, workers};
+
+/// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
+const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 /// Reads and checks the manifest at a path or an `http://` or `https://` URL, blocking meanwhile.
 /// If the publisher's [statement](statement_location) lies beside it, that is applied.
@@ -14,21 +18,28 @@ use crate::{Error, workers};
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
 pub fn load_manifest(location: &Path, pinned: Option<PeerId>) -> Result<Manifest, Error> {
-    let manifest = match location.to_str().and_then(|text| Some((text, text.split_once("://")?.0)))
-    {
-        Some((url, scheme)) if scheme.eq_ignore_ascii_case("https") => {
-            fetch(url, pinned.is_none())?
-        }
-        Some((url, scheme)) if scheme.eq_ignore_ascii_case("http") => match pinned {
-            Some(_) => fetch(url, false)?,
-            None => return Err(Error::UnpinnedUrl(url.into())),
-        },
-        _ => files::read_manifest(location)?,
+    load_manifest_unless_stopped(location, pinned, &Controls::default())
+}
+
+/// The same, but a fetch from the web ends in [`Error::Stopped`] once `controls` are stopped.
+pub fn load_manifest_unless_stopped(
+    location: &Path,
+    pinned: Option<PeerId>,
+    controls: &Controls,
+) -> Result<Manifest, Error> {
+    let manifest = match as_url(location) {
+        Some(url) => fetch_manifest(url, pinned.is_some(), controls)?,
+        None => files::read_manifest(location)?,
     };
-    match pinned.filter(|&pinned| pinned != manifest.publisher()) {
-        Some(pinned) => Err(Error::WrongPublisher { signer: manifest.publisher(), pinned }),
-        None => with_statement(manifest, statement_location(location)),
+    if let Some(pinned) = pinned.filter(|&pinned| pinned != manifest.publisher()) {
+        return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
     }
+    let beside = statement_location(location);
+    let statements = match as_url(&beside) {
+        Some(url) => fetch_statements(url, controls)?,
+        None => read_statements(beside)?,
+    };
+    Ok(manifest.amended_by_any(&statements))
 }
 
 /// Whether this names something on the web, and not a file.
@@ -39,7 +50,7 @@ pub fn is_url(location: &Path) -> bool {
 
 /// Where the publisher's statement belongs: beside a manifest, or beside the patch on a mirror.
 pub fn statement_location(beside: &Path) -> PathBuf {
-    let Some(url) = beside.to_str().filter(|_| is_url(beside)) else {
+    let Some(url) = as_url(beside) else {
         return files::with_suffix(beside, ".statement");
     };
     let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
@@ -48,32 +59,52 @@ pub fn statement_location(beside: &Path) -> PathBuf {
     format!("{path}{}.statement{query}", if is_host_only { "/patch" } else { "" }).into()
 }
 
-/// One that is left over from another patch counts as absent, and so does whatever a web server
-/// sends for a missing file. The swarm brings the statement anyway.
-fn with_statement(manifest: Manifest, path: PathBuf) -> Result<Manifest, Error> {
-    let statement = match path.to_str().filter(|_| is_url(&path)) {
-        Some(url) => get(url, false).ok().and_then(|bytes| Statement::from_bytes(&bytes).ok()),
-        None if path.exists() => Some(
-            Statement::from_bytes(&files::read_small(&path)?)
-                .map_err(|reason| Error::Statement { path, reason })?,
-        ),
-        None => None,
-    };
-    Ok(statement.and_then(|it| manifest.amended(&it).ok()).unwrap_or(manifest))
+fn as_url(location: &Path) -> Option<&str> {
+    location.to_str().filter(|_| is_url(location))
 }
 
-fn fetch(url: &str, https_only: bool) -> Result<Manifest, Error> {
-    Manifest::from_bytes(&get(url, https_only)?)
-        .map_err(|reason| Error::Manifest { path: url.into(), reason })
+fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
+    if !path.try_exists().to("read", &path)? {
+        return Ok(Vec::new());
+    }
+    Statement::from_file(&files::read_small(&path)?)
+        .map_err(|reason| Error::Statement { path, reason })
+}
+
+/// Whatever a web server sends for a missing file counts as none. But one that fails to answer may
+/// have a withdrawal.
+fn fetch_statements(url: &str, controls: &Controls) -> Result<Vec<Statement>, Error> {
+    match get(url, false, Statement::LEN_MAX, controls) {
+        Ok(bytes) => Ok(Statement::from_file(&bytes).unwrap_or_default()),
+        Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
+        Err(error) => Err(error),
+    }
+}
+
+fn fetch_manifest(url: &str, is_pinned: bool, controls: &Controls) -> Result<Manifest, Error> {
+    if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
+        return Err(Error::UnpinnedUrl(without_password(url)));
+    }
+    Manifest::from_bytes(&get(url, !is_pinned, SMALL_FILE_MAX as usize, controls)?)
+        .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.
-fn get(url: &str, https_only: bool) -> Result<Vec<u8>, Error> {
+fn get(url: &str, https_only: bool, len_max: usize, controls: &Controls) -> Result<Vec<u8>, Error> {
     let get = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let get = async { Client::new(https_only)?.get_small(url, SMALL_FILE_MAX as usize).await };
-        let bytes = runtime.map_err(Error::System)?.block_on(get);
-        bytes.map_err(|reason| Error::Fetch { url: url.into(), reason })
+        let runtime = runtime.map_err(Error::System)?;
+        let fetch = async { Client::new(https_only)?.get_small(url, len_max).await };
+        let bytes = runtime.block_on(async {
+            tokio::select! {
+                bytes = fetch => {
+                    bytes.map_err(|reason| Error::Fetch { url: without_password(url), reason })
+                }
+                () = controls.stopped() => Err(Error::Stopped),
+            }
+        });
+        runtime.shutdown_timeout(LOOKUP_WAIT);
+        bytes
     };
     std::thread::scope(|scope| workers::join(scope.spawn(get)))
 }

@@ -84,9 +84,13 @@ fn open(options: &Options, stopped: GiveUp) -> Result<Option<Opened>, Error> {
         return Err(Error::ReservedName(output.clone()));
     }
     let state = Arc::new(State::open(&options.state, manifest)?);
-    let options = &Options { manifest: state.amended_manifest(), ..options.clone() };
+    let options = &Options { manifest: state.amended_manifest()?, ..options.clone() };
     let manifest = &options.manifest;
     if let (Some(reason), Part::Player { .. }) = (manifest.withdrawal(), &options.part) {
+        // It may have come from a file or a URL that the next run does not find.
+        if let Err(error) = state.keep_statements(manifest) {
+            tracing::warn!(%error, "the publisher's statement was not saved");
+        }
         return Err(Error::Withdrawn(reason.into()));
     }
     let (identity, ticket) = credentials(options, &state)?;

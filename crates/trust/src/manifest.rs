@@ -24,6 +24,9 @@ const FOLDER_VERSION: u8 = 2;
 /// The same, with a release's index after the body.
 const RELEASE_VERSION: u8 = 3;
 
+/// Twice what the longest lists of origins and mirrors take.
+const BODY_LEN_MAX: usize = 48 << 10;
+
 /// A manifest whose signature, ranges and generation values have been checked. Cheap to clone.
 ///
 /// It carries its publisher's key, so it shows only that it is whole. Players must get it, or
@@ -31,10 +34,11 @@ const RELEASE_VERSION: u8 = 3;
 #[derive(Clone, PartialEq, Eq)]
 pub struct Manifest(Arc<Checked>, Option<Arc<Amendment>>);
 
-/// A statement that has been checked, and the terms as it leaves them.
-#[derive(PartialEq, Eq)]
+/// The best statement of each kind, checked, and the terms as they leave them.
+#[derive(Clone, PartialEq, Eq)]
 struct Amendment {
-    statement: Statement,
+    withdrawal: Option<Statement>,
+    servers: Option<Statement>,
     terms: Terms,
 }
 
@@ -171,7 +175,10 @@ impl Manifest {
         if let Some(&version) = rest.first().filter(|v| !(VERSION..=RELEASE_VERSION).contains(v)) {
             return Err(ManifestError::Version(version));
         }
-        let (body, tail) = take::<Body>(rest)?;
+        // Nobody has vouched for these bytes yet, and each of them can stand for a whole `String`.
+        let head = &rest[..rest.len().min(BODY_LEN_MAX)];
+        let (body, unread) = take::<Body>(head)?;
+        let tail = &rest[head.len() - unread.len()..];
         let (entries, tail) = match body.version {
             FOLDER_VERSION if take::<usize>(tail)?.0 > ENTRIES_MAX => {
                 return Err(ManifestError::Malformed);

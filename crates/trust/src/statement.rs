@@ -13,7 +13,7 @@ const REASON_LEN_MAX: usize = 500;
 
 /// The publisher's signed word, as it travels. [`Manifest::amended`](crate::Manifest::amended) checks it.
 ///
-/// A peer keeps only the one statement that [outranks](Self::outranks) all it has seen, so the
+/// A peer passes on only the one statement that [outranks](Self::outranks) all it has seen, so the
 /// order in which they arrive, and any replay, make no difference.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
@@ -76,16 +76,25 @@ impl Statement {
         }
     }
 
-    /// The statement as a file.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, FILE_LABEL.to_vec()).expect("a statement is plain data")
+    /// A file of one statement, or of a withdrawal and then the last list of servers.
+    pub fn to_file<'a>(statements: impl IntoIterator<Item = &'a Self>) -> Vec<u8> {
+        let append = |file, statement| {
+            postcard::to_extend(statement, file).expect("a statement is plain data")
+        };
+        statements.into_iter().fold(FILE_LABEL.to_vec(), append)
     }
 
-    /// Reads a statement's file, without checking it.
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self, StatementError> {
-        match bytes.strip_prefix(FILE_LABEL).map(postcard::take_from_bytes) {
-            Some(Ok((statement, []))) => Ok(statement),
-            _ => Err(StatementError::Malformed),
+    /// Reads such a file, without checking what it says.
+    pub fn from_file(bytes: &[u8]) -> Result<Vec<Self>, StatementError> {
+        // Each byte can stand for a whole `String`, so the length bounds what a stranger costs us.
+        let body = bytes.strip_prefix(FILE_LABEL).filter(|_| bytes.len() <= Self::LEN_MAX);
+        let take = |bytes| postcard::take_from_bytes(bytes).map_err(|_| StatementError::Malformed);
+        match take(body.ok_or(StatementError::Malformed)?)? {
+            (only, []) => Ok(vec![only]),
+            (first, rest) => match take(rest)? {
+                (second, []) => Ok(vec![first, second]),
+                _ => Err(StatementError::Malformed),
+            },
         }
     }
 

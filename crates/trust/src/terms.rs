@@ -1,5 +1,6 @@
 //! What the publisher decides about a launch.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -60,7 +61,9 @@ pub enum TermsError {
     #[error("two origins have the key {0}; give each its own")]
     SharedKey(PeerId),
     /// An origin's address is malformed.
-    #[error("{0:?} is not an origin's address; write it as HOST:PORT")]
+    #[error(
+        "{0:?} is not an origin's address; write it as HOST:PORT, with an IPv6 address in brackets"
+    )]
     Address(String),
     /// There are too many mirrors.
     #[error("a patch cannot have {0} mirrors; give at most {MIRRORS_MAX}")]
@@ -122,13 +125,28 @@ pub fn is_mirror_url(url: &str) -> bool {
         && rest.is_some_and(|rest| !rest.is_empty() && !rest.starts_with('/'))
 }
 
-/// Addresses are printed, so they may hold no control characters.
+/// Whether every peer could dial this, and make a relay's URL of it. It is then also safe to print.
 fn is_host_and_port(address: &str) -> bool {
+    let Some((host, port)) = address.rsplit_once(':') else { return false };
+    let is_number = !host.contains('%') && address.parse::<SocketAddr>().is_ok();
     address.len() <= ADDRESS_LEN_MAX
-        && address.bytes().all(|byte| byte.is_ascii_graphic())
-        && address
-            .rsplit_once(':')
-            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        && (is_number || is_host_name(host))
+        && port.bytes().all(|byte| byte.is_ascii_digit())
+        && port.parse::<u16>().is_ok()
+}
+
+fn is_host_name(host: &str) -> bool {
+    let labels = || host.strip_suffix('.').unwrap_or(host).split('.');
+    let is_label = |label: &str| {
+        !label.is_empty()
+            && label.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+    };
+    // In a URL, a name that ends in one is taken for an IPv4 address.
+    let is_numeral = |label: &str| match label.to_ascii_lowercase().strip_prefix("0x") {
+        Some(digits) => digits.bytes().all(|it| it.is_ascii_hexdigit()),
+        None => label.bytes().all(|it| it.is_ascii_digit()),
+    };
+    labels().all(is_label) && !labels().next_back().is_some_and(is_numeral)
 }
 
 #[cfg(test)]
@@ -157,11 +175,21 @@ mod tests {
     fn addresses_have_a_host_and_a_port() {
         let accepts =
             |address: &str| check(|terms| terms.origins[1].address = address.into()).is_ok();
-        for good in ["example.com:443", "10.0.0.1:7000", "[::1]:7000"] {
+        for good in ["example.com:443", "10.0.0.1:7000", "[::1]:7000", "3f2a.:1", "my_host:1"] {
             assert!(accepts(good), "{good}");
         }
         for bad in ["example.com", ":443", "host:65536", "[::1]", "\x1b[2J:1"] {
             assert!(!accepts(bad), "{bad:?}");
+        }
+    }
+
+    #[test]
+    fn a_mistyped_address_is_refused() {
+        let numbers = ["10.0.0.256:7400", "10.0.0:7400", "::1:7400", "[::1%1]:7400", "a.0x1:7400"];
+        let names = ["a..b:1", "http://host:1", "user@host:1", "a:1,b:2", "host:+1"];
+        for bad in numbers.into_iter().chain(names) {
+            let checked = check(|terms| terms.origins[1].address = bad.into());
+            assert_eq!(checked, Err(TermsError::Address(bad.into())));
         }
     }
 

@@ -199,6 +199,7 @@ fn statement_file() {
     ] {
         let signature = sign(&[b"patchswarm statement\n", &manifest().id().0, bytes]);
         let statement = Statement::issue(&manifest(), &identity(), change);
-        assert_eq!(statement.to_bytes(), [b"patchswarm statement 1\n", bytes, &signature].concat());
+        let file = [b"patchswarm statement 1\n", bytes, &signature].concat();
+        assert_eq!(Statement::to_file([&statement]), file);
     }
 }

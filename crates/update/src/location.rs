@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, Manifest, PeerId};
+use patchswarm_runtime::{self as runtime, Controls, Manifest, PeerId};
 
 use crate::{Error, installed};
 
@@ -14,8 +14,19 @@ pub fn load_manifest(
     pinned: Option<PeerId>,
     install: &Path,
 ) -> Result<Manifest, Error> {
+    load_manifest_unless_stopped(location, pinned, install, &Controls::default())
+}
+
+/// The same, but a fetch from the web ends once `controls` are stopped.
+pub fn load_manifest_unless_stopped(
+    location: &Path,
+    pinned: Option<PeerId>,
+    install: &Path,
+    controls: &Controls,
+) -> Result<Manifest, Error> {
     let recorded = installed(install)?.filter(|it| it.pinned).map(|it| it.publisher);
-    runtime::load_manifest(location, pinned.or(recorded)).map_err(|error| match error {
+    let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
+    loaded.map_err(|error| match error {
         runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {
             Error::OtherPublisher { signer, pinned: recorded }
         }

@@ -114,9 +114,9 @@ impl Supply for Swarm {
         self.running.as_ref().ok_or(io::ErrorKind::NotFound)?.selected.read(offset, buffer)
     }
 
-    fn withdrawal(&self) -> Option<String> {
-        let manifest = runtime::amended_manifest(&self.options.state, &self.options.manifest);
-        manifest.withdrawal().map(String::from)
+    fn withdrawal(&self) -> Result<Option<String>, Error> {
+        let manifest = runtime::amended_manifest(&self.options.state, &self.options.manifest)?;
+        Ok(manifest.withdrawal().map(String::from))
     }
 
     /// Whatever ended this peer will end the next too, if it matters.

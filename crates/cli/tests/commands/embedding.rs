@@ -12,6 +12,15 @@ use tempfile::TempDir;
 use crate::harness::{BINARY, Launch, MIB, Process, ROOT};
 use crate::updates;
 
+/// Values that C would take for "no pin" or "no limit" are refused.
+const NODE_OPTIONS: &str = r#"
+    import { throws } from "node:assert";
+    import { get } from "./patchswarm.js";
+    const usual = { manifest: "absent", path: "absent" };
+    for (const publisher of [undefined, ""]) throws(() => get({ ...usual, publisher }), TypeError);
+    throws(() => get({ ...usual, publisher: null, up_bits_per_s: NaN }), RangeError);
+"#;
+
 /// An example launcher, built in an archive that `scripts/package` made.
 pub(crate) struct Launcher {
     folder: TempDir,
@@ -165,6 +174,12 @@ fn the_c_launcher_works_from_the_archive() {
 fn the_node_launcher_works_from_the_archive() {
     if can("node --version && npm view koffi name", Path::new(ROOT)) {
         let launcher = on_linux("node").run_as(&["node"], "examples/node/launcher.js");
+        let mut check = Command::new("node");
+        succeed(
+            check
+                .args(["--input-type=module", "-e", NODE_OPTIONS])
+                .current_dir(launcher.path("examples/node")),
+        );
         launcher.assert_gets_a_patch_and_obeys_the_keyboard();
         launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
     }

@@ -1,5 +1,6 @@
 //! What an operator relies on: metrics, health, logs, the environment and private secrets.
 
+use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -59,6 +60,49 @@ fn idle_callers_keep_neither_a_scraper_out_nor_a_peer_from_stopping() {
     let _idle = Vec::from_iter((0..100).map(|_| TcpStream::connect(&site.address).unwrap()));
     assert_eq!(site.code("/metrics"), 200);
     origin.terminate().expect_success();
+}
+
+#[test]
+fn an_idle_caller_gives_up_its_place_to_the_next() {
+    let launch = Launch::new(MIB, "");
+    let mut origin = launch.origin();
+    let site = Site::of(&mut origin);
+    let idle = Vec::from_iter((0..65).map(|_| TcpStream::connect(&site.address).unwrap()));
+    site.code("/health");
+    // Had the check waited for a place to lapse, the last of those that had one would have too.
+    let (mut last, mut answer) = (&idle[63], String::new());
+    last.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    last.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains(" 200 "), "{answer}");
+}
+
+#[test]
+fn a_web_page_cannot_read_the_dashboard_under_a_name_of_its_own() {
+    let launch = Launch::new(MIB, "");
+    let mut origin = launch.origin();
+    let site = Site::of(&mut origin);
+    for (host, code) in [("evil.example:7480", 421), ("localhost:7480", 200), ("[::1]:7480", 200)] {
+        let (mut caller, mut answer) = (TcpStream::connect(&site.address).unwrap(), String::new());
+        write!(caller, "GET /api/launch HTTP/1.1\r\nHost: {host}\r\n\r\n").unwrap();
+        caller.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with(&format!("HTTP/1.1 {code}")), "{host}: {answer}");
+    }
+}
+
+#[test]
+fn the_check_before_a_release_shows_a_seeder_that_is_empty_or_has_a_players_ticket() {
+    let launch = Launch::new(MIB, "");
+    let mut empty = launch.seed("absent", &format!("--repair {HTTP} {}", launch.admit("seeder")));
+    let is_incomplete =
+        |site: &Site| site.json("/health")["warnings"].to_string().contains("incomplete");
+    let seeder_site = Site::of(&mut empty);
+    seeder_site.wait_until(is_incomplete);
+
+    let mut origin = launch.origin();
+    seeder_site.wait_until(|site| !is_incomplete(site));
+    let site = Site::of(&mut origin);
+    site.wait_until(|site| site.metric("survey_answers") == Some(1.0));
+    assert_eq!(site.metric("swarm_seeders"), Some(0.0));
 }
 
 #[test]

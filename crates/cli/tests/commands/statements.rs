@@ -11,14 +11,14 @@ use rustix::process::Signal;
 use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
 use crate::web::Nginx;
 
-const AS_PUBLISHER: &str = "pub/patch.manifest --publisher-key pub/publisher.key";
-const STATEMENT: &str = "pub/patch.manifest.statement";
+pub(crate) const AS_PUBLISHER: &str = "pub/patch.manifest --publisher-key pub/publisher.key";
+pub(crate) const STATEMENT: &str = "pub/patch.manifest.statement";
 
 /// At this rate the patch takes longer than a test waits.
 const CRAWLING: &str = "--down-mbit 1";
 
 /// Takes the statement's file away afterwards, so that peers can only hear of it from each other.
-fn announce(launch: &Launch, command: &str, options: &str) -> Vec<u8> {
+pub(crate) fn announce(launch: &Launch, command: &str, options: &str) -> Vec<u8> {
     launch.succeed(&format!("{command} {AS_PUBLISHER} {options}"));
     let statement = launch.read(STATEMENT);
     fs::remove_file(launch.path(STATEMENT)).unwrap();
@@ -163,7 +163,7 @@ fn a_forged_withdrawal_costs_its_sender_the_link_and_stops_nobody_even_from_a_mi
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     let forger = files::read_key(&launch.path("pub/origin-0.key")).unwrap();
     let forged = Statement::issue(&manifest, &forger, Change::Withdrawal { reason: "no".into() });
-    launch.write("patch.statement", forged.to_bytes());
+    launch.write("patch.statement", Statement::to_file([&forged]));
 
     let mut origin = launch.origin();
     say_to_origin(&launch, &Message::Statement(Box::new(forged)));

@@ -1,7 +1,10 @@
 //! Real web servers for the tests: nginx, and tinyproxy in front of it.
 
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Launch, PATIENCE, Process, free_port};
@@ -73,7 +76,35 @@ fn serve(program: &str, args: &[&str], port: u16) -> Option<Process> {
     let (process, deadline) = (Process::spawn(command), Instant::now() + PATIENCE);
     while TcpStream::connect(("127.0.0.1", port)).is_err() {
         assert!(Instant::now() < deadline, "{program} does not listen");
-        std::thread::sleep(Duration::from_millis(20));
+        thread::sleep(Duration::from_millis(20));
     }
     Some(process)
+}
+
+/// A web server on loopback whose every answer is up to `answer`, which is given the path and the
+/// caller. Returns its URL. It runs until the tests end.
+pub(crate) fn scripted(answer: impl Fn(&str, &mut TcpStream) + Send + Sync + 'static) -> String {
+    let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            let answer = answer.clone();
+            thread::spawn(move || {
+                let lines = BufReader::new(&caller).lines().map_while(Result::ok);
+                let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+                if let Some(path) = head.first().and_then(|line| line.split(' ').nth(1)) {
+                    answer(path, &mut caller);
+                }
+            });
+        }
+    });
+    url
+}
+
+pub(crate) fn reply(caller: &mut TcpStream, status: u16, body: &[u8]) {
+    let head = format!(
+        "HTTP/1.1 {status} \r\nContent-Length: {}\r\nConnection: close\r\n\r\n",
+        body.len()
+    );
+    caller.write_all(&[head.as_bytes(), body].concat()).ok();
 }

@@ -17,7 +17,6 @@ use super::{
     signal::{Cookie, Reach, Request, Signal, Token},
     surroundings,
 };
-use crate::BindError;
 
 /// A name is looked up again after this long, since the studio may move an origin.
 const LOOKUP_LIFE: Duration = Duration::from_secs(5);
@@ -79,11 +78,10 @@ impl Introducer {
 impl Entry {
     /// Relays speak plain HTTP: what they carry is encrypted from end to end, and their owners have
     /// no certificates.
-    fn new(id: Introducer, name: String) -> Result<Self, BindError> {
-        let relay = format!("http://{name}").parse();
-        let relay = relay.map_err(|_| BindError::RelayName(name.clone()))?;
+    fn new(id: Introducer, name: String) -> Option<Self> {
+        let relay = format!("http://{name}").parse().ok()?;
         let (token, cookie) = (rand::random(), Cookie::default());
-        Ok(Self { id, name, relay, address: None, token, cookie, seen: None })
+        Some(Self { id, name, relay, address: None, token, cookie, seen: None })
     }
 }
 
@@ -113,10 +111,11 @@ impl Default for Introducers {
 }
 
 impl Introducers {
-    pub(crate) fn set_origins(&self, names: &[String]) -> Result<(), BindError> {
+    /// One whose name makes no URL is as good as down, and no reason to do without the others.
+    pub(crate) fn set_origins(&self, names: &[String]) {
         let origins = (0..=u8::MAX).map(Introducer::Origin).zip(names);
-        let origins = origins.map(|(id, name)| Entry::new(id, name.clone()));
-        let mut list = origins.collect::<Result<Vec<_>, _>>()?;
+        let mut list: Vec<_> =
+            origins.filter_map(|(id, name)| Entry::new(id, name.clone())).collect();
         let mut state = lock(&self.state);
         for old in state.list.drain(..) {
             match list.iter_mut().find(|new| (new.id, &new.name) == (old.id, &old.name)) {
@@ -126,7 +125,6 @@ impl Introducers {
             }
         }
         state.list = list;
-        Ok(())
     }
 
     /// `None` if we know it already, or know enough.
@@ -134,7 +132,7 @@ impl Introducers {
         let (mut state, id) = (lock(&self.state), Introducer::Seeder(address));
         let seeders = state.list.iter().filter(|entry| !entry.id.is_origin()).count();
         (seeders < SEEDERS_MAX && state.entry(id).is_none()).then_some(())?;
-        state.list.push(Entry::new(id, address.to_string()).ok()?);
+        state.list.push(Entry::new(id, address.to_string())?);
         Some(id)
     }
 

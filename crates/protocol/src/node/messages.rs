@@ -123,7 +123,7 @@ impl Node {
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 
-            Message::Statement(_) => {}
+            Message::Statement(_) | Message::Receipt => {}
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
         }

@@ -1,6 +1,6 @@
 //! A node's part in a survey.
 
-use patchswarm_trust::{Standing, Survey};
+use patchswarm_trust::{Standing, Survey, Ticket};
 
 use super::Node;
 use crate::{Census, LinkId, Role};
@@ -15,16 +15,17 @@ impl Node {
         let origin = survey.origin;
         let picked = self.surveys.asked(&mut self.cx, &self.routes, link, survey);
         if let Some((bytes_per_s, ticket)) = picked.zip(self.mesh.own_ticket()) {
-            let (ticket, standing) = (ticket.clone(), self.standing(bytes_per_s));
+            let (ticket, standing) = (ticket.clone(), self.standing(ticket, bytes_per_s));
             self.surveys.answer(&mut self.cx, origin, ticket, standing);
         }
     }
 
-    fn standing(&self, bytes_per_s: u32) -> Standing {
+    fn standing(&self, ticket: &Ticket, bytes_per_s: u32) -> Standing {
         let (cx, at, layout) = (&self.cx, self.progress(), self.cx.manifest.layout());
         let held = at.verified_bytes + at.checked_bytes + at.unchecked_bytes;
         Standing {
-            seeder: cx.role == Role::Seeder,
+            // As its neighbours take it, so that a ticket that was made wrongly shows.
+            seeder: cx.role == Role::Seeder && (ticket.seeder || cx.manifest.terms().open),
             finished: self.saved || self.inventory.is_complete(),
             refused: at.refused,
             keyed: self.keyring.key_age(cx).is_some_and(|age| age < cx.interval * 2),

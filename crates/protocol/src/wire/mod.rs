@@ -126,6 +126,8 @@ pub enum Message {
     Statement(Box<Statement>),
     /// Ahead of a request: the milliseconds that the whole patch takes on the sender's full downlink.
     SoloWait(u32),
+    /// Answers a statement: the sender has synced that one, or a better one. Also for drivers.
+    Receipt,
 }
 
 /// See [`Message::Hello`].

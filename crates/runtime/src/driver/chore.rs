@@ -8,8 +8,13 @@ use super::joined;
 use crate::Error;
 
 /// At most one piece of work at a time, so that a slow disk cannot pile up threads.
-#[derive(Default)]
 pub(super) struct Chore<T = ()>(Option<JoinHandle<Result<T, Error>>>);
+
+impl<T> Default for Chore<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
 
 impl<T: Send + 'static> Chore<T> {
     pub(super) fn is_idle(&self) -> bool {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use patchswarm_protocol::wire::Contact;
 use patchswarm_protocol::{Memo, Now, Settings, Time};
-use patchswarm_trust::{Statement, Ticket};
+use patchswarm_trust::Ticket;
 
 use super::chore::Chore;
+use super::kept_statements::KeptStatements;
 use super::proofs::Proofs;
 use crate::patch::{Patch, Storage};
 use crate::state::{Journal, Kept, Resume, State};
@@ -37,9 +38,7 @@ pub(super) struct Keeper {
     next_sync: Time,
     resume: Chore,
     data: Chore,
-    statement: Chore,
-    /// Waits until the one before it is written.
-    next_statement: Option<Statement>,
+    pub(super) statements: KeptStatements,
 }
 
 impl Keeper {
@@ -51,6 +50,7 @@ impl Keeper {
         now: Now,
     ) -> Self {
         Self {
+            statements: KeptStatements::new(state.clone(), &settings.manifest),
             state,
             proofs: Proofs::new(evidence, floods, settings.role, &settings.convicted),
             memos,
@@ -64,31 +64,11 @@ impl Keeper {
             next_sync: now.monotonic + SYNC_EVERY,
             resume: Chore::default(),
             data: Chore::default(),
-            statement: Chore::default(),
-            next_statement: None,
         }
     }
 
     pub(super) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
         self.state.keep_ticket(ticket)
-    }
-
-    pub(super) fn keep_statement(&mut self, statement: Statement) {
-        self.next_statement = Some(statement);
-        self.write_statement();
-    }
-
-    fn write_statement(&mut self) {
-        if let Some(statement) = self.next_statement.take_if(|_| self.statement.is_idle()) {
-            let state = self.state.clone();
-            self.statement.start(move || {
-                // Neighbours would bring it again, and must be told even if our disk is full.
-                if let Err(error) = state.keep_statement(&statement) {
-                    tracing::warn!(%error, "the publisher's statement was not saved");
-                }
-                Ok(())
-            });
-        }
     }
 
     pub(super) fn remember(&mut self, memo: &Memo) -> Result<(), Error> {
@@ -97,6 +77,7 @@ impl Keeper {
     }
 
     pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Vec<Contact>) {
+        self.statements.tick(now.monotonic);
         if self.syncing_memos.is_idle() && std::mem::take(&mut self.has_unsynced_memos) {
             let memos = self.memos.clone();
             self.syncing_memos.start(move || memos.sync());
@@ -120,10 +101,7 @@ impl Keeper {
             result = self.syncing_memos.finished() => result,
             result = self.resume.finished() => result,
             result = self.data.finished() => result,
-            result = self.statement.finished() => {
-                self.write_statement();
-                result
-            }
+            result = self.statements.finished() => result,
         }
     }
 
@@ -131,9 +109,7 @@ impl Keeper {
     pub(super) async fn finish(&mut self, contacts: Vec<Contact>, now: Now) -> Result<(), Error> {
         self.resume.settle().await?;
         self.keep_resume(contacts, now);
-        self.statement.settle().await?;
-        self.write_statement();
-        self.statement.settle().await?;
+        self.statements.finish().await?;
         self.proofs.finish().await?;
         self.resume.settle().await
     }

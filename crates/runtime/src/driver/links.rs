@@ -130,9 +130,7 @@ impl Links {
 
     pub(super) fn set_manifest(&mut self, manifest: Manifest) {
         let origins = manifest.terms().origins.iter().map(|origin| origin.address.clone());
-        if let Err(error) = self.network.set_origins(&origins.collect::<Vec<_>>()) {
-            tracing::warn!(%error, "the origins' relays are left as they were");
-        }
+        self.network.set_origins(&origins.collect::<Vec<_>>());
         self.manifest = manifest;
     }
 

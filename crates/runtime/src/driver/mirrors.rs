@@ -1,25 +1,23 @@
 //! Carries out the plan for web mirrors, and hands the node what they bring.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_mirror::{Action, Client, Fetch, FetchError, Goal, Planner, Reason, Throttle, View};
+use patchswarm_mirror::{
+    Action, Fetch, FetchError, Goal, LazyClient, Planner, Reason, Throttle, View, without_password,
+};
 use patchswarm_protocol::{Input, Node, Time};
-use patchswarm_trust::{Generation, Manifest, Statement};
-use tokio::sync::OnceCell;
+use patchswarm_trust::{Generation, Manifest};
 use tokio::task::{AbortHandle, JoinSet};
 
+use super::enquiries::Enquiries;
 use super::joined;
 use super::links::Links;
-use crate::{Options, Report, statement_location};
+use crate::{Options, Report};
 
 /// Each plan looks at every generation, so it is not made at every turn.
 const PLAN_EVERY: Duration = Duration::from_millis(50);
-
-/// Bounds the requests for a statement that a mirror can leave hanging.
-const ENQUIRY_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct Mirrors {
     manifest: Manifest,
@@ -27,14 +25,12 @@ pub(super) struct Mirrors {
     /// The user's own, which no statement replaces.
     own_urls: Vec<String>,
     urls: Vec<String>,
-    /// Requests for the statement that a mirror may have beside the patch.
-    enquiries: JoinSet<Option<Statement>>,
+    pub(super) enquiries: Enquiries,
     enquire_at: Time,
     planner: Planner,
     plan_at: Time,
     goal_number: Option<u64>,
-    /// Made at first use, since most players never need one.
-    client: Arc<OnceCell<Client>>,
+    client: LazyClient,
     pub(super) throttle: Arc<Throttle>,
     bytes_seen: u64,
     tasks: JoinSet<Fetched>,
@@ -56,12 +52,12 @@ impl Mirrors {
             wanted_bytes,
             own_urls: options.mirrors.clone(),
             urls: Vec::new(),
-            enquiries: JoinSet::new(),
+            enquiries: Enquiries::default(),
             enquire_at: now,
             planner: Planner::new(&options.manifest, now, rand::random()),
             plan_at: now,
             goal_number: None,
-            client: Arc::default(),
+            client: LazyClient::default(),
             throttle: Arc::default(),
             bytes_seen: 0,
             tasks: JoinSet::new(),
@@ -89,20 +85,7 @@ impl Mirrors {
             return;
         }
         self.enquire_at = now + self.manifest.terms().key_interval * 3 / 4;
-        for url in &self.urls {
-            let (client, url) = (self.client.clone(), statement_location(url.as_ref()));
-            let ask = async move {
-                let client = connect(&client).await.ok()?;
-                let bytes = client.get_small(url.to_str()?, Statement::LEN_MAX).await.ok()?;
-                Statement::from_bytes(&bytes).ok()
-            };
-            self.enquiries.spawn(async { tokio::time::timeout(ENQUIRY_MAX, ask).await.ok()? });
-        }
-    }
-
-    /// A statement that a mirror has sent. It has not been checked.
-    pub(super) fn take_statement(&mut self) -> Option<Statement> {
-        std::iter::from_fn(|| self.enquiries.try_join_next()).find_map(joined)
+        self.urls.iter().for_each(|url| self.enquiries.ask(url, &self.client));
     }
 
     pub(super) fn stop(&mut self) {
@@ -151,18 +134,21 @@ impl Mirrors {
         }
     }
 
-    /// Waits for a fetch to end. Safe to cancel.
-    pub(super) async fn fetched(&mut self) -> Fetched {
+    /// Waits for a fetch to end, or else for an enquiry. Safe to cancel.
+    pub(super) async fn fetched(&mut self) -> Option<Fetched> {
         loop {
-            match self.tasks.join_next_with_id().await {
-                None => return pending().await,
-                Some(Err(error)) if error.is_cancelled() => {}
-                Some(result) => {
+            let ended = tokio::select! {
+                () = self.enquiries.answered() => return None,
+                Some(ended) = self.tasks.join_next_with_id() => ended,
+            };
+            match ended {
+                Err(error) if error.is_cancelled() => {}
+                result => {
                     // It may have ended just before it was called off.
                     let (id, fetched) = joined(result);
                     if self.running.get(&fetched.0).is_some_and(|task| task.id() == id) {
                         self.running.remove(&fetched.0);
-                        return fetched;
+                        return Some(fetched);
                     }
                 }
             }
@@ -174,10 +160,14 @@ impl Mirrors {
         self.planner.finished(now, &fetch, result.is_ok());
         self.hurry();
         match &result {
-            Ok(_) => _ = self.told_failures.remove(&fetch.url),
+            Ok(_) => {
+                self.enquiries.note_use(&fetch.url);
+                self.told_failures.remove(&fetch.url);
+            }
             Err(error) if self.told_failures.insert(fetch.url.clone()) => {
-                let message = format!("the mirror {} {error}; it will be tried again", fetch.url);
-                self.news.push(Report::MirrorFailed { url: fetch.url, message });
+                let url = without_password(&fetch.url);
+                let message = format!("the mirror {url} {error}; it will be tried again");
+                self.news.push(Report::MirrorFailed { url, message });
             }
             Err(_) => {}
         }
@@ -189,10 +179,13 @@ impl Mirrors {
             self.told_reasons.push(reason);
             self.news.push(Report::MirrorUsed { reason });
         }
+        if !self.enquiries.has_asked(&fetch.url) {
+            self.enquiries.ask(&fetch.url, &self.client);
+        }
         let (client, manifest) = (self.client.clone(), self.manifest.clone());
         let (throttle, key) = (self.throttle.clone(), fetch.clone());
         let task = self.tasks.spawn(async move {
-            let result = match connect(&client).await {
+            let result = match client.get().await {
                 Ok(client) => {
                     client.generation(&manifest, &fetch.url, fetch.generation, &throttle).await
                 }
@@ -202,9 +195,4 @@ impl Mirrors {
         });
         self.running.insert(key, task);
     }
-}
-
-async fn connect(client: &OnceCell<Client>) -> Result<&Client, FetchError> {
-    let make = || async { joined(tokio::task::spawn_blocking(|| Client::new(false)).await) };
-    client.get_or_try_init(make).await
 }

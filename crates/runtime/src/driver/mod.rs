@@ -6,7 +6,9 @@
 pub(crate) mod backlog;
 mod budget;
 mod chore;
+mod enquiries;
 mod keeper;
+mod kept_statements;
 mod links;
 mod mirrors;
 mod outputs;
@@ -72,6 +74,8 @@ pub(crate) struct Driver {
     /// The present turn's time.
     at: Reading,
     next_tick: Time,
+    /// The machine has asked for a save, which waits for a mirror's word on a withdrawal.
+    wants_save: bool,
     /// When the output was saved.
     saved_at: Option<Time>,
     /// Origins turn us away at every dial, but the user is told once.
@@ -113,7 +117,7 @@ impl Driver {
             wishes: controls.watch(),
             role,
             budget,
-            audience: statements::Audience::new(),
+            audience: statements::Audience::default(),
             stalls: Stalls::new(at.now.monotonic),
             speedometer: Speedometer::default(),
             totals: Totals::default(),
@@ -121,6 +125,7 @@ impl Driver {
             linger: options.part.linger(),
             at,
             next_tick: at.now.monotonic + TICK,
+            wants_save: false,
             saved_at: None,
             turned_away: false,
             untold: BTreeSet::new(),
@@ -177,7 +182,8 @@ impl Driver {
                 input = self.links.next() => self.inputs.push(input),
                 outcome = self.workers.finished() => self.take_outcome(outcome)?,
                 fetched = self.mirrors.fetched() => {
-                    self.inputs.extend(self.mirrors.take(self.at.now.monotonic, fetched));
+                    let now = self.at.now.monotonic;
+                    self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
                 }
                 result = self.saving.finished() => finished = Some(result?),
                 result = self.keeper.finished() => result?,
@@ -207,7 +213,7 @@ impl Driver {
             self.take_finished(finished)?;
         }
         let mut inputs = std::mem::take(&mut self.inputs);
-        while let Some(statement) = self.mirrors.take_statement() {
+        while let Some(statement) = self.mirrors.enquiries.take_statement() {
             self.adopt(&statement).ok();
         }
         for input in inputs.drain(..) {
@@ -224,8 +230,12 @@ impl Driver {
             self.machine.handle(now, Input::Woke);
             self.carry_out()?;
         }
+        self.give_receipts();
         self.mind_budget();
         self.use_mirrors()?;
+        if !self.mirrors.enquiries.hold_the_save() && std::mem::take(&mut self.wants_save) {
+            self.saving.ask();
+        }
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
             self.limit_mirrors();

@@ -38,8 +38,11 @@ impl Driver {
                 Output::Save if self.saved_at.is_some() => {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }
-                Output::Save => self.saving.ask(),
-                Output::Unsave => self.saving.unsave()?,
+                Output::Save => self.wants_save = true,
+                Output::Unsave => {
+                    self.wants_save = false;
+                    self.saving.unsave()?;
+                }
                 Output::Event(event) => self.note(event)?,
             }
         }

@@ -1,9 +1,10 @@
 //! Carries the publisher's statements from neighbour to neighbour, and acts on them.
 //!
 //! A peer sends the statement that it holds first on every new link, and a better one on all links
-//! as soon as it has checked it. Statements are public, so no ticket is asked for.
+//! as soon as it has checked it. Statements are public, so no ticket is asked for. Whoever has sent
+//! us one gets a receipt, but only once no power cut can make us forget it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,21 +24,42 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How many of its old neighbours a server calls with a withdrawal that it is started with.
 const CALLS_MAX: usize = 16;
 
-/// The open links, strangers' too, and when each was last sent our statement.
-pub(super) type Audience = BTreeMap<LinkId, Time>;
+/// The open links, strangers' too.
+#[derive(Default)]
+pub(super) struct Audience {
+    /// When each was last sent our statement.
+    told_at: BTreeMap<LinkId, Time>,
+    owed_receipts: BTreeSet<LinkId>,
+    /// Those that have had one for the statement that we hold now.
+    given_receipts: BTreeSet<LinkId>,
+    /// Those that have sent the withdrawal themselves, and so need nothing more but a receipt.
+    withdrawn: BTreeSet<LinkId>,
+}
+
+impl Audience {
+    fn forget(&mut self, link: LinkId) {
+        self.told_at.remove(&link);
+        for links in [&mut self.owed_receipts, &mut self.given_receipts, &mut self.withdrawn] {
+            links.remove(&link);
+        }
+    }
+}
 
 impl Driver {
     /// Sees each input before the machine does, and returns what the machine is to have.
     pub(super) fn screen(&mut self, input: Input) -> Option<Input> {
         match &input {
             Input::Linked { link, .. } => self.tell(*link),
-            Input::Closed(link) => _ = self.audience.remove(link),
+            Input::Closed(link) => self.audience.forget(*link),
             Input::Message(link, Message::Statement(statement)) => {
                 if self.adopt(statement).is_err() {
                     return Some(Input::Garbage(*link)).filter(|_| !self.is_withdrawn());
                 }
-                if self.is_withdrawn() && matches!(statement.change, Change::Withdrawal { .. }) {
-                    self.links.close(*link);
+                if !self.audience.given_receipts.contains(link) {
+                    self.audience.owed_receipts.insert(*link);
+                }
+                if matches!(statement.change, Change::Withdrawal { .. }) {
+                    self.audience.withdrawn.insert(*link);
                 }
             }
             _ => {}
@@ -52,14 +74,29 @@ impl Driver {
         }
         let manifest = self.links.manifest().amended(statement)?;
         self.links.set_manifest(manifest.clone());
-        self.keeper.keep_statement(statement.clone());
-        self.audience.clone().into_keys().for_each(|link| self.tell(link));
+        self.keeper.statements.keep(manifest.clone());
+        self.audience.given_receipts.clear();
+        self.audience.told_at.clone().into_keys().for_each(|link| self.tell(link));
         self.mirrors.set_urls(&manifest.terms().mirrors);
         if let Change::Servers { serial, origins, mirrors } = statement.change.clone() {
             self.machine.handle(self.at.now, Input::Amended(Arc::new(manifest)));
             self.news.push(Report::Amended { serial, origins, mirrors });
         }
         Ok(())
+    }
+
+    /// To be called at every turn.
+    pub(super) fn give_receipts(&mut self) {
+        if !self.keeper.statements.are_synced() {
+            return;
+        }
+        for link in std::mem::take(&mut self.audience.owed_receipts) {
+            self.links.send(link, &Message::Receipt);
+            self.audience.given_receipts.insert(link);
+        }
+        std::mem::take(&mut self.audience.withdrawn)
+            .into_iter()
+            .for_each(|it| self.links.close(it));
     }
 
     pub(super) fn is_withdrawn(&self) -> bool {
@@ -73,7 +110,7 @@ impl Driver {
         self.saving.give_up();
         self.mirrors.stop();
         // A server that was started with the withdrawal may be the only one to know.
-        if self.role != Role::Player && self.audience.is_empty() {
+        if self.role != Role::Player && self.audience.told_at.is_empty() {
             let origins = self.links.manifest().terms().origins.len() as u8;
             (0..origins).for_each(|index| self.links.dial_origin(index));
             for contact in self.machine.node().contacts().into_iter().take(CALLS_MAX) {
@@ -82,9 +119,11 @@ impl Driver {
         }
         let (since, mut looks) = (self.at.now.monotonic, tokio::time::interval(LOOK_EVERY));
         loop {
+            self.give_receipts();
             self.links.flush();
             self.news.drain(..).for_each(|report| self.reports.send(report));
-            let is_done = self.audience.is_empty() || self.at.now.monotonic - since > ANSWER_MAX;
+            let is_done =
+                self.audience.told_at.is_empty() || self.at.now.monotonic - since > ANSWER_MAX;
             if self.controls.is_stopped() || (self.role == Role::Player && is_done) {
                 return Ok(());
             }
@@ -94,7 +133,9 @@ impl Driver {
                 _ = looks.tick() => {
                     self.at = self.clock.read();
                     let now = self.at.now.monotonic;
-                    for (link, _) in self.audience.extract_if(.., |_, at| now - *at > ANSWER_MAX) {
+                    self.keeper.statements.tick(now);
+                    let is_overdue = |_: &LinkId, at: &mut Time| now - *at > ANSWER_MAX;
+                    for (link, _) in self.audience.told_at.extract_if(.., is_overdue) {
                         self.links.close(link);
                     }
                 }
@@ -103,7 +144,7 @@ impl Driver {
     }
 
     fn tell(&mut self, link: LinkId) {
-        self.audience.insert(link, self.at.now.monotonic);
+        self.audience.told_at.insert(link, self.at.now.monotonic);
         if let Some(statement) = self.links.manifest().statement().cloned() {
             self.links.send(link, &Message::Statement(Box::new(statement)));
         }

@@ -5,15 +5,17 @@
 
 mod evidence;
 mod journal;
+mod moving;
 mod ownership;
 mod resume;
+mod statements;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use patchswarm_protocol::Memo;
-use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Statement, Ticket};
+use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Ticket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -21,9 +23,11 @@ use crate::Error;
 use crate::files::{self, FileContext, Lock, Readers};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
+pub use moving::move_records;
 use ownership::KeptOwnership;
 pub(crate) use ownership::{Fingerprint, Ownership};
 pub(crate) use resume::Resume;
+pub use statements::amended_manifest;
 
 const IDENTITY: &str = "identity.key";
 const TICKET: &str = "ticket";
@@ -46,13 +50,6 @@ pub fn share_identity(from: &Path, to: &Path) -> Result<(), Error> {
     let _lock = lock(to)?;
     let key = files::read_small(&from.join(IDENTITY))?;
     files::write_durably(&to.join(IDENTITY), &key, Readers::OwnerOnly)
-}
-
-/// The manifest under the statement that a state folder has kept, if that outranks its own.
-pub fn amended_manifest(state: &Path, manifest: &Manifest) -> Manifest {
-    let kept = files::read_small(&statement_path(state, manifest)).unwrap_or_default();
-    let amended = Statement::from_bytes(&kept).and_then(|kept| manifest.amended(&kept));
-    amended.unwrap_or_else(|_| manifest.clone())
 }
 
 /// The culprit and the file of each proof that a state folder holds for this patch, unverified.
@@ -108,18 +105,6 @@ impl State {
 
     pub(crate) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
         self.write(TICKET, format!("{ticket}\n").as_bytes())
-    }
-
-    pub(crate) fn amended_manifest(&self) -> Manifest {
-        amended_manifest(&self.folder, &self.manifest)
-    }
-
-    pub(crate) fn keep_statement(&self, statement: &Statement) -> Result<(), Error> {
-        files::write_durably(
-            &statement_path(&self.folder, &self.manifest),
-            &statement.to_bytes(),
-            Readers::Anyone,
-        )
     }
 
     /// Where a download notes which block is in each slot.
@@ -185,11 +170,6 @@ impl State {
         let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
         files::write_whole(&path, &files::with_suffix(&path, ".new"), bytes)
     }
-}
-
-/// Named for its patch, so that a withdrawal outlasts the folder's use for another.
-fn statement_path(folder: &Path, manifest: &Manifest) -> PathBuf {
-    folder.join(format!("{}.statement", manifest.id()))
 }
 
 fn lock(folder: &Path) -> Result<Lock, Error> {

@@ -11,30 +11,58 @@ use crate::domain::Derive;
 use crate::{Change, Digest, Identity, Origin, PeerId, Statement, StatementError, TermsError};
 
 impl Manifest {
-    /// The same patch under this statement, or unchanged if the one in force is not outranked.
+    /// The same patch under this statement, or unchanged if it holds as good a one of that kind.
+    ///
+    /// A withdrawal leaves the list of servers in force: they must still be found, to be told of it
+    /// and to tell others.
     pub fn amended(&self, statement: &Statement) -> Result<Self, StatementError> {
-        if !statement.outranks(self.statement()) {
+        let mut amendment = self.1.as_deref().cloned().unwrap_or_else(|| Amendment {
+            withdrawal: None,
+            servers: None,
+            terms: self.terms().clone(),
+        });
+        let held = match statement.change {
+            Change::Servers { .. } => &mut amendment.servers,
+            Change::Withdrawal { .. } => &mut amendment.withdrawal,
+        };
+        if !statement.outranks(held.as_ref()) {
             return Ok(self.clone());
         }
         statement.verify(self.id(), self.publisher())?;
-        let mut terms = self.terms().clone();
+        *held = Some(statement.clone());
         if let Change::Servers { origins, mirrors, .. } = &statement.change {
             let known = self.0.body.terms.origins.len()..=self.origin_keys().count();
             if !known.contains(&origins.len()) {
                 return Err(TermsError::OriginCount(origins.len()).into());
             }
             let origin = |(key, address): (_, &String)| Origin { key, address: address.clone() };
-            terms.origins = self.origin_keys().zip(origins).map(origin).collect();
-            terms.mirrors.clone_from(mirrors);
-            terms.check()?;
+            amendment.terms.origins = self.origin_keys().zip(origins).map(origin).collect();
+            amendment.terms.mirrors.clone_from(mirrors);
+            amendment.terms.check()?;
         }
-        let amendment = Amendment { statement: statement.clone(), terms };
         Ok(Self(self.0.clone(), Some(Arc::new(amendment))))
     }
 
-    /// The statement in force, if there is one. It is no part of [`to_bytes`](Self::to_bytes).
+    /// The same, under each of these that is valid. The rest may be left over from another patch.
+    pub fn amended_by_any<'a>(&self, statements: impl IntoIterator<Item = &'a Statement>) -> Self {
+        let amend = |manifest: Self, statement| manifest.amended(statement).unwrap_or(manifest);
+        statements.into_iter().fold(self.clone(), amend)
+    }
+
+    /// The statement that outranks all others that this manifest has been given.
     pub fn statement(&self) -> Option<&Statement> {
-        self.1.as_ref().map(|amendment| &amendment.statement)
+        self.statements().next()
+    }
+
+    /// The withdrawal and then the list of servers, if there are such. They are no part of
+    /// [`to_bytes`](Self::to_bytes).
+    pub fn statements(&self) -> impl Iterator<Item = &Statement> {
+        self.1.iter().flat_map(|it| it.withdrawal.iter().chain(&it.servers))
+    }
+
+    /// The origins that the manifest itself lists, whatever a statement has said since.
+    pub fn published_origins(&self) -> &[Origin] {
+        &self.0.body.terms.origins
     }
 
     /// The publisher's reason, if it has withdrawn the patch.

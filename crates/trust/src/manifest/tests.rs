@@ -180,3 +180,14 @@ fn a_good_signature_does_not_excuse_a_hostile_listing() {
     let error = Manifest::from_bytes(&folder_manifest(&["a"], 1)).unwrap_err();
     assert!(matches!(error, ManifestError::Listing(ListingError::Size)));
 }
+
+#[test]
+fn a_body_longer_than_any_true_one_is_not_decoded() {
+    let mut bytes = crate::fixture::Patch::typical().manifest.to_bytes();
+    let (mut body, _) = take::<Body>(&bytes[MANIFEST_LABEL.len()..]).unwrap();
+    body.terms.mirrors = vec![String::new(); BODY_LEN_MAX];
+    bytes.truncate(MANIFEST_LABEL.len());
+    let bytes = postcard::to_extend(&(body, [[0u8; 32]; 2]), bytes).unwrap();
+    // Had it been decoded, its signature would have been found wrong.
+    assert!(matches!(Manifest::from_bytes(&bytes), Err(ManifestError::Malformed)));
+}

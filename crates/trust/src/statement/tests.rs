@@ -50,11 +50,31 @@ fn every_order_of_delivery_with_a_withdrawal_in_it_ends_withdrawn() {
 }
 
 #[test]
+fn a_withdrawal_leaves_the_last_servers_in_force_also_in_its_file() {
+    let Patch { manifest, .. } = Patch::typical();
+    let all = [servers(1, 2), withdrawal("no"), servers(2, 3)].map(|it| signed(&manifest, it));
+    for end in outcomes(&manifest, &all, &all) {
+        let file = Statement::from_file(&Statement::to_file(end.statements())).unwrap();
+        let read = manifest.amended_by_any(&file);
+        assert_eq!(read.withdrawal(), Some("no"));
+        assert_eq!(read.terms().origins[2].address, "host-2:2");
+    }
+}
+
+#[test]
+fn a_file_that_no_statement_could_fill_is_not_decoded() {
+    let Patch { manifest, .. } = Patch::typical();
+    let mirrors = vec![String::new(); Statement::LEN_MAX];
+    let huge = signed(&manifest, Change::Servers { serial: 1, origins: Vec::new(), mirrors });
+    assert_eq!(Statement::from_file(&Statement::to_file([&huge])), Err(StatementError::Malformed));
+}
+
+#[test]
 fn only_the_publisher_can_make_one_and_only_for_this_patch() {
     let patch = Patch::typical();
     for change in [servers(1, 3), withdrawal("no")] {
         let real = signed(&patch.manifest, change.clone());
-        assert_eq!(Statement::from_bytes(&real.to_bytes()).as_ref(), Ok(&real));
+        assert_eq!(Statement::from_file(&Statement::to_file([&real])), Ok(vec![real.clone()]));
         assert_eq!(patch.twin().manifest.amended(&real), Err(StatementError::Signature));
         let forge = |name| Statement::issue(&patch.manifest, &identity(name), change.clone());
         let forged = [ORIGINS[0], ADMISSION, STRANGER].map(forge);

@@ -42,7 +42,7 @@ pub(crate) trait Supply {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// The publisher's reason, if the release is known to have been withdrawn.
-    fn withdrawal(&self) -> Option<String>;
+    fn withdrawal(&self) -> Result<Option<String>, Error>;
 
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);

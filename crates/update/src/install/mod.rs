@@ -132,7 +132,7 @@ impl<'a> Job<'a> {
         let installed = self.record.as_ref().map(|record| &record.installed);
         let has_begun =
             installed.is_some_and(|it| !it.ready && it.release == self.release.manifest().id());
-        match supply.withdrawal().filter(|_| !has_begun) {
+        match supply.withdrawal()?.filter(|_| !has_begun) {
             Some(reason) => Err(patchswarm_runtime::Error::Withdrawn(reason).into()),
             None => Ok(()),
         }

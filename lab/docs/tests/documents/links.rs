@@ -60,7 +60,11 @@ fn every_path_that_a_page_names_exists() {
 fn the_journals_index_lists_every_entry() {
     let index = Page::read(&root().join("journal/README.md"));
     let listed: Vec<_> = index.links.iter().filter_map(|link| index.resolve(link)).collect();
-    let entries = files("journal", "md").into_iter().filter(|entry| *entry != index.path);
+    // The bugs have an index of their own.
+    let is_entry = |entry: &std::path::PathBuf| {
+        *entry != index.path && !short(entry).starts_with("journal/bugs/")
+    };
+    let entries = files("journal", "md").into_iter().filter(is_entry);
     let missing = entries.filter(|entry| !listed.contains(&entry.canonicalize().unwrap()));
     assert_none(
         &missing.map(|it| format!("journal/README.md lacks {}", short(&it))).collect::<Vec<_>>(),

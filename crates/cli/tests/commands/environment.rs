@@ -1,0 +1,84 @@
+//! Options from the environment, and what is said of options that are wrong.
+
+use std::io::Read;
+use std::net::TcpListener;
+
+use crate::harness::{GENERATION, Launch, Process};
+use crate::updates::{self, release};
+use crate::web::{reply, scripted};
+
+const GET: &str = "get pub/patch.manifest --output out --listen 127.0.0.1:0";
+
+fn start_with(launch: &Launch, line: &str, variable: (&str, &str)) -> Process {
+    let mut command = launch.command(line);
+    command.env(variable.0, variable.1);
+    Process::spawn(command)
+}
+
+#[test]
+fn a_list_of_mirrors_takes_commas() {
+    let launch = Launch::new(GENERATION, "--open");
+    let patch = launch.bytes.clone();
+    let url = scripted(move |path, caller| match path {
+        "/a,b" => reply(caller, 200, &patch),
+        _ => reply(caller, 404, b""),
+    });
+    let mirrors = format!("{url}/absent,{url}/a,b");
+    start_with(&launch, GET, ("PATCHSWARM_MIRROR", &mirrors)).expect_success();
+}
+
+#[test]
+fn a_comma_parts_values_in_a_variable_but_not_on_the_command_line() {
+    let launch = updates::released("--open");
+    std::fs::rename(launch.path("v1"), launch.path("old,1")).unwrap();
+    release(&launch, "v2", "--from old,1 --out comma");
+    start_with(&launch, "publish patch --out two", ("PATCHSWARM_ORIGIN", "a:1,b:2"))
+        .expect_success();
+    assert!(launch.has("two/origin-1.key"));
+    let line = "publish patch --out one --origin c:3";
+    start_with(&launch, line, ("PATCHSWARM_ORIGIN", "a:1,b:2")).expect_success();
+    assert!(!launch.has("one/origin-1.key"));
+}
+
+#[test]
+fn a_switch_that_is_off_needs_nothing() {
+    let launch = Launch::new(0, "--open");
+    start_with(&launch, GET, ("PATCHSWARM_COMMANDS", "0")).expect_success();
+    start_with(&launch, GET, ("PATCHSWARM_COMMANDS", "1")).expect_failure(2, "needs --json");
+}
+
+#[test]
+fn a_wrong_option_ends_the_events_with_an_error() {
+    let launch = Launch::new(0, "--open");
+    let mut player = launch.get("out", "--up-mbit 0");
+    let error = player.expect("error");
+    assert!(error["code"] == 2 && error["message"].as_str().unwrap().contains("--up-mbit"));
+    player.expect_failure(2, "give a rate");
+}
+
+#[test]
+fn a_socks_proxy_is_spoken_to_in_socks() {
+    let (launch, proxy) = (Launch::new(1, "--open"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let named = format!("socks5h://{}", proxy.local_addr().unwrap());
+    let line = format!("{GET} --json --mirror http://mirror.invalid/patch");
+    let greeting = std::thread::spawn(move || {
+        let mut version = [0];
+        proxy.accept().unwrap().0.read_exact(&mut version).map(|()| version).unwrap()
+    });
+    let failure = start_with(&launch, &line, ("ALL_PROXY", &named)).expect("mirror_failed");
+    assert!(!failure.to_string().contains("unsupported scheme"), "{failure}");
+    assert_eq!(greeting.join().unwrap(), [5]);
+}
+
+#[test]
+fn a_password_in_a_url_is_never_shown() {
+    let launch = Launch::new(1, "--open");
+    for scheme in ["http", "https"] {
+        let line = format!("get {scheme}://me:secret@127.0.0.1:1/manifest --output out");
+        let (_, errors) = launch.start(&line).end();
+        assert!(errors.contains("//me:***@127.0.0.1") && !errors.contains("secret"), "{errors}");
+    }
+    let failure =
+        launch.get("out", "--mirror http://me:secret@127.0.0.1:1/a").expect("mirror_failed");
+    assert!(!failure.to_string().contains("secret"), "{failure}");
+}

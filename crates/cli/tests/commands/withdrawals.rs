@@ -1,0 +1,126 @@
+//! A withdrawal is never forgotten, outrun or confirmed too soon.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use patchswarm_runtime::files;
+use patchswarm_trust::{Change, Statement};
+
+use crate::harness::{GENERATION, Launch, MIB, Process, free_port};
+use crate::statements::{AS_PUBLISHER, STATEMENT, announce};
+use crate::web::{reply, scripted};
+
+const WITHDRAW: &str =
+    "withdraw pub/patch.manifest --publisher-key pub/publisher.key --reason crashes";
+
+/// The file of a withdrawal that nobody has been told of.
+fn withdrawal(launch: &Launch) -> Vec<u8> {
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
+    let change = Change::Withdrawal { reason: "crashes".into() };
+    Statement::to_file([&Statement::issue(&manifest, &publisher, change)])
+}
+
+/// Where the origin keeps its statements.
+fn kept_by_origin(launch: &Launch) -> String {
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    format!("pub/origin-0.key.state/{}.statement", manifest.id())
+}
+
+/// On the port that the manifest or a statement gives it, which is returned too.
+fn origin_where_listed(launch: &Launch, index: u8) -> (Process, u16) {
+    let line =
+        format!("origin pub/patch.manifest patch --key pub/origin-{index}.key --no-http --json");
+    let mut origin = Process::spawn(launch.command(&line));
+    let listen = origin.expect("started")["listen"].take();
+    (origin, listen.as_str().unwrap().rsplit(':').next().unwrap().parse().unwrap())
+}
+
+#[test]
+fn it_is_confirmed_only_once_it_is_on_the_disk() {
+    let launch = Launch::new(MIB, "--open");
+    let mut origin = launch.origin();
+    let obstacle = launch.path(&format!("{}.new/in-the-way", kept_by_origin(&launch)));
+    fs::create_dir_all(&obstacle).unwrap();
+    launch.fail(WITHDRAW, 7, "no peer has confirmed");
+    origin.expect("withdrawn");
+
+    fs::remove_dir_all(obstacle.parent().unwrap()).unwrap();
+    announce(&launch, "withdraw", "--reason crashes");
+    origin.kill().end();
+    let _origin = launch.origin();
+    launch.get("out", "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn one_that_came_in_a_file_outlasts_the_file() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write(STATEMENT, withdrawal(&launch));
+    let mut origin = launch.origin();
+    origin.expect("withdrawn");
+    origin.terminate().expect_success();
+    launch.get("early", "").expect_failure(11, "crashes");
+
+    fs::remove_file(launch.path(STATEMENT)).unwrap();
+    launch.get("early", "").expect_failure(11, "crashes");
+    let _origin = launch.origin();
+    launch.get("late", "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn a_kept_statement_that_cannot_be_read_is_not_taken_for_none() {
+    let launch = Launch::new(MIB, "--open");
+    fs::create_dir_all(launch.path(&kept_by_origin(&launch))).unwrap();
+    let line = "origin pub/patch.manifest patch --key pub/origin-0.key --no-http";
+    launch.start(line).expect_failure(1, ".statement");
+}
+
+#[test]
+fn a_web_server_that_fails_is_not_taken_to_have_no_statement() {
+    let launch = Launch::new(MIB, "--open");
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let (bytes, pin) = (manifest.to_bytes(), manifest.publisher());
+    let url = scripted(move |path, caller| match path.strip_suffix(".statement") {
+        Some(status) => reply(caller, status[1..].parse().unwrap(), b""),
+        None => reply(caller, 200, &bytes),
+    });
+    let get =
+        |status: u16| launch.start(&format!("get {url}/{status} --publisher {pin} --output patch"));
+    get(503).expect_failure(7, "503.statement");
+    get(404).expect_success();
+    get(403).expect_success();
+}
+
+#[test]
+fn origins_that_were_moved_or_added_are_still_found_afterwards() {
+    let (launch, ports) = (Launch::new(MIB, "--open"), [free_port(), free_port()]);
+    let origin = launch.origin();
+    let servers =
+        format!("--move-origin 0=localhost:{} --add-origin localhost:{}", ports[0], ports[1]);
+    launch.succeed(&format!("amend {AS_PUBLISHER} {servers}"));
+    drop(origin);
+    launch.fail(WITHDRAW, 7, "no peer answered");
+
+    let origins = [0, 1].map(|index| origin_where_listed(&launch, index));
+    assert_eq!(origins.each_ref().map(|(_, port)| *port), ports);
+    assert_eq!(launch.succeed(WITHDRAW).matches("told").count(), 2);
+
+    drop(origins);
+    fs::remove_file(launch.path(STATEMENT)).unwrap();
+    assert_eq!([0, 1].map(|index| origin_where_listed(&launch, index).1), ports);
+}
+
+#[test]
+fn a_quick_mirror_does_not_outrun_the_withdrawal_that_lies_on_it() {
+    let launch = Launch::new(GENERATION, "--open");
+    let (patch, statement) = (launch.bytes.clone(), withdrawal(&launch));
+    let url = scripted(move |path, caller| match path {
+        "/patch" => reply(caller, 200, &patch),
+        _ => {
+            thread::sleep(Duration::from_secs(2));
+            reply(caller, 200, &statement);
+        }
+    });
+    launch.get("out", &format!("--mirror {url}/patch")).expect_failure(11, "crashes");
+    assert!(!launch.has("out"));
+}

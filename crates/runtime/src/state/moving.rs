@@ -1,0 +1,54 @@
+//! A server of several patches has a state folder for each, and the operator may change which is whose.
+
+use std::fs;
+use std::path::Path;
+
+use patchswarm_trust::{Manifest, PatchId};
+use serde::de::IgnoredAny;
+
+use super::{Labelled, lock};
+use crate::Error;
+use crate::files::{self, FileContext};
+
+/// Moves whatever the state folder `from` holds about this patch to `to`: its statements, its
+/// culprits and their proofs. After a crash, the same call moves the rest.
+pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), Error> {
+    if !from.try_exists().to("read", from)? {
+        return Ok(());
+    }
+    let _locks = (lock(from)?, lock(to)?);
+    move_files(from, to, manifest.id())?;
+    move_files(&from.join("evidence"), &to.join("evidence"), manifest.id())
+}
+
+fn move_files(from: &Path, to: &Path, patch: PatchId) -> Result<(), Error> {
+    if !from.try_exists().to("read", from)? {
+        return Ok(());
+    }
+    let mut last = None;
+    for entry in fs::read_dir(from).to("list", from)? {
+        let name = entry.to("list", from)?.file_name();
+        let (old, new) = (from.join(&name), to.join(&name));
+        // A file that is about the same patch in both is left in both.
+        if is_about(&old, patch)? && !is_about(&new, patch)? {
+            files::create_folder(to)?;
+            files::patiently(|| fs::rename(&old, &new)).to("move", &old)?;
+            last = Some((old, new));
+        }
+    }
+    last.map_or(Ok(()), |(old, new)| files::sync_folder_of(&new).and(files::sync_folder_of(&old)))
+}
+
+/// A file names its patch either in its name, or in its JSON.
+fn is_about(path: &Path, patch: PatchId) -> Result<bool, Error> {
+    if !path.try_exists().to("read", path)? {
+        return Ok(false);
+    }
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if !name.ends_with(".json") {
+        let id = format!("{patch:.16}");
+        return Ok(name.split('.').any(|part| part.starts_with(&id)));
+    }
+    let label = serde_json::from_slice::<Labelled<IgnoredAny>>(&files::read_small(path)?);
+    Ok(label.is_ok_and(|label| label.patch == patch))
+}

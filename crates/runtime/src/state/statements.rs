@@ -1,0 +1,39 @@
+//! The publisher's statements, as a state folder keeps them.
+
+use std::path::{Path, PathBuf};
+
+use patchswarm_trust::{Manifest, Statement};
+
+use super::State;
+use crate::Error;
+use crate::files::{self, FileContext, Readers};
+
+/// The manifest under the statements that a state folder has kept, where they outrank its own. A
+/// damaged file counts as none, but one that cannot be read may hold a withdrawal.
+pub fn amended_manifest(state: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
+    Ok(manifest.amended_by_any(&read(&path(state, manifest))?))
+}
+
+impl State {
+    pub(crate) fn amended_manifest(&self) -> Result<Manifest, Error> {
+        amended_manifest(&self.folder, &self.manifest)
+    }
+
+    /// Once this returns, no power cut takes them.
+    pub(crate) fn keep_statements(&self, manifest: &Manifest) -> Result<(), Error> {
+        let file = Statement::to_file(manifest.statements());
+        files::write_durably(&path(&self.folder, manifest), &file, Readers::Anyone)
+    }
+}
+
+fn read(path: &Path) -> Result<Vec<Statement>, Error> {
+    if !path.try_exists().to("read", path)? {
+        return Ok(Vec::new());
+    }
+    Ok(Statement::from_file(&files::read_small(path)?).unwrap_or_default())
+}
+
+/// Named for its patch, so that a withdrawal outlasts the folder's use for another.
+fn path(state: &Path, manifest: &Manifest) -> PathBuf {
+    state.join(format!("{}.statement", manifest.id()))
+}

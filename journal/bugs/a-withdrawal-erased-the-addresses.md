@@ -1,0 +1,15 @@
+# A withdrawal erased the amended addresses
+
+Found as O6. Severity S2. Mended.
+
+**How it showed.** After an origin had moved, a second `withdraw` dialled only the dead address. The moved origin restarted on its old port, and an
+added one could not start.
+
+**Cause.** Only one statement was kept, and the withdrawal replaced the list of servers.
+
+**Fix.** A manifest holds the best statement of each kind, and a statement's file holds the withdrawal and then the last list. What travels is
+unchanged, so two withdrawals need no order.
+
+**Test.** `origins_that_were_moved_or_added_are_still_found_afterwards` in `crates/cli/tests/commands/withdrawals.rs`.
+
+**Cost.** A change of format: earlier builds cannot read a file that holds both.
