@@ -178,3 +178,13 @@ fn a_launch_that_cannot_finish_is_reported() {
     let report = simulate(&scenario, Options::default()).unwrap();
     assert!(report.players_saved < report.players_scored && !report.held());
 }
+
+/// One origin rots all over, and then the other freezes. Other seeds give the hosts other luck.
+#[test]
+fn a_rotten_origin_mends_itself_before_the_other_is_missed() {
+    (1..=8).into_par_iter().for_each(|seed| {
+        let scenario = Scenario { seed, ..random::scenario(290) };
+        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
+        assert!(report.held(), "seed {seed}: {report}");
+    });
+}

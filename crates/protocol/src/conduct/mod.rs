@@ -66,6 +66,10 @@ struct Record {
     demerits: u32,
     /// How long it had held a place without using it, and when its last link ended.
     idle: (Duration, Time),
+    /// How many blocks it must deliver to make up for those that it took on and did not.
+    arrears: u32,
+    /// Nothing is mixed for it until then.
+    rests_until: Time,
     trade: Trade,
     noise: Budget,
 }
@@ -156,6 +160,22 @@ impl Conduct {
 
     pub(crate) fn set_demerits(&mut self, peer: PeerId, demerits: u32) {
         self.record(peer).demerits = demerits;
+    }
+
+    pub(crate) fn arrears(&self, peer: &PeerId) -> u32 {
+        self.records.peek(peer).map_or(0, |record| record.arrears)
+    }
+
+    pub(crate) fn set_arrears(&mut self, peer: PeerId, arrears: u32) {
+        self.record(peer).arrears = arrears;
+    }
+
+    pub(crate) fn rests_until(&self, now: Time, peer: &PeerId) -> Option<Time> {
+        self.records.peek(peer).map(|record| record.rests_until).filter(|&until| now < until)
+    }
+
+    pub(crate) fn set_rest(&mut self, peer: PeerId, until: Time) {
+        self.record(peer).rests_until = until;
     }
 
     /// How long it has held a place without using it. Staying away makes up for half as long.

@@ -90,28 +90,37 @@ impl Authority {
         Some(release)
     }
 
-    /// Starts making this page and the next few, and says which. None if it is not ours to make.
-    pub(super) fn tag(&mut self, cx: &mut Context, page: PageId) -> Vec<PageId> {
+    /// The chain of a page that is ours to make, and near enough to the next disclosure.
+    fn chain_of(&self, page: PageId) -> Option<&Chain> {
         let (chain, next) = match &self.previous {
             Some(previous) if previous.id() == page.chain => (previous, previous.len()),
             _ => (&self.chain, self.next),
         };
-        if chain.id() != page.chain || page.index == 0 || page.index.abs_diff(next) > PAGE_REACH {
-            return Vec::new();
-        }
+        let is_near = page.index.abs_diff(next) <= PAGE_REACH;
+        (chain.id() == page.chain && is_near && (1..=chain.len()).contains(&page.index))
+            .then_some(chain)
+    }
+
+    pub(super) fn can_tag(&self, page: PageId) -> bool {
+        self.chain_of(page).is_some()
+    }
+
+    /// Starts making this page and the next few, and says which. None unless we [`Self::can_tag`] it.
+    pub(super) fn tag(&mut self, cx: &mut Context, page: PageId) -> Vec<PageId> {
+        let Some(len) = self.chain_of(page).map(Chain::len) else { return Vec::new() };
+        let chain =
+            self.previous.as_ref().filter(|it| it.id() == page.chain).unwrap_or(&self.chain);
         // After a restart every generation is wanted at once, and later keys must not hold that up.
         let most = if page.index < KEYS_PER_READ { KEYS_PER_READ / 2 } else { KEYS_PER_READ };
         // Generations take turns, or all would be read again for the same key.
         let count = most - (page.index + page.generation) % most;
-        let indices = (page.index..=chain.len()).take(count as usize);
+        let indices = (page.index..=len).take(count as usize);
         let expand = |index| {
             let entry = self.expanded.entry((page.chain, index));
             entry.or_insert_with(|| Arc::new(chain.key(index).expand(&cx.manifest))).clone()
         };
         let keys: Vec<Arc<MacKey>> = indices.clone().map(expand).collect();
-        if !keys.is_empty() {
-            cx.work(Task::Tag { generation: page.generation, keys });
-        }
+        cx.work(Task::Tag { generation: page.generation, keys });
         indices.map(|index| PageId { index, ..page }).collect()
     }
 

@@ -1,6 +1,7 @@
 //! Tag pages: fetched ahead of their key for ourselves, and cached and forwarded for children.
 
 mod sent;
+mod tagging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
@@ -10,6 +11,7 @@ use lru::LruCache;
 use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 
 use self::sent::Sent;
+use self::tagging::Tagging;
 use super::authority::{KEYS_PER_READ, PAGE_REACH};
 use super::{Authority, Keyring, Routes};
 use crate::context::Context;
@@ -20,7 +22,12 @@ use crate::{Fault, LinkId, Role, Time};
 /// A player's own generations under a few keys, and as much again for children: under 1 MiB.
 const PLAYER_PAGES_MAX: usize = 2048;
 
-/// A source may be asked for every generation, under this many keys.
+/// How far from the next disclosure, either way, pages are fetched for children. They need only the
+/// newest key and the next. With more, hostile ones could spend all that our parents allow us.
+const FORWARD_REACH: u32 = 1;
+
+/// A source may be asked for every generation, under this many keys of each origin. That is all
+/// that can be fetched while one page is in reach, so no child can push out what another needs.
 const SOURCE_KEYS_CACHED: usize = 6;
 
 /// An origin holds this many keys' more, because it makes pages before they are asked for.
@@ -32,7 +39,7 @@ const PLAYER_SERVES_MIN: u32 = 96;
 pub(crate) struct Pages {
     /// The newest. Reading one does not renew it, so no child decides what is kept.
     cache: LruCache<PageId, Page>,
-    /// Bounds both the cache and what children may have us ask for.
+    /// One origin's part of the cache, and of what children may have us ask for.
     capacity: usize,
     asked: BTreeMap<PageId, Asked>,
     allowances: BTreeMap<LinkId, Allowance>,
@@ -40,6 +47,7 @@ pub(crate) struct Pages {
     asks_at: Time,
     replies: BTreeMap<LinkId, Reply>,
     sent: Sent,
+    tagging: Tagging,
 }
 
 /// Pages that go to one child together.
@@ -69,11 +77,8 @@ impl Pages {
     pub(crate) fn new(cx: &Context) -> Self {
         let all = if cx.is_source() { cx.generations() as usize } else { 0 };
         let capacity = (all * SOURCE_KEYS_CACHED).max(PLAYER_PAGES_MAX);
-        let ahead = if cx.role == Role::Origin { all * ORIGIN_KEYS_AHEAD } else { 0 };
         Self {
-            cache: LruCache::sparse(
-                NonZero::new(capacity + ahead).unwrap_or(NonZero::<usize>::MIN),
-            ),
+            cache: LruCache::sparse(cache_size(cx, capacity)),
             capacity,
             asked: BTreeMap::new(),
             allowances: BTreeMap::new(),
@@ -81,6 +86,7 @@ impl Pages {
             asks_at: cx.now,
             replies: BTreeMap::new(),
             sent: Sent::default(),
+            tagging: Tagging::default(),
         }
     }
 
@@ -153,9 +159,23 @@ impl Pages {
     }
 
     fn make(&mut self, cx: &mut Context, id: PageId, authority: &mut Authority) {
-        for id in authority.tag(cx, id) {
+        if self.tagging.want(id, authority) {
             self.asked.entry(id).or_default().at = cx.now;
+            self.tagging.start_jobs(cx, authority, |id| self.cache.contains(id));
         }
+    }
+
+    /// An origin's job has ended. It brings no pages if the generation has rotted.
+    pub(crate) fn tagged(
+        &mut self,
+        cx: &mut Context,
+        generation: u32,
+        pages: Vec<Page>,
+        authority: &mut Authority,
+    ) {
+        pages.into_iter().for_each(|page| self.insert(cx, page));
+        self.tagging.ended(generation);
+        self.tagging.start_jobs(cx, authority, |id| self.cache.contains(id));
     }
 
     /// A page is a hundred times the size of the request for it, so a player serves no neighbour
@@ -202,8 +222,8 @@ impl Pages {
         let near = upstream
             .keyring
             .next_index(id.chain)
-            .is_some_and(|next| next.abs_diff(id.index) <= PAGE_REACH);
-        if (ours || near) && self.asked.len() < self.capacity {
+            .is_some_and(|next| next.abs_diff(id.index) <= FORWARD_REACH);
+        if (ours || near) && self.asked.len() < self.cache.cap().get() {
             self.fetch(cx, id, upstream);
         }
         self.asked.entry(id).and_modify(|asked| _ = asked.waiters.insert(link));
@@ -226,7 +246,7 @@ impl Pages {
         news
     }
 
-    pub(crate) fn insert(&mut self, cx: &Context, page: Page) {
+    fn insert(&mut self, cx: &Context, page: Page) {
         let id = page.id();
         // An origin's pages come a generation at a time. While many more are on the way, each waits
         // to share a message.
@@ -270,8 +290,14 @@ impl Pages {
     }
 
     pub(crate) fn tick(&mut self, cx: &Context) {
-        self.asked.retain(|_, asked| cx.now - asked.at < cx.interval * 2);
+        self.asked.retain(|id, asked| {
+            // Children that wait for our own workers are remembered while the key can be in reach.
+            let is_coming = asked.of.is_empty() && self.tagging.is_pending(id.generation);
+            cx.now - asked.at < cx.interval * if is_coming { 2 * PAGE_REACH + 1 } else { 2 }
+        });
         self.sent.tick(cx);
+        // The publisher can add origins while we run.
+        self.cache.resize(cache_size(cx, self.capacity));
     }
 
     fn reply(&mut self, link: LinkId, page: TagPage, due_at: Time) {
@@ -279,6 +305,13 @@ impl Pages {
         reply.due_at = reply.due_at.min(due_at);
         reply.pages.push(page);
     }
+}
+
+fn cache_size(cx: &Context, capacity: usize) -> NonZero<usize> {
+    let origins = if cx.is_source() { cx.manifest.terms().origins.len() } else { 1 };
+    let ahead = if cx.role == Role::Origin { ORIGIN_KEYS_AHEAD } else { 0 };
+    let size = capacity * origins + cx.generations() as usize * ahead;
+    NonZero::new(size).unwrap_or(NonZero::<usize>::MIN)
 }
 
 /// Whom to ask for a page next. Colluders bring stamps and hold pages back, so once one has failed

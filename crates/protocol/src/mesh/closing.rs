@@ -24,7 +24,8 @@ impl Mesh {
         };
         self.book.record(cx.now, &link.peer, outcome);
         self.origins.record(cx.now, &link.peer, outcome);
-        if why == CloseReason::Full {
+        // Or any stranger could spend our allowance of dials, by calling only to say so.
+        if why == CloseReason::Full && link.dialled {
             self.dialler.found_full(cx, link.role);
         }
         // Only an origin's word on this is worth passing to the user.
@@ -106,7 +107,13 @@ impl Mesh {
         }
     }
 
-    pub(crate) fn rewire(&mut self, cx: &mut Context, needs: Needs) {
+    /// Closes dead links, and now and then an idle one, unless the download `awaits` it.
+    pub(crate) fn rewire(
+        &mut self,
+        cx: &mut Context,
+        needs: Needs,
+        awaits: impl Fn(&Context, LinkId) -> bool,
+    ) {
         let dead = |link: &Link| match link.role {
             Some(_) => cx.now - link.heard_at > cx.interval * 5 / 2 + SLACK,
             None => cx.now - link.opened_at > SLACK * 2 + self.dialler.patience,
@@ -141,6 +148,7 @@ impl Mesh {
         };
         let candidates =
             self.admitted().filter(|(id, l)| l.role != Some(Role::Origin) && spent(id, l));
+        let candidates = candidates.filter(|&(id, _)| !awaits(cx, id));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
             self.close(cx, id, CloseReason::Rewiring);
         }

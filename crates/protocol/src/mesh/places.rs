@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use patchswarm_trust::{PeerId, Ticket};
+use rand::RngExt;
 
 use super::{Link, Mesh};
 use crate::context::Context;
@@ -18,8 +19,13 @@ use crate::{LinkId, Role, Time};
 /// Further places for peers that no origin answers. Others can look elsewhere when we are full.
 const GUESTS_MAX: usize = 16;
 
-/// It takes this many tickets to keep a guest out of the queue.
-const QUEUE_MAX: usize = 1024;
+/// More than the attackers of a full launch have tickets. Past it, a lot decides who makes way.
+const QUEUE_MAX: usize = 16_384;
+
+/// There is one turn in an interval for so many callers that wait, and at most so many turns, at
+/// which a guest still stays for two intervals.
+const CALLERS_PER_TURN: usize = 64;
+const TURNS_MAX: usize = GUESTS_MAX / 2;
 
 /// A guest that has not called for so many intervals has found another way, or has left.
 const QUEUE_INTERVALS: u32 = 16;
@@ -154,7 +160,7 @@ impl Link {
 #[derive(Default)]
 pub(super) struct GuestQueue {
     callers: VecDeque<Caller>,
-    /// One an interval, so that a guest stays for as many intervals as there are places.
+    /// One an interval while few wait, so that a guest stays for as many intervals as there are places.
     invitations: Allowance,
 }
 
@@ -167,18 +173,21 @@ struct Caller {
 
 impl GuestQueue {
     /// Notes the call, and says whether this peer's turn has come.
-    fn has_turn(&mut self, cx: &Context, peer: PeerId) -> bool {
+    fn has_turn(&mut self, cx: &mut Context, peer: PeerId) -> bool {
         self.callers.retain(|it| cx.now - it.called_at < cx.interval * QUEUE_INTERVALS);
+        let turns = self.callers.len().div_ceil(CALLERS_PER_TURN).clamp(1, TURNS_MAX) as u32;
         if let Some(next) = self.callers.iter_mut().find(|caller| !caller.invited) {
-            next.invited = self.invitations.take(cx.now, 1, cx.interval);
+            next.invited = self.invitations.take(cx.now, turns, cx.interval);
         }
         match self.callers.iter().position(|caller| caller.peer == peer) {
             Some(at) if self.callers[at].invited => return self.callers.remove(at).is_some(),
             Some(at) => self.callers[at].called_at = cx.now,
-            None if self.callers.len() < QUEUE_MAX => {
+            None => {
+                if self.callers.len() == QUEUE_MAX {
+                    self.callers.remove(cx.rng.random_range(0..QUEUE_MAX));
+                }
                 self.callers.push_back(Caller { peer, called_at: cx.now, invited: false });
             }
-            None => {}
         }
         false
     }

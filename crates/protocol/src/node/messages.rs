@@ -207,6 +207,7 @@ impl Node {
             // We cancelled it, and have since had another in its place.
             (Some(false), true) => {}
             (Some(_), false) => {
+                self.download.useful(link);
                 self.mesh.gave(cx, link);
                 cx.conduct.gave(neighbour.peer);
             }

@@ -220,8 +220,8 @@ impl Node {
 
     fn forget(&mut self, link: LinkId) {
         self.announcer.unlinked(link);
-        self.download.unlinked(link, &mut self.inventory);
-        self.upload.unlinked(link);
+        self.download.unlinked(&mut self.cx, link, &mut self.inventory);
+        self.upload.unlinked(&mut self.cx, link);
         self.routes.unlinked(link);
         self.seals.unlinked(link);
         self.pages.unlinked(link);

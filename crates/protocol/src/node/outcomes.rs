@@ -1,7 +1,7 @@
 //! Acts on finished jobs.
 
 use bytes::Bytes;
-use patchswarm_trust::SignedHeader;
+use patchswarm_trust::{Page, SignedHeader};
 
 use super::Node;
 use crate::justice::FailedBlock;
@@ -66,12 +66,18 @@ impl Node {
             Done::Verified { link, accused, conviction } => {
                 self.on_verified(link, accused, conviction)
             }
-            Done::Tagged { generation, pages } if pages.is_empty() => self.damage_whole(generation),
-            Done::Tagged { pages, .. } => {
-                pages.into_iter().for_each(|page| self.pages.insert(cx, page))
-            }
+            Done::Tagged { generation, pages } => self.on_tagged(generation, pages),
         }
         self.act_on_consequences();
+    }
+
+    fn on_tagged(&mut self, generation: u32, pages: Vec<Page>) {
+        if pages.is_empty() {
+            self.damage_whole(generation);
+        }
+        if let Some(authority) = &mut self.authority {
+            self.pages.tagged(&mut self.cx, generation, pages, authority);
+        }
     }
 
     fn on_judged(
@@ -111,7 +117,7 @@ impl Node {
             self.cx.outputs.push_back(Output::Unsave);
         }
         if self.inventory.is_complete() {
-            self.download.fed_at = self.cx.now;
+            (self.download.fed_at, self.download.gained_at) = (self.cx.now, self.cx.now);
         }
         self.inventory.damage(&mut self.cx, generation);
     }
@@ -144,6 +150,7 @@ impl Node {
                 Consequence::Suspect(failed_block) => self.accuse(*failed_block),
                 Consequence::Whole(generation) => {
                     self.download.reconsider(generation);
+                    self.download.gained_at = cx.now;
                     if let Some(authority) = &mut self.authority {
                         self.pages.make_again(cx, generation, authority);
                     }

@@ -36,6 +36,8 @@ pub(crate) enum Task {
     Mix(Order),
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
+    /// Keep the sound blocks of a generation that has rotted.
+    Salvage { generation: u32 },
     /// Compare a signed block with the true generation.
     Judge { source: Source, header: SignedHeader, payload: Bytes },
     /// Find the wrong chunk of a block that a neighbour has sketched.
@@ -129,7 +131,7 @@ impl Job {
             | Task::Convict { .. }
             | Task::Verify { is_listed: false, .. }
             | Task::Receive { .. } => 0,
-            Task::Check { .. } | Task::Compare { .. } => 1,
+            Task::Check { .. } | Task::Compare { .. } | Task::Salvage { .. } => 1,
             Task::Tag { .. } | Task::Mix(_) | Task::Verify { .. } => 2,
             Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 3,
             Task::Inspect { .. } => 4,
@@ -138,7 +140,10 @@ impl Job {
 
     /// Whether it may have to wait for the disk to take a write.
     pub fn writes(&self) -> bool {
-        matches!(*self.0, Task::Receive { .. } | Task::Solve { .. } | Task::Import { .. })
+        matches!(
+            *self.0,
+            Task::Receive { .. } | Task::Solve { .. } | Task::Import { .. } | Task::Salvage { .. }
+        )
     }
 }
 
@@ -174,6 +179,10 @@ impl Store {
                 let leftovers =
                     if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
                 Done::Inspected { generation, intact, leftovers }
+            }
+            Task::Salvage { generation } => {
+                let leftovers = self.salvage(generation, scratch)?;
+                Done::Inspected { generation, intact: false, leftovers }
             }
             Task::Judge { source, header, payload } => {
                 let judgement = self.judge(&header, &payload, scratch)?;

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
+use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use patchswarm_trust::Digest;
 
 use super::{Disk, Scratch, Store, sized};
@@ -17,7 +17,7 @@ const CHECK_LEN: usize = 8;
 
 const LABEL_LEN: usize = GENERATION_BLOCKS + CHECK_LEN;
 
-/// A block from an earlier run.
+/// A block from an earlier run, or from a generation that has rotted.
 pub(crate) struct Leftover {
     pub(crate) slot: u8,
     pub(crate) coefficients: Coefficients,
@@ -34,6 +34,32 @@ impl Store {
         if let Some(labels) = &self.labels {
             labels.write(label_offset(generation, slot), &label(row, payload)).ok();
         }
+    }
+
+    /// Moves what has not rotted of a decoded generation into slots. Its private tags say which source
+    /// blocks those are, so a few bad bytes cost a few blocks.
+    pub(super) fn salvage(
+        &self,
+        generation: u32,
+        scratch: &mut Scratch,
+    ) -> io::Result<Vec<Leftover>> {
+        let Some(expected) = self.source_tags[generation as usize].get() else {
+            return Ok(Vec::new());
+        };
+        let layout = self.manifest.layout();
+        let bytes = sized(&mut scratch.generation, layout.padded_len(generation));
+        self.read_source(generation, 0, bytes)?;
+        let tags = self.private.source_tags(generation, bytes);
+        let payload = sized(&mut scratch.tile, layout.block_len_of(generation));
+        let mut found = Vec::new();
+        for block in (0..GENERATION_BLOCKS).filter(|&block| tags[block] == expected[block]) {
+            let (slot, coefficients) = (block as u8, Coefficients::unit(block));
+            encode(bytes, &[coefficients], &mut [&mut *payload]);
+            self.disk.write(self.slot_offset(generation, slot), payload)?;
+            self.label(generation, slot, &coefficients, Digest::of(payload));
+            found.push(Leftover { slot, coefficients });
+        }
+        Ok(found)
     }
 
     pub(super) fn leftovers(

@@ -8,7 +8,7 @@ use super::FULL;
 use super::partial::Partial;
 use crate::context::Context;
 use crate::store::{Checked, Held, Inputs, Leftover, Task};
-use crate::{Arrival, Event, Settings, Stored};
+use crate::{Arrival, Event, Role, Settings, Stored};
 
 /// The declared cap on the quarantine, in generations. Their blocks wait in the output file's own
 /// space, so every open generation has room to finish, and the cap costs no memory or extra disk.
@@ -254,7 +254,8 @@ impl Inventory {
 
     /// Gives up all that we could mix of a generation, because some of it has rotted.
     pub(crate) fn damage(&mut self, cx: &mut Context, generation: u32) {
-        if self.is_whole(generation) {
+        let was_whole = self.is_whole(generation);
+        if was_whole {
             self.generations[generation as usize].state = State::Lacking;
             self.whole -= 1;
             self.verified_bytes -= cx.manifest.layout().file_len(generation) as u64;
@@ -268,6 +269,12 @@ impl Inventory {
         self.changed.insert(generation);
         self.reopened.insert(generation);
         cx.report(Event::Damaged { generation });
+        // Bad blocks go unnoticed until an origin can tag again, so it fetches as little as it can.
+        if was_whole && cx.role == Role::Origin {
+            self.generations[generation as usize].state = State::Unread;
+            self.inspecting += 1;
+            cx.work(Task::Salvage { generation });
+        }
     }
 
     /// Frees these blocks' slots, and says whether any was there.
@@ -279,6 +286,13 @@ impl Inventory {
             self.close_if_empty(generation);
         }
         removed
+    }
+
+    /// A block has come after we gave up on it, and perhaps closed its generation for being empty.
+    pub(super) fn reopen(&mut self, generation: u32) {
+        if self.open.len() < OPEN_MAX && self.held_if_lacking(generation).is_some() {
+            self.open.entry(generation).or_insert_with(Partial::new);
+        }
     }
 
     /// Requested blocks will not come after all.

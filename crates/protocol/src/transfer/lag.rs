@@ -105,11 +105,12 @@ impl Usual {
     }
 
     /// A taker's share of the uplink, where 1 is the usual. Past [`Self::wait_max`] it falls again:
-    /// one who really takes that long needs little at a time.
+    /// one who really takes that long needs little at a time. But it falls no lower than the least,
+    /// since liars who are the majority decide what is usual.
     pub fn share_for(&self, taker: Forecast) -> f64 {
         let lag = taker.wait / self.fair_wait(taker) / self.stretch;
-        let share = lag.powi(POWER).clamp(SHARES.0, SHARES.1);
-        share.min(SHARES.1 * self.wait_max(taker.solo) / taker.wait)
+        let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
+        share.clamp(SHARES.0, SHARES.1)
     }
 }
 

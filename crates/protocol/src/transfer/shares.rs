@@ -16,6 +16,10 @@ use crate::{LinkId, Output, Time};
 /// Whatever a neighbour says and does, its turn comes round.
 const SHARE_MIN: f64 = 1.0 / 256.0;
 
+/// An origin asks for blocks only to mend itself. Until it has, it makes no tag pages for that
+/// generation and bad blocks go unnoticed, so it goes ahead of a full house of the largest shares.
+const ORIGIN_SHARE: f64 = 4096.0;
+
 /// The transport is told of a share that has changed by this factor.
 const CHANGE_MIN: f64 = 1.15;
 
@@ -119,7 +123,10 @@ impl Shares {
                 if can_be_repaid { cx.conduct.standing(&taker.peer, grace) } else { 1.0 };
             share * standing
         };
-        let share = doubted_share(cx, taker).unwrap_or_else(earned).max(SHARE_MIN);
+        let share = match cx.manifest.origin_index(&taker.peer) {
+            Some(_) => ORIGIN_SHARE,
+            None => doubted_share(cx, taker).unwrap_or_else(earned).max(SHARE_MIN),
+        };
         if share.max(taker.share) > share.min(taker.share) * CHANGE_MIN {
             self.takers.entry(link).and_modify(|taker| taker.share = share);
             cx.outputs.push_back(Output::Share(link, share));

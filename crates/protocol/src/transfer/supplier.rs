@@ -53,6 +53,7 @@ pub(super) struct Supplier {
     pub(super) requests: VecDeque<Pending>,
     /// The blocks that they are for.
     owed: u32,
+    linked_at: Time,
     pub(super) asked_at: Time,
     /// When a block last came, or we began to wait for one.
     pub(super) moved_at: Time,
@@ -66,6 +67,11 @@ pub(super) struct Supplier {
     pub(super) stalls: u32,
     /// Grows with every useless block and unfounded refusal, and wears off with good blocks.
     pub(super) demerits: u32,
+    /// How many blocks it must deliver to make up for those that it took on and did not.
+    pub(super) arrears: u32,
+    /// How many turns it has had at generations that failed the hash, and when the last began.
+    pub(super) refetches: u32,
+    pub(super) refetched_at: Time,
     pub(super) rest_until: Time,
     /// When a request last told it what wait we expect.
     pub(super) told_at: Option<Time>,
@@ -100,6 +106,7 @@ impl Supplier {
             dry: true,
             requests: VecDeque::new(),
             owed: 0,
+            linked_at: now,
             asked_at: now,
             moved_at: now,
             round_trip: neighbour.round_trip.min(ROUND_TRIP_MAX),
@@ -108,6 +115,10 @@ impl Supplier {
             delivered_ever: 0,
             stalls: 0,
             demerits: 0,
+            arrears: 0,
+            refetches: 0,
+            // An origin is trusted, and goes first.
+            refetched_at: if neighbour.role == Role::Origin { Time::ZERO } else { now },
             rest_until: now,
             told_at: None,
             told_solo_ms: 0,
@@ -147,6 +158,11 @@ impl Supplier {
     /// It has yet to settle requests that we have cancelled.
     pub(super) fn is_cancelled(&self) -> bool {
         self.requests.front().is_some_and(|request| request.cancelled)
+    }
+
+    /// It has been asked on this link, and has let us down.
+    pub(super) fn has_failed(&self) -> bool {
+        self.stalls + self.misses > 0 || (self.arrears > 0 && self.asked_at > self.linked_at)
     }
 
     pub(super) fn is_ready(&self, now: Time) -> bool {

@@ -32,6 +32,9 @@ const LOADED_MIB: (usize, usize, usize) = (12, 128, 12);
 /// The workers and the uplink have enough to do while so many links have blocks ready or being mixed.
 const BUSY_LINKS: usize = 64;
 
+/// Mixes that are with the workers: eight for each of the most that a source has.
+const MIXES_MAX: usize = 64;
+
 /// Batches are cut short so that all who queue have a turn in this long, well before they cancel.
 const ROUND: Duration = Duration::from_secs(2);
 
@@ -74,14 +77,14 @@ impl Upload {
 
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
         self.shares.linked(cx, link, peer);
-        self.outlets.insert(link, Outlet::new(link, peer));
+        self.outlets.insert(link, Outlet::new(cx, link, peer));
         self.hint(cx, link);
     }
 
-    pub(crate) fn unlinked(&mut self, link: LinkId) {
+    pub(crate) fn unlinked(&mut self, cx: &mut Context, link: LinkId) {
         self.shares.unlinked(link);
         self.queue.unlinked(link);
-        self.loaded -= self.outlets.remove(&link).map_or(0, |outlet| outlet.loaded());
+        self.loaded -= self.outlets.remove(&link).map_or(0, |outlet| outlet.close(cx));
     }
 
     pub(crate) fn is_busy(&self) -> bool {
@@ -178,7 +181,7 @@ impl Upload {
     /// Mixes for every link that is about to run out, or has it queue.
     pub(crate) fn advance(&mut self, cx: &mut Context, serving: bool, inventory: &Inventory) {
         for link in std::mem::take(&mut self.stirred) {
-            if self.queue.len() == 0 && (self.room(cx) > 0 || !self.is_busy_enough()) {
+            if self.queue.len() == 0 && self.may_mix(cx, 1) {
                 self.feed(cx, link, u32::MAX, serving, inventory);
             } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
             {
@@ -187,7 +190,7 @@ impl Upload {
         }
         let batch =
             (self.shares.blocks_in(ROUND) / self.queue.len().max(1) as u32).clamp(1, FULL.into());
-        while (self.room(cx) >= batch || !self.is_busy_enough())
+        while self.may_mix(cx, batch)
             && let Some(link) = self.queue.next()
         {
             let before = self.loaded;
@@ -202,8 +205,10 @@ impl Upload {
         if self.outlets.len() as u32 > common_memory(cx) { 1 } else { 2 }
     }
 
-    fn is_busy_enough(&self) -> bool {
-        self.mixes + self.ready_links >= BUSY_LINKS
+    /// A mix cannot be taken back from the workers, even if its link ends and frees its memory.
+    fn may_mix(&self, cx: &Context, blocks: u32) -> bool {
+        self.mixes < MIXES_MAX
+            && (self.room(cx) >= blocks || self.mixes + self.ready_links < BUSY_LINKS)
     }
 
     /// How many more blocks the common memory holds. In a crowd, blocked links' first blocks are

@@ -179,3 +179,21 @@ fn a_peer_that_keeps_changing_its_id_takes_up_one_contact() {
     }
     assert_eq!(Vec::from_iter(rig.node.contacts().iter().map(|it| it.peer)), [id(39)]);
 }
+
+#[test]
+fn a_stranger_that_calls_to_say_that_it_is_full_does_not_stop_our_dials() {
+    let (contact, stranger) = (2, 3);
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.connect(contact, true);
+    rig.greet(contact);
+    for call in 0..15 * 62 {
+        if call == 15 * 2 {
+            rig.hang_up(contact);
+        }
+        rig.connect(stranger, false);
+        rig.say(stranger, Message::Goodbye(CloseReason::Full));
+        rig.wait(INTERVAL / 15);
+    }
+    let dials = dials_to(&rig, contact..contact + 1);
+    assert!(dials > 10, "{dials} dials");
+}

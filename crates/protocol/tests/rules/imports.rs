@@ -4,7 +4,7 @@ use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Input, Role, Unjudged};
 use patchswarm_trust::Generation;
 
-use crate::rig::{Flaw, Launch, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, Rig};
 use crate::{ATTACKER, HONEST, TAKER};
 
 fn player(generations: usize) -> Rig {
@@ -95,4 +95,27 @@ fn nothing_is_imported_into_a_saved_patch() {
     assert_eq!(rig.node.importable().count(), 0);
     import(&mut rig, 0);
     assert!(!rig.disk.starts_with(&rig.launch.bytes));
+}
+
+#[test]
+fn a_failed_generation_is_not_refetched_while_it_is_being_imported() {
+    let mut rig = player(2);
+    rig.give(Input::Reserve { generation: 1, reserved: true });
+    rig.link_holder(ATTACKER);
+    rig.upload_all(ATTACKER, Flaw::Bit(0));
+    rig.wait(INTERVAL * 5 / 2);
+
+    rig.holds_jobs = true;
+    import(&mut rig, 0);
+    let slow_import = std::mem::take(&mut rig.jobs);
+    rig.holds_jobs = false;
+    rig.link_holder(HONEST);
+    assert_eq!(rig.upload(HONEST, 8, Flaw::None), 0);
+    rig.jobs = slow_import;
+    rig.finish_jobs();
+
+    rig.give(Input::Reserve { generation: 1, reserved: false });
+    rig.upload_all(HONEST, Flaw::None);
+    rig.wait(INTERVAL);
+    assert!(rig.saving && rig.disk.starts_with(&rig.launch.bytes));
 }

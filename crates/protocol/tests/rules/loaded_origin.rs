@@ -6,7 +6,7 @@ use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_trust::{Digest, PeerId};
 
-use crate::rig::{Flaw, INTERVAL, Launch, Rig, id};
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER};
 
 impl Rig {
@@ -108,4 +108,80 @@ fn a_new_origin_has_a_key_at_once_and_stamps_only_the_next() {
         _ => None,
     });
     assert_eq!(indices, [("stamp", 2), ("key", 1)]);
+}
+
+/// An origin's workers can do 13 jobs in an interval, and its load takes eight, as in
+/// docs/capacity.md. One child asks once for each page. They stand still for these intervals.
+fn assert_catches_up(stall: std::ops::Range<u32>) {
+    const JOBS: u32 = 13;
+    let mut rig = Rig::new(&Launch::of_generations(64), Role::Origin);
+    rig.settings.chain_len = 4096;
+    rig.restart();
+    rig.link(TAKER);
+    rig.holds_jobs = true;
+    for interval in 0..stall.end + 50 {
+        let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 100);
+        rig.say(TAKER, Message::GetPages { chain, index, generations: (0..64).collect() });
+        for _ in 0..JOBS {
+            rig.wait(INTERVAL * 99 / 100 / JOBS);
+            if !stall.contains(&interval) && !rig.jobs.is_empty() {
+                rig.finish_job(0);
+            }
+        }
+        let in_time = rig.take(TAKER, |message| match message {
+            Message::Pages(pages) => Some(pages.iter().filter(|it| it.id.index == index).count()),
+            _ => None,
+        });
+        assert!(rig.jobs.len() <= 64, "{} jobs wait", rig.jobs.len());
+        if interval >= stall.end + 30 {
+            assert_eq!(in_time.iter().sum::<usize>(), 64, "in interval {interval}");
+        }
+        rig.sent.clear();
+    }
+}
+
+#[test]
+fn a_busy_origin_catches_up_with_its_tags_after_a_stall() {
+    assert_catches_up(40..44);
+    assert_catches_up(40..100);
+}
+
+#[test]
+fn a_busy_origin_catches_up_with_its_tags_after_a_start_under_full_demand() {
+    assert_catches_up(0..0);
+}
+
+#[test]
+fn an_origin_that_mends_itself_is_served_ahead_of_a_crowd() {
+    let mut rig = Rig::new(&Launch::of_generations(4), Role::Seeder);
+    let takers = Vec::from_iter((10..40).chain([OWN_ORIGIN]));
+    takers.iter().for_each(|&name| assert!(rig.link(name)));
+    let served = rig.serve(&takers, 36);
+    assert!(served.iter().filter(|&&name| name == OWN_ORIGIN).count() >= 32, "{served:?}");
+}
+
+#[test]
+fn a_rotten_origin_turns_to_any_holder_once_the_other_origin_is_slow() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link_holder(ORIGIN);
+    rig.link_holder(HONEST);
+    rig.wait(INTERVAL * 3);
+    (0..32).for_each(|block| rig.disk.rot(32 * block));
+    rig.download(HONEST, 0);
+    crate::paced::say_serving(&mut rig, ORIGIN, true);
+    assert_eq!(rig.upload(HONEST, 8, Flaw::None), 0);
+    rig.wait(INTERVAL * 9 / 8);
+    assert!(rig.upload(HONEST, 8, Flaw::None) > 0);
+}
+
+#[test]
+fn a_rotten_origin_fetches_only_as_many_blocks_as_have_rotted() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link_holder(HONEST);
+    rig.download(HONEST, 0);
+    [0, 100].into_iter().for_each(|at| rig.disk.rot(at));
+    rig.download(HONEST, 0);
+    assert_eq!(rig.upload(HONEST, 32, Flaw::None), 2);
+    rig.wait(INTERVAL / 10);
+    assert!(rig.disk.starts_with(&rig.launch.bytes));
 }

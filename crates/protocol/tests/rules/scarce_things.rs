@@ -139,3 +139,45 @@ fn invented_addresses_do_not_push_out_a_peer_that_called_us() {
     assert!(contacts.len() > 250, "the book never filled");
     assert!(callers.into_iter().all(|name| contacts.iter().any(|it| it.peer == id(name))));
 }
+
+/// How many intervals an isolated peer waits for a place, while so many liars call too.
+fn wait_for_a_guests_place(liars: Name, intervals: u32) -> Option<u32> {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    let hello = |name| Hello {
+        ticket: Some(rig.launch.ticket(name)),
+        seeder: false,
+        isolated: true,
+        ..Hello::default()
+    };
+    let liars: Vec<_> = (100..100 + liars).map(|name| (name, hello(name))).collect();
+    let honest = hello(HONEST);
+    let call = |rig: &mut Rig, name, hello: &Hello| {
+        rig.connect(name, false);
+        rig.say(name, Message::Hello(hello.clone()));
+        rig.link_to(name).is_some()
+    };
+    for step in 0..5 * intervals {
+        for (name, hello) in &liars {
+            match rig.link_to(*name) {
+                // Stands for a block taken, which is all that a link needs to look busy.
+                Some(link) => rig.give(Input::BlockLeft(link)),
+                // Each calls once in ten intervals, which keeps its place in the queue.
+                None if step == 0 || (step + u32::from(*name)) % 50 == 0 => {
+                    call(&mut rig, *name, hello);
+                }
+                None => {}
+            }
+        }
+        if step % 10 == 0 && call(&mut rig, HONEST, &honest) {
+            return Some(step / 5);
+        }
+        rig.sent.clear();
+        rig.wait(INTERVAL / 5);
+    }
+    None
+}
+
+#[test]
+fn an_isolated_peer_gets_a_place_among_eleven_hundred_liars() {
+    assert!(wait_for_a_guests_place(1100, 300).is_some());
+}

@@ -200,3 +200,38 @@ fn refusals_are_no_fault_in_a_neighbour_that_has_stopped_serving() {
         assert_eq!(rig.fault_of(HONEST), fault);
     }
 }
+
+/// The workers are behind, so no job finishes.
+#[test]
+fn calling_again_does_not_queue_mixes_without_limit() {
+    let mixes = |tickets: Name| {
+        let mut rig = Rig::with_block_cost(&Launch::of_generations(4), Role::Seeder, 256 << 10);
+        rig.holds_jobs = true;
+        for name in (100..100 + tickets).cycle().take(500) {
+            rig.link(name);
+            (0..2).for_each(|_| rig.ask(name, 1));
+            rig.hang_up(name);
+            rig.idle(INTERVAL / 100);
+        }
+        rig.jobs.len()
+    };
+    assert!(mixes(1) <= 20, "one ticket has two mixes in each half of an interval");
+    assert!(mixes(500) <= 66);
+}
+
+#[test]
+fn idle_liars_cannot_take_an_honest_share_below_the_least() {
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(100), Role::Seeder, 256 << 10);
+    let liars = [10, 11];
+    liars.into_iter().chain([TAKER, ATTACKER]).for_each(|name| assert!(rig.link(name)));
+    [TAKER, ATTACKER].into_iter().for_each(|name| rig.ask(name, 2));
+    let mut honest = 0;
+    for _ in 0..1000 {
+        liars.into_iter().for_each(|name| rig.say(name, Message::ExpectedWait(1)));
+        rig.say(TAKER, Message::ExpectedWait(3_600_000));
+        let name = rig.let_one_leave(|_| true).unwrap();
+        honest += usize::from(name == TAKER);
+        rig.ask(name, 1);
+    }
+    assert!(honest >= 1000 / 33, "{honest} blocks of 1,000");
+}

@@ -8,6 +8,7 @@ mod outlook;
 mod overdue;
 mod relays;
 mod requests;
+mod turns;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,7 +43,11 @@ pub(crate) struct Download {
     direct: DirectSupply,
     /// When a block last came, or we began to need one.
     pub(crate) fed_at: Time,
+    /// When a generation was last decoded, or we began to need one.
+    pub(crate) gained_at: Time,
     cheated_at: Option<Time>,
+    /// See [`Self::is_by_turns`].
+    letdowns: u32,
     /// What we tell the senders that we ask.
     pub(crate) expected_wait_ms: u32,
 }
@@ -57,7 +62,9 @@ impl Download {
             horizons: Default::default(),
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,
+            gained_at: cx.now,
             cheated_at: None,
+            letdowns: 0,
             expected_wait_ms: 0,
         }
     }
@@ -65,12 +72,20 @@ impl Download {
     pub(crate) fn linked(&mut self, cx: &Context, link: LinkId, neighbour: Neighbour) {
         let mut supplier = Supplier::new(neighbour, cx.now);
         supplier.demerits = cx.conduct.demerits(&neighbour.peer);
+        supplier.arrears = cx.conduct.arrears(&neighbour.peer);
         self.suppliers.insert(link, supplier);
     }
 
-    pub(crate) fn unlinked(&mut self, link: LinkId, inventory: &mut Inventory) {
+    pub(crate) fn unlinked(&mut self, cx: &mut Context, link: LinkId, inventory: &mut Inventory) {
         self.forget_ranks(link);
+        // Its misses end with the link, and would otherwise never count.
+        if let Some(supplier) = self.suppliers.get(&link).filter(|it| it.owed() + it.misses > 0) {
+            self.let_down(link, supplier.owed());
+        }
         let Some(supplier) = self.suppliers.remove(&link) else { return };
+        if supplier.arrears != cx.conduct.arrears(&supplier.peer) {
+            cx.conduct.set_arrears(supplier.peer, supplier.arrears);
+        }
         for request in supplier.requests {
             self.release(&request, inventory);
         }
@@ -194,6 +209,9 @@ impl Download {
         if let Some(partial) = inventory.open.get_mut(&generation).filter(|_| !request.cancelled) {
             partial.requested = partial.requested.saturating_sub(1);
         }
+        if request.cancelled {
+            inventory.reopen(generation);
+        }
         if kept && request.recoded {
             self.look_again();
         }
@@ -205,6 +223,7 @@ impl Download {
     pub(crate) fn useless(&mut self, cx: &mut Context, link: LinkId) {
         self.demerit(cx, link, USELESS);
         self.look_again();
+        self.let_down(link, 1);
     }
 
     pub(crate) fn fell_short(
@@ -221,6 +240,7 @@ impl Download {
                 return cx.blame(link, Fault::Garbage);
             };
             left -= request.left;
+            let is_miss = request.recoded && supplier.serving;
             // A neighbour that has stopped serving says so first, and then refuses what stands.
             if !request.cancelled && supplier.serving {
                 supplier.drained.insert(generation, supplier.rank(generation));
@@ -231,6 +251,9 @@ impl Download {
                 let misses =
                     if request.recoded { supplier.misses / MISSES_BY_CHANCE } else { u32::MAX };
                 supplier.rest_until = cx.now + cx.interval / 8 * misses.min(4);
+            }
+            if !request.cancelled && !is_miss {
+                self.let_down(link, request.left.into());
             }
             self.release(&request, inventory);
         }

@@ -41,8 +41,9 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    pub(super) fn new(link: LinkId, peer: PeerId) -> Self {
-        let (requests, planned, mixing, sent, is_recalling, rests_until, left) = Default::default();
+    pub(super) fn new(cx: &Context, link: LinkId, peer: PeerId) -> Self {
+        let (requests, planned, mixing, sent, is_recalling, left) = Default::default();
+        let rests_until = cx.conduct.rests_until(cx.now, &peer);
         Self {
             link,
             peer,
@@ -55,6 +56,16 @@ impl Outlet {
             left,
             taken: 0,
         }
+    }
+
+    /// Hanging up wastes our work as cancelling does, and calling again does not end the rest.
+    /// Returns how many blocks were loaded.
+    pub(super) fn close(self, cx: &mut Context) -> u32 {
+        let wasted = (self.loaded() > 0).then(|| cx.now + cx.interval / 2);
+        if let Some(until) = wasted.or(self.rests_until) {
+            cx.conduct.set_rest(self.peer, until);
+        }
+        self.loaded()
     }
 
     /// Blocks that take memory.

@@ -1,0 +1,140 @@
+//! Every holder gets its turn, however good the others look and however their turns end.
+
+use std::time::Duration;
+
+use patchswarm_protocol::wire::{Message, Request};
+use patchswarm_protocol::{Input, Role, Time};
+
+use crate::paced::*;
+use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
+use crate::{ATTACKER, HONEST};
+
+const COLLUDERS: [Name; 2] = [ATTACKER, 5];
+
+fn link_colluder(rig: &mut Rig, name: Name) {
+    rig.link_holder(name);
+    say_serving(rig, name, true);
+}
+
+/// The colluders seem quicker than the honest holder, and one of them `drops` what it owes in each `period`.
+fn download_among_colluders(period: Duration, drops: impl Fn(&mut Rig, Name)) -> Option<Duration> {
+    let mut rig = player(4, true);
+    let mut honest = Holder::link(&mut rig, HONEST, millis(50), millis(80));
+    COLLUDERS.into_iter().for_each(|name| link_colluder(&mut rig, name));
+    let mut turns = COLLUDERS.into_iter().cycle();
+    run(&mut rig, seconds(60), |rig| {
+        honest.step(rig);
+        if is_time_for(rig, period) {
+            drops(rig, turns.next().unwrap());
+        }
+    })
+}
+
+#[test]
+fn colluders_cannot_pass_the_last_blocks_to_each_other_by_ceasing_to_serve() {
+    let took = download_among_colluders(millis(50), |rig, name| {
+        let owed = rig.requests(name);
+        say_serving(rig, name, false);
+        for Request { generation, blocks, .. } in owed {
+            rig.say(name, Message::Shortfall { generation, blocks });
+        }
+        say_serving(rig, name, true);
+    });
+    assert!(took.is_some_and(|took| took < seconds(14)), "{took:?}");
+}
+
+#[test]
+fn colluders_cannot_pass_the_last_blocks_to_each_other_by_calling_again() {
+    let took = download_among_colluders(millis(50), |rig, name| {
+        rig.hang_up(name);
+        link_colluder(rig, name);
+    });
+    assert!(took.is_some_and(|took| took < seconds(14)), "{took:?}");
+}
+
+/// With no keys, each polluter sends a whole generation of bad blocks, slowly enough to outlast
+/// the other's ban.
+fn refetch_among_polluters(mut rig: Rig, honest_block_time: Duration) -> Option<Duration> {
+    let mut polluters = COLLUDERS.map(|name| Holder::link(&mut rig, name, STEP, Duration::ZERO));
+    let mut honest = Holder::link(&mut rig, HONEST, honest_block_time, millis(80));
+    let start = rig.now.monotonic;
+    while rig.node.progress().verified_bytes == 0 {
+        if rig.now.monotonic - start > seconds(1200) {
+            return None;
+        }
+        rig.idle(STEP);
+        rig.sent.retain(|(_, it)| matches!(it, Message::Request(_) | Message::Cancel));
+        for polluter in &mut polluters {
+            let is_nearly_done = rig.node.importable().any(|(_, held)| held >= 28);
+            let is_quick = is_nearly_done || received(&rig) < 32;
+            (polluter.flaw, polluter.block_time) =
+                (Flaw::Bit(0), if is_quick { STEP } else { millis(900) });
+            polluter.step(&mut rig);
+        }
+        honest.step(&mut rig);
+    }
+    assert!(COLLUDERS.iter().all(|&name| rig.has_expelled(name)));
+    Some(rig.now.monotonic - start)
+}
+
+#[test]
+fn two_polluters_cannot_take_turns_at_a_failed_generation_for_ever() {
+    let took = refetch_among_polluters(player(1, false), millis(200));
+    assert!(took.is_some_and(|took| took < seconds(100)), "{took:?}");
+}
+
+#[test]
+fn a_holder_that_takes_many_intervals_for_a_block_still_gets_a_whole_turn() {
+    assert!(refetch_among_polluters(player(1, false), seconds(7)).is_some());
+}
+
+#[test]
+fn two_polluters_cannot_keep_an_origin_from_mending_its_copy() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link(HONEST);
+    rig.disk.rot(100);
+    rig.download(HONEST, 0);
+    rig.hang_up(HONEST);
+    let took = refetch_among_polluters(rig, millis(200));
+    assert!(took.is_some_and(|took| took < seconds(100)), "{took:?}");
+}
+
+/// Hogs call, serve a few blocks to earn credit, sit on the requests that this brings, and call again
+/// before they would be banned.
+fn download_beside_hogs(count: Name, bait: usize) -> Option<Duration> {
+    let mut rig = player(200, true);
+    let mut honest = Holder::link(&mut rig, HONEST, millis(20), millis(80));
+    let mut hogs = Vec::from_iter((10..10 + count).map(|name| (name, 0, Time::ZERO)));
+    run(&mut rig, seconds(1000), |rig| {
+        honest.step(rig);
+        for (name, served, calls_at) in &mut hogs {
+            if rig.now.monotonic >= *calls_at {
+                rig.hang_up(*name);
+                rig.link_holder(*name);
+                rig.link_to(*name)
+                    .into_iter()
+                    .for_each(|link| rig.give(Input::RoundTrip(link, seconds(2))));
+                (*served, *calls_at) =
+                    (0, rig.now.monotonic + millis(24_000 + 100 * u64::from(*name)));
+            }
+            if is_time_for(rig, INTERVAL / 2) {
+                say_serving(rig, *name, true);
+            }
+            if *served < bait
+                && rig.sent.iter().any(|(to, it)| to == name && matches!(it, Message::Request(_)))
+            {
+                *served += rig.upload(*name, 1, Flaw::None);
+            }
+        }
+    })
+}
+
+#[test]
+fn neighbours_that_sit_on_requests_do_not_take_the_room_for_all() {
+    let alone = download_beside_hogs(0, 0).unwrap();
+    let beside = [(3, 64), (16, 8)].map(|(count, bait)| download_beside_hogs(count, bait));
+    assert!(
+        beside.iter().all(|took| took.is_some_and(|took| took < alone * 2)),
+        "{alone:?}, {beside:?}"
+    );
+}

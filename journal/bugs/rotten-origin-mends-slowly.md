@@ -1,0 +1,17 @@
+# A rotten origin took so long to mend itself that polluters went unnoticed
+
+Found as C5. Severity S2. Mended.
+
+**How it showed.** The launch of seed 290 broke 4a under 7 of 13 random streams. One origin rots, and nine seconds later the other freezes.
+
+**Cause.** An origin makes no tag pages for a generation that has rotted. It threw all of that generation away for one bad byte, asked only the other
+origin for it, and got an ordinary share there among thirty peers.
+
+**Fix.** It keeps the source blocks whose private tags still match, and fetches only as many as have rotted. Everyone serves an origin first. If other
+origins have not mended a generation for `T`, it asks any holder. The last two were tried alone, and left 3 of 24 streams failing, since the origin's
+own downlink was then the limit. Damage to a whole KiB touches every source block, and still costs the whole generation.
+
+**Test.** `a_rotten_origin_mends_itself_before_the_other_is_missed` in `lab/sim/tests/launches.rs`, and one for each of the three parts in
+`crates/protocol/tests/rules/loaded_origin.rs`.
+
+**Cost.** Players wait while an origin takes its blocks. An origin that asks other holders can be sent bad blocks, which it finds by the hash.
