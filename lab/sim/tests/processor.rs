@@ -1,6 +1,7 @@
 //! Peers that are short of processor time.
 
 use patchswarm_checker::{Promise, Report};
+use patchswarm_scenario::Scenario;
 use patchswarm_sim::{Options, simulate};
 
 const LAUNCH: &str = r#"
@@ -17,21 +18,28 @@ const LAUNCH: &str = r#"
     ]
 "#;
 
-fn with_origin_starved_to(cores: Option<f64>) -> Report {
+fn with_origin_starved_to(cores: Option<f64>, seed: u64) -> Report {
     let fault = cores.map(|cores| {
         format!("fault = [{{ at_s = 3, for_s = 10, kind = 'starve', group = 'origin', cores = {cores} }}]")
     });
     let text = format!("{LAUNCH}{}", fault.unwrap_or_default());
-    simulate(&text.parse().unwrap(), Options::default()).unwrap()
+    simulate(&Scenario { seed, ..text.parse().unwrap() }, Options::default()).unwrap()
 }
 
 #[test]
 fn a_starved_origin_falls_behind_and_the_launch_recovers() {
-    let [fed, ample, starved] = [None, Some(1.0), Some(0.002)].map(with_origin_starved_to);
+    let [fed, ample, starved] =
+        [None, Some(1.0), Some(0.002)].map(|cores| with_origin_starved_to(cores, 1));
     let behind_s = |report: &Report| report.charged["origin"].behind_max_s;
     assert!(behind_s(&fed) == 0.0 && behind_s(&ample) < 0.1 && ample.held(), "{ample}");
     assert!((9.0..12.0).contains(&behind_s(&starved)), "{starved}");
-    assert!(starved.wait_p50_s > fed.wait_p50_s + 3.0, "{starved}");
+
+    // One launch's wait varies by three seconds with its luck, which is all of the margin.
+    let mean_wait_s = |first: &Report, cores| {
+        let others = (2..=4).map(|seed| with_origin_starved_to(cores, seed).wait_p50_s);
+        (first.wait_p50_s + others.sum::<f64>()) / 4.0
+    };
+    assert!(mean_wait_s(&starved, Some(0.002)) > mean_wait_s(&fed, None) + 3.0, "{starved}");
 
     // An expulsion may be late meanwhile, but nothing else may go wrong.
     let is_lateness = |promise: Promise| ["4a", "4c"].contains(&promise.to_string().as_str());

@@ -25,7 +25,7 @@ const QUEUE_MAX: usize = 16_384;
 /// There is one turn in an interval for so many callers that wait, and at most so many turns, at
 /// which a guest still stays for two intervals.
 const CALLERS_PER_TURN: usize = 64;
-const TURNS_MAX: usize = GUESTS_MAX / 2;
+const TURNS_MAX: usize = 8;
 
 /// A guest that has not called for so many intervals has found another way, or has left.
 const QUEUE_INTERVALS: u32 = 16;
