@@ -86,6 +86,11 @@ pub enum Arrival {
 #[derive(Debug, PartialEq)]
 pub struct Misuse(pub &'static str);
 
+impl Misuse {
+    /// The neighbour is to blame for this one: only its own packets count, and each just once.
+    pub(crate) const FLOOD: Self = Self("too many packets bring no frame");
+}
+
 impl Channel {
     /// Frames may be as long as `frame_max`, by lane.
     pub fn new(
@@ -287,7 +292,7 @@ impl Channel {
         let frame_bytes = self.inboxes.iter().map(Inbox::charged).sum();
         let totals = Totals { received_bytes, frame_bytes, sent_packets };
         if self.waste.is_excessive(totals, self.held(), now) {
-            return Err(Misuse("too many packets bring no frame"));
+            return Err(Misuse::FLOOD);
         }
         match self.next_number < PACKETS_MAX {
             true => Ok(()),

@@ -51,6 +51,11 @@ pub enum Event {
         /// The link it left by.
         link: u64,
     },
+    /// The neighbour has sent far too many packets that bring no frame. `Closed` follows.
+    Flooded {
+        /// The link.
+        link: u64,
+    },
     /// The link is gone, whoever closed it. Its unsent frames are dropped without a `Sent`.
     Closed {
         /// The link.
@@ -61,7 +66,7 @@ pub enum Event {
         /// The link.
         link: u64,
     },
-    /// The link has moved onto an origin's relay, or off it. Until this comes it is direct.
+    /// The link goes through a third party's relay, and stays there. This soon follows `Linked`.
     Relayed {
         /// The link.
         link: u64,

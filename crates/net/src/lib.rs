@@ -7,6 +7,7 @@
 
 mod bell;
 mod budget;
+mod callers;
 pub mod channel;
 mod config;
 mod descriptors;

@@ -34,50 +34,63 @@ use crate::{
 
 /// Names the keys that a channel takes from TLS, as RFC 5705 asks.
 const KEY_LABEL: &[u8] = b"EXPORTER-patchswarm-channel";
-/// A neighbour that opens and closes paths at will causes at most one event in this long.
-const RELAYED_PAUSE: Duration = Duration::from_millis(100);
-/// Likewise for QUIC's pings.
+/// Longer than a round trip between two satellite links.
+const MUTE_AFTER: Duration = Duration::from_millis(1500);
+/// QUIC is asked for at most one ping in this long.
 const PING_PAUSE: Duration = Duration::from_millis(50);
 /// An IPv6 header is this much longer than an IPv4 one.
 const IPV6_EXTRA: usize = 20;
 
-pub(crate) async fn run(
-    host: &Host,
-    connection: Connection,
-    line: Line,
-    place: OwnedSemaphorePermit,
-) {
+/// A connection whose handshake has ended.
+pub(crate) struct Opened {
+    pub(crate) connection: Connection,
+    /// Where the handshake was answered from. No other address is proven.
+    pub(crate) remote: TransportAddr,
+    pub(crate) line: Line,
+    pub(crate) place: OwnedSemaphorePermit,
+}
+
+/// Returns whether the link ended mute: nothing that we had sent on it was ever acknowledged.
+pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }: Opened) -> bool {
     let serial = host.next_serial(line);
-    let Some(link) = host.reporter.link_number(connection.alpn(), serial) else { return };
+    let Some(link) = host.reporter.link_number(connection.alpn(), serial) else { return false };
     host.connections().insert(link, connection.clone());
-    let Some(Orders { ping_quic, close }) = open(host, link, &connection) else {
+    let Some(Orders { ping_quic, close }) = open(host, link, &connection, &remote) else {
         host.connections().remove(&link);
         if connection.side().is_client() {
             host.reporter.report_failed_dial(link, *connection.remote_id().as_bytes());
         }
-        return;
+        return false;
     };
+    if nat::is_relayed(&remote) {
+        host.reporter.report(Event::Relayed { link, relayed: true });
+    }
+    let (uses_udp, mut is_mute) = (!remote.is_relay() && line == Line::Internet, false);
     tokio::select! {
         _ = connection.closed() => host.pacer_of(link).remove(link),
         _ = close => connection.close(0u32.into(), b""),
         never = follow_paths(host, link, &connection) => match never {},
+        never = judge_udp(host, link, &connection, &mut is_mute), if uses_udp => match never {},
         never = ping(&ping_quic, &connection) => match never {},
     }
     host.connections().remove(&link);
     host.reporter.report_holding(Event::Closed { link }, Some(place));
+    is_mute
 }
 
-fn open(host: &Host, link: u64, connection: &Connection) -> Option<Orders> {
+fn open(host: &Host, link: u64, connection: &Connection, remote: &TransportAddr) -> Option<Orders> {
     let (mut secret, dialled) = (Secret::default(), connection.side().is_client());
     connection.export_keying_material(secret.as_flattened_mut(), KEY_LABEL, b"").ok()?;
     let ((paths, path), frame_max) =
         (describe(connection, &connection.paths())?, host.config.frame_max);
+    let mut route = Route::new(FourTuple::from_remote(address(connection, remote)?));
+    route.set_open(paths);
     let channel = Channel::new(&secret, dialled, frame_max, path, Instant::now());
     let (id, room) = (channel.id(), Room::new(frame_max[Lane::Bulk as usize]));
-    let (peer, seen_at) = (*connection.remote_id().as_bytes(), nat::seen_at(connection));
+    let (peer, seen_at) = (*connection.remote_id().as_bytes(), nat::socket_address(remote));
     let local = (Line::of(link) == Line::Local).then_some(Event::Local { link });
     let opening = [Event::Linked { link, peer, seen_at, dialled }].into_iter().chain(local);
-    let orders = host.pacer_of(link).add(link, (channel, Route::new(paths)?, room), opening)?;
+    let orders = host.pacer_of(link).add(link, (channel, route, room), opening)?;
     host.lines.catch_up(link, id);
     Some(orders)
 }
@@ -90,33 +103,51 @@ fn describe(connection: &Connection, paths: &PathList) -> Option<(Vec<FourTuple>
     let is_ipv6 = matches!(chosen.remote_addr(), TransportAddr::Ip(address) if address.is_ipv6());
     let packet_max = DATAGRAM_MAX - if is_ipv6 { IPV6_EXTRA } else { 0 };
     let tuples = paths.iter().filter_map(|path| {
-        let remote = match path.remote_addr().clone() {
-            TransportAddr::Ip(address) => Addr::from(address),
-            TransportAddr::Relay(url) => Addr::Relay(url, connection.remote_id()),
-            TransportAddr::Custom(address) => Addr::Custom(address),
-            _ => return None,
-        };
-        Some(FourTuple::new(remote, path.local_addr().clone()))
+        Some(FourTuple::new(address(connection, path.remote_addr())?, path.local_addr().clone()))
     });
     Some((tuples.collect(), Path { round_trip: chosen.rtt(), packet_max }))
 }
 
+fn address(connection: &Connection, remote: &TransportAddr) -> Option<Addr> {
+    match remote.clone() {
+        TransportAddr::Ip(address) => Some(Addr::from(address)),
+        TransportAddr::Relay(url) => Some(Addr::Relay(url, connection.remote_id())),
+        TransportAddr::Custom(address) => Some(Addr::Custom(address)),
+        _ => None,
+    }
+}
+
 async fn follow_paths(host: &Host, link: u64, connection: &Connection) -> Infallible {
-    let (mut snapshots, mut reported) = (connection.paths_stream(), false);
-    let mut _direct = None;
+    let mut snapshots = connection.paths_stream();
     while let Some(paths) = snapshots.next().await {
         if let Some((tuples, path)) = describe(connection, &paths) {
             host.pacer_of(link).set_paths(link, tuples, path);
         }
-        let relayed =
-            !paths.is_empty() && paths.iter().all(|path| nat::is_relayed(path.remote_addr()));
-        _direct = paths.iter().any(|path| !path.is_relay()).then(|| host.nat.count_direct_link());
-        if std::mem::replace(&mut reported, relayed) != relayed {
-            host.reporter.report(Event::Relayed { link, relayed });
-            sleep(RELAYED_PAUSE).await;
-        }
     }
     pending().await
+}
+
+/// Counts the link as a sign that UDP works, except while it is mute.
+async fn judge_udp(
+    host: &Host,
+    link: u64,
+    connection: &Connection,
+    is_mute: &mut bool,
+) -> Infallible {
+    let mut direct = Some(host.nat.count_direct_link());
+    loop {
+        sleep(MUTE_AFTER).await;
+        let look = |it: &Channel| (it.traffic().delivered_bytes > 0, it.unacknowledged() > 0);
+        let Some((is_heard, is_waiting)) = host.pacer_of(link).channel(link).map(look) else {
+            continue;
+        };
+        *is_mute = !is_heard && is_waiting;
+        direct = (!*is_mute).then(|| direct.unwrap_or_else(|| host.nat.count_direct_link()));
+        if is_heard {
+            host.nat.on_udp_worked(&connection.remote_id());
+            return pending().await;
+        }
+    }
 }
 
 async fn ping(asked: &Notify, connection: &Connection) -> Infallible {

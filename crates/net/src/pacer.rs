@@ -1,6 +1,7 @@
 //! The one pacer that all links share. It holds their channels, and decides whose packets go next,
 //! and when. It has no socket, and nothing in it looks at every link but a sweep once a second.
 
+mod copies;
 mod incoming;
 mod memory;
 mod pump;
@@ -242,6 +243,9 @@ impl Pacer {
     }
 
     pub(crate) fn send(&mut self, link: u64, lane: Lane, frame: [Bytes; 2]) {
+        // Every block is mixed for its link.
+        let frame =
+            frame.map(|it| if lane == Lane::Bulk { it } else { self.memory.copies.note(it) });
         let is_full = self.change(link, |state| {
             state.closes_at.is_none() && state.channel.push(lane, frame).is_err()
         });

@@ -12,7 +12,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::host::Host;
+use crate::{host::Host, nat};
 
 /// Time for two tries at a handshake.
 const PROBE_MAX: Duration = Duration::from_millis(2500);
@@ -43,8 +43,8 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
 }
 
 async fn shake_hands(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Option<Found> {
-    let target =
-        EndpointAddr::from_parts(PublicKey::from_bytes(&key).ok()?, [TransportAddr::Ip(at)]);
+    let path = TransportAddr::Ip(nat::reachable(at));
+    let target = EndpointAddr::from_parts(PublicKey::from_bytes(&key).ok()?, [path]);
     let alpn = host.reporter.alpn_of(swarm)?;
     let connecting = host.endpoint.connect_with_opts(target, &alpn, ConnectOptions::new()).await;
     let code = match connecting.ok()?.await {

@@ -1,4 +1,5 @@
-//! Where a link's packets go: by the path that QUIC has chosen, or to where the other end has moved.
+//! Where a link's packets go: to the address of its handshake, or to one that has since answered a
+//! challenge. QUIC's own paths prove nothing, since it follows a new address before it checks it.
 
 use std::{
     sync::Arc,
@@ -12,41 +13,32 @@ const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) struct Route {
     path: Arc<FourTuple>,
-    /// QUIC's paths, the chosen one first, each with the address that it had when it opened.
-    open: Vec<FourTuple>,
     /// The address that was last challenged, with what, and when.
     doubted: Option<(FourTuple, u64, Instant)>,
 }
 
 impl Route {
-    pub(crate) fn new(open: Vec<FourTuple>) -> Option<Self> {
-        Some(Self { path: Arc::new(open.first()?.clone()), open, doubted: None })
+    pub(crate) fn new(proven: FourTuple) -> Self {
+        Self { path: Arc::new(proven), doubted: None }
     }
 
     pub(crate) fn path(&self) -> Arc<FourTuple> {
         self.path.clone()
     }
 
-    /// Returns whether QUIC has chosen another path, which is then ours too.
+    /// Takes QUIC's paths, the chosen one first, for which address of ours to send from. Returns
+    /// whether that has changed.
     pub(crate) fn set_open(&mut self, open: Vec<FourTuple>) -> bool {
-        let Some(chosen) = open.first() else { return false };
-        let has_changed = self.open.first() != Some(chosen);
-        if has_changed {
-            self.path = Arc::new(chosen.clone());
-        }
-        self.open = open;
-        has_changed
+        let same = open.into_iter().find(|path| is_same_end(path, &self.path));
+        same.filter(|path| *path != *self.path).map(|path| self.path = Arc::new(path)).is_some()
     }
 
     /// The link's newest packet came this way. Returns a challenge to send back there, if that may
     /// be a new address. Following it unasked would let a neighbour aim our blocks at anybody.
     pub(crate) fn on_packet(&mut self, from: &FourTuple, now: Instant) -> Option<u64> {
-        // The two ends need not choose the same path.
-        let is_open = |path: &FourTuple| self.open.iter().any(|open| is_same_end(open, path));
         if is_same_end(from, &self.path)
             || from.is_relay()
             || self.path.is_relay()
-            || (is_open(from) && is_open(&self.path))
             || self.doubted.as_ref().is_some_and(|&(.., at)| now - at < CHALLENGE_GAP)
         {
             return None;
@@ -83,13 +75,20 @@ mod tests {
 
     #[test]
     fn a_link_moves_only_to_an_address_that_has_answered_its_own_challenge() {
-        let (mut route, now) = (Route::new(vec![at(1), at(2)]).unwrap(), Instant::now());
-        assert_eq!([1, 2].map(|port| route.on_packet(&at(port), now)), [None, None]);
+        let (mut route, now) = (Route::new(at(1)), Instant::now());
+        assert_eq!(route.on_packet(&at(1), now), None);
         let own = route.on_packet(&at(3), now).unwrap();
         assert_eq!(route.on_packet(&at(4), now), None);
         let victims = route.on_packet(&at(4), now + CHALLENGE_GAP).unwrap();
         assert!(!route.on_response(own) && *route.path() == at(1));
         assert!(route.on_response(victims) && *route.path() == at(4));
         assert!(route.on_packet(&at(1), now).is_some(), "it can move back");
+    }
+
+    #[test]
+    fn a_path_that_quic_has_chosen_is_challenged_like_any_other() {
+        let mut route = Route::new(at(1));
+        assert!(!route.set_open(vec![at(2)]) && *route.path() == at(1));
+        assert!(route.on_packet(&at(2), Instant::now()).is_some());
     }
 }

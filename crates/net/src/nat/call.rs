@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use iroh::{EndpointAddr, PublicKey, TransportAddr, endpoint::transports::FourTuple};
+use iroh::{PublicKey, TransportAddr, endpoint::transports::FourTuple};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     direct,
     introducers::{Introducer, ask},
     probing::{Attempt, Heard, repeat},
+    reachable,
     signal::{Cookie, Key, Request, Signal, Token, Way},
     tunnel,
 };
@@ -37,15 +38,21 @@ pub(crate) async fn locate(
     nat: &Arc<Nat>,
     peer: PublicKey,
     address: Address,
-) -> Option<EndpointAddr> {
-    let path = match address.home {
-        Some(home) => {
-            meet(nat, peer.as_bytes(), address, Introducer::Origin(home)).await?.remote().into()
-        }
-        None if nat.doubts_udp() => tunnel::race(nat, peer, address.direct?).await?.remote().into(),
-        None => TransportAddr::Ip(address.direct?),
-    };
-    Some(EndpointAddr::from_parts(peer, [path]))
+) -> Option<TransportAddr> {
+    if let Some(home) = address.home {
+        let path = meet(nat, peer.as_bytes(), address, Introducer::Origin(home)).await?;
+        return Some(path.remote().into());
+    }
+    let at = reachable(address.direct?);
+    let tries_udp = !nat.falls_back(&peer);
+    if tries_udp && !nat.doubts_udp() {
+        return Some(TransportAddr::Ip(at));
+    }
+    let path = tunnel::race(nat, peer, at, tries_udp).await;
+    if path.is_none() {
+        nat.on_tcp_failed(&peer);
+    }
+    Some(path?.remote().into())
 }
 
 /// Tries each way in turn, from the cheapest.

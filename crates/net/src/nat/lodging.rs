@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{
     Nat,
     introducers::{Introducer, ask, register},
-    seen_at,
     signal::{Kind, Request},
+    socket_address,
 };
 
 /// Our link keeps the router open, and ends when the seeder restarts, so renewals can be rare.
@@ -28,7 +28,8 @@ const REQUEST_GAP: Duration = Duration::from_millis(100);
 
 /// Runs until the link to the seeder closes.
 pub(crate) async fn lodge(nat: Arc<Nat>, link: Connection) {
-    let address = seen_at(&link).filter(|_| link.side().is_client() && !nat.config.is_origin());
+    let address = link.paths().iter().find_map(|path| socket_address(path.remote_addr()));
+    let address = address.filter(|_| link.side().is_client() && !nat.config.is_origin());
     let Some(seeder) = address.and_then(|at| nat.introducers.add_seeder(at)) else { return };
     let mut is_lodged = false;
     tokio::select! {

@@ -29,7 +29,7 @@ use super::{
 /// Registered peers at an origin, which can hold a whole launch in about 50 MB, and at a seeder.
 const ENTRIES_MAX: (usize, usize) = (256 * 1024, 8 * 1024);
 /// Keys cost nothing, so one address gets only one entry in this many. At an origin that is
-/// enough for a large campus.
+/// enough for a large campus. It gets fewer while the register is crowded.
 const ADDRESS_SHARE: usize = 256;
 /// Calls that wait for the callee's reply.
 const CALLS_MAX: usize = 65_536;
@@ -55,6 +55,8 @@ pub(super) struct Rendezvous {
     swept_at: Instant,
     entries: HashMap<Key, (Party, Instant)>,
     entries_at: HashMap<IpAddr, usize>,
+    /// The most entries that one address may now have.
+    share: usize,
     calls: HashMap<Nonce, Call>,
     rations: Rations,
 }
@@ -94,6 +96,7 @@ impl Rendezvous {
             swept_at: now,
             entries: HashMap::new(),
             entries_at: HashMap::new(),
+            share: entries_max(is_origin) / ADDRESS_SHARE,
             calls: HashMap::new(),
             rations: Rations::default(),
         }
@@ -151,10 +154,7 @@ impl Rendezvous {
             return Some(());
         }
         let place = party.subscriber();
-        let most = if self.is_origin { ENTRIES_MAX.0 } else { ENTRIES_MAX.1 };
-        let has_room = self.entries.len() < most
-            && self.entries_at.get(&place).is_none_or(|&count| count < most / ADDRESS_SHARE);
-        let is_true = (has_room || self.entries.contains_key(&party.key))
+        let is_true = (self.entries.contains_key(&party.key) || self.make_room(place))
             && self.rations.take(now, place, Cost::Small)
             && signal::is_signed(&party.key, (party.token, cookie, party.reach), signature);
         is_true.then(|| {
@@ -162,6 +162,21 @@ impl Rendezvous {
             self.entries.insert(party.key, (party, now));
             *self.entries_at.entry(place).or_default() += 1;
         })
+    }
+
+    /// A full register takes entries from the addresses that have the most, so that a crowd
+    /// displaces only itself.
+    fn make_room(&mut self, place: IpAddr) -> bool {
+        let most = entries_max(self.is_origin);
+        while self.entries.len() >= most && self.share > 1 {
+            self.share /= 2;
+            self.entries_at.clear();
+            self.entries.retain(|_, (party, _)| {
+                let count = self.entries_at.entry(party.subscriber()).or_default();
+                (*count < self.share).then(|| *count += 1).is_some()
+            });
+        }
+        self.entries.len() < most && self.entries_at.get(&place).is_none_or(|&it| it < self.share)
     }
 
     /// The callee's permit is charged to the caller's address, which the callee will probe.
@@ -219,8 +234,16 @@ impl Rendezvous {
         for (party, _) in self.entries.values() {
             *self.entries_at.entry(party.subscriber()).or_default() += 1;
         }
+        let most = entries_max(self.is_origin);
+        if self.entries.len() < most / 2 {
+            self.share = (self.share * 2).min(most / ADDRESS_SHARE);
+        }
         self.rations.sweep(now);
     }
+}
+
+fn entries_max(is_origin: bool) -> usize {
+    if is_origin { ENTRIES_MAX.0 } else { ENTRIES_MAX.1 }
 }
 
 impl Party {

@@ -5,11 +5,7 @@
 //! a tunnel. Unlike a relayed link it costs no third party anything, so the protocol uses it like a
 //! direct one, and the owner's pacer governs it.
 
-use std::{
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    sync::Arc,
-    time::Duration,
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use iroh::{PublicKey, RelayUrl, TransportAddr, endpoint::transports::FourTuple};
 use tokio::{
@@ -21,7 +17,8 @@ use tokio::{
 use super::{
     Nat, direct,
     probing::{Attempt, Heard, repeat},
-    relay::{KEY_REQUEST, TUNNEL_PATH, Visitors},
+    reachable,
+    relay::{BUSY_HEADER, KEY_REQUEST, TUNNEL_PATH, Visitors},
     send,
     signal::Signal,
 };
@@ -35,6 +32,12 @@ const UDP_ONLY_MAX: Duration = Duration::from_millis(2500);
 /// iroh leaves a relay after a minute without traffic.
 const KEEP_ALIVE: Duration = Duration::from_secs(20);
 
+/// What a relay says of the peer that runs it.
+pub(super) struct Owner {
+    /// It has lately ignored a caller, for want of room.
+    pub(super) is_busy: bool,
+}
+
 pub(super) fn is_tunnel(path: &TransportAddr) -> bool {
     matches!(path, TransportAddr::Relay(url) if url.path() == TUNNEL_PATH)
 }
@@ -44,20 +47,27 @@ fn path(address: SocketAddr, endpoint_id: PublicKey) -> Option<FourTuple> {
     Some(FourTuple::Relay { url, endpoint_id })
 }
 
-/// Probes a public peer by UDP and through its relay, and returns the path that answers first.
-pub(super) async fn race(nat: &Arc<Nat>, peer: PublicKey, at: SocketAddr) -> Option<FourTuple> {
+/// Probes a public peer through its relay, and perhaps by UDP. Returns the path that answers first.
+pub(super) async fn race(
+    nat: &Arc<Nat>,
+    peer: PublicKey,
+    at: SocketAddr,
+    tries_udp: bool,
+) -> Option<FourTuple> {
     let mut attempt = Attempt::new(nat.clone(), rand::random());
     let probe = Signal::probe(attempt.nonce, peer.as_bytes());
     let by_tcp = async {
-        sleep(UDP_HEAD_START).await;
+        if tries_udp {
+            sleep(UDP_HEAD_START).await;
+        }
         let give_up = sleep(UDP_ONLY_MAX);
-        match timeout(UDP_ONLY_MAX, owns_relay(peer, at)).await {
-            Ok(Some(())) => match repeat(nat, &[path(at, peer)?], &probe).await {},
+        match ask_owner(peer, at).await {
+            Some(_) => match repeat(nat, &[path(at, peer)?], &probe).await {},
             _ => give_up.await,
         }
         None
     };
-    let by_udp = [direct(at)];
+    let by_udp = Vec::from_iter(tries_udp.then(|| direct(at)));
     tokio::select! {
         Ok(Some(Heard::Path(path))) = timeout(OPENING_MAX, attempt.hear()) => Some(path),
         never = repeat(nat, &by_udp, &probe) => match never {},
@@ -67,26 +77,20 @@ pub(super) async fn race(nat: &Arc<Nat>, peer: PublicKey, at: SocketAddr) -> Opt
 
 /// iroh keeps calling a relay for a minute. The address may be gossip, and a stranger's, so we
 /// first ask once whose relay it is.
-async fn owns_relay(peer: PublicKey, at: SocketAddr) -> Option<()> {
-    let mut stream = TcpStream::connect(at).await.ok()?;
-    stream.write_all(format!("{KEY_REQUEST}Host: {at}\r\n\r\n").as_bytes()).await.ok()?;
-    let mut answer = Vec::new();
-    stream.take(1024).read_to_end(&mut answer).await.ok()?;
-    answer.ends_with(peer.to_string().as_bytes()).then_some(())
+pub(super) async fn ask_owner(peer: PublicKey, at: SocketAddr) -> Option<Owner> {
+    let mut answer = String::new();
+    let ask = async {
+        let mut stream = TcpStream::connect(at).await?;
+        stream.write_all(format!("{KEY_REQUEST}Host: {at}\r\n\r\n").as_bytes()).await?;
+        stream.take(1024).read_to_string(&mut answer).await
+    };
+    timeout(UDP_ONLY_MAX, ask).await.ok()?.ok()?;
+    answer.ends_with(&peer.to_string()).then(|| Owner { is_busy: answer.contains(BUSY_HEADER) })
 }
 
 /// Keeps us a client of our own relay, which listens at `bound`, while it has any other.
-pub(crate) async fn attend(nat: Arc<Nat>, mut bound: SocketAddr, visitors: Arc<Visitors>) {
-    match bound {
-        SocketAddr::V4(_) if bound.ip().is_unspecified() => {
-            bound.set_ip(Ipv4Addr::LOCALHOST.into())
-        }
-        SocketAddr::V6(_) if bound.ip().is_unspecified() => {
-            bound.set_ip(Ipv6Addr::LOCALHOST.into())
-        }
-        _ => {}
-    }
-    let Some(to_ourselves) = path(bound, nat.endpoint.id()) else { return };
+pub(crate) async fn attend(nat: Arc<Nat>, bound: SocketAddr, visitors: Arc<Visitors>) {
+    let Some(to_ourselves) = path(reachable(bound), nat.endpoint.id()) else { return };
     loop {
         let has_come = timeout(KEEP_ALIVE, visitors.arrival()).await.is_ok();
         // One of the connections is our own.

@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use super::Pacer;
+use super::{Pacer, copies::Copies};
 
 /// The budget for each link or handshake that there may be: one block of the largest usual length.
 const PER_LINK: usize = 256 << 10;
@@ -14,7 +14,9 @@ const PER_LINK: usize = 256 << 10;
 const BUDGET_MIN: usize = 384 << 20;
 
 pub(super) struct Memory {
+    /// The sum over the links, which counts a frame again for each that shares it.
     held: usize,
+    pub(super) copies: Copies,
     budget: usize,
 }
 
@@ -28,7 +30,11 @@ pub(super) struct Holding {
 
 impl Memory {
     pub(super) fn for_links(links_max: usize) -> Self {
-        Self { held: 0, budget: BUDGET_MIN.max(links_max * PER_LINK) }
+        Self { held: 0, copies: Copies::default(), budget: BUDGET_MIN.max(links_max * PER_LINK) }
+    }
+
+    fn used(&self) -> usize {
+        self.held.saturating_sub(self.copies.counted_again())
     }
 
     pub(super) fn update(&mut self, link: &mut Holding, held: usize) {
@@ -45,7 +51,7 @@ impl Holding {
 impl Pacer {
     /// Frees a sixteenth of the budget besides the excess, so that the search is rare.
     pub(super) fn keep_within_memory(&mut self) {
-        if self.memory.held <= self.memory.budget {
+        if self.memory.used() <= self.memory.budget {
             return;
         }
         let untrusted = self.links.iter().filter(|(_, state)| !state.room.is_trusted());
@@ -57,7 +63,7 @@ impl Pacer {
         let mut stuck: Vec<_> = stuck.collect();
         stuck.sort_unstable();
         for (_, link) in stuck {
-            if self.memory.held <= self.memory.budget / 16 * 15 {
+            if self.memory.used() <= self.memory.budget / 16 * 15 {
                 return;
             }
             tracing::debug!(link, "closing the link that pins the most memory");
@@ -70,6 +76,7 @@ impl Pacer {
 mod tests {
     use std::time::{Duration, Instant};
 
+    use bytes::Bytes;
     use iroh::endpoint::transports::FourTuple;
     use patchswarm_pacing::Lane;
 
@@ -95,7 +102,7 @@ mod tests {
         secret[0][..4].copy_from_slice(&(link as u32).to_be_bytes());
         let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
         let end = |is_caller| Channel::new(&secret, is_caller, FRAME_MAX, path, Instant::now());
-        let route = Route::new(vec![address()]).unwrap();
+        let route = Route::new(address());
         pacer.add(link, (end(false), route, Room::new(FRAME_MAX[2])), []).unwrap();
         end(true)
     }
@@ -111,6 +118,28 @@ mod tests {
         }
         let mut packet = caller.write_raw(&parts, now).unwrap().seal();
         pacer.receive(link, &address(), [&mut packet[..]].into_iter(), now);
+    }
+
+    /// As when a seeder sends all its neighbours the log of a mass conviction.
+    #[test]
+    fn a_frame_that_many_links_share_is_counted_once() {
+        for is_shared in [true, false] {
+            let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+            let _events = reporter.join(Vec::new());
+            let shared = Shared { meter, bell, throttle, reporter };
+            let mut pacer = Pacer::new(shared, 896, usize::MAX / 2, Instant::now());
+            (0..800).for_each(|link| _ = add(&mut pacer, link));
+            for _ in 0..4 {
+                let part = Bytes::from(vec![0; 200 << 10]);
+                for link in 0..800 {
+                    let part = if is_shared { part.clone() } else { vec![0; 200 << 10].into() };
+                    pacer.send(link, Lane::Evidence, [part, Bytes::new()]);
+                }
+            }
+            assert_eq!(pacer.links().len() == 800, is_shared);
+            pacer.links().into_iter().for_each(|link| pacer.remove(link));
+            assert_eq!((pacer.memory.held, pacer.memory.copies.counted_again()), (0, 0));
+        }
     }
 
     /// The owner limits the callers that wait for a hello, but not those that it has turned away.

@@ -92,8 +92,13 @@ impl Pacer {
         }
     }
 
-    pub(super) fn on_misuse(&mut self, link: u64, &Misuse(reason): &Misuse) {
-        tracing::debug!(link, reason, "closing a misused link");
+    pub(super) fn on_misuse(&mut self, link: u64, misuse: &Misuse) {
+        tracing::debug!(link, reason = misuse.0, "closing a misused link");
+        // A closing link takes no frames, so even an honest neighbour's packets bring none.
+        let is_open = self.links.get(&link).is_some_and(|state| state.closes_at.is_none());
+        if *misuse == Misuse::FLOOD && is_open {
+            self.shared.reporter.report(Event::Flooded { link });
+        }
         self.remove(link);
     }
 

@@ -148,7 +148,8 @@ async fn neighbours_that_do_not_read_share_one_budget_and_cost_a_reader_nothing(
     (0..8).for_each(|_| a.network.send(honest, Lane::Bulk, frame.clone()));
     let queued = |link| lanes.map(|lane| a.network.queued(link, lane)).iter().sum::<usize>();
     for &link in &links {
-        (0..32).for_each(|_| lanes.iter().for_each(|&it| a.network.send(link, it, frame.clone())));
+        let own_frame = || vec![0; frame.len()].into();
+        (0..32).for_each(|_| lanes.iter().for_each(|&it| a.network.send(link, it, own_frame())));
         assert!(links.iter().map(|&link| queued(link)).sum::<usize>() <= BUDGET);
     }
     let kept = links.iter().filter(|&&link| queued(link) > 0).count();
@@ -187,4 +188,5 @@ async fn a_neighbour_that_fills_our_downlink_with_packets_of_no_frame_loses_the_
         hostile.network.send_raw(theirs, &notes);
         sleep(Duration::from_millis(3)).await;
     }
+    a.expect(Event::Flooded { link: ours }).await;
 }

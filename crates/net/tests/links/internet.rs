@@ -2,7 +2,8 @@
 
 use std::{
     fs::File,
-    net::Ipv4Addr,
+    io::Write,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
     process::Command,
     sync::atomic::{AtomicU32, Ordering},
 };
@@ -42,9 +43,23 @@ fn open(namespace: &str) -> File {
     File::open(format!("/run/netns/{namespace}")).unwrap()
 }
 
+fn inside<T: Send>(namespace: &str, work: impl FnOnce() -> T + Send) -> T {
+    let work = || {
+        setns(open(namespace), CloneFlags::CLONE_NEWNET).unwrap();
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(work).join().unwrap())
+}
+
 fn shell(script: &str) -> bool {
     let _child = CHILDREN.read();
     Command::new("sh").args(["-ec", script]).status().is_ok_and(|status| status.success())
+}
+
+/// The harness would hide what `eprintln!` says in a test that passes.
+pub(crate) fn skip(needs: &str) {
+    let test = std::thread::current().name().unwrap_or("a test").to_owned();
+    writeln!(std::io::stderr(), "SKIPPED: {test} needs {needs}").ok();
 }
 
 pub(crate) fn ip(number: u8) -> Ipv4Addr {
@@ -69,7 +84,7 @@ impl Internet {
              ip netns exec {core} nft list ruleset"
         ));
         if !made {
-            eprintln!("SKIPPED: this test needs root, `ip` and `nft`");
+            skip("root, `ip` and `nft`");
         }
         made.then_some(internet)
     }
@@ -101,7 +116,8 @@ impl Internet {
         let home = format!("{}-home{number}", self.prefix);
         let has_nat = self.namespaces.contains(&home);
         let namespace = open(&if has_nat { home } else { self.edge(number) });
-        let config = Config { listen: ([0, 0, 0, 0], port).into(), ..config };
+        let own = Some(config.listen.ip()).filter(|ip| !ip.is_loopback());
+        let config = Config { listen: (own.unwrap_or([0; 4].into()), port).into(), ..config };
         let (started, peer) = oneshot::channel();
         let (power, cut) = oneshot::channel();
         std::thread::spawn(move || {
@@ -115,7 +131,17 @@ impl Internet {
         (peer.await.unwrap(), power)
     }
 
-    fn add(&mut self, number: u8, nat: Nat) {
+    /// A socket on a host's router, or on the host if it has none.
+    pub(crate) fn bind_at_edge(&self, number: u8, address: SocketAddr) -> Option<UdpSocket> {
+        inside(&self.edge(number), || UdpSocket::bind(address).ok())
+    }
+
+    /// Runs `work` behind a host's router. Any thread that it starts is there too.
+    pub(crate) fn at_home(&self, number: u8, work: impl FnOnce() + Send) {
+        inside(&format!("{}-home{number}", self.prefix), work);
+    }
+
+    pub(crate) fn add(&mut self, number: u8, nat: Nat) {
         let (core, edge) = (format!("{}-core", self.prefix), self.name(&format!("edge{number}")));
         let address = ip(number);
         assert!(shell(&format!("ip netns add {edge}")));

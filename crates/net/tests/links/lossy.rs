@@ -4,7 +4,11 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use patchswarm_net::{Address, Config, Event, Lane};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tokio::{net::UdpSocket, task::JoinSet, time::sleep};
+use tokio::{
+    net::UdpSocket,
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
 
 use crate::peer::{Peer, config, panics, pattern};
 
@@ -27,6 +31,22 @@ async fn mangle(socket: UdpSocket, server: SocketAddr, seed: u64) -> std::io::Re
     }
 }
 
+/// Returns whether the caller got a link.
+async fn call(id: [u8; 32], server: SocketAddr, number: u8) -> bool {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let direct = socket.local_addr().ok();
+    tokio::spawn(mangle(socket, server, number.into()));
+    let mut caller = Peer::start(config(number)).await;
+    caller.network.dial(id, Address { direct, home: None });
+    let Event::Linked { link, .. } = caller.wait(Some).await else { return false };
+    for _ in 0..100 {
+        caller.network.send(link, Lane::Control, pattern(1));
+        sleep(Duration::from_millis(20)).await;
+    }
+    caller.network.shutdown().await;
+    true
+}
+
 /// QUIC once panicked here, in most runs: see `vendor/README.md`.
 #[tokio::test]
 async fn troubled_handshakes_harm_neither_end() {
@@ -36,20 +56,7 @@ async fn troubled_handshakes_harm_neither_end() {
     let (id, address) = (server.network.id(), server.network.local_addr());
     let mut callers = JoinSet::new();
     for number in 1..=CALLERS {
-        callers.spawn(async move {
-            let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-            let direct = socket.local_addr().ok();
-            tokio::spawn(mangle(socket, address, number.into()));
-            let mut caller = Peer::start(config(number)).await;
-            caller.network.dial(id, Address { direct, home: None });
-            let Event::Linked { link, .. } = caller.wait(Some).await else { return false };
-            for _ in 0..100 {
-                caller.network.send(link, Lane::Control, pattern(1));
-                sleep(Duration::from_millis(20)).await;
-            }
-            caller.network.shutdown().await;
-            true
-        });
+        callers.spawn(call(id, address, number));
     }
     // On an overloaded machine, timers and new data come due together.
     tokio::spawn(async {
@@ -58,7 +65,46 @@ async fn troubled_handshakes_harm_neither_end() {
             sleep(Duration::from_millis(1)).await;
         }
     });
-    assert!(callers.join_all().await.contains(&true));
+    let mut has_linked = callers.join_all().await.contains(&true);
+    // On starved cores the crowd can use up every dial's time. Then a caller goes alone, and a
+    // server that had been harmed would still fail it.
+    for number in (1..=CALLERS).take(20) {
+        has_linked = has_linked || call(id, address, number).await;
+    }
+    assert!(has_linked);
     server.network.shutdown().await;
     assert_eq!(panics(), before);
+}
+
+/// Dials a server that has another key, over a long path that loses a third. Counts the Initials.
+async fn initials_sent(server: SocketAddr, number: u8) -> usize {
+    let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    let caller = Peer::start(Config { up_limit: Some(250_000), ..config(number) }).await;
+    let gone = *iroh::SecretKey::from_bytes(&[255; 32]).public().as_bytes();
+    caller.network.dial(gone, Address { direct: socket.local_addr().ok(), home: None });
+    let (mut rng, mut buffer, mut initials) = (StdRng::seed_from_u64(number.into()), [0; 1500], 0);
+    let delay = Duration::from_millis(if number.is_multiple_of(2) { 150 } else { 300 });
+    let end = Instant::now() + Duration::from_secs(5);
+    while let Ok(received) = timeout_at(end, socket.recv_from(&mut buffer)).await {
+        let Ok((len, from)) = received else { continue };
+        initials += usize::from(from != server && buffer[0] >> 7 == 1 && buffer[0] & 0x30 == 0);
+        let to = if from == server { caller.network.local_addr() } else { server };
+        let (socket, packet) = (socket.clone(), buffer[..len].to_vec());
+        if rng.random_bool(0.65) {
+            tokio::spawn(async move {
+                sleep(delay).await;
+                socket.send_to(&packet, to).await
+            });
+        }
+    }
+    initials
+}
+
+#[tokio::test]
+async fn a_handshake_that_is_given_up_sends_few_packets() {
+    let server = Peer::start(Config { links_max: 2_000, ..config(0) }).await;
+    server.network.assume_uplink(1_000_000_000);
+    let dials = (1..=40).map(|number| initials_sent(server.network.local_addr(), number));
+    let counts = futures_util::future::join_all(dials).await;
+    assert!(counts.iter().all(|&count| count <= 30), "{counts:?}");
 }

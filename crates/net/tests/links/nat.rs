@@ -20,13 +20,18 @@ pub(crate) fn member(number: u8) -> Config {
     Config { relays: vec![public(1), public(2)], ..config(number) }
 }
 
+pub(crate) fn serving(allows: bool) -> Option<RelayService> {
+    let allow = Arc::new(move |_| allows);
+    Some(RelayService { is_origin: true, client_limit: RELAY_LIMIT, allow })
+}
+
 pub(crate) async fn origin(internet: &mut Internet, number: u8, allows: bool) -> (Peer, Power) {
-    let service = RelayService {
-        is_origin: true,
-        client_limit: RELAY_LIMIT,
-        allow: Arc::new(move |_| allows),
-    };
-    internet.start(number, Nat::None, Config { serve_relay: Some(service), ..member(number) }).await
+    let config = Config { serve_relay: serving(allows), ..member(number) };
+    internet.start(number, Nat::None, config).await
+}
+
+pub(crate) fn at_origin() -> Address {
+    Address { direct: public(1).parse().ok(), home: None }
 }
 
 /// Starts a player, which dials host 1 as players do. Returns where others find it too.
@@ -38,7 +43,7 @@ pub(crate) async fn player(
 ) -> (Peer, Address, Power) {
     let (mut peer, power) = internet.start(number, nat, member(number)).await;
     let home = if nat == Nat::None { None } else { Some(home(&mut peer).await.origin) };
-    peer.network.dial(origin.network.id(), Address { direct: public(1).parse().ok(), home: None });
+    peer.network.dial(origin.network.id(), at_origin());
     peer.linked().await;
     let seen = origin.wait(|event| match event {
         Event::Linked { seen_at, .. } => Some(seen_at),

@@ -11,7 +11,7 @@ use lru::LruCache;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
-use patchswarm_trust::{Manifest, Origin, PeerId};
+use patchswarm_trust::{Manifest, Origin, PeerId, Ticket};
 use tokio::task::JoinSet;
 
 use super::backlog::Backlog;
@@ -274,6 +274,15 @@ impl Links {
         self.network.shutdown().await;
     }
 
+    /// A seeder gets our registration and can call us to its relay, so its word is not enough.
+    fn is_seeder(&self, link: u64, hello: &wire::Hello) -> bool {
+        let is_entitled = |it: &&Ticket| hello.seeder && (it.seeder || self.manifest.terms().open);
+        let Some(ticket) = hello.ticket.as_ref().filter(is_entitled) else { return false };
+        let dialled = self.network.connection(link).filter(|it| it.side().is_client());
+        let peer = dialled.map(|it| PeerId(*it.remote_id().as_bytes()));
+        peer.is_some_and(|peer| ticket.verify(&self.manifest, &peer).is_ok())
+    }
+
     fn translate(&mut self, event: net::Event) -> Input {
         match event {
             net::Event::Linked { link, peer, seen_at, dialled } => {
@@ -293,7 +302,8 @@ impl Links {
                         if let Message::Shortfall { blocks, .. } = message {
                             self.network.expect(link, -isize::from(blocks));
                         }
-                        if matches!(&message, Message::Hello(hello) if hello.seeder) {
+                        if matches!(&message, Message::Hello(hello) if self.is_seeder(link, hello))
+                        {
                             self.network.met_seeder(link);
                         }
                         Input::Message(LinkId(link), message)
@@ -301,6 +311,7 @@ impl Links {
                     Err(wire::Malformed) => Input::Garbage(LinkId(link)),
                 }
             }
+            net::Event::Flooded { link } => Input::Garbage(LinkId(link)),
             net::Event::Sent { link } => Input::BlockLeft(LinkId(link)),
             net::Event::Closed { link } => Input::Closed(LinkId(link)),
             net::Event::Local { link } => Input::Local(LinkId(link)),

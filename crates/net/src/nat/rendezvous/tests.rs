@@ -162,3 +162,22 @@ fn a_peer_that_stops_renewing_is_forgotten() {
     assert_eq!(rig.meet(&caller, &callee), None);
     assert!(rig.rendezvous.entries_at.is_empty());
 }
+
+/// At a seeder, whose register is small enough to fill in a test.
+#[test]
+fn strangers_who_fill_the_register_displace_only_themselves() {
+    let mut rig = Rig::new();
+    rig.rendezvous = Rendezvous::new(false, [7; 32], rig.now);
+    let [early, late, caller] = [1, 2, 3].map(|number| player(number, number, Kind::Cone));
+    rig.register(&early);
+    for number in 0..2 * ENTRIES_MAX.1 as u16 {
+        let stranger = player(1000 + number, 1000 + number % 256, Kind::Cone);
+        let cookie = rig.cookie(&stranger);
+        let request =
+            Request::register(&stranger.secret(), stranger.token(), cookie, stranger.reach);
+        rig.send(&stranger, cookie, request);
+        assert!(rig.rendezvous.entries.len() <= ENTRIES_MAX.1);
+    }
+    rig.register(&late);
+    assert_eq!([early, late].map(|it| rig.meet(&caller, &it)), [Some(Way::Punch); 2]);
+}

@@ -1,0 +1,70 @@
+//! Faults of a peer's own socket, which must end with their cause. Host 1 is an origin.
+
+use std::{net::SocketAddr, time::Duration};
+
+use patchswarm_net::{Config, wire::Part};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::{
+    internet::{Internet, Nat, PORT, ip, skip},
+    nat::{at_origin, member, origin, serving},
+};
+
+/// Whether the origin answers a request for a sighting from host 3, within so many tenths of a second.
+async fn answers(internet: &Internet, tries: usize) -> bool {
+    let socket = internet.bind_at_edge(3, ([0; 4], 0).into()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let look = [&[0x0b][..], &[0; 47]].concat();
+    let ask =
+        move |_| socket.send_to(&look, (ip(1), PORT)).is_ok() && socket.recv(&mut [0; 99]).is_ok();
+    spawn_blocking(move || (0..tries).any(ask)).await.unwrap()
+}
+
+#[tokio::test]
+async fn udp_returns_after_a_bind_that_failed() {
+    let Some(mut internet) = Internet::new() else { return };
+    let config = Config { listen: (ip(1), PORT).into(), serve_relay: serving(true), ..member(1) };
+    let _origin = internet.start(1, Nat::None, config).await;
+    internet.add(3, Nat::None);
+    assert!(answers(&internet, 200).await);
+    // Until IPv6 has settled, which would be one more change of network.
+    sleep(Duration::from_secs(3)).await;
+
+    internet.at_edge(1, &format!("ip addr del {}/24 dev wan", ip(1)));
+    let mut tries = 0..400;
+    let squatter = loop {
+        if let Some(socket) = internet.bind_at_edge(1, SocketAddr::from(([0; 4], PORT))) {
+            break socket;
+        }
+        tries.next().expect("the origin never closed its socket");
+        sleep(Duration::from_millis(100)).await;
+    };
+    internet.at_edge(1, &format!("ip addr add {}/24 dev wan; ip route add default dev wan", ip(1)));
+    sleep(Duration::from_secs(2)).await;
+    drop(squatter);
+    assert!(answers(&internet, 200).await);
+}
+
+#[tokio::test]
+async fn signals_are_read_again_after_the_socket_was_full() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    player.network.dial(origin.network.id(), at_origin());
+    let link = origin.linked().await;
+    let stall = "tc qdisc add dev wan root tbf rate 1kbit burst 2k limit 100m || echo no";
+    if !internet.at_edge(1, stall).is_empty() {
+        return skip("`tc`, and its tbf");
+    }
+    let flood = async |rounds| {
+        for _ in 0..rounds {
+            (0..200).for_each(|_| origin.network.send_raw(link, &Part::Ping(1_300).to_vec()));
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    flood(60).await;
+    assert!(!answers(&internet, 3).await);
+    flood(1).await;
+    internet.at_edge(1, "tc qdisc del dev wan root");
+    assert!(answers(&internet, 200).await);
+}

@@ -1,0 +1,86 @@
+//! Firewalls that pass some UDP, or that come on later. Host 1 is an origin, and host 3 a player.
+
+use std::time::Duration;
+
+use patchswarm_net::{Event, Lane};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    internet::{Internet, Nat},
+    nat::{at_origin, is_direct, member, origin, player, transfer},
+    peer::{Peer, pattern},
+};
+
+fn drop_udp(internet: &Internet, which: &str) {
+    let chain = format!("type filter hook output priority 0; meta l4proto udp {which} drop;");
+    internet.at_edge(3, &format!("nft 'table ip office {{ chain out {{ {chain} }}; }}'"));
+}
+
+/// Dials once, and gives the link up unless its greeting arrives, as the protocol does.
+async fn greet(player: &mut Peer, origin: &mut Peer) -> Option<u64> {
+    player.network.dial(origin.network.id(), at_origin());
+    let ended = player.wait(|event| match event {
+        Event::Linked { link, .. } => Some(Some(link)),
+        Event::DialFailed { .. } => Some(None),
+        _ => None,
+    });
+    let link = ended.await?;
+    player.network.send(link, Lane::Control, pattern(1));
+    let has_arrived = timeout(Duration::from_secs(4), origin.frame()).await.is_ok();
+    if !has_arrived {
+        player.network.close(link);
+    }
+    has_arrived.then_some(link)
+}
+
+async fn ends_on_tcp(dropped: &str) {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    drop_udp(&internet, dropped);
+    for _ in 0..8 {
+        if let Some(link) = greet(&mut player, &mut origin).await {
+            transfer(&player, link, &mut origin).await;
+            return assert!(!is_direct(&player, link));
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+    panic!("no link ever carried a frame");
+}
+
+#[tokio::test]
+async fn a_player_turns_to_tcp_if_only_handshakes_are_dropped() {
+    ends_on_tcp("@th,64,1 1").await;
+}
+
+#[tokio::test]
+async fn a_player_turns_to_tcp_if_only_long_packets_are_dropped() {
+    ends_on_tcp("meta length gt 1200").await;
+}
+
+#[tokio::test]
+async fn a_player_turns_to_tcp_if_only_quic_passes() {
+    ends_on_tcp("@th,64,2 0").await;
+}
+
+#[tokio::test]
+async fn a_player_turns_to_tcp_if_only_the_links_own_packets_are_dropped() {
+    ends_on_tcp("@th,64,3 1").await;
+}
+
+/// A public peer would otherwise ask the origins again only after a minute.
+#[tokio::test]
+async fn a_public_player_soon_notices_that_udp_has_stopped_working() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+    let second = greet(&mut player, &mut origin).await.unwrap();
+    drop_udp(&internet, "");
+    (0..=second).for_each(|link| player.network.close(link));
+    let doubted = async {
+        while !player.network.doubts_udp() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), doubted).await.expect("it still trusts UDP");
+}

@@ -1,0 +1,118 @@
+//! What a hostile relay may send to its client.
+
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpListener, TcpStream, UdpSocket},
+};
+
+use futures_util::StreamExt;
+use iroh::PublicKey;
+use patchswarm_net::Config;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::task::spawn_blocking;
+
+use super::{
+    connect,
+    raw::{self, CONFIRMS, FROM_RELAY, PING, PONG, frame, read_frame, secret},
+};
+use crate::{
+    heap::Gauge,
+    mutation::mutate,
+    peer::{Peer, config, panics},
+};
+
+/// Has iroh's client read all that `spoil` makes of a proper answer, so many times.
+async fn serve(rounds: usize, mut spoil: impl FnMut(String) -> Vec<u8> + Send + 'static) {
+    let (before, listener) = (panics(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let relay = spawn_blocking(move || {
+        for mut client in listener.incoming().take(rounds).map(Result::unwrap) {
+            let answer = spoil(raw::answer(&mut client));
+            client.write_all(&answer).ok();
+            client.shutdown(Shutdown::Write).ok();
+            client.read_to_end(&mut Vec::new()).ok();
+        }
+    });
+    for _ in 0..rounds {
+        if let Some(mut client) = connect(url.clone()).await {
+            while let Some(Ok(_)) = client.next().await {}
+        }
+    }
+    relay.await.unwrap();
+    assert_eq!(panics(), before);
+}
+
+#[tokio::test]
+async fn no_answer_from_a_relay_harms_its_client() {
+    let gauge = Gauge::new();
+    serve(1, |answer| answer.replace("Accept: ", "Accept: AAAAAAAA").into()).await;
+    serve(1, |answer| answer.replace("=\r\n", "A\r\n").into()).await;
+    serve(1, |answer| answer.replace("Upgrade: ", &"a".repeat(4 << 20)).into()).await;
+    assert!(gauge.peak_mib() < 2);
+}
+
+#[tokio::test]
+async fn no_mutated_answer_or_message_makes_a_relays_client_panic() {
+    let (mut rng, key) = (StdRng::seed_from_u64(1), secret(0).public());
+    let messages = [
+        frame(false, &[&[0], &[7; 16]]),
+        frame(false, &[&[CONFIRMS]]),
+        frame(false, &[&[FROM_RELAY], key.as_bytes(), &[0], &[0xc0; 20]]),
+        frame(false, &[&[FROM_RELAY + 1], key.as_bytes(), &[0, 0, 9], &[0x0b; 30]]),
+        frame(false, &[&[FROM_RELAY + 2], key.as_bytes()]),
+        frame(false, &[&[PING], &[0; 8]]),
+        frame(false, &[&[PONG], &[0; 8]]),
+        frame(false, &[&[PONG + 2], &[0; 8]]),
+        frame(false, &[&[PONG + 3, 1]]),
+    ]
+    .concat();
+    let spoil = move |answer: String| match rng.random_bool(0.3) {
+        true => [mutate(&mut rng, answer.as_bytes()), messages.clone()].concat(),
+        false => [answer.into_bytes(), mutate(&mut rng, &messages)].concat(),
+    };
+    serve(2_000, spoil).await;
+}
+
+/// Plays the player's introducer, and offers it a call through our relay.
+fn lure(signals: &UdpSocket, relay: &TcpListener) -> TcpStream {
+    let mut request = [0; 256];
+    let (_, player) = signals.recv_from(&mut request).unwrap();
+    let (token, caller) = (&request[2..10], secret(0).public());
+    let (nonce_and_way, seen) = ([2; 9], [0, 192, 0, 2, 1, 1]);
+    let offer = [&[0x0b, 2], token, &nonce_and_way, caller.as_bytes(), &seen, &[0; 48]].concat();
+    signals.send_to(&offer, player).unwrap();
+    let (mut client, _) = relay.accept().unwrap();
+    let answer = raw::answer(&mut client).into_bytes();
+    client.write_all(&[answer, frame(false, &[&[CONFIRMS]])].concat()).unwrap();
+    client
+}
+
+#[tokio::test]
+async fn a_relay_that_names_ever_new_senders_cannot_fill_its_client() {
+    let (relay, signals) = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap())
+        .find_map(|tcp| UdpSocket::bind(tcp.local_addr().unwrap()).ok().map(|udp| (tcp, udp)))
+        .unwrap();
+    let relays = vec![relay.local_addr().unwrap().to_string()];
+    let (_player, gauge) = (Peer::start(Config { relays, ..config(1) }).await, Gauge::new());
+    let attack = move || {
+        let mut client = lure(&signals, &relay);
+        client.set_nodelay(true).unwrap();
+        let mut keys = std::iter::repeat_with(rand::random::<[u8; 32]>)
+            .filter(|key| PublicKey::from_bytes(key).is_ok());
+        for _ in 0..1_000 {
+            let datagram = |key: [u8; 32]| frame(false, &[&[FROM_RELAY], &key, &[0, 0]]);
+            let mut bytes: Vec<_> = keys.by_ref().take(200).flat_map(datagram).collect();
+            bytes.extend(frame(false, &[&[PING], &[0; 8]]));
+            client.write_all(&bytes).unwrap();
+            loop {
+                match &read_frame(&mut client).unwrap()[..] {
+                    [PONG, ..] => break,
+                    [PING, data @ ..] => client.write_all(&frame(false, &[&[PONG], data])).unwrap(),
+                    _ => {}
+                }
+            }
+        }
+    };
+    spawn_blocking(attack).await.unwrap();
+    assert!(gauge.peak_mib() < 10, "{} MiB", gauge.peak_mib());
+}

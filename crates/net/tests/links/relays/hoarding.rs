@@ -1,0 +1,82 @@
+//! Strangers who try to make a relay hold their bytes.
+
+use std::{
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
+
+use patchswarm_net::{Config, RelayService};
+use tokio::task::spawn_blocking;
+
+use super::raw::{FROM_RELAY, TO_RELAY, frame, is_served, join, read_frame, secret};
+use crate::{
+    heap::Gauge,
+    peer::{Peer, config},
+};
+
+/// The most MiB that the relay holds. With the crowd still there, an honest datagram must pass.
+async fn peak_mib(attack: fn(SocketAddr) -> Vec<TcpStream>) -> isize {
+    let service =
+        RelayService { is_origin: true, client_limit: 1 << 40, allow: Arc::new(|_| true) };
+    let origin = Peer::start(Config { serve_relay: Some(service), ..config(1) }).await;
+    let (relay, gauge) = (origin.network.local_addr(), Gauge::new());
+    let clients = move || {
+        let _crowd = attack(relay);
+        let [mut from, mut to] = [1_000, 1_001].map(|it| join(relay, &secret(it)).unwrap());
+        assert!(is_served(&mut to));
+        let datagram = [&[TO_RELAY][..], secret(1_001).public().as_bytes(), &[0; 1200]].concat();
+        from.write_all(&frame(true, &[&datagram])).unwrap();
+        assert_eq!(read_frame(&mut to).unwrap()[0], FROM_RELAY);
+    };
+    spawn_blocking(clients).await.unwrap();
+    gauge.peak_mib()
+}
+
+fn crowd(relay: SocketAddr, count: u32) -> Vec<TcpStream> {
+    let crowd: Vec<_> = (0..count).map(|it| join(relay, &secret(it)).unwrap()).collect();
+    crowd.iter().for_each(|it| it.set_write_timeout(Some(Duration::from_secs(2))).unwrap());
+    crowd
+}
+
+#[tokio::test]
+async fn clients_that_do_not_read_share_one_budget() {
+    let peak = peak_mib(|relay| {
+        let mut crowd = crowd(relay, 9);
+        let keys: Vec<_> = (1..9).map(|it| secret(it).public()).collect();
+        for key in keys.iter().cycle().take(4_000) {
+            crowd[0].write_all(&frame(true, &[&[TO_RELAY], key.as_bytes(), &[0; 60_000]])).unwrap();
+        }
+        assert!(is_served(&mut crowd[0]));
+        crowd
+    });
+    assert!(peak.await <= 64);
+}
+
+#[tokio::test]
+async fn pings_whose_answers_are_never_read_hold_nothing() {
+    let peak = peak_mib(|relay| {
+        let mut crowd = crowd(relay, 1);
+        let pings = [&[0x89, 0xfd][..], &[0; 4 + 125]].concat().repeat(1_000);
+        (0..300).try_for_each(|_| crowd[0].write_all(&pings)).ok();
+        crowd
+    });
+    assert!(peak.await <= 4);
+}
+
+#[tokio::test]
+async fn messages_that_are_never_finished_share_the_budget_too() {
+    let peak = peak_mib(|relay| {
+        let whole = frame(true, &[&[0; 65_000]]);
+        let fragment = |first: u8| [&[first], &whole[1..]].concat();
+        let fragments = [fragment(0x02), fragment(0), fragment(0)].concat();
+        let mut crowd = crowd(relay, 240);
+        for (number, client) in crowd.iter_mut().enumerate() {
+            let bytes = if number % 8 == 0 { &whole } else { &fragments };
+            client.write_all(&bytes[..bytes.len() - 1]).ok();
+        }
+        crowd
+    });
+    assert!(peak.await <= 12);
+}

@@ -1,0 +1,105 @@
+//! Both ends of a relay's connection, byte by byte. Everything here blocks.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
+
+use data_encoding::BASE64;
+use iroh::SecretKey;
+use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
+
+/// The first bytes of the relay protocol's messages.
+pub(super) const CONFIRMS: u8 = 2;
+pub(super) const TO_RELAY: u8 = 4;
+pub(super) const FROM_RELAY: u8 = 6;
+pub(super) const PING: u8 = 9;
+pub(super) const PONG: u8 = 10;
+
+pub(super) fn request(relay: SocketAddr) -> String {
+    format!(
+        "GET /relay HTTP/1.1\r\nHost: {relay}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
+    )
+}
+
+/// Reads a client's request, and returns the answer that accepts it.
+pub(super) fn answer(client: &mut TcpStream) -> String {
+    let request = read_head(client).unwrap();
+    let key = request.to_lowercase().find("sec-websocket-key: ").unwrap() + 19;
+    let keyed = format!("{}258EAFA5-E914-47DA-95CA-C5AB0DC85B11", &request[key..key + 24]);
+    format!(
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Protocol: iroh-relay-v3\r\nSec-WebSocket-Accept: {}\r\n\r\n",
+        BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, keyed.as_bytes()).as_ref())
+    )
+}
+
+fn read_head(stream: &mut TcpStream) -> Option<String> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(read::<1>(stream)?[0].into());
+    }
+    Some(head)
+}
+
+fn read<const LEN: usize>(stream: &mut TcpStream) -> Option<[u8; LEN]> {
+    let mut bytes = [0; LEN];
+    stream.read_exact(&mut bytes).ok().map(|()| bytes)
+}
+
+/// A binary message. A client's has a mask, of zeros.
+pub(super) fn frame(is_clients: bool, parts: &[&[u8]]) -> Vec<u8> {
+    let (payload, masked) = (parts.concat(), u8::from(is_clients) << 7);
+    let len = match payload.len() {
+        len @ ..126 => vec![masked | len as u8],
+        len => [&[masked | 126][..], &(len as u16).to_be_bytes()].concat(),
+    };
+    [&[0x82][..], &len, &[0; 4][..4 * usize::from(is_clients)], &payload].concat()
+}
+
+/// The payload of the next message, either way.
+pub(super) fn read_frame(stream: &mut TcpStream) -> Option<Vec<u8>> {
+    let [_, short] = read(stream)?;
+    let len =
+        if short & 127 == 126 { u16::from_be_bytes(read(stream)?) } else { (short & 127).into() };
+    let (mask, mut payload) =
+        (if short >= 128 { read(stream)? } else { [0; 4] }, vec![0; len.into()]);
+    stream.read_exact(&mut payload).ok()?;
+    Some(payload.iter().zip(mask.iter().cycle()).map(|(byte, mask)| byte ^ mask).collect())
+}
+
+pub(super) fn open(relay: SocketAddr) -> TcpStream {
+    let stream = TcpStream::connect(relay).unwrap();
+    stream.set_nodelay(true).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(40))).unwrap();
+    stream
+}
+
+/// Goes as far as the relay's challenge, and returns the frame that would answer it.
+pub(super) fn challenged(relay: SocketAddr, secret: &SecretKey) -> Option<(TcpStream, Vec<u8>)> {
+    let mut stream = open(relay);
+    stream.write_all(request(relay).as_bytes()).ok()?;
+    read_head(&mut stream)?;
+    let signed = [&read_frame(&mut stream)?[1..], format!("http://{relay}/").as_bytes()].concat();
+    let signed = blake3::derive_key("iroh-relay handshake v3 challenge signature", &signed);
+    let (key, signature) = (secret.public(), secret.sign(&signed).to_bytes());
+    Some((stream, frame(true, &[&[1], key.as_bytes(), &[64], &signature])))
+}
+
+pub(super) fn join(relay: SocketAddr, secret: &SecretKey) -> Option<TcpStream> {
+    let (mut stream, proof) = challenged(relay, secret)?;
+    stream.write_all(&proof).ok()?;
+    (read_frame(&mut stream)? == [CONFIRMS]).then_some(stream)
+}
+
+/// Whether the relay still serves this client. It has then read all that went before.
+pub(super) fn is_served(stream: &mut TcpStream) -> bool {
+    stream.write_all(&frame(true, &[&[PING], &[0; 8]])).is_ok()
+        && std::iter::from_fn(|| read_frame(stream)).any(|frame| frame[0] == PONG)
+}
+
+pub(super) fn secret(number: u32) -> SecretKey {
+    SecretKey::from_bytes(blake3::hash(&number.to_le_bytes()).as_bytes())
+}
