@@ -11,9 +11,10 @@ import threading
 import time
 from pathlib import Path
 
-from .bench import MIB, Launch, expect, noise, programs, situation, until
+from .bench import MIB, Launch, expect, must, noise, programs, situation, until, web
 
-ENDED, STOPPED = 5, 9
+ENDED = 5
+USAGE, STOPPED = 2, 9
 
 
 def fields(kind, names):
@@ -158,4 +159,26 @@ def limits_on_a_download():
     run.order(command="set_limits")
     expect("L7", (rate := mbit(3, 3)) > 15, "and can be lifted", rate)
     run.order(command="set_playing", playing=True)
-    expect("L9", 6 < (rate := mbit(4, 8)) < 14, "playing mode takes about half of a line of 20", rate)
+    expect("L9 L11", 6 < (rate := mbit(4, 8)) < 14, "playing mode takes about half of a line of 20", rate)
+
+
+@situation
+def the_librarys_options():
+    launch, library, key = Launch("patch", b"patch", serve=False), load(), ctypes.create_string_buffer(65)
+    options = Options(size=8, manifest=launch.manifest.encode(), publisher=launch.publisher.encode(), path=b"out")
+    expect("C8", library.patchswarm_get(ctypes.byref(options), ctypes.byref(ctypes.c_void_p())) == USAGE, "an unknown size is refused")
+    code = library.patchswarm_peer_key(b"state", key)
+    expect("C8", code == 0 and key.value.decode() == must("identity --state state"), "the library and the program give one key")
+
+
+@situation
+def changing_goals_and_budgets():
+    url, launch = web(), Launch("patch", noise(1, 32 * MIB), serve=False)
+    launch.serve("--up-mbit 8")
+    run = launch.fetch("out", f"--commands --mirror {url}/patch --linger 5m")
+    until(lambda: len(run.said("progress")) > 3, 10)
+    expect("M3", not run.said("mirror_used", reason="behind"), "with no goal, it is never behind", run)
+    run.order(command="set_goal", min_mbit=200)
+    expect("L11", run.until("saved", 15) and run.said("mirror_used", reason="behind"), "`set_goal` brings in the mirror", run)
+    run.order(command="set_upload_budget", bytes=1)
+    expect("L11 L8", run.until("budget_spent", 5) and run.code(10) == 0, "`set_upload_budget` ends its linger", run)

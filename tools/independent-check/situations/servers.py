@@ -12,7 +12,7 @@ from pathlib import Path
 
 from histories.recorder.disks import Ext4
 
-from .bench import MIB, Launch, Run, address, ask, expect, lay, must, noise, situation, until, web
+from .bench import MIB, Launch, Run, address, ask, expect, lay, must, noise, rot, situation, until, web
 
 
 def polluter(launch, name):
@@ -252,3 +252,34 @@ def a_simulation_replays():
         run.code(300)
     records = [{str(it.relative_to(top)): it.read_bytes() for it in Path(top).rglob("record.jsonl")} for top in ("1", "3")]
     expect("T2", records[0] and records[0] == records[1], "one seed gives the same records on one thread and on three", run)
+
+
+@situation
+def what_health_says():
+    launch, ports = Launch("patch", noise(1, 2 * MIB), serve=False), dict(origin=7998, seeder=7999)
+
+    def names(who, name):
+        return until(lambda: name in json.loads(ask(f"http://127.0.0.1:{ports[who]}/health")[1])["warnings"], 15)
+
+    launch.serve("--http 127.0.0.1:7998 --up-mbit 4").until("progress")
+    expect("O10", names("origin", "no_neighbours"), "a lone origin warns of that")
+    seeder = Run(f"seed {launch.manifest} {shutil.copy('patch', 'copy')} --http 127.0.0.1:7999")
+    until(lambda: any(it["links"] for it in seeder.said("progress")), 10)
+    rot("copy", 5)
+    run = launch.fetch("out")
+    expect("O10", names("seeder", "disk_has_rotted"), "so does a seeder whose disk has rotted")
+    expect("F6", run.code() == 0 and until(lambda: launch.is_at("copy"), 20), "which repairs it", seeder)
+
+
+@situation
+def who_counts_as_a_seeder():
+    lay(".", {"patch": noise(1, MIB)})
+    must(f"publish patch --origin {address()} --out keys --key-interval 500ms")
+    Run("origin keys/patch.manifest patch --key keys/origin-0.key --http 127.0.0.1:7999").until("progress")
+    for name, flag in ("known", "--seeder"), ("unknown", ""):
+        ticket = must(f"ticket keys/patch.manifest {must(f'identity --state {name}')} --key keys/admission.key {flag}")
+        Run(f"seed keys/patch.manifest patch --state {name} --ticket {lay(name, {'given': ticket.encode()})}/given")
+    time.sleep(6)
+    swarm = json.loads(ask("http://127.0.0.1:7999/api/launch")[1])["swarm"]
+    counts = [swarm[it]["value"] for it in ("seeders", "players")]
+    expect("K10 O6", counts == [1, 1], "only the one whose ticket says so", counts)

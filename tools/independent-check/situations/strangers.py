@@ -120,3 +120,19 @@ def altered_and_replayed_packets():
     expect("N4", '"fault":"' not in records and '"fail"' not in records, "nobody is blamed, and no block fails")
     full = [it for it in meddler.seen if len(it) > 1000 and it[0] < 128]
     expect("N4", len(full) > 2000 and not any(bytes(32) in it for it in full), "no block travels in the clear", len(full))
+
+
+@situation
+def a_relay_out_of_files():
+    launch, calls = Launch("patch", noise(1, 4 * MIB), serve=False), []
+    origin = launch.serve(before=["prlimit", "--nofile=400:400"])
+    modest = socket.create_connection(endpoint(launch.at), source_address=("127.0.2.1", 0))
+    for _ in range(800):
+        with suppress(OSError):
+            calls.append(socket.create_connection(endpoint(launch.at), 1))
+        time.sleep(0.002)
+    time.sleep(0.5)
+    files = len(os.listdir(f"/proc/{origin.process.pid}/fd"))
+    expect("N11", files < 400 - 256 + 64, "it keeps files for its own work", files)
+    expect("N11", not select.select([modest], [], [], 0)[0], "the address with one connection keeps it")
+    expect("N11", (run := launch.fetch("out")).code(20) == 0, "and a player is served", run)

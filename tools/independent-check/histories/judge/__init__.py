@@ -27,6 +27,8 @@ def describe(h):
     print(
         f"  {h.machine[0]['cores']} cores, busy {sum(busy) / len(busy):.0%} on average and {max(busy):.0%} at most; the recorder lagged by {lag:.2f} s at most"
     )
+    own = h.entries[-1].get("processor_s", 0) / (h.entries[-1]["t"] - h.zero)
+    print(f"  the launch itself used {own:.1f} cores")
     print("  most peers at once:", max(len(it["memory"]) for it in h.machine))
     print("  faults:", dict(Counter(it["fault"] for it in h.of_kind("fault")), cut=sum(bool(it["side"]) for it in h.of_kind("cut"))))
     for name, value in h.figures.items():

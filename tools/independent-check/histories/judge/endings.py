@@ -8,7 +8,8 @@ from .files import is_unlisted
 def ends_unasked(h, run, words):
     node, saved, is_player = run.node, run.first("saved"), run.node.role == "player"
     edited = not h.is_update and any(it["t"] < run.end and not is_unlisted(it["path"]) for it in node.edits)
-    if run.code and any(node.full.over(run.start, run.end)) or run.code == 8:
+    was_failing = any(node.failing.over(max(run.start, run.end - 5), run.end))
+    if run.code and any(node.full.over(run.start, run.end)) and not was_failing or run.code == 8:
         h.check(
             "X5",
             run.code == 8 and any(node.full.over(run.start, run.end)),
@@ -19,7 +20,7 @@ def ends_unasked(h, run, words):
         )
         h.check("X13", saved == inf, node, run.end, "it failed after `saved`, on a full disk", words)
         h.check("X12", is_player or not run.said("progress"), node, run.end, "a full disk ended a running source", words)
-    elif run.code and any(node.failing.over(max(run.start, run.end - 5), run.end)):
+    elif run.code and was_failing:
         h.check("X7", run.code == 1 or run.code == 5 and edited, node, run.end, "a failed system call gave another code than 1", words)
         h.check("X13", saved == inf, node, run.end, "it failed after `saved`, on a failed system call", words)
         h.count("ended by a failed system call", node.role)
@@ -28,7 +29,8 @@ def ends_unasked(h, run, words):
     else:
         h.check("5d" if is_player else "X12", is_player and run.code == 0, node, run.end, "it ended unasked", words)
         if run.code == 0 and saved < inf and node.steady(saved, run.end - 0.001) and run.first("started") < saved - 0.5:
-            least, stayed = 0 if run.said("budget_spent") else node.facts["linger"], run.end - saved
+            recorded = [saved] if h.is_update else [line["t"] for line in run.recorded("saved")]  # The recorder may read the event late.
+            least, stayed = 0 if run.said("budget_spent") else node.facts["linger"], run.end - min(saved, *recorded, inf)
             in_time = least - 0.5 < stayed < node.facts["linger"] + 2 * h.T + 2
             h.check("X9", in_time, node, run.end, "it lingered for the wrong time", f"{stayed:.1f} s for {least}")
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import random
 import sys
 import time
@@ -29,11 +30,12 @@ class Size:
     arrival_s: float
     lingers: list
     share_on_ext4: float
+    injectors: int
 
 
-SMALL = Size(players=24, interval_s=2.0, shrink=1, arrival_s=12, lingers=[0, 0, 2, 5, 10, 20], share_on_ext4=0.6)
+SMALL = Size(players=24, interval_s=2.0, shrink=1, arrival_s=12, lingers=[0, 0, 2, 5, 10, 20], share_on_ext4=0.6, injectors=3)
 # More than an origin keeps links to, so that some players get their stamps and keys through others.
-CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05)
+CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05, injectors=10)
 
 
 class Launch:
@@ -113,7 +115,7 @@ class Launch:
         homes = [self.place(*rng.choice(HOME_LINES), rng.choice(NATS)) for _ in range(self.size.players)]
         for home in homes[::4]:
             home.filter("slight_loss", True)
-        lairs, self.spare = [self.place(6, 20) for _ in range(5)], self.place(uplink, 40)
+        lairs, self.spare = [self.place(6, 20) for _ in range(self.size.injectors + 2)], self.place(uplink, 40)
         self.latecomers = [self.place(*rng.choice(HOME_LINES)) for _ in range(6)]
         await self.patch.publish(origins)
         await self.script("mirror.py", network.CORE, self.work / "mirror")
@@ -124,7 +126,9 @@ class Launch:
         if self.has_stranger:
             await self.script("stranger.py", self.seed, *victims, place=lairs[-1])
         crowd = [cast.players_at(self, place) for place in homes]
-        crowd += [cast.attackers_at(self, place, kinds) for place, kinds in zip(lairs, [cast.SABOTEURS] + [cast.INJECTORS] * 3)]
+        crowd += [
+            cast.attackers_at(self, place, kinds) for place, kinds in zip(lairs, [cast.SABOTEURS] + [cast.INJECTORS] * self.size.injectors)
+        ]
         return list(map(self.spawn, crowd))
 
     async def inflict_faults(self, rng):
@@ -157,7 +161,7 @@ class Launch:
         for name, data in self.proofs.items():
             (self.work / name).write_bytes(data)
             await self.command("evidence", "verify", self.patch.manifest, self.work / name)
-        self.note("phase", phase="over")
+        self.note("phase", phase="over", processor_s=sum(os.times()[:4]))
         self.history.close()
         if self.failure:
             raise self.failure
