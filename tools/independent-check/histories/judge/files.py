@@ -14,9 +14,12 @@ def is_unlisted(path):
     return path.startswith("saves") or path.endswith(".mod")
 
 
-def wrong_paths(h, found):
-    wrong = {path: it for path, it in differences(found, h.world["truth"]).items() if not is_unlisted(path)}
-    return {path: it for path, it in wrong.items() if not (path == "gone" and "gone/dropped.pak" in wrong)}
+def wrong_paths(h, node, found):
+    """Leaves out what the player has written where the new version has no file, and the folders that it wrote that in."""
+    truth = h.world["truth"]
+    extra = [it for it in node.edits if it["path"] and it["path"] not in truth]
+    own = {(it["path"], it["hash"]) for it in extra} | {(it["path"].split("/")[0], "folder") for it in extra}
+    return {path: it for path, it in differences(found, truth).items() if not is_unlisted(path) and (path, it) not in own}
 
 
 def own_files(h, node, t):
@@ -48,19 +51,18 @@ def nothing_of_the_players_is_lost(h, node, look):
 
 
 def output_is_right(h, node, look):
-    t, found, wrong = look["t"], look["output"], wrong_paths(h, look["output"])
+    t, found, wrong = look["t"], look["output"], wrong_paths(h, node, look["output"])
     run, saved_at = last_save(h, node, t)
     edits = [it for it in node.edits if (run.start if run else -inf) < it["t"] < t and not is_unlisted(it["path"])]
     rotted = any(rot["saved"] and saved_at < rot["t"] < t for rot in node.rots)
     if look["moment"] == "saved":
         wrong = [path for path, it in wrong.items() if not any((edit["path"], edit["hash"]) == (path, it) for edit in edits)]
-        wrong = [path for path in wrong if path != "gone" or not edits]
         h.check("1a", not wrong, node, t, "`saved`, but the output is not the publisher's", wrong)
         if any(rot["t"] < t for rot in node.rots):
             h.check("1d", not wrong, node, t, "rot reached a saved output", wrong)
         return
     edited = {it["path"] for it in edits}
-    unexplained = [path for path in wrong if path not in edited and not (path == "gone" and edited)]
+    unexplained = [path for path in wrong if path not in edited]
     if h.is_update:
         known = [h.world["old"], node.facts["own"], *({it["path"]: it["hash"]} for it in node.edits)]
         torn = [path for path, it in wrong.items() if it and not any(version.get(path) == it for version in known)]
@@ -109,6 +111,6 @@ def check(h):
         if h.is_update:
             fetches_only_changes(h, node)
     for entry in h.of_kind("verify"):
-        if "gone" not in entry["output"]:
-            code = 5 if wrong_paths(h, entry["output"]) else 0
-            h.check("U9", entry["code"] == code, h.nodes[entry["node"]], entry["t"], "`verify` is wrong", entry["code"])
+        node = h.nodes[entry["node"]]
+        code = 5 if wrong_paths(h, node, entry["output"]) else 0
+        h.check("U9", entry["code"] == code, node, entry["t"], "`verify` is wrong", entry["code"])
