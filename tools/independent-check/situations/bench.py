@@ -130,12 +130,12 @@ def must(line):
 class Launch:
     """An open patch of these bytes or files or, given `earlier` ones, a release."""
 
-    def __init__(self, name, content, earlier=None, options="", at=None, serve=True):
+    def __init__(self, name, content, earlier=None, options="", at=None, serve=True, interval="1s"):
         self.name, self.at, self.is_release = name, at or address(), earlier is not None
         self.build = lay(".", {name: content}) / name if isinstance(content, bytes) else lay(name, content)
         self.keys, options = f"{name}.out", options + "".join(f" --from {it.build}" for it in earlier or ())
         said = must(
-            f"{'release' if self.is_release else 'publish'} {name} --origin {self.at} --out {self.keys} --open --key-interval 1s {options}"
+            f"{'release' if self.is_release else 'publish'} {name} --origin {self.at} --out {self.keys} --open --key-interval {interval} {options}"
         )
         self.publisher = re.search(r"publisher\s+([0-9a-f]{64})", said)[1]
         self.public = f"{self.keys}/public" if self.is_release else name

@@ -13,14 +13,7 @@ from pathlib import Path
 from histories.recorder.disks import Ext4
 
 from .bench import MIB, Launch, Run, address, ask, expect, lay, must, noise, rot, situation, until, web
-
-
-def polluter(launch, name):
-    key = must(f"identity --state {name}")
-    Path(f"{name}.ticket").write_text(must(f"ticket {launch.manifest} {key} --key {launch.keys}/admission.key"))
-    line = f"attacker {launch.manifest} --output {name}.out --state {name} --ticket {name}.ticket --linger 1h --attack corrupt --seed 1"
-    line += f" --from-us {int(1e6 * time.monotonic())} --patch {launch.public}/release.payloads --coven {name}.coven"
-    return key, Run(f"{line} --admission-key {launch.keys}/admission.key", program="patchswarm-lab")
+from .polluters import polluter
 
 
 @situation
@@ -47,7 +40,7 @@ def several_releases():
     runs = [it.fetch(f"first-{it.name}") for it in (v1, v2)]
     expect("U11", [it.code() for it in runs] == [0, 0] and v1.is_at("first-v1") and v2.is_at("first-v2"), "both are served", runs[1])
     expect("U11", time.monotonic() - began > 0.9 * 16 * MIB * 8 / 32e6, "within one limit")
-    (key, attacker), victim = polluter(v1, "rival"), v1.fetch("victim", "--down-mbit 8")
+    (key, attacker), victim = polluter(v1, "rival", "corrupt"), v1.fetch("victim", "--down-mbit 8")
     assert origin.until("expelled", culprit=key), origin
     attacker.kill(), victim.kill()
     origin = restart(origin, v2, v1)

@@ -10,7 +10,10 @@ STILL_S, FINISH_S = 15, 90
 def gains(h, run, end):
     """When it last had more than ever before. Blocks count before their check, but a mirror's bytes only up to twice the patch."""
     node, highs, last, moved, gained = run.node, [0, 0], [0, 0], run.first("started"), Steps(run.start)
-    for t, event in run.said("progress"):
+    for t, event in run.said("started", "progress"):
+        if event["event"] == "started":  # An update that has planned again starts another download.
+            highs, last = [0, 0], [0, 0]
+            continue
         checked = event["verified_bytes"] + event["checked_bytes"]
         figures = [checked + event["unchecked_bytes"] + min(event["totals"]["mirror_bytes"], 2 * event["total_bytes"]), checked]
         if figures[0] > highs[0] or figures[1] > highs[1]:
