@@ -1,11 +1,12 @@
 //! Two players behind one router, which no scenario can describe. This needs root.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use patchswarm_scenario::Plan;
-use patchswarm_testbed::net::{KernelNet, Network};
+use patchswarm_testbed::net::{KernelNet, NO_NAMESPACES, Network};
 
 const PATCH_BYTES: usize = 32 << 20;
 
@@ -39,6 +40,18 @@ fn patchswarm(folder: &Path, line: &str) -> Command {
     command
 }
 
+/// `None` if this machine does not let us build one. Any other failure is the lab's own.
+#[expect(clippy::explicit_write, reason = "the test harness would hide `eprintln`")]
+fn network() -> Option<KernelNet> {
+    let why = match KernelNet::build(&Plan::draw(&SCENARIO.parse().unwrap())) {
+        Ok(net) => return Some(net),
+        Err(error) => format!("{error:#}"),
+    };
+    assert!(NO_NAMESPACES.iter().any(|reason| why.contains(reason)), "{why}");
+    writeln!(std::io::stderr(), "SKIPPED: {why}").unwrap();
+    None
+}
+
 /// Bytes that have come in through the router, headers included.
 fn received(net: &KernelNet) -> f64 {
     let devices = net.on(HOME, || fs::read_to_string("/proc/thread-self/net/dev")).unwrap();
@@ -50,10 +63,7 @@ fn received(net: &KernelNet) -> f64 {
 fn two_players_behind_one_router_fetch_the_patch_about_once() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
-    let net = match KernelNet::build(&Plan::draw(&SCENARIO.parse().unwrap())) {
-        Ok(net) => net,
-        Err(why) => return eprintln!("SKIPPED: {why:#}"),
-    };
+    let Some(net) = network() else { return };
     let patch: Vec<u8> = (0..PATCH_BYTES as u32 / 4).flat_map(u32::to_le_bytes).collect();
     fs::write(folder.join("patch"), &patch).unwrap();
     let origin = net.public_address(ORIGIN);

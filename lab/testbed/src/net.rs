@@ -22,6 +22,16 @@ pub(crate) use hosts::{Hosts, machines_of};
 pub use kernel::KernelNet;
 pub use loopback::Loopback;
 
+/// What the lab says when this machine does not let it build a network. Tests skip only on these.
+pub const NO_NAMESPACES: [&str; 6] = [
+    "cannot make a user namespace",
+    "cannot make a network namespace",
+    "install iproute2",
+    "install miniupnpd",
+    "has no IPv6",
+    "need /dev/net/tun",
+];
+
 /// How links are imposed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Mode {

@@ -1,7 +1,7 @@
 //! What `--net kernel` imposes, seen through plain UDP sockets. These tests need
 //! to make namespaces from a thread, so they do nothing unless run as root.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,15 @@ fn plan(players: &[&str], rest: &str) -> Plan {
     Plan::draw(&(text + rest).parse().unwrap())
 }
 
+#[expect(clippy::explicit_write, reason = "the test harness would hide `eprintln`")]
+fn lacks_root() -> bool {
+    let lacks = !rustix::process::geteuid().is_root();
+    if lacks {
+        writeln!(std::io::stderr(), "SKIPPED: this test needs root").unwrap();
+    }
+    lacks
+}
+
 struct World {
     net: KernelNet,
     sockets: Vec<UdpSocket>,
@@ -32,8 +41,7 @@ struct World {
 
 impl World {
     fn new(players: &[&str], rest: &str) -> Option<Self> {
-        if !rustix::process::geteuid().is_root() {
-            eprintln!("SKIPPED: this test needs root");
+        if lacks_root() {
             return None;
         }
         let net = KernelNet::build(&plan(players, rest)).unwrap();
@@ -136,8 +144,8 @@ fn cone_nats_can_be_punched_and_symmetric_ones_cannot() {
 
 #[test]
 fn nats_delay_and_cuts_hold_between_the_machines_of_a_fleet() {
-    if !rustix::process::geteuid().is_root() {
-        return eprintln!("SKIPPED: this test needs root");
+    if lacks_root() {
+        return;
     }
     let rest = "[[link]]\nsites = ['main', 'far']\nrtt_ms = 200
         [[fault]]\nat_s = 1\nkind = 'partition'\ngroup = 'g1'";

@@ -60,7 +60,7 @@ fn a_busy_port_stops_an_origin_only_if_it_was_asked_for() {
 #[test]
 fn a_browser_shows_it() {
     if Command::new("chromium").arg("--version").output().is_err() {
-        return eprintln!("SKIPPED: chromium is not installed");
+        return crate::skip("chromium is not installed");
     }
     let (launch, culprit, site, _peers) = small_launch();
     let output = Command::new("chromium")

@@ -47,7 +47,7 @@ fn succeed(command: &mut Command) {
 fn can(line: &str, folder: &Path) -> bool {
     let ran = Command::new("sh").args(["-c", line]).current_dir(folder).output().unwrap();
     if !ran.status.success() {
-        eprintln!("SKIPPED: `{line}` failed: {}", String::from_utf8_lossy(&ran.stderr));
+        crate::skip(&format!("`{line}` failed: {}", String::from_utf8_lossy(&ran.stderr)));
     }
     ran.status.success()
 }

@@ -31,7 +31,7 @@ fn every_role_serves_metrics_and_health() {
         let metrics = std::fs::File::open(launch.path("metrics")).unwrap();
         match Command::new("promtool").args(["check", "metrics"]).stdin(metrics).status() {
             Ok(status) => assert!(status.success()),
-            Err(_) => eprintln!("SKIPPED: promtool is not installed"),
+            Err(_) => crate::skip("promtool is not installed"),
         }
     }
 }

@@ -68,7 +68,7 @@ pub(crate) fn proxy(launch: &Launch) -> Option<(Process, String)> {
 fn serve(program: &str, args: &[&str], port: u16) -> Option<Process> {
     let runs = |path: &String| Command::new(path).arg("-v").stdin(Stdio::null()).output().is_ok();
     let Some(path) = [program.into(), format!("/usr/sbin/{program}")].into_iter().find(runs) else {
-        eprintln!("SKIPPED: {program} is not installed");
+        crate::skip(&format!("{program} is not installed"));
         return None;
     };
     let mut command = Command::new(path);

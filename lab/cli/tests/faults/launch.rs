@@ -7,6 +7,7 @@ use std::process::{Command, Output};
 use std::sync::{Condvar, Mutex};
 
 use patchswarm_scenario::{RunFolder, Scenario};
+use patchswarm_testbed::net::NO_NAMESPACES;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -17,16 +18,6 @@ const CORES_PER_LAUNCH: usize = 8;
 
 /// With fewer cores than this, a launch runs at half speed.
 const CORES_FOR_FULL_SPEED: usize = 4;
-
-/// What the lab says when this machine does not let it build a network.
-const NO_NAMESPACES: [&str; 6] = [
-    "cannot make a user namespace",
-    "cannot make a network namespace",
-    "install iproute2",
-    "install miniupnpd",
-    "has no IPv6",
-    "need /dev/net/tun",
-];
 
 pub(crate) struct Outcome {
     pub(crate) scenario: Scenario,

@@ -3,13 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use crate::ROOT;
-
-fn source_in(folder: &Path) -> String {
-    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-    let read = |path: &Path| fs::read_to_string(path).unwrap();
-    paths.map(|path| if path.is_dir() { source_in(&path) } else { read(&path) }).collect()
-}
+use crate::{ROOT, source_in};
 
 /// In the file's order, as the script does, since a flaw may edit what an earlier one wrote.
 #[test]

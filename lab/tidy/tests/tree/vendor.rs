@@ -1,6 +1,7 @@
 //! `scripts/vendor`, which keeps vendor/ equal to the releases plus our patches.
 
 use std::fs;
+use std::io::{Write, stderr};
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -24,7 +25,8 @@ fn the_libraries_are_their_releases_plus_the_series_and_an_edit_shows_until_it_i
     let ours = Path::new(ROOT).join("vendor");
     let checked = script(&ours, &["check"]);
     if checked.status.code() == Some(NO_RELEASE) {
-        return eprintln!("SKIPPED: cargo cannot download the releases");
+        // The test harness would hide `eprintln`.
+        return stderr().write_all(b"SKIPPED: cargo cannot download the releases\n").unwrap();
     }
     assert_succeeded(&checked);
 
