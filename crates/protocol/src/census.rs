@@ -26,7 +26,7 @@ const ROUND_MIN: Duration = Duration::from_secs(2);
 /// What one survey found.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Census {
-    /// When it was sent, by the origin's clock.
+    /// When it was sent, by the origin's clock, or just after the last if that clock has gone back.
     pub at_ms: u64,
     /// How many peers each answer stands for.
     pub one_in: u32,
@@ -86,7 +86,10 @@ impl Surveys {
         let floor = others.filter(|round| round.survey.origin != origin);
         let floor = floor.map(|round| round.survey.one_in / 2).max().unwrap_or(0);
         let one_in = self.census.as_ref().map_or(1, Census::next_one_in).max(floor);
-        let survey = Survey::issue(&cx.manifest, &cx.identity, origin, cx.wall_ms, one_in);
+        // Peers take a survey that is no later than the last for a replay.
+        let least_ms = self.rounds.get(&origin).map_or(0, |round| round.survey.at_ms + 1);
+        let at_ms = cx.wall_ms.max(least_ms);
+        let survey = Survey::issue(&cx.manifest, &cx.identity, origin, at_ms, one_in);
         self.begin(cx, routes, survey, routes.origins());
     }
 

@@ -100,3 +100,33 @@ fn an_origin_that_starts_at_the_height_of_a_launch_does_not_ask_everyone() {
     rig.wait(INTERVAL / 2);
     assert_eq!(Vec::from_iter(rig.surveys_to(ORIGIN).iter().map(|survey| survey.one_in)), [300]);
 }
+
+/// Whether an origin's surveys stay in order when its clock is set back, and then this happens.
+fn are_in_order_after(then: impl Fn(&mut Rig)) -> bool {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    let survey = |rig: &mut Rig| {
+        rig.give(Input::StartSurveys);
+        rig.wait(INTERVAL * 4);
+        rig.surveys_to(ORIGIN).pop().unwrap()
+    };
+    rig.link(ORIGIN);
+    let first = survey(&mut rig);
+    rig.now.wall_ms -= 30_000;
+    then(&mut rig);
+    survey(&mut rig).at_ms > first.at_ms
+}
+
+#[test]
+fn surveys_stay_in_order_when_their_origins_clock_is_set_back() {
+    assert!(are_in_order_after(|_| {}));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restarted origin's surveys look like replays")]
+fn surveys_stay_in_order_across_a_restart_with_an_earlier_clock() {
+    let is_in_order = are_in_order_after(|rig| {
+        rig.restart();
+        rig.link(ORIGIN);
+    });
+    assert!(is_in_order, "known issue: a restarted origin's surveys look like replays");
+}
