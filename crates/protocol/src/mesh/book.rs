@@ -81,6 +81,13 @@ impl Book {
             if entry.introducer != cx.id
                 && (has_failed || !entry.may_dial_directly(&self.introducers))
             {
+                // An origin can name a newcomer before that has found its home. No dial could get
+                // through its NAT then, so the failure says nothing of the next.
+                let has_new_home =
+                    entry.contact.address.home.is_none() && contact.address.home.is_some();
+                if has_failed && has_new_home && !is_gossip {
+                    entry.history = History::default();
+                }
                 *entry = Entry { contact, introducer, is_gossip, ..*entry };
             }
             return;

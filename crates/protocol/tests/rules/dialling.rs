@@ -41,6 +41,31 @@ fn a_newcomer_on_a_long_path_dials_all_that_it_needs_at_once_and_then_waits_for_
     assert_eq!(dials_to(&rig, 10..28), 6);
 }
 
+/// As when two players behind one router start together.
+#[test]
+fn a_player_that_was_named_before_it_had_a_home_is_dialled_again_as_soon_as_it_has_one() {
+    let direct = Some("203.0.113.7:4000".parse().unwrap());
+    let named = |home| {
+        Message::Peers(vec![Contact {
+            peer: id(10),
+            address: Address { direct, home },
+            seeder: false,
+        }])
+    };
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.connect(ORIGIN, true);
+    rig.greet(ORIGIN);
+    rig.say(ORIGIN, named(None));
+    for _ in 0..5 {
+        rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+        rig.wait(INTERVAL / 5);
+    }
+    let before = dials_to(&rig, 10..11);
+    rig.say(ORIGIN, named(Some(CONE)));
+    rig.wait(INTERVAL / 10);
+    assert!(before > 0 && dials_to(&rig, 10..11) > before);
+}
+
 #[test]
 fn a_peer_behind_a_symmetric_nat_spends_no_dial_on_another() {
     let players: Vec<_> =
