@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use patchswarm_trust::{Chain, ChainId, Digest, KeyRelease, MacKey, PageId, Stamp};
 
-use super::Clock;
 use crate::context::Context;
 use crate::store::Task;
 use crate::{Event, Time};
@@ -54,8 +53,8 @@ impl Authority {
     }
 
     /// True by construction: stamping and disclosing happen in turn, in one state machine.
-    pub(super) fn stamp(&self, cx: &Context, root: Digest, clock: &Clock) -> Stamp {
-        let (earliest_ms, latest_ms) = clock.poll.time_span(cx);
+    pub(super) fn stamp(&self, cx: &Context, root: Digest, span: (u64, u64)) -> Stamp {
+        let (earliest_ms, latest_ms) = span;
         Stamp::issue(
             &cx.manifest,
             &cx.identity,

@@ -4,8 +4,12 @@
 //! neighbours' clocks, in [`Poll`]. Both measure over a round trip and believe only what holds
 //! however its delays fell. So a slow link, a lying forwarder or an overloaded machine can leave a wrong
 //! clock unnoticed for a while, but never makes a right one look wrong.
+//!
+//! A wrong clock that is served harms nothing, and a right one that is refused strands a player. So
+//! where the evidence leaves two times open, a clock that fits either is served.
 
 mod poll;
+mod tally;
 
 use patchswarm_trust::{KeyRelease, OriginTimes, Stamp};
 
@@ -94,14 +98,22 @@ impl Clock {
         self.origins.disclosed(key, cx.now.millis());
     }
 
+    /// What an origin states in a stamp. A step must show in the very first one after it.
+    pub(super) fn time_span(&mut self, cx: &Context) -> (u64, u64) {
+        self.notice_origins_step(cx);
+        self.poll.time_span(cx)
+    }
+
     /// Says whether the verdict changed.
     pub(crate) fn judge(&mut self, cx: &mut Context) -> bool {
         if cx.role == Role::Origin {
+            self.notice_origins_step(cx);
             return self.poll.judge(cx);
         }
         self.notice_step(cx);
         let error_ms = self.origins.error(cx.now.millis(), self.offset);
         let refused = error_ms.abs() > skew_ms(cx);
+        let refused = if refused { !self.is_borne_out(cx) } else { self.stays_refused(cx) };
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
         if changed {
             cx.report(if refused { Event::Refused { error_ms } } else { Event::Admitted });
@@ -119,9 +131,28 @@ impl Clock {
         changed
     }
 
+    /// Liars can make a right origin doubt itself and a wrong one sure. So the word of one that
+    /// doubts stands against any other's, if the seeders say the same.
+    fn is_borne_out(&self, cx: &Context) -> bool {
+        self.origins.fits_a_doubted_span(self.offset) && self.poll.seeders_agree(cx)
+    }
+
+    /// Losing the way to an origin mends no clock. But the origin that refused us may have been
+    /// wrong, so one neighbour that could be right with us is enough to let the refusal lapse.
+    fn stays_refused(&self, cx: &Context) -> bool {
+        self.refused && !self.is_checked() && self.poll.all_contradict(cx)
+    }
+
     fn correct(&mut self, cx: &mut Context, by_ms: i64) {
         self.correction_ms += by_ms;
         cx.wall_ms = cx.wall_ms.saturating_add_signed(by_ms);
+    }
+
+    fn notice_origins_step(&mut self, cx: &Context) {
+        let before = std::mem::replace(&mut self.offset, own_offset(cx));
+        if (self.offset - before).abs() > STEP_MIN_MS {
+            self.poll.stepped(cx, before);
+        }
     }
 
     fn notice_step(&mut self, cx: &mut Context) {

@@ -187,11 +187,11 @@ impl Seals {
         cx: &mut Context,
         routes: &mut Routes,
         authority: &Authority,
-        clock: &Clock,
+        clock: &mut Clock,
     ) {
         let batch = self.close_batch(cx);
         if !batch.members.is_empty() {
-            let stamp = authority.stamp(cx, batch.tree.root(), clock);
+            let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx));
             batch.pass_down(cx, routes, &stamp, &NoncePath::default(), authority.newest());
         }
     }

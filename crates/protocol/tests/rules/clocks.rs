@@ -7,11 +7,11 @@ use patchswarm_trust::{Chain, Digest, NoncePath, Stamp};
 use crate::keyed_player;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig, identity, rng};
 
-const SECOND_ORIGIN: Name = OWN_ORIGIN;
-const FAR_MS: i64 = 10_000;
+pub(crate) const SECOND_ORIGIN: Name = OWN_ORIGIN;
+pub(crate) const FAR_MS: i64 = 10_000;
 
 impl Rig {
-    fn is_refused(&self) -> bool {
+    pub(crate) fn is_refused(&self) -> bool {
         self.node.progress().refused
     }
 
@@ -35,14 +35,14 @@ impl Rig {
         }
     }
 
-    fn tell_time_for(&mut self, twentieths: u32, claims: &[(Name, [i64; 2])]) {
+    pub(crate) fn tell_time_for(&mut self, twentieths: u32, claims: &[(Name, [i64; 2])]) {
         for _ in 0..twentieths {
             self.wait(INTERVAL / 20);
             claims.iter().for_each(|&(origin, span)| self.tell_time(origin, span));
         }
     }
 
-    fn vote(&mut self, name: Name, ahead_ms: i64) {
+    pub(crate) fn vote(&mut self, name: Name, ahead_ms: i64) {
         let wall_ms = self.now.wall_ms.saturating_add_signed(ahead_ms);
         let status = Status { wall_ms, ..self.plain_status() };
         self.say(name, Message::Status(status));
@@ -162,7 +162,7 @@ fn an_origin_that_is_far_behind_with_its_work_doubts_only_a_clock_that_is_wrong(
 }
 
 /// A player with a right clock, on which both origins have agreed.
-fn player_with_two_origins() -> Rig {
+pub(crate) fn player_with_two_origins() -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     rig.link(ORIGIN);
     rig.link(SECOND_ORIGIN);
@@ -170,7 +170,7 @@ fn player_with_two_origins() -> Rig {
     rig
 }
 
-fn was_ever_refused(rig: &Rig) -> bool {
+pub(crate) fn was_ever_refused(rig: &Rig) -> bool {
     rig.events.iter().any(|event| matches!(event, Event::Refused { .. }))
 }
 

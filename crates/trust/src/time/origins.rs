@@ -1,8 +1,8 @@
 //! Judges a peer's clock by the latest stamp from each origin.
 //!
 //! A clock is wrong only if all the most credible witnesses say so, however the delays fell. An
-//! origin is less credible if it doubts itself, or has left the time that two origins last agreed
-//! on. When our own clocks slip, the stamps in hand say nothing any more, except that time cannot
+//! origin is less credible if it doubts itself, has left the time that two origins last agreed on,
+//! or has gone back from the time that it once shared with us. When our own clocks slip, the stamps in hand say nothing any more, except that time cannot
 //! have gone back. That lower bound judges the clock until the next stamp comes.
 
 use std::collections::BTreeMap;
@@ -32,6 +32,8 @@ pub struct OriginTimes {
     /// Each origin's last reading, if our clock agreed with it. Only its lower bound is used, which
     /// stays true even if our clocks stand still.
     floors: BTreeMap<u8, (Reading, TimeBounds)>,
+    /// The last time that each origin and our clock both told.
+    shared: BTreeMap<u8, TimeBounds>,
     /// Seals from before this were sent on clocks that have slipped since.
     slipped_at: i64,
 }
@@ -44,7 +46,9 @@ struct Reading {
     /// From this stamp alone, and narrowed by those before it.
     raw: TimeBounds,
     bounds: TimeBounds,
-    /// The origin's neighbours dispute its clock, so it stated a span that covers both times.
+    /// How wide a span it stated.
+    span: i64,
+    /// The origin's clock is in dispute, so the span covers both times.
     doubted: bool,
     asked: i64,
     took: i64,
@@ -60,6 +64,7 @@ impl OriginTimes {
             readings: Vec::new(),
             agreed: None,
             floors: BTreeMap::new(),
+            shared: BTreeMap::new(),
             slipped_at: 0,
         }
     }
@@ -73,7 +78,8 @@ impl OriginTimes {
             return false;
         }
         let raw = TimeBounds::new([stamp.earliest_ms, stamp.latest_ms], asked, now);
-        let doubted = stamp.latest_ms.saturating_sub(stamp.earliest_ms) > self.skew as u64;
+        let span = stamp.latest_ms.saturating_sub(stamp.earliest_ms).min(1 << 56) as i64;
+        let doubted = span > self.skew;
         let (chain, mut bounds) = (stamp.chain, raw);
         for old in &self.readings {
             if !doubted && !old.doubted {
@@ -91,7 +97,7 @@ impl OriginTimes {
 
         let (took, until) = (now - asked, asked + self.interval * LIFE_INTERVALS);
         let reading =
-            Reading { chain, index: stamp.index, raw, bounds, doubted, asked, took, until };
+            Reading { chain, index: stamp.index, raw, bounds, span, doubted, asked, took, until };
         self.readings.push(reading);
         let newest = self.readings.iter().map(|it| it.asked).fold(asked, i64::max);
         for old in self.readings.iter_mut().filter(|it| it.asked < newest) {
@@ -100,6 +106,7 @@ impl OriginTimes {
         self.floors.retain(|&origin, (_, floor)| origin != chain.origin && !raw.is_behind(*floor));
         if !doubted && bounds.error(own).abs() <= self.skew {
             self.floors.insert(chain.origin, (reading, raw));
+            self.shared.insert(chain.origin, raw);
         }
         went_back
     }
@@ -136,11 +143,13 @@ impl OriginTimes {
     /// How far a witness is discredited, and the error that it sees in our clock.
     fn weigh(&self, reading: &Reading, own: i64) -> (u8, i64) {
         let error = reading.error(own, self.skew);
+        // Nothing that befalls our own clocks makes an origin's seem to go back.
+        let earlier = self.agreed.iter().chain(self.shared.get(&reading.chain.origin));
+        let left = earlier.filter(|time| reading.bounds.is_behind(**time));
+        if let Some(by_old_time) = left.map(|time| time.error(own)).reduce(nearer) {
+            return (3, nearer(error, by_old_time));
+        }
         match self.agreed {
-            // Nothing that befalls our own clocks makes an origin's seem to go back.
-            Some(agreed) if reading.bounds.is_behind(agreed) => {
-                (3, nearer(error, agreed.error(own)))
-            }
             _ if reading.doubted => (2, error),
             Some(agreed) if !reading.bounds.fits(agreed) => (1, error),
             _ => (0, error),
@@ -148,11 +157,17 @@ impl OriginTimes {
     }
 
     /// The offset to set a clock by. Only an origin that trusts its own clock can give one, and only
-    /// by a stamp so prompt that no forwarder can have moved its middle by more than the allowed skew.
+    /// by a stamp so prompt and narrow that nobody can have moved its middle by more than the allowed skew.
     pub fn true_offset(&mut self, now: i64) -> Option<i64> {
-        let prompt = self.readings.iter().filter(|it| !it.doubted && it.took <= 2 * self.skew);
+        let prompt =
+            self.readings.iter().filter(|it| !it.doubted && it.took + it.span <= 2 * self.skew);
         let offset = prompt.min_by_key(|it| (self.weigh(it, 0).0, it.took))?.bounds.middle();
         (self.error(now, offset).abs() <= self.skew).then_some(offset)
+    }
+
+    /// Whether an origin that doubts itself would accept a clock with the offset `own`.
+    pub fn fits_a_doubted_span(&self, own: i64) -> bool {
+        self.readings.iter().any(|it| it.doubted && it.error(own, self.skew).abs() <= self.skew)
     }
 
     /// Whether the newest stamp is doubted, or would refuse this offset if it took as long each way.

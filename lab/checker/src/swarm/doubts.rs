@@ -4,7 +4,7 @@
 //! the harness set. No record has the votes themselves, so each neighbour gets every vote that it
 //! can have cast. A doubt is *warranted* if some choice of them gives one, and *due* if all do.
 
-use patchswarm_scenario::{PeerIndex, Role};
+use patchswarm_scenario::PeerIndex;
 
 use super::Swarm;
 use crate::Promise;
@@ -46,8 +46,9 @@ pub(super) fn judge(
         .map(|(&name, links)| poll.voter(name, links.iter().copied().collect()))
         .collect();
     let doubted = peer.conduct.refusals.and(&life.running);
-    let warranted = doubted.and(&may_doubt(&voters));
     let wrong = life.clock_beyond(swarm.plan.max_skew_us as Time).and(&life.running);
+    // It can see a step in its own clock, so it needs no votes to doubt one that is wrong.
+    let warranted = doubted.and(&may_doubt(&voters).or(&wrong));
     let due = wrong.and(&must_doubt(&voters));
 
     let mut forbid = |spans: Spans, promise, did: &str| {
@@ -68,7 +69,6 @@ pub(super) fn judge(
 
 /// When each vote may have been the one that the origin held for a neighbour.
 struct Voter {
-    role: Role,
     linked: Spans,
     ahead: Spans,
     behind: Spans,
@@ -79,19 +79,16 @@ struct Voter {
     wrong: Spans,
 }
 
+/// Those on one side are at least as many as the origin's own votes and those that agree with it.
 fn may_doubt(voters: &[Voter]) -> Spans {
     let outvoted = |side: fn(&Voter) -> &Spans| {
-        let votes = voters.iter().map(|v| (side(v).clone(), v.surely_voted().minus(side(v))));
-        Tally::of(votes).lead_over(OWN_VOTES)
+        let agrees = |v: &Voter| v.surely_voted().minus(&v.ahead).minus(&v.behind);
+        Tally::of(voters.iter().map(|v| (side(v).clone(), agrees(v)))).lead_over(OWN_VOTES - 1)
     };
-    let witnessed = witnessed(voters, |voter| {
-        let dissents = voter.ahead.or(&voter.behind);
-        (voter.surely_voted().minus(&dissents), dissents)
-    });
-    outvoted(|voter| &voter.ahead).or(&outvoted(|voter| &voter.behind)).minus(&witnessed)
+    outvoted(|voter| &voter.ahead).or(&outvoted(|voter| &voter.behind))
 }
 
-/// Right clocks all lie to one side of a wrong one, so their majority holds the median.
+/// Right clocks all lie to one side of a wrong one, and hold its median if they match all other votes.
 fn must_doubt(voters: &[Voter]) -> Spans {
     let dissents = |voter: &Voter| voter.surely_voted().minus(&voter.agrees);
     let votes = voters.iter().map(|voter| {
@@ -99,15 +96,7 @@ fn must_doubt(voters: &[Voter]) -> Spans {
         let other = voter.linked.minus(&right);
         (right, other)
     });
-    let witnessed = witnessed(voters, |voter| (voter.agrees.clone(), dissents(voter)));
-    Tally::of(votes).lead_over(OWN_VOTES).minus(&witnessed)
-}
-
-/// When another origin or most seeders agreed, given when each voter agreed and dissented.
-fn witnessed(voters: &[Voter], stance: impl Fn(&Voter) -> (Spans, Spans)) -> Spans {
-    let of = |role| voters.iter().filter(move |voter| voter.role == role).map(&stance);
-    let by_seeders = Tally::of(of(Role::Seeder)).lead_over(0);
-    of(Role::Origin).fold(by_seeders, |all, (agrees, _)| all.or(&agrees))
+    Tally::of(votes).lead_over(OWN_VOTES - 1)
 }
 
 impl Voter {
@@ -116,10 +105,10 @@ impl Voter {
     }
 
     /// One that may say anything, or nothing, at these times.
-    fn unknown(role: Role, linked: Spans, when: &Spans) -> Self {
+    fn unknown(linked: Spans, when: &Spans) -> Self {
         let any = || linked.and(when);
         let (ahead, behind, agrees, silent, wrong) = (any(), any(), any(), any(), any());
-        Self { role, linked, ahead, behind, agrees, silent, wrong }
+        Self { linked, ahead, behind, agrees, silent, wrong }
     }
 }
 
@@ -134,7 +123,7 @@ struct Poll<'a> {
 impl Poll<'_> {
     fn voter(&self, name: Name, linked: Spans) -> Voter {
         let Some(&index) = self.swarm.owners.get(&name) else {
-            return Voter::unknown(Role::Player, linked.clone(), &linked);
+            return Voter::unknown(linked.clone(), &linked);
         };
         let (planned, life) = (&self.swarm.plan.peers[index], &self.swarm.peers[&index].life);
         let audible = life.running.and(&self.life.running).minus(&self.cuts(index));
@@ -152,7 +141,7 @@ impl Poll<'_> {
                 .map(move |span| Span::new(span.from, heard(span.from, self.echo).min(link.until)))
         });
         let unknown = held_up.chain(lying).collect();
-        let mut voter = Voter::unknown(planned.role, linked, &unknown);
+        let mut voter = Voter::unknown(linked, &unknown);
         let greeting =
             |link: Span| Span::new(link.from, heard(link.from, self.hop).min(link.until));
         voter.silent = voter.silent.or(&voter.linked.iter().map(greeting).collect());

@@ -38,21 +38,21 @@ fn lenient(honest: &[PeerIndex], attackers: usize) -> Launch {
 }
 
 #[test]
-fn a_doubt_excuses_a_wrong_clock_only_if_dissenters_are_the_majority() {
+fn a_doubt_excuses_a_wrong_clock_only_if_dissenters_match_its_backers() {
     // Bob and the origin's own two votes are three.
-    lenient(&[BOB], 3).breaks(&["5e", "5f"]);
-    assert_eq!(lenient(&[BOB], 4).breaks(&[]).clocks.excused_origin_outvoted, 1);
+    lenient(&[BOB], 2).breaks(&["5e", "5f"]);
+    assert_eq!(lenient(&[BOB], 3).breaks(&[]).clocks.excused_origin_outvoted, 1);
 }
 
 #[test]
 fn dissenters_count_only_while_they_are_linked_and_on_one_side() {
-    let mut launch = lenient(&[], 3);
+    let mut launch = lenient(&[], 2);
     launch.breaks(&[]);
     launch.say(ORIGIN, 5.0, Event::Unlinked { peer: id(50), fault: None, banned_ms: 0 });
     launch.breaks(&["5e", "5f"]);
 
     for (bobs_error_s, broken) in [(4, &[][..]), (-4, &["5e", "5f"])] {
-        let mut launch = linked(&[ANN, BOB, EVE], 0);
+        let mut launch = linked(&[ANN, BOB], 0);
         step(&mut launch, ANN, 3.0, 4);
         step(&mut launch, BOB, 3.0, bobs_error_s);
         doubt(&mut launch, 3.1);
@@ -61,14 +61,15 @@ fn dissenters_count_only_while_they_are_linked_and_on_one_side() {
 }
 
 #[test]
-fn a_seeder_or_an_origin_that_agrees_outweighs_any_number_of_players() {
+fn a_seeder_or_an_origin_has_one_vote_like_any_neighbour() {
     for role in [Role::Seeder, Role::Origin] {
-        let mut launch = linked(&[SEEDER], 9);
-        launch.plan.peers[SEEDER].role = role;
-        doubt(&mut launch, 2.0);
-        launch.breaks(&["5f"]);
+        for (attackers, broken) in [(2, &["5f"][..]), (3, &[])] {
+            let mut launch = linked(&[SEEDER], attackers);
+            launch.plan.peers[SEEDER].role = role;
+            doubt(&mut launch, 2.0);
+            launch.breaks(broken);
+        }
     }
-    lenient(&[SEEDER], 9).breaks(&["5e", "5f"]);
 }
 
 #[test]
@@ -96,8 +97,28 @@ fn a_wrong_origin_that_right_clocks_outvote_doubts_itself_in_time() {
         doubt(&mut launch, doubted);
         launch.breaks(broken);
     }
-    // One attacker that agrees with it makes a tie.
-    wrong_origin(1).breaks(&[]);
+    // One attacker that agrees with it makes a tie, and two a majority.
+    wrong_origin(1).breaks(&["5e"]);
+    wrong_origin(2).breaks(&[]);
+}
+
+#[test]
+fn a_seeder_that_is_as_wrong_does_not_excuse_an_origin() {
+    let mut launch = linked(&[SEEDER, ANN, BOB, EVE], 0);
+    launch.plan.peers[EVE].attack = None;
+    step(&mut launch, ORIGIN, 3.0, 20);
+    step(&mut launch, SEEDER, 3.0, 20);
+    launch.breaks(&["5e"]);
+}
+
+#[test]
+fn an_origin_needs_no_votes_to_doubt_a_clock_that_is_wrong() {
+    let mut launch = linked(&[], 0);
+    step(&mut launch, ORIGIN, 3.0, 20);
+    doubt(&mut launch, 3.0);
+    launch.breaks(&[]);
+    step(&mut launch, ORIGIN, 5.0, 0);
+    launch.breaks(&["5f"]);
 }
 
 #[test]

@@ -13,10 +13,10 @@ struct Fate {
     clock_error_us: i64,
 }
 
-pub(super) fn promises_apply(plan: &Plan, rotting_carriers: bool) -> bool {
+pub(super) fn promises_apply(plan: &Plan, rotting_carriers: bool, wrong_origins: bool) -> bool {
     let fates = fates(plan);
     plan.scored().next().is_some()
-        && time_is_known(plan, &fates)
+        && time_is_known(plan, &fates) != wrong_origins
         && all_are_fed(plan, &fates, rotting_carriers)
 }
 
@@ -72,8 +72,8 @@ fn fates(plan: &Plan) -> Vec<Fate> {
     fates
 }
 
-/// Peers can be held to true time only through origins. So an origin's clock ends up right, or so
-/// wrong that it shows, and at most one is wrong, beside one that is right.
+/// In the usual draw an origin's clock ends up right, or so wrong that it shows, and at most one is
+/// wrong, beside one that is right. With `wrong_origins`, only the other launches are drawn.
 fn time_is_known(plan: &Plan, fates: &[Fate]) -> bool {
     let running = plan.origins().filter(|&origin| fates[origin].running);
     let (right, wrong): (Vec<_>, Vec<_>) =

@@ -48,6 +48,9 @@ pub struct Variant {
     /// launch cannot be finished if the rot strikes the saved patch too soon
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     rotting_carriers: bool,
+    /// With --random, draw only launches that end with several wrong origins, or no right one
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    wrong_origins: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -58,6 +61,11 @@ pub fn scenario(seed: u64) -> Scenario {
 /// The same with `--rotting-carriers`, which changes about one seed in eighty.
 pub fn scenario_with_rotting_carriers(seed: u64) -> Scenario {
     Variant { rotting_carriers: true, ..Variant::default() }.scenario(seed)
+}
+
+/// The scenario that belongs to `seed` with `--wrong-origins`.
+pub fn scenario_with_wrong_origins(seed: u64) -> Scenario {
+    Variant { wrong_origins: true, ..Variant::default() }.scenario(seed)
 }
 
 impl Variant {
@@ -72,7 +80,7 @@ impl Variant {
             let (mut scenario, busy_s) = swarm::draw(&mut dice, seed, attacks);
             faults::add(&mut dice, &mut scenario, busy_s);
             let plan = Plan::draw(&scenario);
-            if fair::promises_apply(&plan, self.rotting_carriers) {
+            if fair::promises_apply(&plan, self.rotting_carriers, self.wrong_origins) {
                 scenario.deadline_s = deadline_s(&scenario, &plan);
                 if self.shared_address {
                     share_address(&mut dice, &mut scenario);
@@ -109,6 +117,7 @@ impl Variant {
         line.extend(self.shared_address.then_some(" --shared-address"));
         line.extend(self.mirrors.then_some(" --mirrors"));
         line.extend(self.rotting_carriers.then_some(" --rotting-carriers"));
+        line.extend(self.wrong_origins.then_some(" --wrong-origins"));
         line
     }
 }

@@ -1,0 +1,96 @@
+//! What time an origin states, given its neighbours' clocks and the steps of its own.
+
+use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::{Event, Role};
+use patchswarm_trust::Digest;
+
+use crate::clocks::FAR_MS;
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig};
+
+const ASKER: Name = 9;
+const SKEW_MS: i64 = 500;
+
+/// Each neighbour's clock is so far ahead of the origin's.
+fn origin_among(votes: &[(Name, i64)]) -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    assert!(rig.link(ASKER));
+    for &(name, ahead_ms) in votes {
+        assert!(rig.link(name));
+        rig.vote(name, ahead_ms);
+    }
+    rig.wait(INTERVAL / 4);
+    rig
+}
+
+fn players(ahead_ms: &[i64]) -> Vec<(Name, i64)> {
+    (10..).zip(ahead_ms.iter().copied()).collect()
+}
+
+/// The span of the next stamp, counted from the origin's own time, to a tenth of a second.
+fn stated(rig: &mut Rig) -> [i64; 2] {
+    let own_ms = rig.now.wall_ms as i64;
+    rig.say(ASKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 100);
+    let mut spans = rig.take(ASKER, |message| match message {
+        Message::Stamp(reply) => Some([reply.stamp.earliest_ms, reply.stamp.latest_ms]),
+        _ => None,
+    });
+    spans.pop().unwrap().map(|ms| (ms as i64 - own_ms + 50).div_euclid(100) * 100)
+}
+
+fn doubts(rig: &mut Rig) -> bool {
+    rig.wait(INTERVAL / 4);
+    let is_verdict = |event: &&Event| matches!(event, Event::Doubted { .. } | Event::Admitted);
+    matches!(rig.events.iter().rfind(is_verdict), Some(Event::Doubted { .. }))
+}
+
+fn step(rig: &mut Rig, by_ms: i64) {
+    rig.now.wall_ms = rig.now.wall_ms.saturating_add_signed(by_ms);
+}
+
+#[test]
+fn a_second_origin_that_is_as_wrong_does_not_outweigh_the_players() {
+    let mut rig = origin_among(&[players(&[FAR_MS; 3]), vec![(ORIGIN, 0)]].concat());
+    assert!(doubts(&mut rig));
+    assert_eq!(stated(&mut rig), [0, FAR_MS + SKEW_MS]);
+}
+
+#[test]
+fn neighbours_on_both_sides_do_not_bear_out_a_clock_that_none_shares() {
+    let mut rig = origin_among(&players(&[5000, -3000, 5000, -3000, 5000, -3000]));
+    assert!(doubts(&mut rig));
+}
+
+#[test]
+fn two_neighbours_can_dispute_a_clock_but_one_cannot() {
+    let doubted = |votes: &[i64]| doubts(&mut origin_among(&players(votes)));
+    assert!(doubted(&[FAR_MS; 2]) && !doubted(&[FAR_MS]) && !doubted(&[FAR_MS, FAR_MS, 0]));
+}
+
+#[test]
+fn an_origins_small_error_does_not_come_out_of_its_players_allowance() {
+    for (votes, span) in
+        [(&[-300, -300, -600][..], [-300, 0]), (&[-600], [-SKEW_MS, 0]), (&[0, 0, -600], [0, 0])]
+    {
+        let mut rig = origin_among(&players(votes));
+        assert_eq!((stated(&mut rig), doubts(&mut rig)), (span, false));
+    }
+}
+
+#[test]
+fn after_a_step_both_times_are_stated_until_the_step_is_undone() {
+    let mut rig = origin_among(&players(&[0]));
+    step(&mut rig, FAR_MS);
+    assert_eq!((stated(&mut rig), doubts(&mut rig)), ([-FAR_MS - SKEW_MS, 0], true));
+    step(&mut rig, -FAR_MS);
+    assert_eq!((stated(&mut rig), doubts(&mut rig)), ([0, 0], false));
+}
+
+#[test]
+fn a_step_is_taken_for_a_repair_once_a_neighbour_bears_it_out() {
+    let mut rig = origin_among(&[]);
+    step(&mut rig, FAR_MS);
+    assert_eq!((stated(&mut rig), doubts(&mut rig)), ([-FAR_MS - SKEW_MS, 0], false));
+    rig.vote(ASKER, 0);
+    assert_eq!((doubts(&mut rig), stated(&mut rig)), (false, [0, 0]));
+}

@@ -1,0 +1,21 @@
+# Two origins with the same wrong clock got every right clock refused
+
+Found as C1, K5, H1. Severity S2. Mended.
+
+**How it showed.** Two origins were stepped or frozen together. Neither doubted its clock, every seeder and player refused its own, and
+nobody finished. In seed 908709 a single wrong origin stranded a player, though no neighbour agreed with it.
+
+**Cause.** One other origin, or most seeders, outweighed any number of players. And the vote took the median of all clocks, which is the
+origin's own if as many are ahead of it as behind. The generator threw away every launch with two wrong origins.
+
+**Fix.** [One rule](../../docs/protocol/clocks.md): refuse a clock that the evidence shows to be wrong, and serve where it leaves two times
+open. Every neighbour has one vote, and each side is weighed against the origin's backers alone. So that liars cannot
+make a wrong origin the more credible, a peer believes one that doubts itself if its own seeders agree. The checker's copy of the vote follows.
+`--wrong-origins` draws the launches that were thrown away.
+
+**Test.** `two_origins_that_go_wrong_together_stop_nobody`, `players_finish_though_every_server_was_wrong_from_the_start`,
+`a_right_clock_among_many_wrong_ones_finishes` and `random_launches_with_wrong_origins_keep_every_promise` in `lab/sim/tests/wrong_origins.rs`,
+and `crates/protocol/tests/rules/origin_clocks.rs`. The three cases that first showed it now finish, two of them on real processes.
+
+**Cost.** Liars or wrong clocks that hold half of an origin's votes now make it doubt itself, even if its seeders agree with it. It then
+[lets their time pass](a-crowd-of-wrong-clocks-passes.md), raises its alert, and sets no clock for `--correct-clock`. No format changed.

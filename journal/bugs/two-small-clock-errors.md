@@ -1,0 +1,21 @@
+# An origin's small clock error came out of its players' allowance
+
+Found as J12, C7. Severity S2. Partly mended.
+
+**How it showed.** An origin 300 ms ahead refused a player 300 ms behind for good, though 500 ms are allowed.
+
+**Cause.** An origin that was not outvoted stated its own time as exact.
+
+**Fix.** Its stamps reach from its own time to the median of the neighbours that could be right with it, but no further than `S`. A stamp sets a
+clock only if its span and its round trip together are within `2S`, so a correction is as close as before.
+
+**Test.** `clocks_that_are_all_within_the_skew_finish` in `lab/sim/tests/wrong_origins.rs`, and
+`an_origins_small_error_does_not_come_out_of_its_players_allowance` in `crates/protocol/tests/rules/origin_clocks.rs`. The real player now saves.
+
+**Cost.** Where most of an origin's neighbours are off to one side, a clock up to `2S` off on that side [is served](a-crowd-of-wrong-clocks-passes.md).
+
+**What cannot be decided.** The origin and six players are 300 ms ahead, and one player is 300 ms behind. Or those seven are right, and the one is
+600 ms behind. The clocks differ by the same in both. To serve the first would be to allow `2S` everywhere, so the majority is believed.
+
+**Still open.** If the origin and most of its neighbours are all a little off in one direction, a clock that is a little off in the other can be
+refused. The expected failure is `a_slow_clock_within_the_skew_finishes_though_all_others_are_fast`.

@@ -1,0 +1,117 @@
+//! Right clocks are served, whatever the origins' clocks do.
+
+use patchswarm_checker::Report;
+use patchswarm_sim::{Options, random, simulate};
+use rayon::prelude::*;
+
+/// Each group is a name, a role, a count and the error of its clocks in seconds.
+fn launch(groups: &[(&str, &str, u32, f64)], faults: &str) -> Report {
+    let group = |&(name, role, count, error_s): &(&str, &str, u32, f64)| {
+        format!(
+            "{{ name = '{name}', role = '{role}', count = {count}, up_mbit = 8, down_mbit = 12, \
+             clock_offset_s = {error_s:?} }}"
+        )
+    };
+    let groups = groups.iter().map(group).collect::<Vec<_>>().join(", ");
+    let text = format!(
+        "name = 'wrong-origins'\nseed = 1\npatch_mib = 8\nkey_interval_s = 2.0\nmax_skew_s = 0.5
+         deadline_s = 60\ngroup = [{groups}]\nfault = [{faults}]"
+    );
+    simulate(&text.parse().unwrap(), Options::default()).unwrap()
+}
+
+#[track_caller]
+fn assert_nobody_is_refused_when_clocks_go_wrong_in_the_east(groups: &[(&str, &str, u32, f64)]) {
+    for fault in ["'clock_step', by_s = 2", "'clock_step', by_s = -2", "'freeze', for_s = 3"] {
+        let report = launch(groups, &format!("{{ at_s = 3, group = 'east', kind = {fault} }}"));
+        assert!(report.held() && report.clocks.refusals == 0, "{fault}: {report}");
+    }
+}
+
+/// They share a host or a source of time.
+#[test]
+fn two_origins_that_go_wrong_together_stop_nobody() {
+    let groups = [
+        ("home", "player", 8, 0.0),
+        ("east", "origin", 2, 0.0),
+        ("depot", "seeder", 3, 0.0),
+        ("west", "origin", 1, 0.0),
+    ];
+    for count in 2..=4 {
+        assert_nobody_is_refused_when_clocks_go_wrong_in_the_east(&groups[..count]);
+    }
+}
+
+#[test]
+fn a_lone_origin_that_goes_wrong_refuses_nobody_however_few_its_players() {
+    for count in [1, 2, 20] {
+        let groups = [("east", "origin", 1, 0.0), ("home", "player", count, 0.0)];
+        assert_nobody_is_refused_when_clocks_go_wrong_in_the_east(&groups);
+    }
+}
+
+#[test]
+fn players_finish_though_every_server_was_wrong_from_the_start() {
+    let groups =
+        [("east", "origin", 1, 5.0), ("home", "player", 3, 0.0), ("depot", "seeder", 1, 5.0)];
+    for report in [launch(&groups, ""), launch(&[groups[0], ("home", "player", 2, 0.0)], "")] {
+        assert!(report.held(), "{report}");
+    }
+}
+
+#[test]
+fn clocks_that_are_all_within_the_skew_finish() {
+    let groups =
+        [("east", "origin", 1, 0.3), ("slow", "player", 1, -0.3), ("home", "player", 6, 0.0)];
+    for report in [launch(&groups[..2], ""), launch(&groups, "")] {
+        assert!(report.held(), "{report}");
+    }
+}
+
+/// A right origin and one wrong player see just the same, and that player must be refused.
+#[test]
+#[should_panic(expected = "known issue: a wrong origin refuses its only neighbour")]
+fn one_player_finishes_beside_an_origin_that_was_wrong_from_the_start() {
+    let report = launch(&[("east", "origin", 1, 5.0), ("home", "player", 1, 0.0)], "");
+    assert_eq!(report.players_saved, 1, "known issue: a wrong origin refuses its only neighbour");
+}
+
+/// So do right clocks and one that is 0.6 s behind them, which must be refused.
+#[test]
+#[should_panic(expected = "known issue: a small error that most clocks share is taken for true")]
+fn a_slow_clock_within_the_skew_finishes_though_all_others_are_fast() {
+    let groups =
+        [("east", "origin", 1, 0.3), ("slow", "player", 1, -0.3), ("home", "player", 6, 0.3)];
+    let report = launch(&groups, "");
+    assert_eq!(
+        report.players_saved, 7,
+        "known issue: a small error that most clocks share is taken for true"
+    );
+}
+
+/// So do an origin 0.4 s ahead and players 0.4 s behind, who must be served.
+#[test]
+#[should_panic(expected = "known issue: most of an origin's neighbours can shift its time")]
+fn wrong_clocks_are_refused_though_they_are_the_majority() {
+    let groups =
+        [("east", "origin", 1, 0.0), ("slow", "player", 3, -0.8), ("home", "player", 2, 0.0)];
+    let report = launch(&groups, "");
+    assert!(report.held(), "known issue: most of an origin's neighbours can shift its time");
+}
+
+/// Nobody agrees with the wrong origin, but as many clocks are ahead of it as behind.
+#[test]
+fn a_right_clock_among_many_wrong_ones_finishes() {
+    let report = simulate(&random::scenario(908_709), Options::stressed(908_709)).unwrap();
+    assert_eq!(report.players_saved, report.players_scored);
+}
+
+/// The launches that the usual draw passes over, because of what becomes of the origins' clocks.
+#[test]
+fn random_launches_with_wrong_origins_keep_every_promise() {
+    (0..32).into_par_iter().for_each(|seed| {
+        let scenario = random::scenario_with_wrong_origins(seed);
+        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
+        assert!(report.held(), "seed {seed}: {report}");
+    });
+}
