@@ -1,14 +1,14 @@
-# Wrong clocks that are most of an origin's neighbours are not refused
+# A wrong clock passes if most of an origin's neighbours lean its way
 
 Found as new. Severity S3. No fix is possible.
 
-**How it showed.** In seeds 26000248 and 26001975 a group of players that was 1.5 to 2 `S` behind held most of the votes at right origins, and was
-served. The checker reports 5e. It excuses the same when the group is further off, since the origin then doubts itself.
+**How it showed.** In a simulation, four players were 0.4 s behind a right origin, with 0.5 s allowed. A fifth, 0.8 s behind, was served, and the
+checker reports 5e. It excuses a crowd that is further off, since the origin then doubts itself.
 
-**Cause.** The origin is right, and its players are 600 ms behind. Or it is 300 ms ahead, and they are 300 ms behind. Every message is the same
-but for a shift of all wall clocks. 5e asks that they be refused, and 5f that they be served.
+**Cause.** Set every clock there 0.4 s ahead, and all are within `S`. Every message is the same
+but for a shift of all wall clocks. 5e asks that the fifth be refused in one history, and 5f that it be served in the other.
 
-**Fix.** None can keep both. They are served, since no check of a block rests on a clock, and [refusing them](two-small-clock-errors.md) strands
+**Fix.** None can keep both. It is served, since no check of a block rests on a clock, and [refusing it](two-small-clock-errors.md) strands
 right players. The promises and the checker are left as they were.
 
 **Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
@@ -16,4 +16,4 @@ right players. The promises and the checker are left as they were.
 **Cost.** None.
 
 **Still open.** If most of an origin's neighbours share a wrong time, or lie, clocks that agree with them are served. No bad block passes for it.
-The expected failure is `wrong_clocks_are_refused_though_they_are_the_majority`.
+The expected failure is `a_wrong_clock_is_refused_though_most_others_lean_its_way`.

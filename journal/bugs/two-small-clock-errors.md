@@ -6,7 +6,8 @@ Found as J12, C7. Severity S2. Partly mended.
 
 **Cause.** An origin that was not outvoted stated its own time as exact.
 
-**Fix.** Its stamps reach from its own time to the median of the neighbours that could be right with it, but no further than `S`. A stamp sets a
+**Fix.** Its stamps reach from its own time to the median of the neighbours that agree with it. If none does, they reach `S` towards one that
+could still be right. At first we let those further off vote too, but then a group of wrong clocks acquitted itself (seed 222). A stamp sets a
 clock only if its span and its round trip together are within `2S`, so a correction is as close as before.
 
 **Test.** `clocks_that_are_all_within_the_skew_finish` in `lab/sim/tests/wrong_origins.rs`, and

@@ -89,12 +89,12 @@ fn a_slow_clock_within_the_skew_finishes_though_all_others_are_fast() {
     );
 }
 
-/// So do an origin 0.4 s ahead and players 0.4 s behind, who must be served.
+/// With every clock 0.4 s further ahead, all would be within the skew, and must be served.
 #[test]
 #[should_panic(expected = "known issue: most of an origin's neighbours can shift its time")]
-fn wrong_clocks_are_refused_though_they_are_the_majority() {
+fn a_wrong_clock_is_refused_though_most_others_lean_its_way() {
     let groups =
-        [("east", "origin", 1, 0.0), ("slow", "player", 3, -0.8), ("home", "player", 2, 0.0)];
+        [("east", "origin", 1, 0.0), ("slow", "player", 1, -0.8), ("home", "player", 4, -0.4)];
     let report = launch(&groups, "");
     assert!(report.held(), "known issue: most of an origin's neighbours can shift its time");
 }

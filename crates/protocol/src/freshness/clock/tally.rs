@@ -29,8 +29,10 @@ pub(super) fn tally(mut votes: Vec<i64>, skew: i64) -> Verdict {
     if side.len() >= backers.len() + OWN_VOTES {
         return Verdict::Far(median(side));
     }
-    // Two right clocks can be twice the skew apart.
-    Verdict::Near(median(&votes[within(2 * skew)]).clamp(-skew, skew))
+    // Those that we would refuse do not speak for themselves, unless nobody else can. Then they
+    // get the benefit of the doubt, since two right clocks can be twice the skew apart.
+    let witnesses = if backers.is_empty() { within(2 * skew) } else { backers };
+    Verdict::Near(median(&votes[witnesses]).clamp(-skew, skew))
 }
 
 /// Of two middle votes and all between them, the nearest to the origin's time.
@@ -60,6 +62,6 @@ mod tests {
     fn clocks_that_could_all_be_right_move_the_time_by_no_more_than_the_skew() {
         assert_eq!(tally(vec![-300, -600, -300, 9000], 500), Near(-300));
         assert_eq!(tally(vec![-900], 500), Near(-500));
-        assert_eq!(tally(vec![-900, 0, 0], 500), Near(0));
+        assert_eq!(tally(vec![-900, -900, -900, 0, 0], 500), Near(0));
     }
 }
