@@ -55,7 +55,7 @@ pub use grounds::Grounds;
 pub use identity::Identity;
 pub use ids::{Digest, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
-pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError};
+pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPart};
 pub use mac::{MacKey, PrivateMac, Tagger};
 pub use manifest::{Manifest, ManifestError};

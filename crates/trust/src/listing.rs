@@ -8,6 +8,7 @@ mod names;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
+pub use names::folded;
 use serde::{Deserialize, Serialize};
 
 /// With the limit on their paths, this keeps a listing under 32 MiB, in a manifest and in memory.
@@ -70,7 +71,7 @@ impl Listing {
         if entries.len() > ENTRIES_MAX || paths_len > PATHS_LEN_MAX {
             return Err(ListingError::TooLong);
         }
-        let (mut folders, mut folded) = (BTreeSet::new(), BTreeSet::new());
+        let (mut folders, mut taken) = (BTreeSet::new(), BTreeSet::new());
         let mut size = 0_u64;
         for (index, entry) in entries.iter().enumerate() {
             let refuse = |reason| Err(ListingError::Path { path: entry.path.clone(), reason });
@@ -80,7 +81,7 @@ impl Listing {
             if entry.parent().is_some_and(|parent| !folders.contains(parent)) {
                 return refuse("is not in a listed folder");
             }
-            if !folded.insert(names::folded(&entry.path)) {
+            if !taken.insert(folded(&entry.path)) {
                 return refuse("is the same as another on Windows or macOS");
             }
             if index > 0 && entries[index - 1].order(entry).is_ge() {

@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use patchswarm_runtime::Code;
+use patchswarm_runtime::Error::{File, HeldOpen};
 use patchswarm_trust::{ManifestError, PeerId};
 
 use crate::format::{DELTAS_MAX, FormatError};
+use crate::platform;
 
 /// A failure. None of them loses a player's files, or what has been downloaded.
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +40,11 @@ pub enum Error {
     )]
     OtherPublisher { signer: PeerId, pinned: PeerId },
     #[error(
+        "{0} was pinned to a publisher, but the note of it is damaged; name the publisher's key \
+         again with --publisher"
+    )]
+    PinDamaged(PathBuf),
+    #[error(
         "this folder holds {installed:?}, but the release is of {offered:?}; choose another \
          --install"
     )]
@@ -62,6 +69,21 @@ pub enum Error {
     )]
     InTheWay(PathBuf),
     #[error(
+        "{0} is on another disk or mount than the rest of the game, so new files cannot be moved \
+         into it; put the whole game on one, and update again"
+    )]
+    OtherDisk(PathBuf),
+    #[error(
+        "{0} must be replaced or removed, but it is a mount point or is protected; unmount it or \
+         lift the protection, and update again"
+    )]
+    Immovable(PathBuf),
+    #[error(
+        "the new version has a link at {0}, and no link can be made there; move the game to a \
+         disk that has links, or on Windows turn on developer mode"
+    )]
+    NoLinks(PathBuf),
+    #[error(
         "the update needs {needed_mib} MiB, but only {free_mib} MiB are free for it in {install}; \
          free {} MiB more, and update again", needed_mib - free_mib
     )]
@@ -81,12 +103,35 @@ impl Error {
             | Self::Format(_)
             | Self::NeverMatches
             | Self::OtherPublisher { .. }
+            | Self::PinDamaged(_)
             | Self::OtherProduct { .. }
             | Self::Older { .. } => Code::Manifest,
-            Self::InTheWay(_) => Code::Conflict,
+            Self::InTheWay(_) | Self::OtherDisk(_) | Self::Immovable(_) | Self::NoLinks(_) => {
+                Code::Conflict
+            }
             Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
             Self::NoSpace { .. } => Code::NoSpace,
             Self::Stopped => Code::Stopped,
+        }
+    }
+
+    /// Whether the disk has no links, or no modes.
+    pub(crate) fn is_unsupported(&self) -> bool {
+        matches!(self, Self::Runtime(File { reason, .. }) if platform::is_unsupported(reason))
+    }
+
+    /// Whether Windows refused us a file because another program has it.
+    pub(crate) fn is_held(&self) -> bool {
+        matches!(self, Self::Runtime(HeldOpen { reason, .. }) if platform::is_held(reason))
+    }
+
+    /// Such a refusal is told like any other file in use.
+    pub(crate) fn told_as_in_use(self) -> Self {
+        match (self.is_held(), self) {
+            (true, Self::Runtime(HeldOpen { path, .. })) => {
+                Self::FileInUse { path, user: platform::SOME_PROGRAM.into() }
+            }
+            (_, other) => other,
         }
     }
 }

@@ -4,7 +4,8 @@ use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, Controls, Manifest, PeerId};
 
-use crate::{Error, installed};
+use crate::Error;
+use crate::install::pinned_publisher;
 
 /// Like [`runtime::load_manifest`], for the game in `install`.
 ///
@@ -24,7 +25,7 @@ pub fn load_manifest_unless_stopped(
     install: &Path,
     controls: &Controls,
 ) -> Result<Manifest, Error> {
-    let recorded = installed(install)?.filter(|it| it.pinned).map(|it| it.publisher);
+    let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
     let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
     loaded.map_err(|error| match error {
         runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {

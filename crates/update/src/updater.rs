@@ -1,13 +1,12 @@
 //! The handle to a running update.
 
-use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_runtime::files::{self, Lock};
 use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
@@ -135,7 +134,7 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
     let mut job = Job::new(&disk, &release, wishes, pace)?;
     let mut swarm = Swarm::new(peer.clone(), !linger.is_zero(), pace.clone());
 
-    let updated = job.run(&mut swarm);
+    let updated = job.run(&mut swarm).map_err(Error::told_as_in_use);
     let mut served = Ok(());
     if updated.is_ok() {
         let (version, (swarm_bytes, mirror_bytes)) =
@@ -172,12 +171,10 @@ fn serve(
     Ok(())
 }
 
-/// The system releases the lock however the process ends.
-fn lock(install: &Path) -> Result<File, Error> {
-    let path = install.join(OWN_FOLDER).join("lock");
-    let opened = files::create_folder(&install.join(OWN_FOLDER))
-        .and_then(|()| File::create(&path).to("create", &path));
-    let file = opened.map_err(|error| match &error {
+fn lock(install: &Path) -> Result<Lock, Error> {
+    let own = install.join(OWN_FOLDER);
+    let taken = files::create_own_folder(&own).and_then(|()| Lock::take(&own.join("lock")));
+    let lock = taken.map_err(|error| match &error {
         runtime::Error::File { reason, .. }
             if [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem]
                 .contains(&reason.kind()) =>
@@ -186,9 +183,5 @@ fn lock(install: &Path) -> Result<File, Error> {
         }
         _ => error.into(),
     })?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(Error::InstallInUse(install.into())),
-        Err(TryLockError::Error(error)) => Ok(Err(error).to("lock", &path)?),
-    }
+    lock.ok_or_else(|| Error::InstallInUse(install.into()))
 }

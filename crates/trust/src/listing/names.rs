@@ -25,7 +25,7 @@ pub(super) fn objection(path: &str) -> Option<&'static str> {
 }
 
 /// Equal for paths that differ only in case, or in how their accents are encoded.
-pub(super) fn folded(path: &str) -> String {
+pub fn folded(path: &str) -> String {
     path.nfd().flat_map(char::to_lowercase).flat_map(char::to_uppercase).nfd().collect()
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use patchswarm_trust::{self as trust, Digest, EntryKind, Listing, ListingError};
+use patchswarm_trust::{self as trust, Digest, EntryKind, Listing, ListingError, folded};
 use serde::{Deserialize, Serialize};
 
 use super::{FormatError, ensure};
@@ -70,7 +70,7 @@ impl Build {
         ensure(piece_len > 0, "pieces have no length")?;
         for entry in &entries {
             let objection = match &entry.kind {
-                _ if entry.path.eq_ignore_ascii_case(OWN_FOLDER) => Some("is the updater's own"),
+                _ if is_own_folder(&entry.path) => Some("is the updater's own"),
                 Kind::File { len, pieces, .. } => {
                     let has_all = len.div_ceil(piece_len.into()) == pieces.len() as u64;
                     (!has_all).then_some("has the wrong number of hashes")
@@ -173,12 +173,23 @@ impl Entry {
 pub(crate) fn link_objection(path: &str, target: &str) -> Option<&'static str> {
     let names = || target.split('/').filter(|name| *name != ".");
     let climbs = names().take_while(|name| *name == "..").count();
-    let is_plain = |name: &str| {
-        let entry = trust::Entry { path: name.into(), kind: EntryKind::Folder };
-        !name.eq_ignore_ascii_case(OWN_FOLDER) && Listing::new(vec![entry]).is_ok()
-    };
+    let is_plain = |name: &str| !is_own_folder(name) && is_name(name);
     let stays_inside = climbs <= path.matches('/').count() && names().skip(climbs).all(is_plain);
     (!stays_inside || target.len() > 1024).then_some("is a link that could lead out of the build")
+}
+
+/// Whether some build could list this path.
+pub(crate) fn is_listable(path: &str) -> bool {
+    path.split('/').all(is_name) && !path.split('/').take(1).any(is_own_folder)
+}
+
+fn is_name(name: &str) -> bool {
+    Listing::new(vec![trust::Entry { path: name.into(), kind: EntryKind::Folder }]).is_ok()
+}
+
+/// To some disk, that is.
+fn is_own_folder(name: &str) -> bool {
+    name.starts_with('.') && folded(name) == folded(OWN_FOLDER)
 }
 
 #[cfg(test)]
@@ -202,6 +213,8 @@ mod tests {
         let link = entry("a", Kind::Link { target: "b".into() });
         assert!(Build::new(vec![link.clone()], 1).is_ok());
         assert!(Build::new(vec![link, entry("a/x", Kind::Folder)], 1).is_err());
-        assert!(Build::new(vec![entry(".PatchSwarm", Kind::Folder)], 1).is_err());
+        for name in [".PatchSwarm", ".patch\u{17f}warm"] {
+            assert!(Build::new(vec![entry(name, Kind::Folder)], 1).is_err());
+        }
     }
 }

@@ -9,7 +9,7 @@ mod index;
 pub mod segment;
 
 pub use build::{Build, Entry, Kind, Piece};
-pub(crate) use build::{OWN_FOLDER, link_objection};
+pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
 pub use index::{DELTAS_MAX, Index, Payload, Segment};
 
 /// Why an index or a segment cannot be used.

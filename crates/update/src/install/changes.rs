@@ -1,31 +1,33 @@
-//! What must change at the install's own paths, and what of the player's is in the way.
+//! What must change at the install's own paths.
 //!
 //! Only a path that a build lists is ever touched. A file there is deleted or replaced only if it is
 //! exactly some version of the game's. Any other is set aside.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::PathBuf;
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{FileContext, if_present};
 
 use super::Job;
-use super::survey::{self, Found, Survey};
+use super::found::{self, Found};
+use super::survey::Survey;
+use crate::Error;
 use crate::format::{Build, Entry, Kind};
-use crate::{Error, platform};
 
 #[derive(Default)]
 pub(super) struct Changes<'a> {
     /// What must go first. Folders go only if they are empty by then.
     pub(super) cleared: BTreeMap<&'a str, Fate>,
-    /// The new build's entries that are wrong or missing.
+    /// The new build's entries that are wrong or missing, in its order.
     pub(super) placed: Vec<&'a Entry>,
     /// Files that are right, but for whether they may be run.
     pub(super) marked: Vec<(&'a str, bool)>,
+    /// All that is there and cannot stay. That leaves out the folders that are only dropped.
+    pub(super) vacated: BTreeSet<&'a str>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Fate {
+    /// Unless it has changed by then.
     Delete,
     SetAside,
 }
@@ -38,82 +40,46 @@ impl<'a> Job<'a> {
         let build = &self.release.index().build;
         let mut changes = Changes::default();
         for entry in build.entries() {
-            let found = survey.installed.get(&entry.path);
-            match (&entry.kind, found) {
+            match (&entry.kind, survey.installed.get(&entry.path)) {
                 (Kind::File { executable, .. }, Some(Found::File(file))) if survey.has(entry) => {
                     let is_wrong = file.executable == Some(!executable);
                     changes.marked.extend(is_wrong.then_some((&*entry.path, *executable)));
                 }
-                _ if survey.has(entry) || self.is_moved_away(entry, found) => {}
+                _ if survey.has(entry) => {}
+                (Kind::Folder, Some(Found::Link(_))) if self.is_moved_away(entry, survey)? => {}
                 _ => changes.placed.push(entry),
             }
         }
         for entry in &changes.placed {
             let Some(found) = survey.installed.get(&entry.path) else { continue };
-            match (self.fate(&entry.path, found)?, found, &entry.kind) {
-                // The rename replaces it, so the path is never absent.
+            changes.vacated.insert(&entry.path);
+            match (self.fate(&entry.path, survey)?, found, &entry.kind) {
+                // It makes way only as the new one is placed.
                 (Fate::Delete, Found::File(_), Kind::File { .. }) => {}
                 (fate, ..) => _ = changes.cleared.insert(&entry.path, fate),
             }
         }
 
         let earlier = self.earlier_builds(survey);
-        let lowered: BTreeMap<String, &str> =
-            build.entries().iter().map(|entry| (entry.path.to_lowercase(), &*entry.path)).collect();
         for (path, found) in survey.installed.iter().filter(|(path, _)| build.find(path).is_none())
         {
-            // On Windows and macOS, a name that has only changed its case is still the same file.
-            let is_renamed = lowered.get(&path.to_lowercase()).is_some_and(|new| {
-                same_file::is_same_file(self.disk.listed(path), self.disk.listed(new))
-                    .unwrap_or(false)
-                    && !self.is_named_exactly(path, new)
-            });
-            let was_installed = earlier.iter().filter_map(|build| build.find(path)).any(|entry| {
+            let mut versions = earlier.iter().filter_map(|build| survey.entry_at(path, build));
+            let was_installed = versions.any(|entry| {
                 matches!(
                     (&entry.kind, found),
                     (Kind::Folder, Found::Folder) | (Kind::File { .. }, Found::File(_))
                 )
             });
-            let fate = self.fate(path, found)?;
-            let is_ours =
-                was_installed || (fate == Fate::Delete && !matches!(found, Found::Folder));
-            if is_ours && !is_renamed {
+            let (fate, is_folder) = (self.fate(path, survey)?, matches!(found, Found::Folder));
+            if was_installed || (fate == Fate::Delete && !is_folder) {
                 changes.cleared.insert(path, fate);
+                let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
+                if !is_folder || way.any(|folder| changes.vacated.contains(folder)) {
+                    changes.vacated.insert(path);
+                }
             }
         }
         Ok(changes)
-    }
-
-    /// Finds, before anything is fetched or changed, what would stop the commit halfway.
-    pub(super) fn check_way(&self, changes: &Changes, survey: &Survey) -> Result<(), Error> {
-        for entry in &changes.placed {
-            let path = self.disk.listed(&entry.path);
-            let is_obstacle = match (survey.installed.get(&entry.path), &entry.kind) {
-                (Some(Found::Folder), _) => !self.will_be_empty(&entry.path, changes)?,
-                // The player has moved a folder to another disk, perhaps with saves in it.
-                (Some(Found::Link(_)), Kind::Folder) => {
-                    changes.cleared[&*entry.path] != Fate::Delete
-                }
-                _ => false,
-            };
-            if is_obstacle {
-                return Err(Error::InTheWay(path));
-            }
-        }
-        let folders: BTreeSet<PathBuf> = changes
-            .paths()
-            .filter_map(|path| Some(self.disk.listed(path).parent()?.into()))
-            .collect();
-        let refusing = folders.into_iter().find(|it| it.is_dir() && !platform::can_write_in(it));
-        refusing.map_or(Ok(()), |folder| Err(Error::ReadOnly(folder)))
-    }
-
-    /// A game that is running must not have its files changed under it.
-    pub(super) fn check_unused(&self, paths: impl Iterator<Item = PathBuf>) -> Result<(), Error> {
-        match (self.disk.find_user)(&paths.filter(|path| path.is_file()).collect()) {
-            Some((path, user)) => Err(Error::FileInUse { path, user }),
-            None => Ok(()),
-        }
     }
 
     /// The builds that may be installed: those on record, or else the one that the files are most like.
@@ -121,27 +87,25 @@ impl<'a> Job<'a> {
         if let Some(record) = &self.record {
             return record.builds.iter().collect();
         }
+        // Anybody may have made a folder, so those only break a tie, or count if they are all there is.
         let likeness = |build: &Build| {
             let present = build.entries().iter().filter(|entry| survey.has(entry));
-            present.filter(|entry| entry.kind != Kind::Folder).count()
+            let folders = present.clone().filter(|entry| entry.kind == Kind::Folder).count();
+            let files = present.count() - folders;
+            (files > 0 || folders == build.entries().len()).then_some((files, folders))
         };
-        let builds = self.known_builds().into_iter().map(|build| (likeness(build), build));
-        let likest = builds.filter(|(files, _)| *files > 0).max_by_key(|(files, _)| *files);
-        likest.into_iter().map(|(_, build)| build).collect()
+        let builds = self.known_builds().into_iter().filter_map(|it| Some((likeness(it)?, it)));
+        builds.max_by_key(|(likeness, _)| *likeness).into_iter().map(|(_, build)| build).collect()
     }
 
-    fn fate(&self, path: &str, found: &Found) -> Result<Fate, Error> {
-        let piece_len = self.release.index().build.piece_len();
+    /// Of a path at which the survey found something.
+    fn fate(&self, path: &str, survey: &Survey) -> Result<Fate, Error> {
+        let (found, piece_len) = (&survey.installed[path], self.release.index().build.piece_len());
         for build in self.known_builds() {
-            let Some(entry) = build.find(path) else { continue };
+            let Some(entry) = survey.entry_at(path, build) else { continue };
             let is_it = found.is(entry)
                 || (build.piece_len() != piece_len
-                    && survey::holds(
-                        &self.disk.listed(path),
-                        entry,
-                        build.piece_len(),
-                        self.pace,
-                    )?);
+                    && found::holds(&self.disk.listed(path), entry, build.piece_len(), self.pace)?);
             if is_it {
                 return Ok(Fate::Delete);
             }
@@ -149,41 +113,16 @@ impl<'a> Job<'a> {
         Ok(if matches!(found, Found::Folder) { Fate::Delete } else { Fate::SetAside })
     }
 
-    /// A folder that the build leaves empty, such as one for saves, may be a link to anywhere.
-    fn is_moved_away(&self, entry: &Entry, found: Option<&Found>) -> bool {
-        let entries = self.release.index().build.entries();
-        let inside = format!("{}/", entry.path);
+    /// A folder that the build leaves empty, such as one for saves, may be the player's own link
+    /// to anywhere.
+    fn is_moved_away(&self, folder: &Entry, survey: &Survey) -> Result<bool, Error> {
+        let (entries, path) =
+            (self.release.index().build.entries(), self.disk.listed(&folder.path));
+        let inside = format!("{}/", folder.path);
         let next = entries.get(entries.partition_point(|other| other.path < inside));
-        matches!((&entry.kind, found), (Kind::Folder, Some(Found::Link(_))))
-            && next.is_none_or(|next| !next.path.starts_with(&inside))
-            && self.disk.listed(&entry.path).is_dir()
-    }
-
-    /// Whether the folder has both names, as when one is a link to the other.
-    fn is_named_exactly(&self, old: &str, new: &str) -> bool {
-        [old, new].iter().all(|path| {
-            let mut way = path.split('/').scan(self.disk.root().to_path_buf(), |folder, name| {
-                let mut children = fs::read_dir(&folder).into_iter().flatten().flatten();
-                folder.push(name);
-                Some(children.any(|child| child.file_name() == name))
-            });
-            way.all(|is_there| is_there)
-        })
-    }
-
-    fn will_be_empty(&self, folder: &str, changes: &Changes) -> Result<bool, Error> {
-        let path = self.disk.listed(folder);
-        for child in fs::read_dir(&path).to("read", &path)? {
-            let child = child.to("read", &path)?;
-            let name = format!("{folder}/{}", child.file_name().to_string_lossy());
-            let is_folder = child.file_type().is_ok_and(|kind| kind.is_dir());
-            if !changes.cleared.contains_key(&*name)
-                || (is_folder && !self.will_be_empty(&name, changes)?)
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        Ok(next.is_none_or(|next| !next.path.starts_with(&inside))
+            && self.fate(&folder.path, survey)? == Fate::SetAside
+            && if_present(path.metadata()).to("read", &path)?.is_some_and(|it| it.is_dir()))
     }
 }
 
@@ -191,5 +130,9 @@ impl Changes<'_> {
     /// Those that are made, replaced or removed.
     pub(super) fn paths(&self) -> impl Iterator<Item = &str> {
         self.cleared.keys().copied().chain(self.placed.iter().map(|entry| &*entry.path))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.cleared.is_empty() && self.placed.is_empty() && self.marked.is_empty()
     }
 }

@@ -1,16 +1,16 @@
 //! The generations that an update fetches, and the file in which they wait to be applied.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{FileContext, with_suffix};
+use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::{Manifest, PatchId};
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, read_at};
+use super::disk::Disk;
 use super::plan::{Plan, bytes_of};
+use super::reading::{self, is_present};
 use super::step::{Body, Step};
 use crate::Error;
 use crate::format::Payload;
@@ -18,6 +18,7 @@ use crate::format::Payload;
 const FOLDER: &str = "download";
 const NOTE: &str = "download/selection";
 const FILE: &str = "download/payload";
+const PARTIAL: &str = "download/payload.partial";
 
 /// Which generations the file holds, end to end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,7 +79,16 @@ impl Download {
     }
 
     pub(super) fn begun(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {
-        Ok(disk.recall::<Self>(NOTE)?.filter(|earlier| earlier.patch == manifest.id()))
+        Ok(disk.recall::<Self>(NOTE)?.filter(|earlier| earlier.is_of(manifest)))
+    }
+
+    /// A note that was planted may name this patch, and generations that it does not have.
+    fn is_of(&self, manifest: &Manifest) -> bool {
+        let layout = manifest.layout();
+        self.patch == manifest.id()
+            && self.generation_len == layout.offset(1)
+            && self.generations.is_sorted_by(|a, b| a < b)
+            && self.generations.iter().all(|&it| layout.offset(it) < layout.size())
     }
 
     pub(super) fn size(&self, manifest: &Manifest) -> u64 {
@@ -86,9 +96,13 @@ impl Download {
     }
 
     /// The disk that a download has taken. It is used again, or else freed before the next.
-    pub(super) fn bytes_held(disk: &Disk) -> u64 {
-        let names = [Self::file(disk), with_suffix(&Self::file(disk), ".partial")];
-        names.iter().filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum()
+    pub(super) fn bytes_held(disk: &Disk) -> Result<u64, Error> {
+        Ok(reading::bytes_held(&disk.own(FILE))? + reading::bytes_held(&disk.own(PARTIAL))?)
+    }
+
+    /// Whether offsets into it can be worked out.
+    pub(super) fn is_bounded(&self) -> bool {
+        (1..=u32::MAX.into()).contains(&self.generation_len)
     }
 
     pub(crate) fn file(disk: &Disk) -> PathBuf {
@@ -96,13 +110,49 @@ impl Download {
     }
 
     /// Makes way for this download, unless it is the one that is there.
-    pub(super) fn prepare(&self, disk: &Disk) -> Result<(), Error> {
-        if disk.recall::<Self>(NOTE)?.as_ref() != Some(self) {
-            Self::discard(disk)?;
-            disk.make_folder(&disk.own(FOLDER))?;
-            disk.keep(NOTE, self)?;
+    pub(super) fn prepare(&self, disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
+        let earlier = Self::begun(disk, manifest)?;
+        if earlier.as_ref() == Some(self) {
+            return Ok(());
         }
-        Ok(())
+        let moves = earlier.map(|earlier| self.places_after(&earlier)).unwrap_or_default();
+        if moves.is_empty() {
+            Self::discard(disk)?;
+            disk.make_own_folder(&disk.own(FOLDER))?;
+        } else {
+            self.carry_over(disk, &moves, self.size(manifest))?;
+        }
+        disk.keep(NOTE, self)
+    }
+
+    /// The old and the new place of each generation that both have.
+    fn places_after(&self, earlier: &Self) -> Vec<(u64, u64)> {
+        let places = |(to, generation)| {
+            Some((earlier.generations.binary_search(generation).ok()? as u64, to))
+        };
+        (0..).zip(&self.generations).filter_map(places).collect()
+    }
+
+    /// Moves what an earlier plan fetched to where this one wants it, within the one file. The peer
+    /// hashes whatever it finds there, so a crash on the way costs only fetching some of it again.
+    fn carry_over(&self, disk: &Disk, moves: &[(u64, u64)], len: u64) -> Result<(), Error> {
+        let (saved, partial) = (disk.own(FILE), disk.own(PARTIAL));
+        if is_present(&saved)? {
+            disk.remove(&partial)?;
+            disk.rename(&saved, &partial)?;
+        }
+        let Some(found) = reading::metadata(&partial)? else { return Ok(()) };
+        let file = disk.open(&partial, found.len().max(len))?;
+        // In this order, no generation is overwritten before it has moved.
+        let down = moves.iter().filter(|(from, to)| to < from);
+        let up = moves.iter().rev().filter(|(from, to)| to > from);
+        let mut bytes = vec![0; self.generation_len as usize];
+        for (from, to) in down.chain(up) {
+            reading::read_at(&file, from * self.generation_len, &mut bytes).to("read", &partial)?;
+            disk.write((&file, &partial), to * self.generation_len, &bytes)?;
+        }
+        disk.open(&partial, len)?;
+        disk.sync(&partial)
     }
 
     pub(super) fn discard(disk: &Disk) -> Result<(), Error> {
@@ -126,8 +176,6 @@ impl Download {
 
     /// The same, from the saved file. If that has gone, the step fails its hash.
     pub(super) fn read_saved(&self, disk: &Disk, step: &Step) -> Result<Vec<u8>, Error> {
-        self.read(disk, step, |offset, bytes| {
-            File::open(Self::file(disk)).iter().try_for_each(|file| read_at(file, offset, bytes))
-        })
+        self.read(disk, step, |offset, bytes| reading::read_from(&Self::file(disk), offset, bytes))
     }
 }

@@ -4,12 +4,18 @@
 //! survey finds every piece of the new build in place or in the stage, the update commits. A resumed
 //! update, a repair and a new install are that same loop, started from different disks.
 
+mod aside;
 mod changes;
 mod commit;
 mod disk;
 mod download;
+mod found;
+mod mapping;
+mod obstacles;
 mod pace;
+mod pin;
 mod plan;
+mod reading;
 mod record;
 mod rewrite;
 mod room;
@@ -17,6 +23,7 @@ mod schedule;
 mod staging;
 mod step;
 mod survey;
+mod taking;
 #[cfg(test)]
 mod tests;
 mod verify;
@@ -27,11 +34,13 @@ pub(crate) use disk::Disk;
 pub(crate) use download::{Download, News, Supply};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
+use pin::Pin;
 pub use record::Installed;
 use record::Record;
 use rewrite::Rewrite;
 use room::Fitted;
 use survey::Survey;
+pub(crate) use verify::pinned_publisher;
 pub use verify::{Fault, Problem, installed, verify};
 
 use crate::format::Build;
@@ -48,6 +57,8 @@ pub(crate) struct Job<'a> {
     wishes: Wishes,
     pace: &'a Pace,
     record: Option<Record>,
+    /// Read when the release is admitted.
+    pin: Option<Pin>,
     /// Where the segments start that have not made what they should.
     failed: BTreeSet<u64>,
     /// What the supply is fetching on a guess, before there is a plan.
@@ -70,25 +81,33 @@ impl<'a> Job<'a> {
         pace: &'a Pace,
     ) -> Result<Self, Error> {
         let record = Record::read(disk)?;
-        Ok(Self { disk, release, wishes, pace, record, failed: BTreeSet::new(), guess: None })
+        Ok(Self {
+            disk,
+            release,
+            wishes,
+            pace,
+            record,
+            pin: None,
+            failed: BTreeSet::new(),
+            guess: None,
+        })
     }
 
     /// Returns once the install is verified and synced. The supply may still be serving.
     pub(crate) fn run(&mut self, supply: &mut dyn Supply) -> Result<(), Error> {
-        if let Some(record) = &self.record {
-            record.installed.admits(&self.installed(false), self.wishes.allow_older)?;
-        }
+        self.disk.check_own_folders()?;
+        self.admit()?;
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
-            self.check_unused(rewrite.paths().map(|path| self.disk.listed(path)))?;
+            self.check_paths_unused(rewrite.paths())?;
             rewrite.finish(self.disk, self.pace)?;
         }
+        self.judge_taken()?;
         self.put_back_staged()?;
         self.heed_withdrawal(supply)?;
         self.fetch_ahead(supply)?;
 
-        let mut survey = Survey::default();
         for plans in 0.. {
-            survey = self.survey(survey)?;
+            let mut survey = self.survey()?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;
             let is_staged = |entry: &&crate::format::Entry| {
@@ -97,7 +116,7 @@ impl<'a> Job<'a> {
             let is_complete = changes.placed.iter().all(is_staged);
             if is_complete {
                 self.heed_withdrawal(supply)?;
-                if self.commit(&changes, &survey)? {
+                if self.commit(changes, &survey)? {
                     break;
                 }
             }
@@ -105,7 +124,7 @@ impl<'a> Job<'a> {
                 return Err(Error::NeverMatches);
             }
             if !is_complete {
-                self.carry_out(self.fit(&survey)?, &survey, supply)?;
+                self.carry_out(self.make_room(&mut survey)?, &survey, supply)?;
             }
         }
         self.disk.remove_own(&self.disk.stage())
@@ -113,7 +132,7 @@ impl<'a> Job<'a> {
 
     /// The payload that an earlier run fetched for this release, and did not clear away.
     pub(crate) fn leftover_download(&self) -> Result<Option<Download>, Error> {
-        let is_there = Download::bytes_held(self.disk) > 0;
+        let is_there = Download::bytes_held(self.disk)? > 0;
         Ok(Download::begun(self.disk, self.release.manifest())?.filter(|_| is_there))
     }
 
@@ -152,7 +171,7 @@ impl<'a> Job<'a> {
             disk_bytes,
             in_place: in_place.collect(),
         });
-        disk.make_folder(&disk.stage())?;
+        disk.make_own_folder(&disk.stage())?;
         self.trim_staged(&plan, survey)?;
         if self.stage(&plan, &download, supply)? && !plan.in_place.is_empty() {
             let rewrite = Rewrite::new(&plan, schedule, (&index.build, survey), download);
@@ -161,13 +180,27 @@ impl<'a> Job<'a> {
                 return Ok(());
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
-            self.check_unused(self.changes(survey)?.paths().map(|path| disk.listed(path)))?;
+            self.check_unused(&self.changes(survey)?)?;
             self.heed_withdrawal(supply)?;
-            self.mark_unready(survey)?;
-            rewrite.begin(disk)?;
-            rewrite.finish(disk, self.pace)?;
+            self.rewrite(&rewrite, survey)?;
         }
         Ok(())
+    }
+
+    fn rewrite(&mut self, rewrite: &Rewrite, survey: &Survey) -> Result<(), Error> {
+        let (disk, before) = (self.disk, self.record.clone());
+        self.mark_unready(survey)?;
+        rewrite.begin(disk)?;
+        let finished = rewrite.finish(disk, self.pace);
+        let is_refused = matches!(finished, Err(Error::FileInUse { .. }));
+        if finished.is_ok() || is_refused {
+            self.judge_taken()?;
+        }
+        // The paks are back in their places, so the game is as playable as it was.
+        if is_refused && rewrite.may_begin(disk)? {
+            self.set_record(before)?;
+        }
+        finished
     }
 
     /// What was staged for another release may have every piece right, and yet be too long.
@@ -180,9 +213,9 @@ impl<'a> Job<'a> {
         Ok(())
     }
 
-    fn survey(&self, earlier: Survey) -> Result<Survey, Error> {
+    fn survey(&self) -> Result<Survey, Error> {
         let builds = (&self.release.index().build, &self.known_builds()[..]);
-        Survey::take(self.disk, builds, earlier, self.pace)
+        Survey::take(self.disk, builds, self.pace)
     }
 
     /// Every version of the game that the record or the release describes.

@@ -8,8 +8,9 @@ use std::ops::Range;
 
 use patchswarm_trust::{Digest, Layout};
 
+use super::found::Found;
 use super::step::{Body, PlanFile, Span, Step, Write};
-use super::survey::{Found, Survey};
+use super::survey::Survey;
 use crate::format::segment::MADE_MAX;
 use crate::format::{Index, Payload, Piece};
 use crate::{Error, Release};
@@ -74,13 +75,6 @@ impl Plan {
         }
         steps.sort_by_key(|step| step.writes.first().map(|it| (it.to.file, it.to.offset)));
         Ok(Self { files: pieces.files, steps, in_place: pieces.in_place, payload, generations })
-    }
-
-    /// The bytes that the steps write to the stage.
-    pub(super) fn staged_bytes(&self) -> u64 {
-        let writes = self.steps.iter().flat_map(|step| &step.writes);
-        let staged = writes.filter(|write| !self.in_place.contains(&write.to.file));
-        staged.map(|write| u64::from(write.to.len)).sum()
     }
 }
 

@@ -1,6 +1,7 @@
 //! What an install remembers of itself. It says which paths are the game's, and never that a file
 //! is right: only a hash says that.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use patchswarm_trust::{PatchId, PeerId};
@@ -52,9 +53,14 @@ impl Record {
         }))
     }
 
-    pub(super) fn write(&self, disk: &Disk) -> Result<(), Error> {
-        let builds = self.builds.iter().map(|build| (build.piece_len(), build.entries().to_vec()));
-        let kept: Kept = (self.installed.clone(), builds.collect());
+    pub(super) fn path(disk: &Disk) -> PathBuf {
+        disk.own(NAME)
+    }
+
+    pub(super) fn write(record: Option<&Self>, disk: &Disk) -> Result<(), Error> {
+        let Some(Self { installed, builds }) = record else { return disk.forget(NAME) };
+        let builds = builds.iter().map(|build| (build.piece_len(), build.entries().to_vec()));
+        let kept: Kept = (installed.clone(), builds.collect());
         disk.keep(NAME, &kept)
     }
 }
@@ -71,25 +77,5 @@ impl Installed {
             number: index.number,
             ready,
         }
-    }
-
-    /// Whether `offered` may take this one's place. Without a pin anyone can sign anything, so
-    /// there is nothing to enforce.
-    pub(super) fn admits(&self, offered: &Self, allow_older: bool) -> Result<(), Error> {
-        if offered.publisher != self.publisher {
-            // A new pin replaces the old: that is how a publisher changes its key.
-            let refusal =
-                Error::OtherPublisher { signer: offered.publisher, pinned: self.publisher };
-            return if self.pinned && !offered.pinned { Err(refusal) } else { Ok(()) };
-        }
-        if offered.product != self.product {
-            let (installed, offered) = (self.product.clone(), offered.product.clone());
-            return Err(Error::OtherProduct { installed, offered });
-        }
-        if (self.pinned || offered.pinned) && offered.number < self.number && !allow_older {
-            let (installed, offered) = (self.version.clone(), offered.version.clone());
-            return Err(Error::Older { installed, offered });
-        }
-        Ok(())
     }
 }

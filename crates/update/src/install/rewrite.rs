@@ -10,15 +10,18 @@ use std::fs::File;
 use patchswarm_runtime::files::FileContext;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, read_at};
+use super::disk::Disk;
 use super::download::Download;
+use super::found::{self, Found};
 use super::pace::{Meter, Pace, Phase};
 use super::plan::Plan;
+use super::reading;
 use super::schedule::{Batch, Block, Schedule, blocks};
-use super::step::{Files, PlanFile, Span};
-use super::survey::{self, Found, Survey};
+use super::step::{FILE_LEN_MAX, Files, PlanFile, Span};
+use super::survey::Survey;
+use super::{mapping, taking};
 use crate::Error;
-use crate::format::Build;
+use crate::format::{Build, is_listable};
 
 /// Written once, before anything is overwritten.
 const JOURNAL: &str = "rewrite/journal";
@@ -42,7 +45,7 @@ pub(super) struct Rewrite {
 /// The old bytes of the files, wherever they are by now.
 struct OldBytes<'a> {
     files: Files<'a>,
-    stash: File,
+    stash: &'a File,
     slots: BTreeMap<Block, u32>,
     block_len: u32,
 }
@@ -68,7 +71,25 @@ impl Rewrite {
 
     /// One that an earlier run began.
     pub(super) fn unfinished(disk: &Disk) -> Result<Option<Self>, Error> {
-        disk.recall(JOURNAL)
+        Ok(disk.recall(JOURNAL)?.filter(Self::is_harmless))
+    }
+
+    /// Whether it names only paths that a build could list, and writes only to the stage. Its
+    /// checksum has no key, and the install may have come from anyone.
+    fn is_harmless(&self) -> bool {
+        let is_target = |(&number, &len): (&u32, &u64)| {
+            let file = self.files.get(number as usize).filter(|file| file.is_staged);
+            let old = file.and_then(|file| self.surveyed.get(&file.path)?.as_file());
+            let pieces = |len: u64| len.div_ceil(self.piece_len.into());
+            len <= FILE_LEN_MAX && old.is_some_and(|old| pieces(old.len) == old.pieces.len() as u64)
+        };
+        let mut writes = self.schedule.steps().flat_map(|step| &step.writes);
+        self.piece_len > 0
+            && self.files.iter().all(|file| is_listable(&file.path) && file.len <= FILE_LEN_MAX)
+            && self.targets.iter().all(is_target)
+            && writes.all(|write| self.targets.contains_key(&write.to.file))
+            && self.schedule.is_bounded(self.files.len())
+            && self.download.is_bounded()
     }
 
     /// The listed paths of the files.
@@ -83,12 +104,12 @@ impl Rewrite {
 
     pub(super) fn begin(&self, disk: &Disk) -> Result<(), Error> {
         disk.remove_own(&disk.own(FOLDER))?;
-        disk.make_folder(&disk.own(FOLDER))?;
+        disk.make_own_folder(&disk.own(FOLDER))?;
         // From here on, a staged file by one of these names is the file itself.
         self.paths().try_for_each(|path| disk.remove(&disk.staged(path)))?;
         // The rest of the update too must outlast a power cut, now that there is no way back.
         let staged = self.files.iter().filter(|it| it.is_staged).map(|it| disk.staged(&it.path));
-        disk.sync_all(&staged.filter(|path| path.exists()).chain([disk.stage()]).collect())?;
+        disk.sync_all(&staged.chain([disk.stage()]).collect())?;
         disk.keep(JOURNAL, self)
     }
 
@@ -96,15 +117,17 @@ impl Rewrite {
     /// its pieces missing.
     pub(super) fn finish(&self, disk: &Disk, pace: &Pace) -> Result<(), Error> {
         let stashed: Option<usize> = disk.recall(POSITION)?;
-        if stashed.is_none() && !self.move_to_stage(disk)? {
-            return self.give_up(disk);
+        // The run that wrote the position may have died before it synced the name.
+        disk.sync_way_to(&disk.own(FOLDER))?;
+        if stashed.is_none() && !self.take_files(disk)? {
+            return Ok(());
         }
         let Schedule { block_len, ref batches, .. } = self.schedule;
         let path = disk.own(STASH);
         let stash = disk.open(&path, self.schedule.stash_len())?;
         let mut old = OldBytes {
             files: Files::new(disk, &self.files),
-            stash: File::open(&path).to("read", &path)?,
+            stash: &stash,
             slots: BTreeMap::new(),
             block_len,
         };
@@ -133,48 +156,32 @@ impl Rewrite {
             disk.open(&old.files.path(file), len)?;
             disk.sync(&old.files.path(file))?;
         }
-        drop((old, stash));
+        drop(old);
+        drop(stash);
         drop_journal(disk)
     }
 
-    /// Returns false if one of the files is no longer the one that the plan was made for.
-    fn move_to_stage(&self, disk: &Disk) -> Result<bool, Error> {
-        for path in self.paths() {
-            let (listed, staged) = (disk.listed(path), disk.staged(path));
-            // A power cut in a rename may leave both names.
-            if listed.symlink_metadata().is_ok_and(|found| found.is_file())
-                && same_file::is_same_file(&listed, &staged).unwrap_or(false)
-            {
-                disk.remove(&staged)?;
-            }
-            if self.is_unchanged(disk, path)? {
-                disk.remove(&staged)?;
-                disk.rename(&listed, &staged)?;
-            } else if !staged.exists() {
-                return Ok(false);
-            }
-            // Otherwise an earlier run moved it, and the commit sets aside whatever took its place.
-            disk.sync(&disk.stage())?;
-            listed.parent().filter(|it| it.is_dir()).map_or(Ok(()), |folder| disk.sync(folder))?;
+    /// Moves the files to the stage. If one of them is no longer the one that the plan was made
+    /// for, or is in use, the rewrite is given up.
+    fn take_files(&self, disk: &Disk) -> Result<bool, Error> {
+        let take_all = || {
+            mapping::put_back_last_byte(disk)?;
+            let take =
+                |so_far, (path, old)| Ok(so_far && taking::take(disk, path, old, self.piece_len)?);
+            let old = |path| Some((path, self.surveyed.get(path)?.as_file()?));
+            self.paths().filter_map(old).try_fold(true, take)
+        };
+        let taken = take_all();
+        if matches!(taken, Ok(false) | Err(Error::FileInUse { .. })) {
+            // Nothing has been overwritten, so the next survey starts afresh.
+            self.paths().try_for_each(|path| taking::put_back(disk, path))?;
+            drop_journal(disk)?;
         }
-        Ok(true)
-    }
-
-    /// Nothing has been overwritten, so the files go back and the next survey starts afresh.
-    fn give_up(&self, disk: &Disk) -> Result<(), Error> {
-        for path in self.paths() {
-            let (listed, staged) = (disk.listed(path), disk.staged(path));
-            if staged.exists() && disk.reaches(path) && listed.symlink_metadata().is_err() {
-                disk.rename(&staged, &listed)?;
-                disk.sync(listed.parent().unwrap_or(disk.root()))?;
-                disk.sync(&disk.stage())?;
-            }
-        }
-        drop_journal(disk)
+        taken
     }
 
     fn is_unchanged(&self, disk: &Disk, path: &str) -> Result<bool, Error> {
-        survey::is_unchanged(disk, (path, self.surveyed.get(path)), self.piece_len, true)
+        found::is_unchanged(disk, (path, self.surveyed.get(path)), self.piece_len, true)
     }
 
     fn run(
@@ -198,8 +205,7 @@ impl Rewrite {
 }
 
 fn drop_journal(disk: &Disk) -> Result<(), Error> {
-    disk.remove(&disk.own(JOURNAL))?;
-    disk.sync(&disk.own(FOLDER))?;
+    disk.forget(JOURNAL)?;
     disk.remove_own(&disk.own(FOLDER))
 }
 
@@ -210,8 +216,11 @@ impl OldBytes<'_> {
             let len = buffer.len().min((step - offset % step) as usize);
             let part = buffer.split_off_mut(..len).expect("no longer than the buffer");
             match self.slots.get(&block) {
-                Some(&slot) => read_at(&self.stash, u64::from(slot) * step + offset % step, part)
-                    .to("read the stash of", &self.files.path(span.file))?,
+                Some(&slot) => {
+                    reading::read_at(self.stash, u64::from(slot) * step + offset % step, part)
+                        .map(drop)
+                        .to("read the stash of", &self.files.path(span.file))?
+                }
                 None => self.files.read(Span { offset, len: len as u32, ..span }, part)?,
             }
             offset += len as u64;

@@ -1,16 +1,19 @@
 //! Fits an update into the disk, by choosing which files to rewrite in place.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_runtime::files::FileContext;
 
 use super::Job;
 use super::download::Download;
+use super::found::FoundFile;
 use super::plan::Plan;
+use super::reading;
 use super::schedule::Schedule;
-use super::survey::{FoundFile, Survey};
+use super::survey::Survey;
 use crate::Error;
 use crate::format::Entry;
+use crate::platform::Sight;
 
 const MIB: u64 = 1 << 20;
 
@@ -30,14 +33,33 @@ pub(super) struct Fitted {
 }
 
 impl Job<'_> {
+    /// What was staged for another release is cleared out first. But while the game is half
+    /// updated, that may be the only copy of a pak, so then it goes only if nothing else will do.
+    pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
+        if self.record.as_ref().is_some_and(|record| !record.installed.ready) {
+            match self.fit(survey) {
+                Err(Error::NoSpace { .. }) => {}
+                fitted => return fitted,
+            }
+        }
+        let build = &self.release.index().build;
+        survey.staged.retain(|path, found| {
+            build.find(path).zip(found.as_file()).is_some_and(|(it, file)| agreeing(it, file) > 0)
+        });
+        let useful: BTreeSet<_> = survey.staged.keys().map(|path| self.disk.staged(path)).collect();
+        let staged = reading::children(&self.disk.stage())?;
+        staged.iter().filter(|it| !useful.contains(*it)).try_for_each(|it| self.disk.remove(it))?;
+        self.fit(survey)
+    }
+
     /// Rewriting in place takes the game away for a while and cannot overlap the download, so as few
     /// files as possible go that way, the largest first.
-    pub(super) fn fit(&self, survey: &Survey) -> Result<Fitted, Error> {
+    fn fit(&self, survey: &Survey) -> Result<Fitted, Error> {
         let (root, free) = (self.disk.root(), self.free_bytes()?);
         let mut candidates: Vec<(&Entry, &FoundFile)> =
             (self.release.index().build.entries().iter())
                 .filter_map(|entry| Some((&**entry, survey.file(&entry.path)?)))
-                .filter(|(entry, file)| !survey.has(entry) && self.may_rewrite(entry, file))
+                .filter(|(entry, file)| !survey.has(entry) && self.may_rewrite(entry, file, survey))
                 .collect();
         candidates.sort_by_key(|(entry, file)| entry.size().min(file.len));
         let is_barely_changed = |(entry, file): &mut (&Entry, &FoundFile)| {
@@ -76,11 +98,12 @@ impl Job<'_> {
 
     /// Only a file that is exactly some version of the game's. In any other, what looks like damage
     /// may be the player's own work, and a rewrite keeps no copy.
-    fn may_rewrite(&self, entry: &Entry, file: &FoundFile) -> bool {
-        let mut versions = self.known_builds().into_iter().filter_map(|it| it.find(&entry.path));
+    fn may_rewrite(&self, entry: &Entry, file: &FoundFile, survey: &Survey) -> bool {
+        let mut versions =
+            self.known_builds().into_iter().filter_map(|it| survey.entry_at(&entry.path, it));
         let is_ours =
             versions.any(|version| version.size() == file.len && version.hashes() == file.pieces);
-        is_ours && file.is_rewritable && entry.size() > 0
+        is_ours && file.is_rewritable && self.disk.sight != Sight::Some && entry.size() > 0
     }
 
     fn measure(&self, survey: &Survey, in_place: &BTreeSet<&str>) -> Result<Fitted, Error> {
@@ -92,12 +115,30 @@ impl Job<'_> {
             |path: &&str| Some(build.find(path)?.size().saturating_sub(survey.file(path)?.len));
         let is_new = |path: &String| !survey.staged.contains_key(path);
         let new_files = plan.files.iter().filter(|file| file.is_staged && is_new(&file.path));
-        let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk))
-            + plan.staged_bytes()
+        let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
+            + self.stage_growth(&plan, survey)?
             + new_files.count() as u64 * FILE_OVERHEAD
             + in_place.iter().filter_map(growth).sum::<u64>()
             + schedule.stash_len();
         Ok(Fitted { plan, schedule, download, disk_bytes })
+    }
+
+    /// What the steps write to the stage, less what they write over.
+    fn stage_growth(&self, plan: &Plan, survey: &Survey) -> Result<u64, Error> {
+        let mut written = BTreeMap::<u32, u64>::new();
+        for write in plan.steps.iter().flat_map(|step| &step.writes) {
+            *written.entry(write.to.file).or_default() += u64::from(write.to.len);
+        }
+        let mut growth = 0;
+        for (number, bytes) in written.into_iter().filter(|(it, _)| !plan.in_place.contains(it)) {
+            let file = &plan.files[number as usize];
+            let held = match survey.staged_file(&file.path) {
+                Some(_) => reading::bytes_held(&self.disk.staged(&file.path))?,
+                None => 0,
+            };
+            growth += bytes.min(file.len.saturating_sub(held));
+        }
+        Ok(growth)
     }
 }
 

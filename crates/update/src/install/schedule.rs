@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::plan::Plan;
-use super::step::{Span, Step};
+use super::step::{FILE_LEN_MAX, Span, Step};
+use crate::format::segment::MADE_MAX;
 
 /// A piece has this many blocks, so that each block has one writer.
 const BLOCKS_PER_PIECE: u32 = 16;
@@ -109,6 +110,24 @@ impl Schedule {
             schedule.batches.push(batch);
         }
         schedule
+    }
+
+    pub(super) fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.batches.iter().flat_map(|batch| &batch.steps)
+    }
+
+    /// See [`Step::is_bounded`].
+    pub(super) fn is_bounded(&self, files: usize) -> bool {
+        let stashed = || self.batches.iter().flat_map(|batch| &batch.stash);
+        let is_inside = |&((file, place), slot): &(Block, u32)| {
+            (file as usize) < files
+                && place.saturating_mul(self.block_len.into()) <= FILE_LEN_MAX
+                && slot < self.slots
+        };
+        (1..=MADE_MAX).contains(&(self.block_len as usize))
+            && self.slots as usize <= stashed().count()
+            && stashed().all(is_inside)
+            && self.steps().all(|step| step.is_bounded(files))
     }
 
     pub(super) fn stash_len(&self) -> u64 {

@@ -26,7 +26,7 @@ impl Job<'_> {
             && download.size(manifest) + staged <= self.free_bytes()?
             && Download::begun(disk, manifest)?.is_none()
         {
-            download.prepare(disk)?;
+            download.prepare(disk, manifest)?;
             supply.start(&download, &Download::file(disk))?;
             self.guess = Some(download);
         }
@@ -59,7 +59,7 @@ impl Job<'_> {
         let mut is_saved = waiting.is_empty();
         if !is_saved && self.guess.take().as_ref() != Some(download) {
             supply.end();
-            download.prepare(disk)?;
+            download.prepare(disk, self.release.manifest())?;
             supply.start(download, &Download::file(disk))?;
         }
         let total = steps.iter().map(|step| step.written_bytes()).sum();

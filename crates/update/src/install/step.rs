@@ -11,9 +11,13 @@ use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::disk::{Disk, read_at};
+use super::disk::Disk;
+use super::reading::{self, read_at};
 use crate::Error;
 use crate::format::segment;
+
+/// Beyond any disk, and so far from overflowing that lengths and offsets can be added.
+pub(super) const FILE_LEN_MAX: u64 = 1 << 56;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Step {
@@ -86,6 +90,18 @@ impl Step {
         Ok(made.filter(is_right))
     }
 
+    /// Whether it keeps within these many files, and within the memory that a real step may take.
+    pub(super) fn is_bounded(&self, files: usize) -> bool {
+        let mut spans = self.reads.iter().chain(self.writes.iter().map(|write| &write.to));
+        let read: u64 = self.reads.iter().map(|span| u64::from(span.len)).sum();
+        let is_short = |Body { bytes, .. }: &Body| {
+            bytes.end.checked_sub(bytes.start).is_some_and(|len| len <= segment::MADE_MAX as u64)
+        };
+        spans.all(|span| (span.file as usize) < files && span.offset <= FILE_LEN_MAX)
+            && read <= segment::READS_MAX as u64
+            && self.body.iter().all(is_short)
+    }
+
     pub(super) fn written_bytes(&self) -> u64 {
         self.writes.iter().map(|write| u64::from(write.to.len)).sum()
     }
@@ -107,12 +123,14 @@ impl<'a> Files<'a> {
         if *is_staged { self.disk.staged(path) } else { self.disk.listed(path) }
     }
 
-    /// A file that has gone since the survey reads as zeros, and the step then fails its hash.
+    /// A file that has gone since the survey reads as zeros, like a bad sector, and the step then fails its hash.
     pub(super) fn read(&mut self, span: Span, buffer: &mut [u8]) -> Result<(), Error> {
         if self.reading.as_ref().is_none_or(|(open, _)| *open != span.file) {
-            self.reading = File::open(self.path(span.file)).ok().map(|file| (span.file, file));
+            let path = self.path(span.file);
+            self.reading = reading::open(&path).to("read", &path)?.map(|file| (span.file, file));
         }
-        let read = self.reading.iter().try_for_each(|(_, file)| read_at(file, span.offset, buffer));
+        let read = |(_, file): &(u32, File)| read_at(file, span.offset, buffer).map(drop);
+        let read = self.reading.iter().try_for_each(read);
         Ok(read.to("read", &self.path(span.file))?)
     }
 

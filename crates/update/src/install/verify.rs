@@ -2,10 +2,13 @@
 
 use std::path::Path;
 
+use patchswarm_runtime::files::{FileContext, if_present};
+use patchswarm_trust::PeerId;
 use serde::Serialize;
 
+use super::found::Found;
+use super::pin::Pin;
 use super::record::{Installed, Record};
-use super::survey::{Found, Survey};
 use super::{Disk, Job, Pace, Wishes};
 use crate::{Error, Release};
 
@@ -36,8 +39,9 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let (disk, pace) = (Disk::new(install)?, Pace::unwatched());
     let wishes = Wishes { is_pinned: false, allow_older: false, disk_max: 0 };
     let job = Job::new(&disk, release, wishes, &pace)?;
-    let survey = job.survey(Survey::default())?;
-    let changes = job.changes(&survey)?;
+    let survey = job.survey().map_err(Error::told_as_in_use)?;
+    let (mut changes, has_modes) = (job.changes(&survey)?, job.recall_modes()?);
+    changes.marked.retain(|_| has_modes);
     let problem = |path: &str| match (release.index().build.find(path), survey.installed.get(path))
     {
         (Some(_), None) => Some(Problem::Missing),
@@ -58,8 +62,17 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
 /// What the last update left on record in this folder. It hashes nothing, so a launcher can ask at
 /// every start.
 pub fn installed(install: &Path) -> Result<Option<Installed>, Error> {
-    if !install.is_dir() {
-        return Ok(None);
-    }
-    Ok(Record::read(&Disk::new(install)?)?.map(|record| record.installed))
+    let Some(disk) = existing(install)? else { return Ok(None) };
+    Ok(Record::read(&disk)?.map(|record| record.installed))
+}
+
+/// The publisher to whom this folder is pinned.
+pub(crate) fn pinned_publisher(install: &Path) -> Result<Option<PeerId>, Error> {
+    let Some(disk) = existing(install)? else { return Ok(None) };
+    Ok(Pin::read(&disk, Record::read(&disk)?.as_ref())?.map(|pin| pin.publisher))
+}
+
+fn existing(install: &Path) -> Result<Option<Disk>, Error> {
+    let found = if_present(install.metadata()).to("read", install)?;
+    found.filter(|found| found.is_dir()).map(|_| Disk::new(install)).transpose()
 }

@@ -100,6 +100,8 @@ impl Recipe {
         let payloads = maker.write_payloads(&mut file, output)?;
         let size = file.stream_position().to("write", output)?;
         file.sync_all().to("sync", output)?;
+        let total = maker.new.build.size();
+        maker.new.check_unchanged(&Progress::new("checking the build".into(), total, watcher))?;
 
         let Self { product, version, number, .. } = self.clone();
         let index = Index { product, version, number, build: maker.new.build, payloads }.to_bytes();

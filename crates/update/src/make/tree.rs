@@ -88,6 +88,18 @@ impl Unhashed {
 }
 
 impl Tree {
+    /// Only what was listed at the start has been read, and some of that only once. So a file that
+    /// was still being copied would be released cut short, or with zeros for its end.
+    pub(super) fn check_unchanged(&self, progress: &Progress) -> Result<(), Error> {
+        let now = Unhashed::list(&self.root)?.hash(self.build.piece_len(), progress)?.build;
+        let differs = |one: &Build, other: &Build| {
+            let entry = one.entries().iter().find(|it| other.find(&it.path) != Some(it))?;
+            Some(self.root.join(&entry.path))
+        };
+        let changed = differs(&now, &self.build).or_else(|| differs(&self.build, &now));
+        changed.map_or(Ok(()), |path| Err(Error::BuildChanged(path)))
+    }
+
     /// Where the file at `path` lies, with the files end to end.
     pub(super) fn range_of(&self, path: &str) -> Option<Range<u64>> {
         let entries = self.build.entries();

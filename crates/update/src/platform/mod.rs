@@ -1,11 +1,46 @@
 //! What differs between Unix and Windows.
 
+#[cfg(target_os = "linux")]
+mod linux;
+#[cfg(all(unix, any(test, not(target_os = "linux"))))]
+mod lsof;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
 mod windows;
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+#[cfg(target_os = "linux")]
+pub(crate) use linux::*;
+#[cfg(all(unix, not(target_os = "linux")))]
+pub(crate) use lsof::find_users;
 #[cfg(unix)]
 pub(crate) use unix::*;
 #[cfg(windows)]
 pub(crate) use windows::*;
+
+/// Paths that are in use, and by whom.
+pub(crate) type Users = BTreeMap<PathBuf, String>;
+
+/// For a user whose name the system does not give.
+pub(crate) const SOME_PROGRAM: &str = "another program";
+
+/// Which of a file's users `find_users` sees.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sight {
+    All,
+    /// A file that is mapped, with no handle left, shows only by refusing to be shortened.
+    AllButMappings,
+    /// Too few to rewrite a file in place.
+    Some,
+}
+
+pub(crate) const SIGHT: Sight = if cfg!(target_os = "linux") {
+    Sight::All
+} else if cfg!(windows) {
+    Sight::AllButMappings
+} else {
+    Sight::Some
+};

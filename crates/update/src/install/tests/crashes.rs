@@ -8,7 +8,6 @@ use rayon::prelude::*;
 
 use super::power::Image;
 use super::*;
-use crate::install::disk::Change;
 use crate::{installed, verify};
 
 struct Case {
@@ -20,6 +19,7 @@ struct Case {
     disk_max: u64,
     /// Whether an earlier update has left a record.
     is_recorded: bool,
+    sight: Sight,
     /// Hashes of the disks that have been resumed from. Most crashes leave one of these again.
     tried: Mutex<HashSet<u64>>,
 }
@@ -34,6 +34,7 @@ impl Case {
             edited: Tree::new(),
             disk_max,
             is_recorded: false,
+            sight: Sight::All,
             tried: Mutex::default(),
         }
     }
@@ -45,7 +46,7 @@ impl Case {
         }
         lay_out(player.root(), &saves());
         lay_out(player.root(), &self.edited);
-        player.wishes.disk_max = self.disk_max;
+        (player.wishes.disk_max, player.sight) = (self.disk_max, self.sight);
         player
     }
 
@@ -59,17 +60,7 @@ impl Case {
             let one_fewer = |left: usize| left.checked_sub(1);
             left.fetch_update(Ordering::SeqCst, Ordering::SeqCst, one_fewer)
                 .map_err(|_| io::Error::other("killed"))?;
-            let mut image = synced.lock().unwrap();
-            match change {
-                Change::Sync => image.sync(path),
-                Change::SyncAll => image.sync_all(path),
-                Change::Write | Change::Name => {}
-            }
-            // The peer saves its download durably, and not through the gate.
-            if change != Change::Write && download.join("payload").exists() {
-                image.sync(&download.join("payload"));
-                image.sync(&download);
-            }
+            synced.lock().unwrap().follow_with_download(change, path, &download);
             Ok(())
         }));
         let has_ended = match player.update(&self.made) {
@@ -81,7 +72,8 @@ impl Case {
             self.tried.lock().unwrap().insert(hash)
         };
         let survivor = |tree: Tree| {
-            let survivor = Player { wishes: player.wishes, ..Player::with(&tree) };
+            let survivor =
+                Player { wishes: player.wishes, sight: self.sight, ..Player::with(&tree) };
             self.assert_is_sound(&survivor, has_ended);
             survivor
         };
@@ -172,6 +164,35 @@ fn swapped_halves_are_rewritten_in_place_from_every_change_without_the_network()
         let case = Case { is_recorded: growth > 0, ..in_place(growth) };
         assert_eq!(case.player().update(&case.made).unwrap().plan().1, ["data/pak"]);
         assert!(case.sweep(|player, _| case.finish_in_place(player)) > 300);
+    }
+}
+
+#[test]
+fn a_pak_that_is_shortened_to_see_whether_it_is_mapped_is_whole_again_after_any_crash() {
+    let case = Case { sight: Sight::AllButMappings, ..in_place(0) };
+    case.sweep(|player, _| case.finish_in_place(player));
+}
+
+#[test]
+fn an_install_that_was_copied_with_its_record_is_synced_before_it_is_called_ready() {
+    let (old, new) = versions();
+    for wanted in [&old, &new] {
+        let (made, mut player) = (release(&old, &[]), Player::with(&old));
+        player.update(&made).unwrap();
+        let made = if *wanted == old { made } else { release(&new, &[&old]) };
+        // Nothing of it has reached this disk.
+        let image = Arc::new(Mutex::new(Image::default()));
+        let synced = image.clone();
+        player.gate = Some(Box::new(move |change, path| {
+            synced.lock().unwrap().follow(change, path);
+            Ok(())
+        }));
+        player.update(&made).unwrap();
+        for left in image.lock().unwrap().cuts(player.root()) {
+            let survivor = Player::with(&left);
+            survivor.assert_holds(&[wanted]);
+            assert!(installed(survivor.root()).unwrap().is_some_and(|record| record.ready));
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use super::{Node, Tree, read_at};
+use crate::install::disk::Change;
 
 /// A file system, by inode.
 #[derive(Default)]
@@ -25,7 +26,26 @@ enum Name {
 }
 
 impl Image {
-    pub(super) fn sync(&mut self, path: &Path) {
+    /// For a gate to call.
+    pub(super) fn follow(&mut self, change: Change, path: &Path) {
+        match change {
+            // A link is synced with its folder.
+            Change::Sync if !path.is_symlink() => self.sync(path),
+            Change::SyncAll => self.sync_all(path),
+            _ => {}
+        }
+    }
+
+    /// The peer saves its download durably, and not through the gate.
+    pub(super) fn follow_with_download(&mut self, change: Change, path: &Path, download: &Path) {
+        self.follow(change, path);
+        if change != Change::Write && download.join("payload").exists() {
+            self.sync(&download.join("payload"));
+            self.sync(download);
+        }
+    }
+
+    fn sync(&mut self, path: &Path) {
         let inode = self.hold(path);
         if path.is_dir() {
             let children = fs::read_dir(path).unwrap().flatten();

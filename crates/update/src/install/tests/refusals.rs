@@ -3,13 +3,6 @@
 use super::*;
 use crate::format::Index;
 
-fn refusal(player: &mut Player, made: &Made) -> Error {
-    let before = read_tree(player.root());
-    let error = player.update(made).unwrap_err();
-    player.assert_holds(&[&before]);
-    error
-}
-
 /// The same release, signed anew after its payloads have been spoiled.
 fn spoiled(made: &Made, spoil: impl FnOnce(&Index, &mut [u8])) -> Made {
     let (manifest, mut payloads) = (made.release.manifest(), made.payloads.to_vec());
@@ -30,7 +23,7 @@ fn too_little_disk_is_found_before_anything_is_fetched() {
     let new = tree([("pak", file(1, 3 << 20))]);
     let mut player = Player::with(&saves());
     (player.wishes.disk_max, player.is_offline) = (1 << 20, true);
-    let error = refusal(&mut player, &release(&new, &[]));
+    let error = player.refusal(&release(&new, &[]));
     assert!(matches!(error, Error::NoSpace { needed_mib: 7, free_mib: 1, .. }), "{error}");
 }
 
@@ -43,10 +36,10 @@ fn a_file_in_use_stops_the_commit_and_what_was_fetched_is_kept() {
         let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
         (player.wishes.disk_max, player.looks_for_users) = (disk_max, true);
         let game = File::open(player.path(used)).unwrap();
-        let error = refusal(&mut player, &made);
+        let error = player.refusal(&made);
         assert!(matches!(&error, Error::FileInUse { path, .. } if path.ends_with(used)), "{error}");
         drop(game);
-        let error = refusal(&mut player, &Made { is_withdrawn: true, ..made.clone() });
+        let error = player.refusal(&Made { is_withdrawn: true, ..made.clone() });
         assert!(error.to_string().contains("withdrawn"), "{error}");
         player.is_offline = disk_max == u64::MAX;
         player.update(&made).unwrap();
@@ -59,7 +52,7 @@ fn saves_in_a_folder_that_must_become_a_file_stop_the_update() {
     let (old, new) = versions();
     let mut player = Player::with(&old);
     fs::write(player.path("folder-to-file/save"), "mine").unwrap();
-    assert!(matches!(refusal(&mut player, &release(&new, &[&old])), Error::InTheWay(_)));
+    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::InTheWay(_)));
 }
 
 #[test]
@@ -67,7 +60,7 @@ fn nothing_is_written_through_a_link_that_has_taken_a_folders_place() {
     let ((old, new), elsewhere) = (versions(), scratch());
     let link = tree([("bin", Node::Link(elsewhere.path().display().to_string()))]);
     let mut player = Player::with(&link);
-    assert!(matches!(refusal(&mut player, &release(&new, &[&old])), Error::InTheWay(_)));
+    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::InTheWay(_)));
     assert!(read_tree(elsewhere.path()).is_empty());
 }
 
@@ -94,7 +87,7 @@ fn a_release_that_makes_wrong_files_overwrites_nothing_even_in_place() {
     });
     let mut player = Player::with(&old);
     player.wishes.disk_max = 150 * PIECE as u64;
-    assert!(matches!(refusal(&mut player, &made), Error::NeverMatches));
+    assert!(matches!(player.refusal(&made), Error::NeverMatches));
 }
 
 #[test]
@@ -105,15 +98,15 @@ fn a_pin_is_remembered_and_refuses_other_signers_other_games_and_older_releases(
     player.wishes.is_pinned = false;
 
     let resigned = release_as(&old, &[], 2, |recipe| recipe.number = 11);
-    assert!(matches!(refusal(&mut player, &resigned), Error::OtherPublisher { .. }));
+    assert!(matches!(player.refusal(&resigned), Error::OtherPublisher { .. }));
     let other = release_as(&old, &[], 1, |recipe| recipe.product = "another".into());
-    assert!(matches!(refusal(&mut player, &other), Error::OtherProduct { .. }));
+    assert!(matches!(player.refusal(&other), Error::OtherProduct { .. }));
     let older = release_as(&old, &[], 1, |recipe| recipe.number = 9);
-    assert!(matches!(refusal(&mut player, &older), Error::Older { .. }));
+    assert!(matches!(player.refusal(&older), Error::Older { .. }));
     player.wishes.allow_older = true;
     player.update(&older).unwrap();
     player.assert_holds(&[&old]);
-    assert!(matches!(refusal(&mut player, &resigned), Error::OtherPublisher { .. }));
+    assert!(matches!(player.refusal(&resigned), Error::OtherPublisher { .. }));
 }
 
 #[test]
@@ -134,5 +127,37 @@ fn an_index_whose_segments_do_not_fit_is_refused() {
         let mut index = release.index().clone();
         spoil(&mut index.payloads[1]);
         assert!(read(&index).is_err());
+    }
+}
+
+#[test]
+fn a_build_that_is_still_being_copied_is_not_released() {
+    let acts: [fn(&Path); 3] = [
+        |build| fs::write(build.join("pak"), vec![0; 4 * PIECE]).unwrap(),
+        |build| fs::write(build.join("late"), "late").unwrap(),
+        // Its length was set first. Of pieces that were alike, only one is read a second time.
+        |build| fs::write(build.join("pak"), [vec![0; PIECE], noise(1, PIECE)].concat()).unwrap(),
+    ];
+    for act in acts {
+        let (work, studio) =
+            (scratch(), Player::with(&tree([("pak", Node::File(vec![0; 2 * PIECE]))])));
+        let (build, product, version) = (studio.root().into(), "game".into(), "new".into());
+        let recipe = Recipe {
+            build,
+            from: Vec::new(),
+            product,
+            version,
+            number: 1,
+            level: 3,
+            block_len: Some(64),
+        };
+        let watcher = |task: &str, done, _| {
+            if task.starts_with("compressing") && done == 0 {
+                act(studio.root());
+            }
+        };
+        let terms = Terms::example(identity(0).id());
+        let made = recipe.make(&work.path().join("payloads"), terms, &identity(1), &watcher);
+        assert!(matches!(made, Err(Error::BuildChanged(_))));
     }
 }

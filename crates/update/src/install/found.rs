@@ -1,0 +1,250 @@
+//! What is at one path, and whether that is still so.
+
+use std::collections::BTreeSet;
+use std::fs::{File, Metadata};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use patchswarm_runtime::files::{self, FileContext, Marks};
+use patchswarm_trust::Digest;
+use serde::{Deserialize, Serialize};
+
+use super::disk::Disk;
+use super::pace::{Pace, Phase};
+use super::reading::{self, read_at};
+use crate::format::{Entry, Kind};
+use crate::{Error, platform};
+
+/// Enough to be ahead of any disk.
+const THREADS_MAX: u64 = 6;
+
+/// Less than this is hashed sooner than a thread is started.
+const BYTES_PER_THREAD_MIN: u64 = 1 << 20;
+
+/// Hashed at a time. It stays in the processor's cache.
+const BUFFER_LEN: usize = 128 << 10;
+
+/// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the step
+/// of the one before. A file that was changed this lately is hashed again to see if it has changed.
+const TIME_STEP: Duration = Duration::from_secs(2);
+
+/// A piece on a bad sector is a wrong piece like any other, and gets a hash that nothing has.
+const UNREADABLE: Digest = Digest([0; 32]);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Found {
+    Folder,
+    File(FoundFile),
+    Link(String),
+    /// A device, a pipe or a socket.
+    Other,
+}
+
+/// A file's length, its modification time, and its identity followed by its change time.
+type Stamp = (u64, Option<Duration>, [u64; 3]);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FoundFile {
+    pub(super) len: u64,
+    pub(super) executable: Option<bool>,
+    /// Whether writing to it is allowed, and would change nothing under another name or a
+    /// program that we cannot see.
+    pub(super) is_rewritable: bool,
+    pub(super) pieces: Vec<Digest>,
+    stamp: Stamp,
+    /// Whether the file was old enough that any later write must change its stamp.
+    is_settled: bool,
+}
+
+impl Found {
+    pub(super) fn is(&self, entry: &Entry) -> bool {
+        match (self, &entry.kind) {
+            (Self::Folder, Kind::Folder) => true,
+            (Self::File(file), Kind::File { len, pieces, .. }) => {
+                file.len == *len && file.pieces == *pieces
+            }
+            (Self::Link(found), Kind::Link { target }) => found == target,
+            _ => false,
+        }
+    }
+
+    /// The same, as far as can be told without hashing.
+    pub(super) fn is_shaped_like(&self, entry: &Entry) -> bool {
+        match (self, &entry.kind) {
+            (Self::File(file), Kind::File { len, .. }) => file.len == *len,
+            _ => self.is(entry),
+        }
+    }
+
+    pub(super) fn as_file(&self) -> Option<&FoundFile> {
+        if let Self::File(file) = self { Some(file) } else { None }
+    }
+}
+
+impl FoundFile {
+    fn new(metadata: &Metadata, Marks { changed, names, .. }: Marks) -> Self {
+        let mark = [platform::identity(metadata), changed.0 as u64, changed.1 as u64];
+        let modified = metadata.modified().ok();
+        let time =
+            modified.map(|at| at.duration_since(UNIX_EPOCH).unwrap_or_else(|it| it.duration()));
+        Self {
+            len: metadata.len(),
+            executable: files::is_executable(metadata),
+            is_rewritable: !metadata.permissions().readonly()
+                && names == 1
+                && platform::may_watch(metadata),
+            pieces: Vec::new(),
+            stamp: (metadata.len(), time, mark),
+            is_settled: modified.is_some_and(|at| at.elapsed().is_ok_and(|age| age > TIME_STEP)),
+        }
+    }
+
+    /// Whether this is the same file, with the same length and modification time. The change time
+    /// is left out, since it also moves whenever a hard link elsewhere comes or goes.
+    fn is_unwritten_since(&self, earlier: &Self) -> bool {
+        let written = |&(len, modified, [identity, ..]): &Stamp| (len, modified, identity);
+        written(&self.stamp) == written(&earlier.stamp)
+    }
+}
+
+/// Whether `path` holds `entry` of a build with pieces of this length.
+pub(super) fn holds(
+    path: &Path,
+    entry: &Entry,
+    piece_len: u32,
+    pace: &Pace,
+) -> Result<bool, Error> {
+    Ok(hashed(path, entry.size(), piece_len, pace)?.is_some_and(|found| found.is(entry)))
+}
+
+/// Whether `path` holds one of these entries, each with its build's piece length.
+pub(super) fn holds_any(path: &Path, versions: &[(&Entry, u32)]) -> Result<bool, Error> {
+    let shapes: BTreeSet<_> =
+        versions.iter().map(|(it, piece_len)| (it.size(), *piece_len)).collect();
+    for (len, piece_len) in shapes {
+        let found = hashed(path, len, piece_len, &Pace::unwatched())?;
+        if found.is_some_and(|found| versions.iter().any(|(entry, _)| found.is(entry))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// What is at `path`, unless that is a file of another length.
+pub(super) fn hashed(
+    path: &Path,
+    len: u64,
+    piece_len: u32,
+    pace: &Pace,
+) -> Result<Option<Found>, Error> {
+    let mut found = look(path)?;
+    match &mut found {
+        Some(Found::File(file)) if file.len != len => return Ok(None),
+        Some(Found::File(file)) => hash_files(vec![(path.into(), file)], piece_len, pace)?,
+        _ => {}
+    }
+    Ok(found)
+}
+
+/// Whether a listed path still holds what a survey found there, or still nothing. The player may
+/// change it just after, so nothing is deleted or overwritten on this answer alone.
+///
+/// A file whose stamp cannot vouch for it is hashed again. If it is `to_be_rewritten`, it must also
+/// still be writable and have no other name.
+pub(super) fn is_unchanged(
+    disk: &Disk,
+    (path, then): (&str, Option<&Found>),
+    piece_len: u32,
+    to_be_rewritten: bool,
+) -> Result<bool, Error> {
+    let look_again = || if disk.reaches(path)? { look(&disk.listed(path)) } else { Ok(None) };
+    Ok(match (look_again()?, then) {
+        (Some(Found::File(mut now)), Some(Found::File(then))) => {
+            if now.len != then.len || (to_be_rewritten && !now.is_rewritable) {
+                return Ok(false);
+            }
+            if then.is_settled && now.stamp == then.stamp {
+                return Ok(true);
+            }
+            hash_files(vec![(disk.listed(path), &mut now)], piece_len, &Pace::unwatched())?;
+            // Hashing takes a while, and the file may have changed behind it.
+            now.pieces == then.pieces
+                && matches!(look_again()?, Some(Found::File(last)) if last.is_unwritten_since(&now))
+        }
+        (Some(Found::Link(now)), Some(Found::Link(then))) => now == *then,
+        (None, None)
+        | (Some(Found::Folder), Some(Found::Folder))
+        | (Some(Found::Other), Some(Found::Other)) => true,
+        _ => false,
+    })
+}
+
+/// Hashes nothing.
+pub(super) fn look(path: &Path) -> Result<Option<Found>, Error> {
+    let Some(metadata) = reading::metadata(path)? else { return Ok(None) };
+    Ok(Some(match metadata.file_type() {
+        kind if kind.is_symlink() => Found::Link(platform::link_target(path).to("read", path)?),
+        kind if kind.is_dir() => Found::Folder,
+        kind if kind.is_file() => {
+            let marks = files::marks_at(path, &metadata).to("read", path)?;
+            Found::File(FoundFile::new(&metadata, marks))
+        }
+        _ => Found::Other,
+    }))
+}
+
+pub(super) fn hash_files(
+    files: Vec<(PathBuf, &mut FoundFile)>,
+    piece_len: u32,
+    pace: &Pace,
+) -> Result<(), Error> {
+    let step = u64::from(piece_len);
+    let jobs: Vec<_> = (files.iter())
+        .flat_map(|(path, file)| {
+            let starts = (0..file.len.div_ceil(step)).map(move |place| place * step);
+            starts.map(move |start| (path, start, step.min(file.len - start), OnceLock::new()))
+        })
+        .collect();
+    let total = files.iter().map(|(_, file)| file.len).sum();
+    let meter = pace.start(Phase::Checking, total);
+    let next = AtomicUsize::new(0);
+    let work = || -> Result<(), Error> {
+        let mut buffer = vec![0; BUFFER_LEN];
+        while let Some((path, start, len, hash)) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let hash_of = |file| hash_piece(&file, *start..start + len, &mut buffer);
+            let hashed = reading::open(path).and_then(|file| file.map_or(Ok(UNREADABLE), hash_of));
+            hash.set(hashed.to("read", path)?).ok();
+            meter.add(*len)?;
+        }
+        Ok(())
+    };
+    let threads = THREADS_MAX.min(total / BYTES_PER_THREAD_MIN);
+    thread::scope(|scope| {
+        let helpers: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
+        let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("hashing panicked");
+        helpers.into_iter().map(join).fold(work(), Result::and)
+    })?;
+    let hashes: Vec<_> = jobs.into_iter().filter_map(|(.., hash)| hash.into_inner()).collect();
+    let mut hashes = hashes.into_iter();
+    for (_, file) in files {
+        file.pieces = hashes.by_ref().take(file.len.div_ceil(step) as usize).collect();
+    }
+    Ok(())
+}
+
+fn hash_piece(file: &File, range: std::ops::Range<u64>, buffer: &mut [u8]) -> io::Result<Digest> {
+    let mut hasher = blake3::Hasher::new();
+    for start in range.clone().step_by(BUFFER_LEN) {
+        let part = &mut buffer[..BUFFER_LEN.min((range.end - start) as usize)];
+        part.fill(0);
+        if !read_at(file, start, part)? {
+            return Ok(UNREADABLE);
+        }
+        hasher.update(part);
+    }
+    Ok(Digest(hasher.finalize().into()))
+}

@@ -1,0 +1,96 @@
+//! The publisher to whom an install is pinned, and which releases may replace what it holds.
+//!
+//! The pin is kept from the start of the first pinned run, apart from the record, and twice. So
+//! neither a stopped download nor a rotten note lets another signer in.
+
+use patchswarm_trust::PeerId;
+use serde::{Deserialize, Serialize};
+
+use super::Job;
+use super::disk::Disk;
+use super::reading::is_present;
+use super::record::{Installed, Record};
+use crate::Error;
+
+const COPIES: [&str; 2] = ["pin", "pin.copy"];
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pin {
+    pub(super) publisher: PeerId,
+    /// What the record last said, so that losing it lets no older release in either.
+    installed: Option<Installed>,
+}
+
+impl Pin {
+    /// Fails if there was a pin and all of it is damaged.
+    pub(super) fn read(disk: &Disk, record: Option<&Record>) -> Result<Option<Self>, Error> {
+        let mut is_lost = false;
+        for name in COPIES {
+            if let Some(pin) = disk.recall(name)? {
+                return Ok(Some(pin));
+            }
+            is_lost |= is_present(&disk.own(name))?;
+        }
+        match record.map(|record| &record.installed).filter(|installed| installed.pinned) {
+            Some(it) => Ok(Some(Self { publisher: it.publisher, installed: Some(it.clone()) })),
+            None if is_lost => Err(Error::PinDamaged(disk.root().into())),
+            None => Ok(None),
+        }
+    }
+}
+
+impl Job<'_> {
+    /// Refuses a release that may not take the installed one's place, or else keeps the pin.
+    /// Without a pin anyone can sign anything, so only mistakes are caught.
+    pub(super) fn admit(&mut self) -> Result<(), Error> {
+        self.pin = match Pin::read(self.disk, self.record.as_ref()) {
+            Err(Error::PinDamaged(_)) if self.wishes.is_pinned => None,
+            pin => pin?,
+        };
+        let offered = self.installed(false);
+        // A new pin replaces the old: that is how a publisher changes its key.
+        if let Some(pin) = self.pin.as_ref().filter(|_| !self.wishes.is_pinned)
+            && pin.publisher != offered.publisher
+        {
+            return Err(Error::OtherPublisher { signer: offered.publisher, pinned: pin.publisher });
+        }
+        if let Some(installed) = self.last_installed() {
+            if offered.product != installed.product {
+                let (installed, offered) = (installed.product, offered.product);
+                return Err(Error::OtherProduct { installed, offered });
+            }
+            let is_older =
+                offered.publisher == installed.publisher && offered.number < installed.number;
+            if offered.pinned && is_older && !self.wishes.allow_older {
+                return Err(Error::Older {
+                    installed: installed.version,
+                    offered: offered.version,
+                });
+            }
+        }
+        self.keep_pin()
+    }
+
+    /// Also mends a copy that is damaged.
+    pub(super) fn keep_pin(&mut self) -> Result<(), Error> {
+        let Installed { pinned: true, publisher, .. } = self.installed(false) else {
+            return Ok(());
+        };
+        let installed = self.last_installed().map(|it| Installed { ready: false, ..it });
+        let pin = Pin { publisher, installed };
+        for name in COPIES {
+            match self.disk.recall::<Pin>(name)? {
+                // Whoever wrote it may have died before it reached the disk.
+                Some(kept) if kept == pin => self.disk.sync(&self.disk.own(name))?,
+                _ => self.disk.keep(name, &pin)?,
+            }
+        }
+        self.pin = Some(pin);
+        self.disk.sync_way_to(&self.disk.own(""))
+    }
+
+    fn last_installed(&self) -> Option<Installed> {
+        let recorded = self.record.as_ref().map(|record| &record.installed);
+        recorded.or(self.pin.as_ref().and_then(|pin| pin.installed.as_ref())).cloned()
+    }
+}

@@ -1,0 +1,98 @@
+//! Reading files that may be gone, damaged, or no longer files. Any other error stops the update,
+//! since it says nothing of what is there.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::path::{Path, PathBuf};
+
+use patchswarm_runtime::files::{self, FileContext, if_present, patiently};
+
+use crate::{Error, platform};
+
+/// What is at `path` itself, even if that is a link.
+pub(super) fn metadata(path: &Path) -> Result<Option<Metadata>, Error> {
+    Ok(if_present(path.symlink_metadata()).to("read", path)?)
+}
+
+pub(super) fn is_present(path: &Path) -> Result<bool, Error> {
+    Ok(metadata(path)?.is_some())
+}
+
+/// A link to a folder is not one.
+pub(super) fn is_folder(path: &Path) -> Result<bool, Error> {
+    Ok(metadata(path)?.is_some_and(|found| found.is_dir()))
+}
+
+/// What a folder holds, or nothing if it is absent.
+pub(super) fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+    let listed = if_present(fs::read_dir(folder)).to("read", folder)?.into_iter().flatten();
+    Ok(listed.map(|child| Ok(child?.path())).collect::<io::Result<_>>().to("read", folder)?)
+}
+
+/// The disk that a file takes, which is less than its length if it has holes.
+pub(super) fn bytes_held(path: &Path) -> Result<u64, Error> {
+    let held = |file: File| Ok(fs4::FileExt::allocated_size(&file)?.min(file.metadata()?.len()));
+    Ok(open(path).and_then(|file| file.map_or(Ok(0), held)).to("read", path)?)
+}
+
+/// `None` if no plain file is there.
+pub(super) fn open(path: &Path) -> io::Result<Option<File>> {
+    let is_other = || path.symlink_metadata().is_ok_and(|found| !found.is_file());
+    match files::open_plain(path, File::options().read(true)) {
+        Err(_) if is_other() => Ok(None),
+        opened => if_present(opened),
+    }
+}
+
+/// Returns false for a bad sector. That, like what lies past the file's end, leaves the buffer
+/// unfilled, and the caller checks a hash.
+pub(super) fn read_at(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    Ok(unless_damaged(|| fill(file, offset, buffer))?.is_some())
+}
+
+/// The same, and a file that has gone leaves the buffer unfilled too.
+pub(super) fn read_from(path: &Path, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    open(path)?.iter().try_for_each(|file| read_at(file, offset, buffer).map(drop))
+}
+
+/// `None` if the disk cannot give the bytes back. One such error alone may be a passing one.
+pub(super) fn unless_damaged<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    for _ in 0..2 {
+        match patiently(&mut read) {
+            Err(error) if platform::is_damage(&error) => {}
+            result => return result.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+fn fill(mut file: &File, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+    file.seek(SeekFrom::Start(offset))?;
+    while !buffer.is_empty() {
+        match file.read(buffer) {
+            Ok(0) => break,
+            Ok(count) => buffer = &mut buffer[count..],
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn only_a_lasting_error_of_the_disk_is_damage() {
+        let after = |errors: &[Errno]| {
+            let mut errors = errors.iter();
+            unless_damaged(|| errors.next().map_or(Ok(()), |&error| Err(error.into()))).ok()
+        };
+        assert_eq!(after(&[Errno::IO]), Some(Some(())));
+        assert_eq!(after(&[Errno::IO, Errno::IO]), Some(None));
+        assert_eq!(after(&[Errno::AGAIN, Errno::AGAIN]), None);
+    }
+}

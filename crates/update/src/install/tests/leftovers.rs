@@ -1,0 +1,54 @@
+//! What an update does with the stage and the download that an earlier one left.
+
+use super::*;
+
+fn with_pak(pak: Vec<u8>) -> Tree {
+    tree([("pak", Node::File(pak))])
+}
+
+#[test]
+fn what_was_staged_for_another_release_is_deleted_before_room_is_asked_for() {
+    let staged = tree([("pak", file(1, 40 * PIECE)), ("season-2", file(2, 40 * PIECE))]);
+    let mut player = Player::with(&Tree::new());
+    player.kill_at("installed.new");
+    player.update(&release(&staged, &[])).unwrap_err();
+    assert_eq!(read_tree(&player.path(".patchswarm/stage")).len(), 2);
+
+    player.wishes.disk_max = 0;
+    let next = release(&with_pak(noise(3, 40 * PIECE)), &[]);
+    assert!(matches!(player.refusal(&next), Error::NoSpace { .. }));
+    assert!(read_tree(&player.path(".patchswarm/stage")).is_empty());
+}
+
+#[test]
+fn writing_over_a_staged_file_needs_no_more_room() {
+    let mut player = Player::with(&Tree::new());
+    player.kill_at("installed.new");
+    player.update(&release(&with_pak(noise(1, 40 * PIECE)), &[])).unwrap_err();
+
+    let next = with_pak([noise(1, PIECE), noise(2, 39 * PIECE)].concat());
+    player.wishes.disk_max = 5 * PIECE as u64;
+    player.update(&release(&next, &[])).unwrap();
+    player.assert_holds(&[&next]);
+}
+
+#[test]
+fn what_was_fetched_for_one_plan_is_not_fetched_again_for_the_next() {
+    let new: Tree = (0..6).map(|it| (format!("file-{it}"), file(it, 4 * PIECE))).collect();
+    let (made, mut player) = (release(&new, &[]), Player::with(&new));
+    let remove = |player: &Player, it| fs::remove_file(player.path(&format!("file-{it}"))).unwrap();
+    [1, 2, 5].into_iter().for_each(|it| remove(&player, it));
+    // It is all fetched, and none of it applied.
+    let stage = player.path(".patchswarm/stage");
+    player.gate = Some(Box::new(move |_, path| match path.parent() == Some(&stage) {
+        true => Err(io::Error::other("killed")),
+        false => Ok(()),
+    }));
+    player.update(&made).unwrap_err();
+
+    // One file's generations now lie earlier in the download, and another's later.
+    lay_out(player.root(), &tree([("file-1", new["file-1"].clone())]));
+    [3, 4].into_iter().for_each(|it| remove(&player, it));
+    assert_eq!(player.update(&made).unwrap().generations, 8);
+    player.assert_holds(&[&new]);
+}

@@ -1,0 +1,71 @@
+//! Disks without links or modes, and systems that cannot tell who has a file open.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rustix::io::Errno;
+
+use super::*;
+use crate::install::disk::Change;
+use crate::verify;
+
+/// The disk refuses this kind of change to the trial file, after so many of them.
+fn refuse_trial(player: &mut Player, refused: Change, allowed: usize) {
+    let count = AtomicUsize::new(0);
+    player.gate = Some(Box::new(move |change, path| {
+        let is_it = change == refused && path.ends_with("stage/trial");
+        match is_it && count.fetch_add(1, Ordering::SeqCst) >= allowed {
+            true => Err(Errno::PERM.into()),
+            false => Ok(()),
+        }
+    }));
+}
+
+#[test]
+fn a_release_with_a_link_is_refused_whole_where_none_can_be_made() {
+    let (old, new) = versions();
+    let mut player = Player::with(&old);
+    refuse_trial(&mut player, Change::Name, 0);
+    player.is_offline = true;
+    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::NoLinks(_)));
+}
+
+#[test]
+fn modes_are_not_compared_for_as_long_as_the_disk_has_none() {
+    let new = tree([("readme", file(1, 9))]);
+    let made = release(&new, &[]);
+    let mut player = Player::with(&tree([("readme", Node::Program(noise(1, 9)))]));
+    assert_eq!(verify(&made.release, player.root()).unwrap().len(), 1);
+    refuse_trial(&mut player, Change::Write, 1);
+    player.update(&made).unwrap();
+    assert_eq!(verify(&made.release, player.root()).unwrap(), []);
+
+    player.update(&made).unwrap();
+    player.assert_holds(&[&new]);
+    assert!(!player.path(".patchswarm/modeless").exists());
+}
+
+#[test]
+fn nothing_is_rewritten_in_place_where_a_running_game_might_not_be_seen() {
+    let (old, new) = paks(100, 0);
+    let mut player = Player::with(&old);
+    (player.sight, player.wishes.disk_max) = (Sight::Some, 100 * PIECE as u64);
+    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::NoSpace { .. }));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_pak_that_the_game_opens_at_the_last_moment_is_put_back_and_stays_playable() {
+    let (old, new) = paks(100, 0);
+    let (mut player, game) = (Player::with(&old), Arc::new(Mutex::new(None)));
+    player.update(&release(&old, &[])).unwrap();
+    (player.looks_for_users, player.wishes.disk_max) = (true, 100 * PIECE as u64);
+    let (opened, pak) = (game.clone(), player.path("data/pak"));
+    player.gate = Some(Box::new(move |_, path| {
+        if path.ends_with("rewrite/journal") {
+            opened.lock().unwrap().get_or_insert_with(|| File::open(&pak).unwrap());
+        }
+        Ok(())
+    }));
+    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::FileInUse { .. }));
+    assert!(crate::installed(player.root()).unwrap().unwrap().ready);
+}

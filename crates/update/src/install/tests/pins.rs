@@ -1,0 +1,61 @@
+//! What keeps another publisher's release, or another game, out of an install.
+
+use super::*;
+
+/// An install that was pinned to publisher 1, and releases that it must refuse.
+fn pinned() -> (Player, Made, Made) {
+    let ((old, new), mut player) = (versions(), Player::with(&Tree::new()));
+    player.wishes.is_pinned = true;
+    player.update(&release(&new, &[])).unwrap();
+    player.wishes.is_pinned = false;
+    let foreign = release_as(&old, &[&new], 2, |recipe| recipe.number = 11);
+    (player, foreign, release_as(&old, &[], 1, |recipe| recipe.number = 9))
+}
+
+fn rot(player: &Player, note: &str) {
+    let path = player.path(".patchswarm").join(note);
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[40] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_pin_outlasts_rot_in_any_two_of_its_three_notes() {
+    for rotten in [["installed", "pin"], ["installed", "pin.copy"], ["pin", "pin.copy"]] {
+        let (mut player, foreign, older) = pinned();
+        rotten.iter().for_each(|note| rot(&player, note));
+        assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
+        assert!(matches!(player.refusal(&older), Error::Older { .. }));
+    }
+}
+
+#[test]
+fn a_pin_that_is_all_rotten_must_be_given_again() {
+    let (mut player, foreign, _) = pinned();
+    ["installed", "pin", "pin.copy"].iter().for_each(|note| rot(&player, note));
+    assert!(matches!(player.refusal(&foreign), Error::PinDamaged(_)));
+    player.wishes.is_pinned = true;
+    player.update(&foreign).unwrap();
+}
+
+#[test]
+fn a_pin_is_remembered_though_its_run_is_stopped_in_the_download() {
+    let ((old, new), mut player) = (versions(), Player::with(&Tree::new()));
+    (player.wishes.is_pinned, player.is_offline) = (true, true);
+    assert!(matches!(player.refusal(&release(&new, &[])), Error::Stopped));
+    (player.wishes.is_pinned, player.is_offline) = (false, false);
+    let foreign = release_as(&old, &[], 2, |_| ());
+    assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
+    assert_eq!(crate::install::pinned_publisher(player.root()).unwrap(), Some(identity(1).id()));
+}
+
+#[test]
+fn another_publishers_other_game_is_refused_with_or_without_a_pin() {
+    let ((old, new), mut player) = (versions(), Player::with(&Tree::new()));
+    player.update(&release(&new, &[])).unwrap();
+    let other = release_as(&old, &[], 2, |recipe| recipe.product = "another".into());
+    for is_pinned in [false, true] {
+        player.wishes.is_pinned = is_pinned;
+        assert!(matches!(player.refusal(&other), Error::OtherProduct { .. }));
+    }
+}

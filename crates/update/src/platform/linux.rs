@@ -1,0 +1,151 @@
+//! What only Linux can do: tell whether anybody at all has a file open, and sync a file system.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use patchswarm_runtime::files::{self, FileContext, if_present};
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
+use rustix::io::Errno;
+
+use super::{SOME_PROGRAM, Users, file_system_kind};
+use crate::Error;
+
+/// NFS, CIFS and SMB2, which refuse a lease for reasons of their own.
+const NETWORK_FILE_SYSTEMS: [u64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+
+/// A launcher's child shares our descriptors from its fork until its exec, which is sooner than this.
+const EXEC_MAX: Duration = Duration::from_millis(100);
+
+/// A file is known by its last name and its inode, which stay the same through any mount. Devices
+/// are not compared, since btrfs and overlays show other numbers for mappings than for files.
+type Sought<'a> = BTreeMap<&'a OsStr, BTreeMap<u64, &'a PathBuf>>;
+
+/// Syncs all of the file system that holds `folder`, or returns false if the system cannot.
+pub(crate) fn sync_file_system(folder: &Path) -> io::Result<bool> {
+    rustix::fs::syncfs(File::open(folder)?)?;
+    Ok(true)
+}
+
+/// False for a mount point, and for what `chattr` has fixed in its place.
+pub(crate) fn can_move(path: &Path) -> io::Result<bool> {
+    let fixed = StatxAttributes::MOUNT_ROOT | StatxAttributes::IMMUTABLE | StatxAttributes::APPEND;
+    match rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty()) {
+        Err(Errno::NOSYS | Errno::NOENT) => Ok(true),
+        found => Ok(!found?.stx_attributes.intersects(fixed)),
+    }
+}
+
+/// Those of these files that some process has open or mapped.
+pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
+    let (mut sought, mut alone) = (Sought::new(), Vec::new());
+    for path in paths {
+        let found = if_present(path.symlink_metadata()).to("read", path)?;
+        let Some((found, name)) = found.filter(|it| it.is_file()).zip(path.file_name()) else {
+            continue;
+        };
+        sought.entry(name).or_default().insert(found.ino(), path);
+        // With more names, the user may be running another copy of the game.
+        alone.extend((found.nlink() == 1).then_some(path));
+    }
+    let mut users = Users::new();
+    let processes = fs::read_dir("/proc").ok().filter(|_| !sought.is_empty());
+    for process in processes.into_iter().flatten().flatten() {
+        let Some(id) = process.file_name().to_str().and_then(|it| it.parse::<u32>().ok()) else {
+            continue;
+        };
+        for path in used_by(&process.path(), &sought) {
+            let name = fs::read_to_string(process.path().join("comm")).unwrap_or_default();
+            users.insert(path.clone(), format!("{} (process {id})", name.trim_end()));
+        }
+    }
+    // Another user's processes, and another container's, cannot be looked into.
+    alone.retain(|path| !users.contains_key(*path));
+    let mut unseen = refusing_a_lease(alone)?;
+    if !unseen.is_empty() {
+        std::thread::sleep(EXEC_MAX);
+        unseen = refusing_a_lease(unseen)?;
+    }
+    users.extend(unseen.into_iter().map(|path| (path.clone(), SOME_PROGRAM.into())));
+    Ok(users)
+}
+
+/// What cannot be read is left out, as when the process has just ended.
+fn used_by<'a>(process: &Path, sought: &Sought<'a>) -> BTreeSet<&'a PathBuf> {
+    let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
+    // The name comes first, since asking for the inode may wait for a dead server.
+    let open = descriptors.filter_map(|descriptor| {
+        let inodes = sought.get(fs::read_link(descriptor.path()).ok()?.file_name()?)?;
+        inodes.get(&fs::metadata(descriptor.path()).ok()?.ino())
+    });
+    let maps = fs::read(process.join("maps")).unwrap_or_default();
+    let mapped = maps.split(|&byte| byte == b'\n').filter_map(|line| {
+        let inodes = sought.get(OsStr::from_bytes(line.rsplit(|&byte| byte == b'/').next()?))?;
+        inodes.get(&str::from_utf8(line.split(|&byte| byte == b' ').nth(4)?).ok()?.parse().ok()?)
+    });
+    open.chain(mapped).copied().collect()
+}
+
+/// A write lease is granted only while nobody else has the file open or mapped.
+fn refusing_a_lease(paths: Vec<&PathBuf>) -> Result<Vec<&PathBuf>, Error> {
+    let mut refusing = Vec::new();
+    for path in paths {
+        let opened = if_present(files::open_plain(path, File::options().read(true)));
+        let Some(file) = opened.to("read", path)? else { continue };
+        if try_lease(&file).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+            && !NETWORK_FILE_SYSTEMS.contains(&file_system_kind(path).to("read", path)?)
+        {
+            refusing.push(path);
+        }
+    }
+    Ok(refusing)
+}
+
+#[allow(unsafe_code, reason = "neither the standard library nor rustix wraps leases")]
+fn try_lease(file: &File) -> io::Result<()> {
+    const F_SETSIG: libc::c_int = 10;
+    // Whoever opens the file meanwhile sends us a signal. The usual one would end the process, and
+    // this one is ignored.
+    let steps = [
+        (F_SETSIG, libc::SIGURG),
+        (libc::F_SETLEASE, libc::F_WRLCK),
+        (libc::F_SETLEASE, libc::F_UNLCK),
+    ];
+    for (command, argument) in steps {
+        // SAFETY: these commands take one integer, and `file` keeps the descriptor open throughout.
+        if unsafe { libc::fcntl(file.as_raw_fd(), command, argument) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As through a bind mount, the process's own path for the file is not ours.
+    #[test]
+    fn a_user_is_found_whatever_it_calls_the_folder_and_even_if_it_cannot_be_looked_into() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        fs::create_dir(path("sandbox")).unwrap();
+        fs::write(path("sandbox/pak"), "pak").unwrap();
+        fs::hard_link(path("sandbox/pak"), path("pak")).unwrap();
+        let paths = BTreeSet::from([path("pak")]);
+        let game = File::open(path("sandbox/pak")).unwrap();
+        assert!(find_users(&paths).unwrap()[&path("pak")].contains("(process "));
+
+        // Its name for the file is now gone, which leaves only the lease.
+        fs::remove_file(path("sandbox/pak")).unwrap();
+        assert_eq!(find_users(&paths).unwrap()[&path("pak")], SOME_PROGRAM);
+        drop(game);
+        assert!(find_users(&paths).unwrap().is_empty());
+    }
+}
