@@ -118,7 +118,7 @@ again, which is safe halfway through a commit for the same reason that a crash i
 | Compare those, and hash the file again if they cannot vouch for it. | Chosen. The rewrite's journal therefore holds each pak's hashes. |
 
 The seven tests in `install/tests/meddling.rs` all failed before the change. One has a case that the check had not tried: a pak's folder is moved away and
-replaced by a link, which changes nothing about the pak itself. [docs/updates.md](../docs/updates.md#the-players-own-files) names the window that remains.
+replaced by a link, which changes nothing about the pak itself. The window that remained [has since been closed](bugs/update-lost-a-write-before-its-rename.md).
 
 ## A launch
 

@@ -64,6 +64,10 @@ pub enum Error {
     #[error("{0} is read-only; make it writable, and update again")]
     ReadOnly(PathBuf),
     #[error(
+        "{0} belongs to another user, who could redirect what is written there; update as that user"
+    )]
+    OtherOwner(PathBuf),
+    #[error(
         "{0} is no part of the game, and is in the way of the new version; move it elsewhere, and \
          update again"
     )]
@@ -106,9 +110,11 @@ impl Error {
             | Self::PinDamaged(_)
             | Self::OtherProduct { .. }
             | Self::Older { .. } => Code::Manifest,
-            Self::InTheWay(_) | Self::OtherDisk(_) | Self::Immovable(_) | Self::NoLinks(_) => {
-                Code::Conflict
-            }
+            Self::InTheWay(_)
+            | Self::OtherOwner(_)
+            | Self::OtherDisk(_)
+            | Self::Immovable(_)
+            | Self::NoLinks(_) => Code::Conflict,
             Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
             Self::NoSpace { .. } => Code::NoSpace,
             Self::Stopped => Code::Stopped,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::files::{self, Lock};
+use patchswarm_runtime::files::{self, FileContext, Lock};
 use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
@@ -173,14 +173,21 @@ fn serve(
 
 fn lock(install: &Path) -> Result<Lock, Error> {
     let own = install.join(OWN_FOLDER);
-    let taken = files::create_own_folder(&own).and_then(|()| Lock::take(&own.join("lock")));
-    let lock = taken.map_err(|error| match &error {
+    let take = || {
+        files::create_folder(install)?;
+        // The way to the game may lead through links. But whoever owns its folder could swap ours.
+        files::create_own_folder(&install.canonicalize().to("read", install)?)?;
+        files::create_own_folder(&own)?;
+        Lock::take(&own.join("lock"))
+    };
+    let lock = take().map_err(|error| match &error {
         runtime::Error::File { reason, .. }
             if [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem]
                 .contains(&reason.kind()) =>
         {
             Error::ReadOnly(install.into())
         }
+        runtime::Error::NotOurs(path) if *path != own => Error::OtherOwner(install.into()),
         _ => error.into(),
     })?;
     lock.ok_or_else(|| Error::InstallInUse(install.into()))

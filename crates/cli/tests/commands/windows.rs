@@ -13,7 +13,7 @@ use crate::harness::{Launch, MIB, Process, ROOT, SLOWLY};
 use crate::updates;
 use crate::web::Nginx;
 
-const BUILT: &str = "target/cross/x86_64-pc-windows-gnu/quick";
+pub(crate) const BUILT: &str = "target/cross/x86_64-pc-windows-gnu/quick";
 
 fn wine(launch: &Launch, program: &str, line: &str) -> Process {
     let mut command = Command::new(format!("{ROOT}/scripts/wine"));
@@ -22,7 +22,7 @@ fn wine(launch: &Launch, program: &str, line: &str) -> Process {
     Process::spawn(command)
 }
 
-fn start(launch: &Launch, line: &str) -> Process {
+pub(crate) fn start(launch: &Launch, line: &str) -> Process {
     let program = format!("{ROOT}/{BUILT}/patchswarm.exe");
     wine(launch, &program, &format!("{line} --json --listen 127.0.0.1:0"))
 }
@@ -32,7 +32,7 @@ fn get(launch: &Launch, output: &str, options: &str) -> Process {
 }
 
 /// Another program, which opens a file as games and scanners do: letting others only read it.
-fn hold_open(launch: &Launch, name: &str) -> Process {
+pub(crate) fn hold_open(launch: &Launch, name: &str) -> Process {
     let mut compile = Command::new("x86_64-w64-mingw32-gcc");
     compile.arg(format!("{ROOT}/crates/cli/tests/commands/hold_open.c")).arg("-o");
     assert!(compile.arg(launch.path("hold.exe")).status().unwrap().success());
@@ -48,7 +48,7 @@ fn assert_has_the_files(launch: &Launch, name: &str) {
     assert!(files(name).eq(files("patch")), "{name} is not the patch");
 }
 
-fn released_without_links() -> Launch {
+pub(crate) fn released_without_links() -> Launch {
     let launch = updates::released("");
     // Windows lets only developers make links.
     for build in ["v1", "v2", "game"] {

@@ -23,9 +23,8 @@ const NETWORK_FILE_SYSTEMS: [u64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 /// A launcher's child shares our descriptors from its fork until its exec, which is sooner than this.
 const EXEC_MAX: Duration = Duration::from_millis(100);
 
-/// A file is known by its last name and its inode, which stay the same through any mount. Devices
-/// are not compared, since btrfs and overlays show other numbers for mappings than for files.
-type Sought<'a> = BTreeMap<&'a OsStr, BTreeMap<u64, &'a PathBuf>>;
+/// The files that are looked for, by their last names, which are the same through any mount.
+type Sought<'a> = BTreeMap<&'a OsStr, Vec<&'a PathBuf>>;
 
 /// Syncs all of the file system that holds `folder`, or returns false if the system cannot.
 pub(crate) fn sync_file_system(folder: &Path) -> io::Result<bool> {
@@ -50,7 +49,7 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
         let Some((found, name)) = found.filter(|it| it.is_file()).zip(path.file_name()) else {
             continue;
         };
-        sought.entry(name).or_default().insert(found.ino(), path);
+        sought.entry(name).or_default().push(path);
         // With more names, the user may be running another copy of the game.
         alone.extend((found.nlink() == 1).then_some(path));
     }
@@ -79,17 +78,22 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
 /// What cannot be read is left out, as when the process has just ended.
 fn used_by<'a>(process: &Path, sought: &Sought<'a>) -> BTreeSet<&'a PathBuf> {
     let descriptors = fs::read_dir(process.join("fd")).into_iter().flatten().flatten();
-    // The name comes first, since asking for the inode may wait for a dead server.
-    let open = descriptors.filter_map(|descriptor| {
-        let inodes = sought.get(fs::read_link(descriptor.path()).ok()?.file_name()?)?;
-        inodes.get(&fs::metadata(descriptor.path()).ok()?.ino())
-    });
+    let open = descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
     let maps = fs::read(process.join("maps")).unwrap_or_default();
     let mapped = maps.split(|&byte| byte == b'\n').filter_map(|line| {
-        let inodes = sought.get(OsStr::from_bytes(line.rsplit(|&byte| byte == b'/').next()?))?;
-        inodes.get(&str::from_utf8(line.split(|&byte| byte == b' ').nth(4)?).ok()?.parse().ok()?)
+        Some(OsStr::from_bytes(&line[line.iter().position(|&byte| byte == b'/')?..]).into())
     });
-    open.chain(mapped).copied().collect()
+    // Folders are compared and not files, since copies of a game may share files by hard links.
+    let folder = |path: &Path| path.parent()?.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let ours = |theirs: PathBuf| {
+        let alike = sought.get(theirs.file_name()?)?;
+        let their_folder = folder(&process.join("root").join(theirs.strip_prefix("/").ok()?));
+        let is_it = |ours: &Path| {
+            ours == theirs || (their_folder.is_some() && folder(ours) == their_folder)
+        };
+        alike.iter().copied().find(|ours| is_it(ours))
+    };
+    open.chain(mapped).filter_map(ours).collect()
 }
 
 /// A write lease is granted only while nobody else has the file open or mapped.
@@ -130,20 +134,21 @@ fn try_lease(file: &File) -> io::Result<()> {
 mod tests {
     use super::*;
 
-    /// As through a bind mount, the process's own path for the file is not ours.
     #[test]
-    fn a_user_is_found_whatever_it_calls_the_folder_and_even_if_it_cannot_be_looked_into() {
+    fn a_user_is_found_under_any_name_for_the_folder_and_even_if_it_cannot_be_looked_into() {
         let folder = tempfile::tempdir().unwrap();
         let path = |name| folder.path().join(name);
-        fs::create_dir(path("sandbox")).unwrap();
-        fs::write(path("sandbox/pak"), "pak").unwrap();
-        fs::hard_link(path("sandbox/pak"), path("pak")).unwrap();
-        let paths = BTreeSet::from([path("pak")]);
-        let game = File::open(path("sandbox/pak")).unwrap();
-        assert!(find_users(&paths).unwrap()[&path("pak")].contains("(process "));
+        fs::create_dir(path("copy")).unwrap();
+        fs::write(path("copy/pak"), "pak").unwrap();
+        fs::hard_link(path("copy/pak"), path("pak")).unwrap();
+        let game = File::open(path("copy/pak")).unwrap();
+        std::os::unix::fs::symlink("copy", path("elsewhere")).unwrap();
+        let paths = BTreeSet::from([path("pak"), path("elsewhere/pak")]);
+        let users = find_users(&paths).unwrap();
+        assert!(users.len() == 1 && users[&path("elsewhere/pak")].contains("(process "));
 
         // Its name for the file is now gone, which leaves only the lease.
-        fs::remove_file(path("sandbox/pak")).unwrap();
+        fs::remove_file(path("copy/pak")).unwrap();
         assert_eq!(find_users(&paths).unwrap()[&path("pak")], SOME_PROGRAM);
         drop(game);
         assert!(find_users(&paths).unwrap().is_empty());

@@ -1,0 +1,242 @@
+//! `update` when a system call fails, or when the game lies on more than one mount.
+
+use std::fs;
+use std::io::Write;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use crate::harness::{Launch, MIB, PATIENCE, Process};
+use crate::updates::{self, MANIFEST, assert_holds, released};
+
+/// Whether this program runs here. If not, the test says that it is skipped.
+pub(crate) fn can_run(line: &str) -> bool {
+    let words: Vec<_> = line.split_whitespace().collect();
+    let runs =
+        Command::new(words[0]).args(&words[1..]).output().is_ok_and(|it| it.status.success());
+    if !runs {
+        writeln!(std::io::stderr(), "SKIPPED: `{line}` does not work here").unwrap();
+    }
+    runs
+}
+
+/// Has another program run the command.
+pub(crate) fn under(program: &[&str], command: &Command) -> Process {
+    let mut outer = Command::new(program[0]);
+    outer.args(&program[1..]).arg(command.get_program()).args(command.get_args());
+    outer.current_dir(command.get_current_dir().unwrap());
+    for (name, value) in command.get_envs() {
+        match value {
+            Some(value) => outer.env(name, value),
+            None => outer.env_remove(name),
+        };
+    }
+    Process::spawn(outer)
+}
+
+fn update(launch: &Launch, options: &str) -> Command {
+    launch.command(&format!("update {MANIFEST} --install game --listen 127.0.0.1:0 {options}"))
+}
+
+/// Runs an update in which this call on this path of the game meets a fault. Returns its exit code,
+/// or `None` if the call never came.
+fn failing(launch: &Launch, (call, path, fault): (&str, &str, &str), options: &str) -> Option<i32> {
+    let path = launch.path("game").canonicalize().unwrap().join(path);
+    let (path, inject) = (path.to_str().unwrap(), format!("inject={call}:{fault}"));
+    let strace = ["strace", "-f", "-o", "trace", "-P", path, "-e", call, "-e", &inject];
+    let (code, _) = under(&strace, &update(launch, options)).end();
+    let trace = String::from_utf8(launch.read("trace")).unwrap();
+    trace.contains("INJECTED").then_some(code.unwrap_or(-1))
+}
+
+fn copy(launch: &Launch, from: &str, to: &str) {
+    _ = fs::remove_dir_all(launch.path(to));
+    let copied = Command::new("cp").arg("-a").args([launch.path(from), launch.path(to)]).status();
+    assert!(copied.unwrap().success());
+}
+
+/// Stops an update at its first rename into the game, so that the next needs no network.
+fn stage_everything(launch: &Launch) {
+    let _origin = updates::origin(launch, "");
+    let call = ("openat", ".patchswarm/installed.new", "error=EIO");
+    assert_eq!(failing(launch, call, ""), Some(1));
+}
+
+#[test]
+fn no_failed_look_at_a_folder_loses_a_mod_or_one_that_was_set_aside_earlier() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    fs::create_dir_all(launch.path("game/.patchswarm/set-aside/1/data")).unwrap();
+    launch.write("game/.patchswarm/set-aside/1/data/pak", "an earlier mod");
+    stage_everything(&launch);
+    launch.write("game/data/pak", "a mod");
+    copy(&launch, "game", "modded");
+    for path in ["data", ".patchswarm/set-aside/1"] {
+        for nth in 1.. {
+            copy(&launch, "modded", "game");
+            let fault = format!("error=EIO:when={nth}");
+            let Some(code) = failing(&launch, ("statx", path, &fault), "") else {
+                assert!(nth > 1);
+                break;
+            };
+            assert!([0, 1].contains(&code), "call {nth} on {path} gives {code}");
+            if code == 1 {
+                Process::spawn(update(&launch, "")).expect_success();
+            }
+            assert_holds(&launch, "game", "v2");
+            let shelves = fs::read_dir(launch.path("game/.patchswarm/set-aside")).unwrap();
+            let read = |shelf: fs::DirEntry| fs::read_to_string(shelf.path().join("data/pak")).ok();
+            let mut kept: Vec<_> = shelves.flatten().filter_map(read).collect();
+            kept.sort();
+            assert_eq!(kept, ["a mod", "an earlier mod"], "call {nth} on {path}");
+        }
+    }
+}
+
+#[test]
+fn one_failed_read_does_not_make_a_mod_of_a_pak() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "");
+    assert_eq!(failing(&launch, ("read", "data/pak", "error=EIO:when=1"), ""), Some(0));
+    assert!(!launch.has("game/.patchswarm/set-aside"));
+}
+
+#[test]
+fn a_rewrite_that_fails_to_open_its_download_is_still_finished_without_the_network() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = in_place_release();
+    let origin = updates::origin(&launch, "");
+    let call = ("openat", ".patchswarm/rewrite/stash", "error=EIO");
+    assert_eq!(failing(&launch, call, TIGHT), Some(1));
+    drop(origin);
+    let call = ("openat", ".patchswarm/download/payload", "error=EMFILE:when=1");
+    assert_eq!(failing(&launch, call, TIGHT), Some(1));
+    Process::spawn(update(&launch, TIGHT)).expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_changed_plan_keeps_what_the_peer_had_fetched() {
+    if !can_run("strace true") {
+        return;
+    }
+    // The first plan fetches the start of `b`, for a rewrite in place that is stopped before it begins.
+    let launch = Launch::new(12 * MIB, "");
+    let (a, rest) = launch.bytes.split_at(MIB);
+    let (old, fresh) = rest.split_at(8 * MIB);
+    let new = [fresh, &old[3 * MIB..]].concat();
+    for (build, b) in [("v1", old), ("game", old), ("v2", &new)] {
+        fs::create_dir(launch.path(build)).unwrap();
+        launch.write(&format!("{build}/a"), a);
+        launch.write(&format!("{build}/b"), b);
+    }
+    updates::release(&launch, "v2", "--out pub2 --open --from v1");
+    let _origin = updates::origin(&launch, "");
+    let call = ("openat", ".patchswarm/installed.new", "error=EIO");
+    assert_eq!(failing(&launch, call, "--max-disk 7MiB"), Some(1));
+
+    // The second needs `a` too, which comes before it.
+    fs::remove_file(launch.path("game/a")).unwrap();
+    let mut second = Process::spawn(update(&launch, "--json"));
+    assert!(second.expect("planned")["download_bytes"].as_u64().unwrap() >= 4 * MIB as u64);
+    assert!(second.expect("saved")["swarm_bytes"].as_u64().unwrap() < 3 * MIB as u64);
+    second.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+/// Too little for a second copy of the pak of [`in_place_release`].
+pub(crate) const TIGHT: &str = "--max-disk 4MiB";
+
+/// Like [`released`], with nothing but a pak of which the first bytes change.
+pub(crate) fn in_place_release() -> Launch {
+    let launch = Launch::new(6 * MIB, "");
+    let changed = [b"changed", &launch.bytes[7..]].concat();
+    for (build, pak) in [("v1", &launch.bytes), ("game", &launch.bytes), ("v2", &changed)] {
+        fs::create_dir(launch.path(build)).unwrap();
+        launch.write(&format!("{build}/pak"), pak);
+    }
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    launch
+}
+
+/// After a failed write-back, Linux keeps the lost bytes in its cache, and the next sync succeeds.
+#[test]
+fn what_an_earlier_run_staged_is_dropped_from_the_cache_before_it_is_hashed() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    stage_everything(&launch);
+    let strace = ["strace", "-f", "-y", "-o", "trace", "-e", "fadvise64,read"];
+    under(&strace, &update(&launch, "")).expect_success();
+    let trace = String::from_utf8_lossy(&launch.read("trace")).into_owned();
+    for path in ["/.patchswarm/stage/", "/game/data/pak>"] {
+        let first = trace.lines().find(|line| line.contains(path)).unwrap();
+        assert!(first.contains("POSIX_FADV_DONTNEED"), "{first}");
+    }
+}
+
+#[test]
+fn a_folder_or_a_file_that_is_mounted_into_the_game_is_refused_before_anything_changes() {
+    if !can_run("unshare --map-root-user --mount mount --bind /tmp /tmp") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "");
+    for (path, advice) in [("data", "another disk or mount"), ("data/pak", "a mount point")] {
+        let script = format!("mount --bind v1/{path} game/{path} && exec \"$@\"");
+        let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "-"];
+        under(&unshare, &update(&launch, "")).expect_failure(5, advice);
+        assert_holds(&launch, "game", "v1");
+    }
+}
+
+#[test]
+fn a_game_in_another_users_folder_is_refused() {
+    let launch = released("--open");
+    if std::os::unix::fs::chown(launch.path("game"), Some(54321), None).is_err() {
+        return writeln!(std::io::stderr(), "SKIPPED: only root can give a folder away").unwrap();
+    }
+    Process::spawn(update(&launch, "")).expect_failure(5, "another user");
+    assert!(!launch.has("game/.patchswarm"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rename follows a link that has just appeared")]
+fn a_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing() {
+    let is_kept = can_run("strace true") && {
+        let launch = released("--open");
+        let _origin = updates::origin(&launch, "");
+        let pak = launch.path("game/data/pak").canonicalize().unwrap();
+        // The rename is held back until strace is killed.
+        let hold = "inject=renameat2:delay_enter=600000000";
+        let strace = [
+            "strace",
+            "-f",
+            "-o",
+            "trace",
+            "-P",
+            pak.to_str().unwrap(),
+            "-e",
+            "renameat2",
+            "-e",
+            hold,
+        ];
+        let (mut updater, since) = (under(&strace, &update(&launch, "")), Instant::now());
+        while !fs::read_to_string(launch.path("trace")).is_ok_and(|it| it.contains("renameat2(")) {
+            assert!(since.elapsed() < PATIENCE, "the pak is never renamed");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        fs::rename(launch.path("game/data"), launch.path("away")).unwrap();
+        std::os::unix::fs::symlink("../v2/data", launch.path("game/data")).unwrap();
+        updater.kill().end();
+        launch.has("v2/data/pak")
+    };
+    assert!(is_kept, "known issue: a rename follows a link that has just appeared");
+}

@@ -1,0 +1,177 @@
+//! `update` under Wine, beside other programs. `scripts/test-emulated` runs these.
+
+use std::fs::{self, File};
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::time::UNIX_EPOCH;
+
+use crate::harness::{Launch, Process, ROOT};
+use crate::update_faults::{TIGHT, can_run, in_place_release, under};
+use crate::updates::{self, MANIFEST, assert_holds};
+use crate::windows::{BUILT, hold_open, released_without_links, start};
+
+fn update(launch: &Launch, options: &str) -> Process {
+    start(launch, &format!("update {MANIFEST} --install game {options}"))
+}
+
+/// Runs an update, and returns a line for each flush, with its path.
+fn flushes(launch: &Launch) -> String {
+    let mut wine = Command::new(format!("{ROOT}/scripts/wine"));
+    wine.current_dir(launch.path("")).env("NO_PROXY", "*");
+    wine.arg(format!("{ROOT}/{BUILT}/patchswarm.exe"));
+    wine.args(["update", MANIFEST, "--install", "game", "--listen", "127.0.0.1:0"]);
+    under(&["strace", "-f", "-y", "-o", "trace", "-e", "fsync"], &wine).expect_success();
+    String::from_utf8(launch.read("trace")).unwrap()
+}
+
+/// A release of `v2`, and `game` as an install of `v1`. Each file holds its version's name.
+fn release_of(old: &[&str], new: &[&str]) -> Launch {
+    let launch = Launch::new(1, "");
+    for (build, paths, bytes) in [("v1", old, "v1"), ("game", old, "v1"), ("v2", new, "v2")] {
+        for path in paths.iter().map(|path| format!("{build}/{path}")) {
+            fs::create_dir_all(launch.path(&path).parent().unwrap()).unwrap();
+            launch.write(&path, if path.ends_with("same") { "same" } else { bytes });
+        }
+    }
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    launch
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_pak_with_a_hard_linked_backup_is_not_rewritten_in_place() {
+    let launch = in_place_release();
+    let _origin = updates::origin(&launch, "");
+    fs::hard_link(launch.path("game/pak"), launch.path("backup")).unwrap();
+    update(&launch, TIGHT).expect_failure(8, "MiB more");
+    assert!(launch.read("backup") == launch.bytes);
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_pak_is_rewritten_in_place_only_once_the_game_has_unmapped_it() {
+    let launch = in_place_release();
+    let _origin = updates::origin(&launch, "");
+    let game = hold_open(&launch, "game/pak map");
+    update(&launch, TIGHT).expect_failure(6, "is in use");
+    assert_holds(&launch, "game", "v1");
+
+    drop(game);
+    let mut again = update(&launch, TIGHT);
+    assert_eq!(again.expect("planned")["in_place"][0], "pak");
+    again.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn mods_that_are_applied_during_the_download_and_keep_the_time_are_set_aside() {
+    let launch = release_of(&["changes", "same"], &["changes", "same"]);
+    let backdate = |path: &str| {
+        let file = File::open(launch.path(&format!("game/{path}"))).unwrap();
+        file.set_modified(UNIX_EPOCH + std::time::Duration::from_secs(1 << 30)).unwrap();
+    };
+    ["changes", "same"].into_iter().for_each(backdate);
+    let mut updater = update(&launch, "");
+    updater.expect("planned");
+    for (path, modded) in [("changes", "m1"), ("same", "mod2")] {
+        launch.write(&format!("game/{path}"), modded);
+        backdate(path);
+    }
+    let _origin = updates::origin(&launch, "");
+    updater.expect_success();
+    assert_holds(&launch, "game", "v2");
+    assert_eq!(launch.read("game/.patchswarm/set-aside/1/changes"), b"m1");
+    assert_eq!(launch.read("game/.patchswarm/set-aside/1/same"), b"mod2");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_read_only_file_is_seen_to_be_in_use_and_is_replaced_once_it_is_not() {
+    let launch = release_of(&["a.exe", "m.ini"], &["a.exe", "m.ini"]);
+    let _origin = updates::origin(&launch, "");
+    fs::set_permissions(launch.path("game/m.ini"), fs::Permissions::from_mode(0o444)).unwrap();
+    let game = hold_open(&launch, "game/m.ini");
+    update(&launch, "").expect_failure(6, "is in use");
+    assert_holds(&launch, "game", "v1");
+
+    drop(game);
+    update(&launch, "").expect_success();
+    assert_holds(&launch, "game", "v2");
+    assert!(!launch.has("game/.patchswarm/set-aside"));
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_shell_in_a_folder_that_must_go_leaves_the_game_one_version_or_the_other() {
+    let launch = release_of(&["a.exe", "dropped/a", "kind/a"], &["a.exe", "kind"]);
+    let _origin = updates::origin(&launch, "");
+    let shell = hold_open(&launch, "game/kind enter");
+    update(&launch, "").expect_failure(6, "is in use");
+    assert_holds(&launch, "game", "v1");
+
+    drop(shell);
+    let _shell = hold_open(&launch, "game/dropped enter");
+    update(&launch, "").expect_success();
+    fs::remove_dir(launch.path("game/dropped")).unwrap();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_file_that_is_held_unshared_is_waited_for_and_then_named_as_in_use() {
+    let launch = release_of(&["a.exe", "same"], &["a.exe", "same"]);
+    let _game = hold_open(&launch, "game/same alone");
+    update(&launch, "").expect_failure(6, "same is in use");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn the_flush_of_our_own_file_is_never_skipped_for_a_scanner() {
+    let launch = released_without_links();
+    let _origin = updates::origin(&launch, "");
+    update(&launch, "").expect_success();
+    let _scanner = hold_open(&launch, "game/.patchswarm/installed");
+    update(&launch, "").expect_failure(6, "installed is in use");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn folders_and_unchanged_files_are_flushed() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = release_of(&["data/pak", "same"], &["data/pak", "same"]);
+    let _origin = updates::origin(&launch, "");
+    fs::set_permissions(launch.path("game/same"), fs::Permissions::from_mode(0o444)).unwrap();
+    let flushes = flushes(&launch);
+    for path in ["/game>", "/game/data>", "/game/same>", "/game/.patchswarm>"] {
+        assert!(flushes.contains(path), "{path} is not in {flushes}");
+    }
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+#[should_panic(expected = "known issue: an unchanged file that the game holds is not flushed")]
+fn an_unchanged_file_is_flushed_though_the_game_has_it_open() {
+    let launch = release_of(&["a.exe", "same"], &["a.exe", "same"]);
+    let _origin = updates::origin(&launch, "");
+    let _game = hold_open(&launch, "game/same");
+    let is_flushed = can_run("strace true") && flushes(&launch).contains("/game/same>");
+    assert!(is_flushed, "known issue: an unchanged file that the game holds is not flushed");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_name_that_changes_only_its_case_is_one_name() {
+    let old = ["Data/dropped", "Data/same", "Docs/a", "Level.pak"];
+    let launch = release_of(&old, &["data/same", "docs", "level.pak"]);
+    let _origin = updates::origin(&launch, "");
+    launch.write("game/Data/save", "mine");
+    update(&launch, "").expect_success();
+    assert!(!launch.has("game/.patchswarm/set-aside"));
+    // The folder keeps its old spelling, which is all one to this disk.
+    assert_eq!(launch.read("game/Data/save"), b"mine");
+    fs::rename(launch.path("game/Data"), launch.path("game/data")).unwrap();
+    assert_holds(&launch, "game", "v2");
+}

@@ -1,0 +1,16 @@
+# An install forgot its pin, and another publisher's game could wipe it
+
+Found as F20, O16. Severity S3. Mended.
+
+**How it showed.** After one flipped bit in the record, or a pinned run that was stopped in its download, any signer was accepted. And another publisher's other
+product deleted the installed game, with exit 0.
+
+**Cause.** The pin lived only in the record, which is first written at the commit and counts as absent if damaged. Products were compared only for the same
+publisher.
+
+**Fix.** The pin is written when a pinned run starts, to two notes of its own. If they and the record are all damaged, `update` asks for `--publisher`. Products
+are always compared.
+
+**Test.** All of `crates/update/src/install/tests/pins.rs`.
+
+**Cost.** Two more files in a pinned install's `.patchswarm`. A publisher who changes its key must keep its `--product`.

@@ -1,0 +1,13 @@
+# A link that became an empty folder stayed a link, and the game was called ready
+
+Found as F5. Severity S1. Mended.
+
+**How it showed.** `update` and `verify` both exited with 0, and `logs` was still the old version's link.
+
+**Cause.** The rule that lets a player link an empty folder elsewhere took the old version's own link for the player's.
+
+**Fix.** A link that a known version lists is the game's.
+
+**Test.** `the_old_versions_own_link_gives_way_to_an_empty_folder` in `crates/update/src/install/tests/outcomes.rs`, and the model test.
+
+**Cost.** None.

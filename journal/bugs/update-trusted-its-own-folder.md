@@ -1,0 +1,19 @@
+# A planted `.patchswarm` made `update` write to any file outside the install
+
+Found as F7, O1. Severity S1. Partly mended.
+
+**How it showed.** A planted journal wrote its bytes to `../anywhere`. Links at `lock` and `installed.new` destroyed the files behind them.
+
+**Cause.** The journal's checksum has no key, and its paths and numbers were not checked. Files were opened through links, and the lock was truncated.
+
+**Fix.** A journal is ignored unless it names only paths that a build could list, writes only to the stage, and keeps within bounds. No file is opened through a
+link, and one with a second name is copied before it is written. A link or a stranger's folder in the place of one of ours is refused, and the way to a path is
+checked again before each change.
+
+**Test.** All of `crates/update/src/install/tests/planted.rs`, which plants three kinds of link at every path that an update uses.
+
+**Cost.** A `.patchswarm` that is a link now gives exit 5, and so does a game's folder that another user owns. So root no longer updates a user's install.
+
+**Still open.** The check of the way and the change after it are two system calls. Another user who can write to the game's folder, and swaps a folder for a
+link at that instant, can still redirect one change. So do not update as an administrator a folder that others can write to. The expected failure is
+`a_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing`.
