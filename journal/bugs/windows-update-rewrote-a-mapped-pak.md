@@ -6,7 +6,7 @@ Found as W5. Severity S1. Mended.
 
 **Cause.** Users were found by opening the file unshared, which misses a view whose handles are closed.
 
-**Fix.** Windows refuses to shorten a mapped file. So once the pak is in the stage and has been hashed, its last byte is kept in a note, cut off and put back.
+**Fix.** Windows refuses to shorten a mapped file. So once the pak has left its path and has been hashed, its last byte is kept in a note, cut off and put back.
 If that is refused, the pak goes back to its path, the record says ready again, and the run exits with 6. This has run under Wine only.
 
 **Test.** `a_pak_is_rewritten_in_place_only_once_the_game_has_unmapped_it` in `crates/cli/tests/commands/updates_on_windows.rs`, and

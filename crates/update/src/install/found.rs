@@ -14,7 +14,7 @@ use patchswarm_trust::Digest;
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use super::pace::{Pace, Phase};
+use super::pace::{Meter, Pace, Phase};
 use super::reading::{self, read_at};
 use crate::format::{Entry, Kind};
 use crate::{Error, platform};
@@ -96,7 +96,7 @@ impl FoundFile {
             executable: files::is_executable(metadata),
             is_rewritable: !metadata.permissions().readonly()
                 && names == 1
-                && platform::may_watch(metadata),
+                && platform::has_owners_rights(metadata),
             pieces: Vec::new(),
             stamp: (metadata.len(), time, mark),
             is_settled: modified.is_some_and(|at| at.elapsed().is_ok_and(|age| age > TIME_STEP)),
@@ -144,7 +144,9 @@ pub(super) fn hashed(
     let mut found = look(path)?;
     match &mut found {
         Some(Found::File(file)) if file.len != len => return Ok(None),
-        Some(Found::File(file)) => hash_files(vec![(path.into(), file)], piece_len, pace)?,
+        Some(Found::File(file)) => {
+            hash_files(vec![(path.into(), file)], piece_len, &pace.start(Phase::Checking, len))?
+        }
         _ => {}
     }
     Ok(found)
@@ -170,7 +172,9 @@ pub(super) fn is_unchanged(
             if then.is_settled && now.stamp == then.stamp {
                 return Ok(true);
             }
-            hash_files(vec![(disk.listed(path), &mut now)], piece_len, &Pace::unwatched())?;
+            let pace = Pace::unwatched();
+            let meter = pace.start(Phase::Checking, now.len);
+            hash_files(vec![(disk.listed(path), &mut now)], piece_len, &meter)?;
             // Hashing takes a while, and the file may have changed behind it.
             now.pieces == then.pieces
                 && matches!(look_again()?, Some(Found::File(last)) if last.is_unwritten_since(&now))
@@ -200,7 +204,7 @@ pub(super) fn look(path: &Path) -> Result<Option<Found>, Error> {
 pub(super) fn hash_files(
     files: Vec<(PathBuf, &mut FoundFile)>,
     piece_len: u32,
-    pace: &Pace,
+    meter: &Meter,
 ) -> Result<(), Error> {
     let step = u64::from(piece_len);
     let jobs: Vec<_> = (files.iter())
@@ -209,8 +213,7 @@ pub(super) fn hash_files(
             starts.map(move |start| (path, start, step.min(file.len - start), OnceLock::new()))
         })
         .collect();
-    let total = files.iter().map(|(_, file)| file.len).sum();
-    let meter = pace.start(Phase::Checking, total);
+    let total: u64 = files.iter().map(|(_, file)| file.len).sum();
     let next = AtomicUsize::new(0);
     let work = || -> Result<(), Error> {
         let mut buffer = vec![0; BUFFER_LEN];

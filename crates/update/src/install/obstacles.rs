@@ -8,7 +8,7 @@ use patchswarm_runtime::files::FileContext;
 use super::Job;
 use super::changes::{Changes, Fate};
 use super::found::Found;
-use super::reading::{children, is_folder, is_present};
+use super::reading::{children, is_folder, is_present, metadata};
 use super::survey::Survey;
 use crate::format::Kind;
 use crate::{Error, platform};
@@ -57,6 +57,16 @@ impl Job<'_> {
             Some(link) if !self.can_link()? => Err(Error::NoLinks(disk.listed(&link.path))),
             _ => Ok(()),
         }
+    }
+
+    /// To be asked once the disk is known to have modes.
+    pub(super) fn check_markable(&self, changes: &Changes) -> Result<(), Error> {
+        for path in changes.marked.iter().map(|(path, _)| self.disk.listed(path)) {
+            if metadata(&path)?.is_some_and(|found| !platform::has_owners_rights(&found)) {
+                return Err(Error::ReadOnly(path));
+            }
+        }
+        Ok(())
     }
 
     /// A game that is running must not have its files changed under it.

@@ -45,12 +45,16 @@ pub(super) fn take(
             Some(Found::File(now)) if now.pieces == old.pieces && now.is_rewritable => {}
             _ => return Ok(false),
         }
+        if disk.sight == Sight::AllButMappings {
+            disk.sync_way_to(unjudged.parent().unwrap_or(disk.root()))?;
+            sync_folders(disk, [&listed])?;
+            if mapping::is_mapped(disk, path, old.len)? {
+                return Err(in_use(SOME_PROGRAM.into()));
+            }
+        }
         disk.rename(&unjudged, &staged)?;
     }
     sync_folders(disk, [&staged, &unjudged, &listed])?;
-    if disk.sight == Sight::AllButMappings && mapping::is_mapped(disk, path, old.len)? {
-        return Err(in_use(SOME_PROGRAM.into()));
-    }
     Ok(true)
 }
 
