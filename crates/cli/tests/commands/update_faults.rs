@@ -14,7 +14,7 @@ pub(crate) fn can_run(line: &str) -> bool {
     let runs =
         Command::new(words[0]).args(&words[1..]).output().is_ok_and(|it| it.status.success());
     if !runs {
-        writeln!(std::io::stderr(), "SKIPPED: `{line}` does not work here").unwrap();
+        writeln!(std::io::stderr(), "SKIPPED: `{line}` does not work here").ok();
     }
     runs
 }

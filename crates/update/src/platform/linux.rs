@@ -10,12 +10,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext, if_present};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
 
 use super::{SOME_PROGRAM, Users, file_system_kind};
-use crate::Error;
 
 /// NFS, CIFS and SMB2, which refuse a lease for reasons of their own.
 const NETWORK_FILE_SYSTEMS: [u64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
@@ -151,6 +151,7 @@ mod tests {
         fs::remove_file(path("copy/pak")).unwrap();
         assert_eq!(find_users(&paths).unwrap()[&path("pak")], SOME_PROGRAM);
         drop(game);
-        assert!(find_users(&paths).unwrap().is_empty());
+        // Another test's child may share the descriptor until its exec.
+        assert!((0..100).any(|_| find_users(&paths).unwrap().is_empty()));
     }
 }

@@ -7,10 +7,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use patchswarm_runtime::Error;
 use patchswarm_runtime::files::FileContext;
 
 use super::Users;
-use crate::Error;
 
 /// Not left to `PATH`, which a launcher's child need not have.
 const PROGRAM: &str = if cfg!(target_os = "macos") { "/usr/sbin/lsof" } else { "lsof" };
