@@ -22,7 +22,9 @@ def a_player_that_leaves_at_once():
     for number in range(10):
         key, attacker = polluter(launch, f"rival-{number}", "bury", f"--listen {(at := address())}")
         time.sleep(1)
-        player = launch.fetch(number, f"--record {number}.record --peer {key}@{at} --down-mbit 10 " + "--linger 5s --upload-budget 1" * (number % 2))
+        player = launch.fetch(
+            number, f"--record {number}.record --peer {key}@{at} --down-mbit 10 " + "--linger 5s --upload-budget 1" * (number % 2)
+        )
         assert player.code() == 0, player
         attacker.kill()
         record = [json.loads(it) for it in open(f"{number}.record")]

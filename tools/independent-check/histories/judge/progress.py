@@ -41,8 +41,8 @@ def moves_beside_a_source(h, run):
 
     for since, until in stretches(run.start, end, stands_still):
         no_udp = node.no_udp(since + STEP) or node.no_udp(until)
-        promise = "M2" if has_mirror else "N1" if no_udp else "5a" if h.origins_in_reach(node, until) else "5c"
-        is_new = h.world["open"] and not any(line["t"] < until for line in run.recorded("linked"))
+        promise = "M2" if has_mirror else "N1" if no_udp else "5a" if h.origins_in_reach(node, (since + until) / 2) else "5c"
+        is_new = h.world["open"] and not any(line["t"] < since + STILL_S - 1 for line in run.recorded("linked"))
         label = f"it gained nothing for {STILL_S} s beside a source" + ", as a newcomer to an open patch" * is_new
         h.check(promise, until - since < STILL_S, node, since, label, f"{until - since:.0f} s {no_udp or ''}")
 
