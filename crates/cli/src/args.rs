@@ -142,7 +142,8 @@ impl OriginArgs {
 impl SeedArgs {
     pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
         let part = Part::Seeder { path: self.path.clone(), repair: self.repair };
-        self.with_others(self.peer.options(part, &self.path, ".seed-state", controls)?)
+        let beside = payloads::served(&self.path)?;
+        self.with_others(self.peer.options(part, &beside, ".seed-state", controls)?)
     }
 
     fn with_others(&self, mut first: Options) -> Result<Vec<Options>, Error> {

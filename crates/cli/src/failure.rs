@@ -22,6 +22,10 @@ pub(crate) enum Failure {
     NotAFile(PathBuf),
     #[error("{0} is inside the patch, where its keys could be published; choose another --out")]
     OutInsidePatch(PathBuf),
+    #[error("{0} is a secret key, which every player would get; move it out of the patch")]
+    SecretInPatch(PathBuf),
+    #[error("another patchswarm is writing to {0}; wait for it, or choose another --out")]
+    OutInUse(PathBuf),
     #[error(
         "{0} already exists, and a launch may depend on it; choose another folder with --out, \
          or delete the old files yourself"
@@ -84,6 +88,8 @@ impl Failure {
                 ..
             } => Code::System,
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
+            Self::SecretInPatch(_) => Code::Usage,
+            Self::OutInUse(_) => Code::InUse,
             Self::NotAnIssuer(_) => Code::Credentials,
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,

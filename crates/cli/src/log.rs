@@ -78,6 +78,9 @@ pub(crate) fn report(report: &Report) {
         Report::Changed { generation } => {
             warn!(generation, "the saved output has changed; that part is no longer served");
         }
+        Report::SetAside { to } => {
+            warn!(to = %to.display(), "what was in the way may be somebody's work, and is kept");
+        }
         Report::Matched => info!("the file matches the manifest"),
         Report::Damaged { generation } => warn!(generation, "damage on disk; fetching it again"),
         Report::Expelled { culprit, proof } => {

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use patchswarm_runtime::files::FileContext;
 use patchswarm_runtime::{
     Error, Manifest, Options, Part, amended_manifest, load_manifest, move_records,
 };
@@ -14,6 +15,18 @@ pub(crate) fn find_payloads(options: &mut Options) {
         && !path.ends_with(Release::PAYLOADS)
     {
         path.push(Release::PAYLOADS);
+    }
+}
+
+/// What a seeder's state folder lies beside, so that its secret is never inside what is published:
+/// the file or folder by its own name, or the public folder that holds these payloads.
+pub(crate) fn served(path: &Path) -> Result<PathBuf, Error> {
+    let is_public =
+        path.ends_with(Release::PAYLOADS) && path.with_file_name(Release::MANIFEST).exists();
+    let path = if is_public { path.with_file_name(".") } else { path.into() };
+    match path.file_name() {
+        Some(_) => Ok(path),
+        None => path.canonicalize().to("read", &path),
     }
 }
 

@@ -1,13 +1,13 @@
 //! `patchswarm publish`.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
-use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
 use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, Terms};
 
@@ -62,6 +62,14 @@ pub(crate) struct Launch {
     pub(crate) publisher: Identity,
     secrets: Vec<(PathBuf, String)>,
     manifest_path: PathBuf,
+    _out: Out,
+}
+
+/// Keeps a second command from writing to the same `--out`.
+struct Out {
+    /// The folders that were made for it, innermost first.
+    made: Vec<PathBuf>,
+    lock: Option<Lock>,
 }
 
 pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
@@ -86,7 +94,7 @@ impl LaunchArgs {
 }
 
 impl Launch {
-    /// `published` are the files and folders that will be read.
+    /// `published` are the files and folders that will be read, of which players get the last.
     pub(crate) fn prepare(
         args: &LaunchArgs,
         manifest_path: PathBuf,
@@ -118,10 +126,6 @@ impl Launch {
         let mirrors = args.mirrors.clone();
         let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew };
 
-        let targets = || secrets.iter().map(|(path, _)| path).chain([&manifest_path]);
-        if let Some(taken) = targets().find(|path| path.symlink_metadata().is_ok()) {
-            return Err(Failure::WouldOverwrite(taken.clone()));
-        }
         let out = std::path::absolute(&args.out).to("find", &args.out)?;
         let nearest = out.ancestors().find_map(|folder| folder.canonicalize().ok());
         for path in published {
@@ -130,16 +134,23 @@ impl Launch {
                 return Err(Failure::OutInsidePatch(args.out.clone()));
             }
         }
-        Ok(Self { terms, publisher, secrets, manifest_path })
+        let out = Out::claim(&args.out)?;
+        for path in secrets.iter().map(|(path, _)| path).chain([&manifest_path]) {
+            if files::if_present(path.symlink_metadata()).to("read", path)?.is_some() {
+                return Err(Failure::WouldOverwrite(path.clone()));
+            }
+        }
+        published.last().map_or(Ok(()), |newest| refuse_secrets(newest))?;
+        Ok(Self { terms, publisher, secrets, manifest_path, _out: out })
     }
 
     /// The manifest comes last, so that there is never one whose keys are lost.
     pub(crate) fn write(&self, manifest: &Manifest) -> Result<(), Failure> {
         self.manifest_path.parent().map(files::create_folder).transpose()?;
         for (path, text) in &self.secrets {
-            files::write_durably(path, text.as_bytes(), Readers::OwnerOnly)?;
+            files::write_new(path, text.as_bytes(), Readers::OwnerOnly)?;
         }
-        Ok(files::write_durably(&self.manifest_path, &manifest.to_bytes(), Readers::Anyone)?)
+        Ok(files::write_new(&self.manifest_path, &manifest.to_bytes(), Readers::Anyone)?)
     }
 
     pub(crate) fn print_files(&self) -> Result<(), Failure> {
@@ -149,6 +160,46 @@ impl Launch {
             .iter()
             .try_for_each(|(path, _)| answer(format_args!("secret     {}", path.display())))
     }
+}
+
+impl Out {
+    fn claim(path: &Path) -> Result<Self, Failure> {
+        let is_absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+        let made = path.ancestors().take_while(is_absent).map(Path::to_owned).collect();
+        files::create_folder(path)?;
+        let lock = Lock::on_folder(path)?.ok_or_else(|| Failure::OutInUse(path.into()))?;
+        Ok(Self { made, lock: Some(lock) })
+    }
+}
+
+impl Drop for Out {
+    /// A command that has failed leaves no empty folder.
+    fn drop(&mut self) {
+        self.lock.take();
+        self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    }
+}
+
+/// A secret key among the files would reach every player.
+fn refuse_secrets(root: &Path) -> Result<(), Failure> {
+    let mut unread = vec![(root.to_owned(), root.metadata().to("read", root)?.file_type())];
+    while let Some((path, kind)) = unread.pop() {
+        if kind.is_dir() {
+            for child in fs::read_dir(&path).to("read", &path)? {
+                let child = child.to("read", &path)?;
+                unread.push((child.path(), child.file_type().to("read", &child.path())?));
+            }
+        } else if kind.is_file() {
+            let mut start = Vec::new();
+            File::open(&path)
+                .and_then(|it| it.take(256).read_to_end(&mut start))
+                .to("read", &path)?;
+            if start.trim_ascii_start().starts_with(Identity::TEXT_PREFIX.as_bytes()) {
+                return Err(Failure::SecretInPatch(path));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn hash_and_sign(

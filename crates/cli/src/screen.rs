@@ -189,6 +189,10 @@ impl Screen {
                 "generation {generation} of {path} has changed since it was saved, and is no \
                  longer served; to restore it, run this command again with --repair"
             ),
+            Report::SetAside { to } => format!(
+                "what was in the way may be somebody's work, and is kept in {}",
+                to.display()
+            ),
             Report::Damaged { generation } => {
                 format!("generation {generation} is damaged on disk; fetching it again")
             }

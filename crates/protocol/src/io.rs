@@ -97,6 +97,9 @@ pub enum Input {
     /// The proof against this peer would now survive a power cut. It follows each
     /// [`Output::KeepProof`], and comes once for each proof from an earlier run.
     ProofSynced(PeerId),
+    /// The proof against this peer has rotted, or is gone. The peer stays shut out as if on an
+    /// origin's word, and the proof is fetched again.
+    ProofLost(PeerId),
     /// The user wants the proof against a peer that we shut out on an origin's word.
     FetchProof(PeerId),
     /// The publisher has added or moved origins. The patch is the same.

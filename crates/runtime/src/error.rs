@@ -51,6 +51,8 @@ pub enum Error {
     Unlistable(PathBuf),
     #[error("{path}: {reason}")]
     KeyOrTicketFile { path: PathBuf, reason: ParseError },
+    #[error("there is no key or ticket at {0}; check the path")]
+    NoKeyOrTicketFile(PathBuf),
     #[error(
         "the identity in {0} is damaged; restore it from a backup, or delete it to become a new \
          peer, which needs a new ticket"
@@ -84,6 +86,11 @@ pub enum Error {
          copy in its place"
     )]
     Unrepairable { path: PathBuf, reason: io::Error },
+    #[error(
+        "{0} does not match the manifest, but it is a link or has other names, which a repair \
+         would change too; put a copy in its place, or give the path that it leads to"
+    )]
+    Linked(PathBuf),
     #[error("{0} already exists and is not this patch; move it away, or choose another --output")]
     OutputTaken(PathBuf),
     #[error(
@@ -103,6 +110,11 @@ pub enum Error {
     StateInUse(PathBuf),
     #[error("another patchswarm is downloading to {0}; stop it, or choose another --output")]
     OutputInUse(PathBuf),
+    #[error(
+        "{0} is right, but cannot be made safe from a power cut while another program has it \
+         open; close that program, and start again"
+    )]
+    OutputHeld(PathBuf),
     #[error(
         "these patches list different origins, so one process cannot serve them all; make the \
          later ones with --keys and the same --origin, or give each a process of its own"
@@ -149,6 +161,7 @@ impl Error {
                 Code::Manifest
             }
             Self::KeyOrTicketFile { .. }
+            | Self::NoKeyOrTicketFile(_)
             | Self::IdentityDamaged(_)
             | Self::NotAnOrigin(_)
             | Self::NoTicket(_)
@@ -156,10 +169,11 @@ impl Error {
             Self::WrongSize { .. }
             | Self::Mismatch(_)
             | Self::Unrepairable { .. }
+            | Self::Linked(_)
             | Self::OutputChanged(_)
             | Self::NotOurs(_)
             | Self::OutputTaken(_) => Code::Conflict,
-            Self::StateInUse(_) | Self::OutputInUse(_) => Code::InUse,
+            Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
             Self::Statement { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped => Code::Stopped,

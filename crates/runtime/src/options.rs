@@ -51,7 +51,8 @@ pub struct Options {
     /// Whether a player or seeder that is refused for its clock takes the origins' time instead.
     /// The system's clock is never changed.
     pub correct_clock: bool,
-    /// Whether Ctrl-C and SIGTERM stop the peer. This takes them over for the whole process.
+    /// Whether Ctrl-C and SIGTERM stop the peer. This takes them over for the whole process, which
+    /// is taken to exit with the peer: a slow sync may still hold its locks when it ends.
     pub stop_on_signals: bool,
     /// Whether an origin counts the swarm, and sends [`Report::Census`](crate::Report::Census).
     pub surveys: bool,

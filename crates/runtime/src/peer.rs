@@ -1,5 +1,6 @@
 //! The handle to a running peer.
 
+use std::sync::mpsc::channel;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use crate::report::Reports;
 use crate::start;
 use crate::{Controls, Ending, Error, Options, Part, Report, host};
 
-/// How long the end waits for a sync or a name lookup that cannot be interrupted. Nothing rests
-/// on their finishing, since a peer may be killed at any instant anyway.
+/// How long the end waits for a name lookup, or a whole program's end for a sync. Nothing rests on
+/// their finishing, since a peer may be killed at any instant anyway.
 const STRAGGLERS_MAX: Duration = Duration::from_secs(1);
 
 /// Bits a second. A seeder that is limited to less runs its network on the peer's own thread.
@@ -46,12 +47,21 @@ impl Peer {
         let own_controls = controls.clone();
         let run = move || {
             let _timers = crate::platform::FineTimers::start();
-            if let Some(host) = options.host.clone() {
-                return host.runtime().block_on(start::run(options, build, own_controls, sender));
+            let ((watcher, let_go), is_exiting) = (channel(), options.stop_on_signals);
+            let run = |options| start::run(options, build, own_controls, sender, watcher);
+            let ending = match options.host.clone() {
+                Some(host) => host.runtime().block_on(run(options)),
+                None => {
+                    let runtime = runtime_for(&options).map_err(Error::System)?;
+                    let ending = runtime.block_on(run(options));
+                    runtime.shutdown_timeout(STRAGGLERS_MAX);
+                    ending
+                }
+            };
+            // A straggling sync holds the locks, which the owner's next peer will want.
+            if !is_exiting {
+                let_go.recv().ok();
             }
-            let runtime = runtime_for(&options).map_err(Error::System)?;
-            let ending = runtime.block_on(start::run(options, build, own_controls, sender));
-            runtime.shutdown_timeout(STRAGGLERS_MAX);
             ending
         };
         let thread = thread::Builder::new().name("peer".into()).spawn(run);
@@ -77,7 +87,7 @@ impl Peer {
         self.reports.recv().await
     }
 
-    /// Blocks until the peer ends.
+    /// Blocks until the peer has ended and let go of its files.
     pub fn wait(mut self) -> Result<Ending, Error> {
         let thread = self.thread.take().expect("only this and dropping take the thread");
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))

@@ -54,6 +54,9 @@ pub enum Report {
     MirrorFailed { url: String, message: String },
     /// This part of the saved output no longer matches. It is left as it is, and not served.
     Changed { generation: u32 },
+    /// What was in the way of a download or a repair, and may be somebody's work, is kept in this
+    /// new folder. Nothing there is ever deleted.
+    SetAside { to: PathBuf },
     /// An origin's or a seeder's whole file has been hashed, and matches the manifest.
     Matched,
     /// Stored data has rotted, and is being fetched again.
@@ -112,6 +115,10 @@ impl Reports {
     pub(crate) fn new() -> (Self, mpsc::Receiver<Report>) {
         let (sender, receiver) = mpsc::channel(REPORTS_MAX);
         (Self(sender), receiver)
+    }
+
+    pub(crate) fn tell_of_shelves(&self, shelves: Vec<PathBuf>) {
+        shelves.into_iter().for_each(|to| self.send(Report::SetAside { to }));
     }
 
     pub(crate) fn send(&self, report: Report) {

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use patchswarm_protocol::{Event, Progress, Settings, Stored};
@@ -24,6 +25,7 @@ pub(crate) async fn run(
     build: Build,
     controls: Controls,
     reports: Reports,
+    watcher: Sender<Infallible>,
 ) -> Result<Ending, Error> {
     if options.stop_on_signals {
         let (signal, controls) =
@@ -43,10 +45,11 @@ pub(crate) async fn run(
         own_controls.is_stopped()
     };
     let opened = tokio::select! {
-        opened = tokio::task::spawn_blocking(move || open(&own_options, &stopped)) => opened,
+        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped)) => opened,
         never = report_checking(&options, &hashed, &reports) => match never {},
     };
     let Some(opened) = joined(opened)? else { return Ok(Ending::Stopped) };
+    reports.tell_of_shelves(opened.custody.patch().aside.take_untold());
 
     let options = Options { manifest: Manifest::clone(&opened.settings.manifest), ..options };
     let is_empty = options.manifest.layout().size() == 0;
@@ -73,7 +76,11 @@ async fn report_checking(options: &Options, hashed: &AtomicU64, reports: &Report
 }
 
 /// `None` if the peer was stopped meanwhile.
-fn open(options: &Options, stopped: GiveUp) -> Result<Option<Opened>, Error> {
+fn open(
+    options: &Options,
+    watcher: Sender<Infallible>,
+    stopped: GiveUp,
+) -> Result<Option<Opened>, Error> {
     let manifest = &options.manifest;
     if let Some(pinned) = options.publisher.filter(|&pinned| pinned != manifest.publisher()) {
         return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
@@ -83,7 +90,7 @@ fn open(options: &Options, stopped: GiveUp) -> Result<Option<Opened>, Error> {
     {
         return Err(Error::ReservedName(output.clone()));
     }
-    let state = Arc::new(State::open(&options.state, manifest)?);
+    let state = Arc::new(State::open(&options.state, manifest)?.watched_by(watcher));
     let options = &Options { manifest: state.amended_manifest()?, ..options.clone() };
     let manifest = &options.manifest;
     if let (Some(reason), Part::Player { .. }) = (manifest.withdrawal(), &options.part) {

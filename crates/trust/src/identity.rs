@@ -21,6 +21,9 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// How every key file begins.
+    pub const TEXT_PREFIX: &str = KEY_FILE_PREFIX;
+
     /// Draws a new key.
     pub fn generate(rng: &mut impl CryptoRng) -> Self {
         Self::from_bytes(&random_bytes(rng))

@@ -78,3 +78,38 @@ fn another_publishers_manifest_is_refused() {
     assert!(matches!(Peer::start(options).unwrap().wait(), Err(Error::WrongPublisher { .. })));
     assert!(!launch.has("out.partial"));
 }
+
+/// Makes the first sync of the download take longer than a program's end waits for it.
+const SLOW_DISK: &str = r#"
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    if (open(getenv("SYNCING"), O_CREAT | O_EXCL, 0600) >= 0) sleep(3);
+    return syscall(SYS_fdatasync, file);
+}
+"#;
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_peer_that_is_stopped_during_a_slow_sync_has_let_go_of_its_files() {
+    let launch = Launch::new(MIB, "--open");
+    let Some(syncing) = std::env::var_os("SYNCING") else {
+        launch.write("slow.c", SLOW_DISK);
+        let mut compile = std::process::Command::new("cc");
+        compile.current_dir(launch.path("")).args(["-shared", "-fPIC", "slow.c", "-o", "slow.so"]);
+        assert!(compile.status().unwrap().success());
+        let mut again = std::process::Command::new(std::env::current_exe().unwrap());
+        again.args(["--exact", std::thread::current().name().unwrap()]);
+        again.env("LD_PRELOAD", launch.path("slow.so")).env("SYNCING", launch.path("syncing"));
+        let output = again.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(output.status.success() && launch.has("syncing"), "{said}");
+    };
+    let _origin = launch.origin();
+    let mut peer = start(&launch, Limits::default());
+    status_when(&mut peer, |_| std::fs::exists(&syncing).unwrap());
+    drop(peer);
+    assert_eq!(start(&launch, Limits::default()).wait().unwrap(), Ending::Saved);
+}

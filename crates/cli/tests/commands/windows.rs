@@ -2,7 +2,9 @@
 //! runs these.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
 
@@ -129,6 +131,70 @@ fn a_file_that_another_program_holds_is_waited_for_and_then_named() {
     drop(scanner);
     player.expect_success();
     assert_has_the_files(&launch, "out");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_newer_build_with_the_same_round_time_is_not_taken_for_rot() {
+    let launch = Launch::new(MIB, "--open");
+    let put = |bytes: &[u8]| {
+        launch.write("out", bytes);
+        let file = fs::File::options().write(true).open(launch.path("out")).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(315_532_800)).unwrap();
+    };
+    let _origin = launch.origin();
+    put(&launch.bytes);
+    get(&launch, "out", "").expect_success();
+    put(&vec![7; MIB]);
+    get(&launch, "out", "").expect_failure(5, "--repair");
+    assert!(launch.read("out") == vec![7; MIB]);
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn an_output_that_cannot_be_flushed_is_not_called_saved() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write("out", &launch.bytes);
+    let game = hold_open(&launch, "out");
+    get(&launch, "out", "").expect_failure(6, "close that program");
+    drop(game);
+    get(&launch, "out", "").expect_success();
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_read_only_file_in_a_whole_output_stops_nothing_and_keeps_its_mark() {
+    let launch = folder_launch(MIB, "--open");
+    let marked = launch.path("patch/data/world");
+    fs::set_permissions(&marked, fs::Permissions::from_mode(0o444)).unwrap();
+    get(&launch, "patch", "").expect_success();
+    assert!(marked.metadata().unwrap().permissions().readonly());
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_repair_that_is_resumed_under_another_spelling_keeps_the_saves() {
+    let launch = folder_launch(MIB, "--open");
+    let origin = launch.origin();
+    get(&launch, "Out", "").expect_success();
+    drop(origin);
+    launch.write("Out/saves/mine", "level 9");
+    launch.write("Out/bin/game", "a mod");
+    get(&launch, "Out", "--repair").expect("started");
+    let _origin = launch.origin();
+    get(&launch, "out", "--state other").expect_success();
+    assert_eq!(launch.read("out/saves/mine"), b"level 9");
+}
+
+/// Wine shows a file's access list as its mode.
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn only_its_owner_may_read_a_secret_key() {
+    let launch = Launch::new(0, "--open");
+    get(&launch, "out", "").expect_success();
+    for name in ["out.state/identity.key", "out.state/identity-spare.key"] {
+        assert_eq!(launch.path(name).metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
 }
 
 #[test]

@@ -28,6 +28,8 @@ pub enum Memo {
 pub(crate) struct Culprits {
     proven: BTreeSet<PeerId>,
     listed: BTreeSet<PeerId>,
+    /// Those that were proven until the proof rotted. They are suspended like the listed.
+    lost: BTreeSet<PeerId>,
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
     lapses_at: BTreeMap<PeerId, Time>,
     reprieved: BTreeSet<PeerId>,
@@ -78,7 +80,7 @@ impl Culprits {
     }
 
     pub(crate) fn is_known(&self, peer: &PeerId) -> bool {
-        self.is_listed(peer) || self.is_proven(peer)
+        self.is_listed(peer) || self.is_proven(peer) || self.lost.contains(peer)
     }
 
     pub(crate) fn shuts_out(&self, peer: &PeerId) -> bool {
@@ -110,6 +112,13 @@ impl Culprits {
         cx.outputs.push_back(Output::KeepProof(Box::new(conviction)));
         cx.report(Event::Verified { culprit });
         true
+    }
+
+    /// Says whether we had taken the proof to be there.
+    pub(crate) fn lose_proof(&mut self, culprit: PeerId) -> bool {
+        let was_proven = self.proven.remove(&culprit);
+        self.lost.extend(was_proven.then_some(culprit));
+        was_proven
     }
 
     /// A verified log names these peers. Returns those that are newly suspended.

@@ -195,6 +195,7 @@ impl Node {
             }
             Input::FetchProof(culprit) => self.on_contact(culprit),
             Input::ProofSynced(culprit) => self.on_proof_synced(culprit),
+            Input::ProofLost(culprit) => self.on_proof_lost(culprit),
             Input::Amended(manifest) => cx.manifest = manifest,
             Input::CorrectClock => self.clock.may_correct = true,
             Input::Reserve { generation, reserved } => self.inventory.reserve(generation, reserved),

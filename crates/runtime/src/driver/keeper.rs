@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::wire::Contact;
-use patchswarm_protocol::{Memo, Now, Settings, Time};
+use patchswarm_protocol::{Now, Settings, Time};
 use patchswarm_trust::Ticket;
 
 use super::chore::Chore;
 use super::kept_statements::KeptStatements;
+use super::memos::Memos;
 use super::proofs::Proofs;
 use crate::patch::{Patch, Storage};
-use crate::state::{Journal, Kept, Resume, State};
+use crate::state::{Kept, Resume, State};
 use crate::{Error, files};
 
 /// Neighbours change slowly, so contacts this old are still worth dialling.
@@ -25,9 +26,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(60);
 pub(super) struct Keeper {
     state: Arc<State>,
     pub(super) proofs: Proofs,
-    memos: Journal<Memo>,
-    has_unsynced_memos: bool,
-    syncing_memos: Chore,
+    pub(super) memos: Memos,
     /// For this patch, in all runs.
     pub(super) sent_bytes: u64,
     file: Arc<dyn Storage>,
@@ -53,9 +52,7 @@ impl Keeper {
             statements: KeptStatements::new(state.clone(), &settings.manifest),
             state,
             proofs: Proofs::new(evidence, floods, settings.role, &settings.convicted),
-            memos,
-            has_unsynced_memos: false,
-            syncing_memos: Chore::default(),
+            memos: Memos::new(memos),
             sent_bytes: 0,
             file: patch.file.clone(),
             waited: (settings.waited, now.monotonic),
@@ -67,30 +64,30 @@ impl Keeper {
         }
     }
 
-    pub(super) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
-        self.state.keep_ticket(ticket)
-    }
-
-    pub(super) fn remember(&mut self, memo: &Memo) -> Result<(), Error> {
-        self.has_unsynced_memos = true;
-        self.memos.append([memo])
+    pub(super) fn keep_ticket(&self, ticket: &Ticket) {
+        if let Err(error) = self.state.keep_ticket(ticket) {
+            tracing::warn!(%error, "the ticket was not saved, and a restart asks for another");
+        }
     }
 
     pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Vec<Contact>) {
         self.statements.tick(now.monotonic);
-        if self.syncing_memos.is_idle() && std::mem::take(&mut self.has_unsynced_memos) {
-            let memos = self.memos.clone();
-            self.syncing_memos.start(move || memos.sync());
-        }
+        self.proofs.try_again();
+        self.memos.tick();
         if self.next_resume <= now.monotonic && self.resume.is_idle() {
             self.next_resume = now.monotonic + RESUME_EVERY;
             self.keep_resume(contacts(), now);
         }
         if self.next_sync <= now.monotonic && self.data.is_idle() && self.file.is_unsynced() {
             self.next_sync = now.monotonic + SYNC_EVERY;
-            let file = self.file.clone();
-            // The folder too, since the file may be new.
-            self.data.start(move || file.sync().and_then(|()| files::sync_folder_of(file.name())));
+            let (file, state) = (self.file.clone(), self.state.clone());
+            self.data.start(move || {
+                // The folder too, since the file may be new.
+                let synced = file.sync().and_then(|()| files::sync_folder_of(file.name()));
+                // In this order, since whoever waits for the state then finds the file let go too.
+                drop((file, state));
+                synced
+            });
         }
     }
 
@@ -98,7 +95,7 @@ impl Keeper {
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
         tokio::select! {
             result = self.proofs.finished() => result,
-            result = self.syncing_memos.finished() => result,
+            result = self.memos.finished() => result,
             result = self.resume.finished() => result,
             result = self.data.finished() => result,
             result = self.statements.finished() => result,
@@ -110,6 +107,7 @@ impl Keeper {
         self.resume.settle().await?;
         self.keep_resume(contacts, now);
         self.statements.finish().await?;
+        self.memos.finish().await?;
         self.proofs.finish().await?;
         self.resume.settle().await
     }
@@ -132,7 +130,10 @@ impl Keeper {
             if let Err(error) = state.keep_resume(&resume).and_then(|()| spare()) {
                 tracing::warn!(%error, "contacts were not saved");
             }
-            state.sync_ownership()
+            if let Err(error) = state.sync_ownership() {
+                tracing::warn!(%error, "after a power cut, a repair may need --repair");
+            }
+            Ok(())
         });
     }
 }

@@ -10,6 +10,7 @@ mod enquiries;
 mod keeper;
 mod kept_statements;
 mod links;
+mod memos;
 mod mirrors;
 mod outputs;
 mod proofs;
@@ -156,6 +157,8 @@ impl Driver {
         let ((), kept) =
             tokio::join!(self.links.shutdown(), self.keeper.finish(contacts, self.at.now));
         drop(self.workers);
+        self.keeper.memos.flush().into_iter().for_each(|report| self.reports.send(report));
+        self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
         served.and(recorded).and(kept)?;
         self.saving.close(self.wishes.borrow().discard)?;
         match withdrawal.filter(|_| self.role == Role::Player) {
@@ -251,9 +254,11 @@ impl Driver {
         }
 
         self.workers.submit(&mut self.jobs);
-        self.keeper.proofs.flush()?;
+        self.keeper.proofs.flush();
+        self.news.extend(self.keeper.memos.flush());
         self.record.flush()?;
         self.links.flush();
+        self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
         self.news.drain(..).for_each(|report| self.reports.send(report));
         Ok(())
     }

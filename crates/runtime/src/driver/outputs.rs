@@ -2,10 +2,11 @@
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Input, Output};
+use patchswarm_trust::{PeerId, Proof};
 
 use super::Driver;
 use super::saving::Finished;
-use crate::{Error, Report};
+use crate::{Error, Report, platform};
 
 impl Driver {
     pub(super) fn carry_out(&mut self) -> Result<(), Error> {
@@ -15,12 +16,12 @@ impl Driver {
                 Output::DialOrigin(index) => self.links.dial_origin(index),
                 Output::Send(link, message) => self.links.send(link, &message),
                 Output::SendProof(link, culprit) => {
-                    if let Some(proof) = self.keeper.proofs.get(&culprit) {
+                    if let Some(proof) = self.proof_against(culprit) {
                         self.links.send(link, &Message::Proof(Box::new(proof)));
                     }
                 }
                 Output::SendUrgentProof(link, culprit) => {
-                    if let Some(proof) = self.keeper.proofs.get(&culprit) {
+                    if let Some(proof) = self.proof_against(culprit) {
                         self.links.send(link, &Message::UrgentProof(Box::new(proof)));
                     }
                 }
@@ -31,10 +32,10 @@ impl Driver {
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
                     self.links.ban_from_relay(conviction.culprit());
-                    self.keeper.proofs.keep(conviction.into())?;
+                    self.keeper.proofs.keep(conviction.into());
                 }
-                Output::Remember(memo) => self.keeper.remember(&memo)?,
-                Output::KeepTicket(ticket) => self.keeper.keep_ticket(&ticket)?,
+                Output::Remember(memo) => self.keeper.memos.remember(memo),
+                Output::KeepTicket(ticket) => self.keeper.keep_ticket(&ticket),
                 Output::Save if self.saved_at.is_some() => {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }
@@ -47,6 +48,17 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// If it has rotted, the machine is told so and fetches it again.
+    fn proof_against(&mut self, culprit: PeerId) -> Option<Proof> {
+        match self.keeper.proofs.get(&culprit) {
+            Ok(Some(proof)) => return Some(proof),
+            Err(Error::File { reason, .. }) if !platform::is_unreadable(&reason) => {}
+            Err(Error::HeldOpen { .. }) => {}
+            _ => self.machine.handle(self.at.now, Input::ProofLost(culprit)),
+        }
+        None
     }
 
     pub(super) fn take_finished(&mut self, finished: Finished) -> Result<(), Error> {
@@ -99,7 +111,10 @@ impl Driver {
                 None
             }
             Event::Suspended { ref culprits } => {
-                Some(Report::Suspended { culprits: culprits.clone() })
+                self.keeper
+                    .memos
+                    .tell_once_synced(Report::Suspended { culprits: culprits.clone() });
+                None
             }
             Event::Refused { error_ms } => Some(Report::Refused { error_ms }),
             Event::Doubted { error_ms } => Some(Report::Doubted { error_ms }),
@@ -112,7 +127,7 @@ impl Driver {
                 None
             }
             Event::Admitted => Some(Report::Admitted),
-            Event::Damaged { generation } => Some(match self.saving.allow_repair()? {
+            Event::Damaged { generation } => Some(match self.saving.allow_repair(generation)? {
                 true => Report::Damaged { generation },
                 false => Report::Changed { generation },
             }),

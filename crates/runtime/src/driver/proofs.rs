@@ -1,6 +1,10 @@
 //! Takes each proof to the disk: written, so that it survives a kill, and then synced.
+//!
+//! A disk that is full or failing ends nobody. The proof then waits in memory, from where it is handed
+//! out, and is not declared synced until a later try has succeeded.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use patchswarm_protocol::Role;
@@ -20,23 +24,33 @@ const FEW: usize = 4;
 /// Proofs that are written together. The first of a flood are so synced while the others are written.
 const BATCH_MAX: usize = 512;
 
+type Batch = Vec<Arc<Conviction>>;
+
 /// No list here is longer than that of the culprits.
 pub(super) struct Proofs {
     evidence: Evidence,
     floods: Journal<Proof>,
     held: BTreeMap<PeerId, Arc<Conviction>>,
     held_max: usize,
+    /// How many more may go to the disk.
+    room: usize,
     /// All of these are held, and so can be handed out already.
-    unwritten: Vec<Arc<Conviction>>,
-    writing: Chore<Vec<Arc<Conviction>>>,
-    unsynced: Vec<Arc<Conviction>>,
-    syncing: Chore<Vec<PeerId>>,
+    unwritten: Batch,
+    /// So are these, which the disk has refused since the last tick.
+    refused: Batch,
+    has_warned: bool,
+    writing: Chore<Done<Arc<Conviction>>>,
+    unsynced: Batch,
+    syncing: Chore<Done<PeerId>>,
     /// An earlier run may have been killed between writing a proof and syncing it.
     inherited: Vec<PeerId>,
-    syncing_inherited: Chore<Vec<PeerId>>,
+    syncing_inherited: Chore<Done<PeerId>>,
     /// Since the driver last asked.
     synced: Vec<PeerId>,
 }
+
+/// What a chore has done, or else why not and the proofs that must be written again.
+type Done<T> = Result<Vec<T>, (Error, Batch)>;
 
 impl Proofs {
     pub(super) fn new(
@@ -46,11 +60,14 @@ impl Proofs {
         kept_before: &[PeerId],
     ) -> Self {
         Self {
+            room: evidence.proofs_max().saturating_sub(kept_before.len()),
             evidence,
             floods,
             held: BTreeMap::new(),
             held_max: if role == Role::Player { 0 } else { HELD_MAX },
             unwritten: Vec::new(),
+            refused: Vec::new(),
+            has_warned: false,
             writing: Chore::default(),
             unsynced: Vec::new(),
             inherited: kept_before.to_vec(),
@@ -64,51 +81,58 @@ impl Proofs {
         &self.evidence
     }
 
-    pub(super) fn keep(&mut self, conviction: Arc<Conviction>) -> Result<(), Error> {
-        if self.held.len() == self.held_max {
-            return self.write(conviction);
+    pub(super) fn keep(&mut self, conviction: Arc<Conviction>) {
+        let Some(room) = self.room.checked_sub(1) else {
+            self.warn("this open patch has too many culprits");
+            self.hold(&conviction, HELD_MAX);
+            return;
+        };
+        self.room = room;
+        match self.hold(&conviction, self.held_max) {
+            true => self.unwritten.push(conviction),
+            false => self.write(conviction),
         }
-        self.held.insert(conviction.culprit(), conviction.clone());
-        self.unwritten.push(conviction);
-        Ok(())
     }
 
-    pub(super) fn get(&self, culprit: &PeerId) -> Option<Proof> {
-        let held = self.held.get(culprit).map(|conviction| conviction.proof().clone());
-        held.or_else(|| self.evidence.read(culprit))
+    /// `None` if it has rotted or is gone.
+    pub(super) fn get(&self, culprit: &PeerId) -> Result<Option<Proof>, Error> {
+        match self.held.get(culprit) {
+            Some(held) => Ok(Some(held.proof().clone())),
+            None => Ok(self.evidence.read(culprit)?.map(|kept| kept.proof().clone())),
+        }
+    }
+
+    /// To be called about once a second.
+    pub(super) fn try_again(&mut self) {
+        self.unwritten.append(&mut self.refused);
     }
 
     /// Ends a turn. Proofs that come while others are being written or synced go together next.
-    pub(super) fn flush(&mut self) -> Result<(), Error> {
+    pub(super) fn flush(&mut self) {
         if self.writing.is_idle() {
-            let batch: Vec<_> =
+            let batch: Batch =
                 self.unwritten.drain(..BATCH_MAX.min(self.unwritten.len())).collect();
             if batch.len() <= FEW {
-                batch.into_iter().try_for_each(|conviction| self.write(conviction))?;
+                batch.into_iter().for_each(|conviction| self.write(conviction));
             } else {
                 let evidence = self.evidence.for_another_thread();
                 self.writing.start(move || {
-                    batch.iter().try_for_each(|it| evidence.write(it)).map(|()| batch)
+                    Ok(match batch.iter().try_for_each(|it| evidence.write(it)) {
+                        Ok(()) => Ok(batch),
+                        Err(error) => Err((error, batch)),
+                    })
                 });
             }
         }
         if !self.unsynced.is_empty() && self.syncing.is_idle() {
             let (evidence, floods) = (self.evidence.clone(), self.floods.clone());
             let batch = std::mem::take(&mut self.unsynced);
-            self.syncing.start(move || {
-                let culprits: Vec<_> = batch.iter().map(|it| it.culprit()).collect();
-                if batch.len() <= FEW {
-                    return evidence.sync(&culprits).map(|()| culprits);
-                }
-                floods.append(batch.iter().map(|it| it.proof()))?;
-                floods.sync().map(|()| culprits)
-            });
+            self.syncing.start(move || Ok(sync(&evidence, &floods, batch)));
         }
         if !self.inherited.is_empty() {
             let (evidence, culprits) = (self.evidence.clone(), std::mem::take(&mut self.inherited));
-            self.syncing_inherited.start(move || evidence.sync(&culprits).map(|()| culprits));
+            self.syncing_inherited.start(move || Ok(sync_inherited(&evidence, culprits)));
         }
-        Ok(())
     }
 
     /// The culprits whose proofs have become safe from a power cut since the last call.
@@ -118,18 +142,22 @@ impl Proofs {
 
     /// Waits for a batch to be written or synced. Safe to cancel.
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
-        tokio::select! {
-            written = self.writing.finished() => self.unsynced.extend(written?),
-            synced = self.syncing_inherited.finished() => self.synced.extend(synced?),
-            synced = self.syncing.finished() => self.synced.extend(synced?),
+        let done = tokio::select! {
+            written = self.writing.finished() => written?.map(|it| self.unsynced.extend(it)),
+            synced = self.syncing_inherited.finished() => synced?.map(|it| self.synced.extend(it)),
+            synced = self.syncing.finished() => synced?.map(|it| self.synced.extend(it)),
+        };
+        if let Err((error, batch)) = done {
+            self.postpone(&error, batch);
         }
         Ok(())
     }
 
-    /// Waits until all are synced.
+    /// Waits until all are synced that the disk will take.
     pub(super) async fn finish(&mut self) -> Result<(), Error> {
+        self.try_again();
         loop {
-            self.flush()?;
+            self.flush();
             if self.writing.is_idle() && self.syncing.is_idle() && self.syncing_inherited.is_idle()
             {
                 return Ok(());
@@ -138,11 +166,51 @@ impl Proofs {
         }
     }
 
-    fn write(&mut self, conviction: Arc<Conviction>) -> Result<(), Error> {
-        self.evidence.write(&conviction)?;
-        self.unsynced.push(conviction);
-        Ok(())
+    /// Says whether it is held now.
+    fn hold(&mut self, conviction: &Arc<Conviction>, held_max: usize) -> bool {
+        if self.held.len() < held_max {
+            self.held.insert(conviction.culprit(), conviction.clone());
+        }
+        self.held.contains_key(&conviction.culprit())
     }
+
+    fn write(&mut self, conviction: Arc<Conviction>) {
+        match self.evidence.write(&conviction) {
+            Ok(()) => self.unsynced.push(conviction),
+            Err(error) => self.postpone(&error, vec![conviction]),
+        }
+    }
+
+    /// One for which even the memory has no room is fetched again when it is needed.
+    fn postpone(&mut self, error: &Error, mut batch: Batch) {
+        self.warn(error);
+        batch.retain(|conviction| self.hold(conviction, HELD_MAX));
+        self.refused.extend(batch);
+    }
+
+    fn warn(&mut self, reason: impl Display) {
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(%reason, "proofs are kept in memory only, and no origin lists those");
+        }
+    }
+}
+
+fn sync(evidence: &Evidence, floods: &Journal<Proof>, batch: Batch) -> Done<PeerId> {
+    let culprits: Vec<_> = batch.iter().map(|it| it.culprit()).collect();
+    let synced = match batch.len() <= FEW {
+        true => evidence.sync(&culprits),
+        false => {
+            let appended = floods.append(batch.iter().map(|it| it.proof()));
+            appended.and_then(|()| floods.sync()).inspect_err(|_| floods.forget_unsynced())
+        }
+    };
+    synced.map(|()| culprits).map_err(|error| (error, batch))
+}
+
+fn sync_inherited(evidence: &Evidence, culprits: Vec<PeerId>) -> Done<PeerId> {
+    let Err(error) = evidence.sync(&culprits) else { return Ok(culprits) };
+    let read = |culprit| evidence.read(culprit).ok()?.map(Arc::new);
+    Err((error, culprits.iter().filter_map(read).take(HELD_MAX).collect()))
 }
 
 #[cfg(test)]

@@ -123,13 +123,13 @@ impl Saving {
 
     /// The machine has found damage. Says whether it may write repairs, which it will do next
     /// unless the patch is a player's saved output.
-    pub(super) fn allow_repair(&mut self) -> Result<bool, Error> {
+    pub(super) fn allow_repair(&mut self, generation: u32) -> Result<bool, Error> {
         match self.custody.clone() {
             Custody::Download(download) => return Ok(!download.is_handed_over()),
             Custody::Source(source) => {
                 // The machine sends no `Unsave` for a save that it never asked for.
                 self.unsave()?;
-                source.allow_repair()?;
+                source.allow_repair(Some(generation))?;
             }
         }
         self.repairing = true;

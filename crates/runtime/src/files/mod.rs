@@ -39,14 +39,23 @@ pub fn read_manifest(path: &Path) -> Result<Manifest, Error> {
 
 /// Reads a secret key.
 pub fn read_key(path: &Path) -> Result<Identity, Error> {
-    Identity::from_text(&String::from_utf8_lossy(&read_small(path)?))
+    Identity::from_text(&read_credential(path)?)
         .map_err(|reason| Error::KeyOrTicketFile { path: path.into(), reason })
 }
 
 /// Reads a ticket, without verifying it.
 pub fn read_ticket(path: &Path) -> Result<Ticket, Error> {
-    let ticket = String::from_utf8_lossy(&read_small(path)?).parse();
+    let ticket = read_credential(path)?.parse();
     ticket.map_err(|reason| Error::KeyOrTicketFile { path: path.into(), reason })
+}
+
+fn read_credential(path: &Path) -> Result<String, Error> {
+    match read_small(path) {
+        Err(Error::File { reason, .. }) if reason.kind() == ErrorKind::NotFound => {
+            Err(Error::NoKeyOrTicketFile(path.into()))
+        }
+        bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
+    }
 }
 
 /// Reads a file, but no further than any of patchswarm's own small files could reach.
@@ -66,10 +75,25 @@ pub fn write_durably(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), 
     sync_folder_of(path)
 }
 
+/// Like [`write_durably`], but it fails if anything is at `path`.
+pub fn write_new(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), Error> {
+    let draft = with_suffix(path, ".new");
+    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", path)?;
+    rename_new(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft))).to("write", path)?;
+    sync_folder_of(path)
+}
+
 /// Like [`write_durably`] as far as a kill goes, but it never waits for the disk.
 pub(crate) fn write_whole(path: &Path, draft: &Path, bytes: &[u8]) -> Result<(), Error> {
     write_draft(draft, bytes, Readers::Anyone).to("write", path)?;
     patiently(|| fs::rename(draft, path)).to("write", path)
+}
+
+/// The same for a secret.
+pub(crate) fn write_secret_whole(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let draft = with_suffix(path, ".new");
+    write_draft(&draft, bytes, Readers::OwnerOnly).to("write", path)?;
+    patiently(|| fs::rename(&draft, path)).to("write", path)
 }
 
 /// Opens, renames or deletes something, and tries again for a while if another program may have
@@ -84,6 +108,11 @@ pub fn patiently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T>
         std::thread::sleep(pause);
         (waited, pause) = (waited + pause, (pause * 2).min(HELD_OPEN_MAX / 20));
     }
+}
+
+/// Reads something, and tries twice more after an error, so that one which passes costs nothing.
+pub(crate) fn persistently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    attempt().or_else(|_| attempt()).or_else(|_| attempt())
 }
 
 /// Readies a new file of this length to be written in any order. On Windows it becomes sparse, and
@@ -169,11 +198,10 @@ pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
 fn write_draft(draft: &Path, bytes: &[u8], readers: Readers) -> io::Result<File> {
     // A draft that a crash left may have other permissions, so it is never reused.
     remove_if_present(draft)?;
-    let mut options = File::options();
-    if readers == Readers::OwnerOnly {
-        platform::owner_only(&mut options);
-    }
-    let mut file = options.write(true).create_new(true).open(draft)?;
+    let mut file = match readers {
+        Readers::Anyone => File::create_new(draft)?,
+        Readers::OwnerOnly => platform::create_private(draft)?,
+    };
     file.write_all(bytes)?;
     Ok(file)
 }

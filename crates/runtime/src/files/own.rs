@@ -20,6 +20,11 @@ impl Lock {
         Self::on(file.to("create", path)?).to("lock", path)
     }
 
+    /// Locks a folder that exists, and leaves no file in it. `None` if somebody else holds it.
+    pub fn on_folder(path: &Path) -> Result<Option<Self>, Error> {
+        platform::lock_for(path, &path.join("folder")).and_then(Self::on).to("lock", path)
+    }
+
     /// Locks what is open already. `None` if somebody else holds it.
     pub fn on(file: File) -> io::Result<Option<Self>> {
         match file.try_lock() {
@@ -63,8 +68,9 @@ pub fn open_own(path: &Path) -> io::Result<File> {
         return Ok(file);
     }
     let draft = path.with_file_name(format!("patchswarm-{:016x}.new", rand::random::<u64>()));
-    platform::owner_only(&mut options);
-    let mut copy = options.create_new(true).open(&draft)?;
+    // On Unix it gets the file's mode once it is whole. On Windows it takes its folder's list.
+    let mut copy =
+        if cfg!(unix) { platform::create_private(&draft) } else { File::create_new(&draft) }?;
     let replace = || {
         io::copy(&mut file, &mut copy)?;
         copy.set_permissions(file.metadata()?.permissions())?;

@@ -2,15 +2,19 @@
 //!
 //! Once the player has been told that it is saved, this run never moves it or writes to it again.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
 use patchswarm_trust::{Identity, Manifest};
 
+use super::aside::Aside;
+use super::careful::Careful;
 use super::lent::Lent;
+use super::names::{Names, Past, exists};
 use super::scan::GiveUp;
-use super::storage::Version;
+use super::storage::{Version, ranges_of};
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext};
@@ -22,9 +26,13 @@ const BACKDATING: Duration = Duration::from_secs(3);
 
 pub(crate) struct Download {
     pub(super) patch: Patch,
-    lent: Arc<Lent>,
-    output: PathBuf,
-    partial: PathBuf,
+    pub(super) lent: Arc<Lent>,
+    careful: Arc<Careful>,
+    names: Names,
+    /// The user has asked for whatever is at the listed paths to be overwritten.
+    repair: bool,
+    /// Whether those hold nothing but what we downloaded.
+    is_ours: AtomicBool,
     state: Arc<State>,
     /// Held across every rename and truncation, each of which first asks whether its save is
     /// still wanted.
@@ -66,39 +74,47 @@ impl Download {
         give_up: GiveUp,
     ) -> Result<Option<(Self, Found)>, Error> {
         files::create_folder(files::folder_of(output))?;
-        let partial = files::with_suffix(output, ".partial");
-        let in_place = output.try_exists().to("read", output)?;
+        let (names, layout) = (Names::new(output), manifest.layout());
+        let aside = Arc::new(Aside::beside(output, None));
+        let in_place = exists(&names.output)?;
+        let past = if in_place { Past::Output } else { names.past(state)? };
+        if past == Past::None {
+            names.unmark();
+        }
         let file = match in_place {
-            true => open::output(output, manifest)?,
-            false => {
-                open::partial(&partial, output, manifest, state.ownership_of(output).is_some())?
-            }
+            true => open::output(&names.output, manifest, &aside)?,
+            false => open::partial(&names, manifest, past, &aside)?,
         };
-        let file = selected.iter().fold(file, |file, it| it.spread(file, manifest.layout()));
+        let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
         let labels = open::labels(&state.labels());
-        let lent = Arc::new(Lent::new(file.clone()));
-        let patch =
-            Patch { selected, ..Patch::new(file, lent.clone(), labels, manifest, identity) };
-        let stage = Mutex::new(if in_place { Stage::HandedOver } else { Stage::Partial });
-        let download =
-            Self { patch, lent, output: output.into(), partial, state: state.clone(), stage };
+        let careful = Arc::new(Careful::new(file.clone(), aside.clone(), layout));
+        let lent = Arc::new(Lent::new(careful.clone()));
+        let patch = Patch::new(file, lent.clone(), labels, aside, manifest, identity);
+        let download = Self {
+            patch: Patch { selected, ..patch },
+            lent,
+            careful,
+            names,
+            repair,
+            is_ours: true.into(),
+            state: state.clone(),
+            stage: Mutex::new(if in_place { Stage::HandedOver } else { Stage::Partial }),
+        };
 
         let found = match in_place {
-            true => download.examine_output(repair, give_up)?,
-            false if download.patch.file.version()?.len == 0 => Some(Found::Nothing),
-            false => Some(Found::Leftovers),
+            true => download.examine_output(give_up)?,
+            false => Some(download.examine_partial(past)?),
         };
         let Some(found) = found else { return Ok(None) };
-        if matches!(found, Found::Output(_)) {
-            return Ok(Some((download, found)));
-        }
-        if let Err(error) = download.patch.file.reserve(working_len(manifest.layout())) {
-            if matches!(found, Found::Nothing) {
-                download.discard()?;
+        if !matches!(found, Found::Output(_)) {
+            download.careful.keep_tails()?;
+            if let Err(error) = download.patch.file.reserve(working_len(layout)) {
+                if matches!(found, Found::Nothing) {
+                    download.discard()?;
+                }
+                return Err(error);
             }
-            return Err(error);
         }
-        state.set_ownership(output, Ownership::Writing)?;
         Ok(Some((download, found)))
     }
 
@@ -124,16 +140,13 @@ impl Download {
             if give_up() {
                 return Ok(Attempt::Abandoned);
             }
-            file.ensure_at(&self.partial)?;
-            if self.output.try_exists().to("read", &self.output)? {
-                return Err(Error::OutputTaken(self.output.clone()));
-            }
+            file.ensure_at(&self.names.partial)?;
             // A write since the hashing began may have hit a part that was already hashed.
             if file.version()? == before && before.fits(self.patch.layout.size()) {
-                file.rename(&self.partial, &self.output)?;
+                file.rename(&self.names.partial, &self.names.output)?;
                 *stage = Stage::Renamed;
                 drop(stage);
-                files::sync_folder_of(&self.output)?;
+                files::sync_folder_of(&self.names.output)?;
                 file.hand_over();
                 return Ok(Attempt::Saved(Verified(before.modified)));
             }
@@ -149,12 +162,13 @@ impl Download {
         }
         *self.stage() = Stage::HandedOver;
         self.lent.give_back();
-        self.state.set_ownership(&self.output, Ownership::Left(version.fingerprint))?;
+        self.state.note_ownership(&self.names.output, Ownership::Left(version.fingerprint));
+        self.names.unmark();
         Ok(true)
     }
 
     pub(crate) fn output(&self) -> &Path {
-        &self.output
+        &self.names.output
     }
 
     pub(crate) fn is_handed_over(&self) -> bool {
@@ -167,15 +181,17 @@ impl Download {
         match *stage {
             Stage::Partial => Ok(()),
             Stage::Renamed => self.take_back(&mut stage),
-            Stage::HandedOver => Err(Error::OutputChanged(self.output.clone())),
+            Stage::HandedOver => Err(Error::OutputChanged(self.names.output.clone())),
         }
     }
 
-    /// Deletes the download, unless it has become the output.
+    /// Deletes the download, unless it has become the output or may once have been.
     pub(crate) fn discard(&self) -> Result<(), Error> {
         match *self.stage() {
-            Stage::Partial => self.patch.file.delete(&self.partial),
-            Stage::Renamed | Stage::HandedOver => Ok(()),
+            Stage::Partial if self.is_ours.load(Ordering::SeqCst) => {
+                self.patch.file.delete(&self.names.partial)
+            }
+            _ => Ok(()),
         }
     }
 
@@ -183,66 +199,121 @@ impl Download {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
         let finish = || {
             // Where this is refused, the change time is left to go by.
-            file.finish_writing(&self.partial, SystemTime::now() - BACKDATING).ok();
+            file.finish_writing(&self.names.partial, SystemTime::now() - BACKDATING).ok();
             file.version()
         };
         // A folder has had its shape from the start, and each look at all its files takes a while.
         match finish()? {
             version if version.fits(size) => Ok(version),
-            _ => file.trim(size).and_then(|()| finish()),
+            _ => {
+                self.careful.keep_tails()?;
+                file.trim(size).and_then(|()| finish())
+            }
+        }
+    }
+
+    /// From here on the partial may hold somebody's work.
+    fn beware(&self) {
+        // What was selected lies in its owner's own folder.
+        if self.patch.selected.is_none() {
+            self.is_ours.store(false, Ordering::SeqCst);
+            if !self.repair {
+                self.careful.turn_on();
+            }
         }
     }
 
     fn take_back(&self, stage: &mut Stage) -> Result<(), Error> {
-        self.patch.file.ensure_at(&self.output)?;
-        self.patch.file.rename(&self.output, &self.partial)?;
+        let (file, Names { output, partial, .. }) = (&self.patch.file, &self.names);
+        file.ensure_at(output)?;
+        self.beware();
+        if self.patch.selected.is_some() {
+            files::remove_if_present(partial).to("delete", partial)?;
+        } else {
+            if exists(partial)? {
+                self.patch.aside.take(partial, partial.file_name().unwrap_or_default().as_ref())?;
+            }
+            self.state.keep_ownership(output, Ownership::Left(file.version()?.fingerprint))?;
+            self.names.mark()?;
+        }
+        file.rename(output, partial)?;
         *stage = Stage::Partial;
         // Or a power cut could leave half a repair under the output's name.
-        files::sync_folder_of(&self.output)?;
-        self.patch.file.allow_writes(&self.partial)
+        files::sync_folder_of(output)?;
+        file.allow_writes(partial)
     }
 
-    /// An output that does not match is taken back if it has only rotted, or if we are to `repair` it.
-    fn examine_output(&self, repair: bool, give_up: GiveUp) -> Result<Option<Found>, Error> {
-        let file = &self.patch.file;
-        loop {
+    fn examine_partial(&self, past: Past) -> Result<Found, Error> {
+        if past.is_ours() {
+            self.state.note_ownership(&self.names.output, Ownership::Downloading);
+        } else {
+            self.beware();
+        }
+        if self.patch.file.version()?.len == 0 {
+            return Ok(Found::Nothing);
+        }
+        self.patch.file.forget_cached(&self.names.partial)?;
+        Ok(Found::Leftovers)
+    }
+
+    /// An output that does not match is taken back if it seems only to have rotted, or if we are to
+    /// repair it.
+    fn examine_output(&self, give_up: GiveUp) -> Result<Option<Found>, Error> {
+        let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
+        let ownership = self.state.ownership_of(output);
+        let is_as_saved =
+            |version: &Version| ownership == Some(Ownership::Left(version.fingerprint));
+        let mut synced = None;
+        let (version, damaged) = loop {
             let before = file.version()?;
-            if !before.fits(self.patch.layout.size()) {
-                break;
+            let fits = before.fits(layout.size());
+            if !fits && !self.repair && !is_as_saved(&before) {
+                break (before, Vec::new());
             }
-            // What we saved ourselves is synced, and the game may be running from it.
-            let sync = || match self.state.ownership_of(&self.output) {
-                Some(ownership) if ownership == Ownership::Left(before.fingerprint) => Ok(()),
-                _ => self.sync_found_output(),
-            };
-            let Some(damaged) = self.patch.scan(give_up, sync)? else { return Ok(None) };
-            if !damaged.is_empty() {
-                break;
+            if !is_as_saved(&before) {
+                file.forget_cached(output)?;
+            }
+            let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
+            if !fits || !damaged.is_empty() {
+                break (file.version()?, damaged);
+            }
+            // On Windows the sync itself may move a change time, so it is not done over for that.
+            let contents = Some((before.modified, before.files));
+            if std::mem::replace(&mut synced, contents) != contents {
+                self.sync_found_output(is_as_saved(&before))?;
             }
             if file.version()? == before {
                 file.hand_over();
                 return Ok(Some(Found::Output(Verified(before.modified))));
             }
+        };
+        let is_rot = is_as_saved(&version);
+        match ownership {
+            _ if self.repair || is_rot => {}
+            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(output.clone())),
+            _ => return Err(Error::OutputTaken(output.clone())),
         }
-        let as_it_is = Ownership::Left(file.version()?.fingerprint);
-        match self.state.ownership_of(&self.output) {
-            ownership if repair || ownership == Some(as_it_is) => {}
-            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(self.output.clone())),
-            Some(Ownership::Writing) | None => return Err(Error::OutputTaken(self.output.clone())),
+        // The player keeps what they have unless the repair can be done.
+        if output.symlink_metadata().to("read", output)?.is_symlink() {
+            return Err(Error::Linked(output.clone()));
         }
-        // A download that is not claimed would be cleared of the player's own files at a restart.
-        self.state.set_ownership(&self.output, as_it_is)?;
-        self.state.sync_ownership()?;
+        file.check_writable(output, &ranges_of(layout, &damaged), is_rot)?;
         self.take_back(&mut self.stage())?;
         Ok(Some(Found::Leftovers))
     }
 
-    fn sync_found_output(&self) -> Result<(), Error> {
-        // Windows syncs only what is open for writing. Elsewhere a read-only output will do.
-        self.patch.file.allow_writes(&self.output).ok();
-        self.patch.file.sync()?;
+    fn sync_found_output(&self, is_as_saved: bool) -> Result<(), Error> {
+        // What we saved ourselves is synced, and on Windows a game that runs from it forbids a sync.
+        if cfg!(windows) && is_as_saved {
+            return Ok(());
+        }
         // The run that renamed it may have died before it synced the folder.
-        files::sync_folder_of(&self.output)
+        let synced =
+            self.patch.file.sync().and_then(|()| files::sync_folder_of(&self.names.output));
+        synced.map_err(|error| match error {
+            Error::HeldOpen { path, .. } => Error::OutputHeld(path),
+            other => other,
+        })
     }
 
     fn stage(&self) -> MutexGuard<'_, Stage> {

@@ -1,31 +1,51 @@
 //! Lets a repair write to an origin's or a seeder's file only while nobody else has changed it.
 //!
 //! Rot leaves a file's fingerprint alone, and an edit does not. Our own writes change it too, so
-//! the state folder says [`Ownership::Writing`] while they go on, and gets the new fingerprint as soon
-//! as they pause. A repair that waits hours for a peer therefore still notices an edit.
+//! while they go on the state folder holds a [`Claim`] on the damaged generations, and it gets the
+//! new fingerprint as soon as they pause. A repair that waits hours for a peer therefore still
+//! notices an edit, and so does the run after a kill.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use patchswarm_protocol::store::Disk;
+use patchswarm_trust::Manifest;
 
-use super::storage::Storage;
+use super::careful::Careful;
+use super::storage::{Storage, generation_at};
 use crate::Error;
-use crate::state::{Ownership, State};
+use crate::files::FileContext;
+use crate::state::{Claim, Ownership, State};
+
+/// A file up to this size is hashed before it is served or repaired, in about a second at most.
+pub(super) const SMALL_MAX: u64 = 256 << 20;
 
 pub(super) struct Guard {
     file: Arc<dyn Storage>,
+    careful: Arc<Careful>,
+    manifest: Manifest,
     path: PathBuf,
     /// The user has asked for whatever is there to be overwritten.
     forced: bool,
     state: Arc<State>,
     /// Held during each write, so that no fingerprint is taken in the middle of one.
-    activity: Mutex<Activity>,
+    repair: Mutex<Repair>,
+    /// Found since the last write.
+    damaged: Mutex<BTreeSet<u32>>,
 }
 
-#[derive(PartialEq)]
+#[derive(Default)]
+struct Repair {
+    activity: Activity,
+    /// The generations that we may be writing to.
+    claimed: BTreeSet<u32>,
+}
+
+#[derive(Default, PartialEq)]
 enum Activity {
+    #[default]
     Idle,
     /// Something was written since the last tick.
     Writing,
@@ -34,68 +54,117 @@ enum Activity {
 }
 
 impl Guard {
+    /// Writes go through `careful`, which leads to `file`.
     pub(super) fn new(
         file: Arc<dyn Storage>,
+        careful: Arc<Careful>,
+        manifest: &Manifest,
         path: PathBuf,
         forced: bool,
         state: Arc<State>,
     ) -> Self {
-        Self { file, path, forced, state, activity: Mutex::new(Activity::Idle) }
+        let (manifest, (repair, damaged)) = (manifest.clone(), Default::default());
+        Self { file, careful, manifest, path, forced, state, repair, damaged }
     }
 
-    /// Whether the file once matched, and nobody but us has written to it since.
+    /// Whether the file once matched, and nobody but us has written to it since. It never waits for
+    /// a write, which has asked the same.
     pub(super) fn is_ours(&self) -> Result<bool, Error> {
-        let _no_writes = self.activity();
-        self.ownership_holds()
+        match self.repair.try_lock() {
+            Ok(repair) if repair.activity == Activity::Idle => self.is_as_we_left_it(),
+            _ => Ok(true),
+        }
+    }
+
+    /// These generations are claimed before the next write.
+    pub(super) fn note_damage(&self, generations: impl IntoIterator<Item = u32>) {
+        self.damaged.lock().unwrap_or_else(PoisonError::into_inner).extend(generations);
     }
 
     /// Runs `write`, unless that could overwrite somebody's work.
     pub(super) fn change<T>(&self, write: impl FnOnce() -> T) -> Result<T, Error> {
-        let mut activity = self.activity();
-        if *activity == Activity::Idle {
-            if !self.forced && !self.ownership_holds()? {
-                return Err(Error::Mismatch(self.path.clone()));
-            }
-            self.state.set_ownership(&self.path, Ownership::Writing)?;
-            // Or after a power cut our own writes would look like an edit.
-            self.state.sync_ownership()?;
+        let mut repair = self.repair();
+        let is_idle = repair.activity == Activity::Idle;
+        if is_idle && !self.forced && !self.is_as_we_left_it()? {
+            return Err(Error::Mismatch(self.path.clone()));
         }
-        *activity = Activity::Writing;
+        let mut claimed = repair.claimed.clone();
+        // What the user asked for holds for this run only, and so gives the next no claim.
+        if !self.forced {
+            if is_idle && claimed.is_empty() {
+                claimed.extend(self.damage_if_small().to("read", &self.path)?);
+            }
+            claimed.append(&mut self.damaged.lock().unwrap_or_else(PoisonError::into_inner));
+        }
+        if is_idle || claimed.len() > repair.claimed.len() {
+            let claim = Claim { files: self.file.version()?.files, generations: claimed.clone() };
+            // Synced, or after a power cut our own writes would look like an edit.
+            self.state.keep_ownership(&self.path, Ownership::Repairing(claim))?;
+        }
+        *repair = Repair { activity: Activity::Writing, claimed };
         Ok(write())
     }
 
     /// To be called about once a second. It never waits for a write.
     pub(super) fn tick(&self) -> Result<(), Error> {
-        let Ok(mut activity) = self.activity.try_lock() else { return Ok(()) };
-        match *activity {
+        let Ok(mut repair) = self.repair.try_lock() else { return Ok(()) };
+        match repair.activity {
             Activity::Idle => {}
-            Activity::Writing => *activity = Activity::Pausing,
-            Activity::Pausing => self.close(&mut activity)?,
+            Activity::Writing => repair.activity = Activity::Pausing,
+            Activity::Pausing => self.pause(&mut repair)?,
         }
         Ok(())
     }
 
     /// Notes the fingerprint now, because no more writes are expected.
     pub(super) fn rest(&self) -> Result<(), Error> {
-        let mut activity = self.activity();
-        if *activity == Activity::Idle { Ok(()) } else { self.close(&mut activity) }
+        let mut repair = self.repair();
+        if repair.activity == Activity::Idle { Ok(()) } else { self.pause(&mut repair) }
     }
 
-    fn close(&self, activity: &mut Activity) -> Result<(), Error> {
-        *activity = Activity::Idle;
-        self.state.set_ownership(&self.path, Ownership::Left(self.file.version()?.fingerprint))
+    /// The file has matched and is synced. That ends the repair, unless it was written to since it
+    /// was last at rest as `paused`.
+    pub(super) fn finish(&self, paused: Option<Ownership>) {
+        let mut repair = self.repair();
+        if let Some(Ownership::Paused(fingerprint)) = paused
+            && self.state.ownership_of(&self.path) == paused
+        {
+            repair.claimed.clear();
+            self.state.note_ownership(&self.path, Ownership::Left(fingerprint));
+        }
     }
 
-    fn ownership_holds(&self) -> Result<bool, Error> {
+    fn pause(&self, repair: &mut Repair) -> Result<(), Error> {
+        let fingerprint = self.file.version()?.fingerprint;
+        // On a full disk the claim stands, and this is tried again at the next tick.
+        if self.state.note_ownership(&self.path, Ownership::Paused(fingerprint)) {
+            repair.activity = Activity::Idle;
+        }
+        Ok(())
+    }
+
+    fn is_as_we_left_it(&self) -> Result<bool, Error> {
         Ok(match self.state.ownership_of(&self.path) {
-            Some(Ownership::Left(fingerprint)) => self.file.version()?.fingerprint == fingerprint,
-            Some(Ownership::Writing) => true,
-            None => false,
+            Some(Ownership::Left(fingerprint) | Ownership::Paused(fingerprint)) => {
+                self.file.version()?.fingerprint == fingerprint
+            }
+            Some(Ownership::Downloading | Ownership::Repairing(_)) | None => false,
         })
     }
 
-    fn activity(&self) -> MutexGuard<'_, Activity> {
-        self.activity.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Damage that is not claimed would look like an edit after a kill.
+    fn damage_if_small(&self) -> io::Result<Vec<u32>> {
+        let (layout, mut damaged) = (self.manifest.layout(), Vec::new());
+        for generation in (0..layout.generations()).filter(|_| layout.size() <= SMALL_MAX) {
+            let mut bytes = vec![0; layout.file_len(generation)];
+            self.file.read(layout.offset(generation), &mut bytes)?;
+            damaged.extend((!self.manifest.matches(generation, &bytes)).then_some(generation));
+        }
+        Ok(damaged)
+    }
+
+    fn repair(&self) -> MutexGuard<'_, Repair> {
+        self.repair.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -105,7 +174,8 @@ impl Disk for Guard {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.change(|| self.file.write(offset, bytes)).map_err(io::Error::other)?
+        self.note_damage([generation_at(self.manifest.layout(), offset)]);
+        self.change(|| self.careful.write(offset, bytes)).map_err(io::Error::other)?
     }
 
     fn fetch(&self, offset: u64, len: usize) -> usize {

@@ -1,15 +1,21 @@
 //! The peer's one copy of the patch, and when it may be written, renamed or called saved.
 
+mod aside;
+mod careful;
 mod download;
 mod file;
 mod folder;
 mod guard;
 mod lent;
+mod names;
 mod open;
 mod scan;
+mod sectors;
 mod selected;
 mod source;
 mod storage;
+#[cfg(all(test, unix))]
+mod tests;
 mod write_back;
 
 use std::sync::Arc;
@@ -17,6 +23,7 @@ use std::sync::Arc;
 use patchswarm_protocol::store::{Disk, Store};
 use patchswarm_trust::{Identity, Layout, Manifest};
 
+pub(crate) use aside::Aside;
 pub(crate) use download::{Download, Found, Verified};
 pub(crate) use scan::GiveUp;
 pub use selected::Selected;
@@ -32,6 +39,7 @@ pub(crate) struct Patch {
     pub(crate) layout: Layout,
     /// Present if only some generations are wanted.
     pub(crate) selected: Option<Selected>,
+    pub(crate) aside: Arc<Aside>,
 }
 
 /// What one go at saving came to.
@@ -60,6 +68,7 @@ impl Patch {
         file: Arc<dyn Storage>,
         disk: Arc<dyn Disk>,
         labels: Option<Arc<dyn Disk>>,
+        aside: Arc<Aside>,
         manifest: &Manifest,
         identity: &Identity,
     ) -> Self {
@@ -69,7 +78,7 @@ impl Patch {
         if let Some(labels) = labels {
             store = store.with_labels(labels);
         }
-        Self { file, store: Arc::new(store), layout: manifest.layout(), selected: None }
+        Self { file, store: Arc::new(store), layout: manifest.layout(), selected: None, aside }
     }
 
     /// The bytes of the generations that are wanted.

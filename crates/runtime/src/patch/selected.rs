@@ -5,6 +5,7 @@
 
 use std::io;
 use std::num::NonZero;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
@@ -13,6 +14,7 @@ use patchswarm_protocol::Selection;
 use patchswarm_protocol::store::Disk;
 use patchswarm_trust::Layout;
 
+use super::aside::Aside;
 use super::storage::{Storage, Version};
 use crate::Error;
 
@@ -114,6 +116,28 @@ impl Storage for Spread {
 
     fn allow_writes(&self, path: &Path) -> Result<(), Error> {
         self.file.allow_writes(path)
+    }
+
+    fn check_writable(
+        &self,
+        path: &Path,
+        ranges: &[Range<u64>],
+        is_rot: bool,
+    ) -> Result<(), Error> {
+        self.file.check_writable(path, ranges, is_rot)
+    }
+
+    /// What was selected lies in its owner's own folder, where nothing is a player's.
+    fn copy_range(&self, _offset: u64, _bytes: &[u8], _aside: &Aside) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn copy_tails(&self, _size: u64, _ours_until: u64, _aside: &Aside) -> Result<(), Error> {
+        Ok(())
+    }
+
+    fn forget_cached(&self, path: &Path) -> Result<(), Error> {
+        self.file.forget_cached(path)
     }
 
     fn ensure_at(&self, path: &Path) -> Result<(), Error> {

@@ -7,21 +7,23 @@ use std::sync::{Arc, Mutex, PoisonError};
 use patchswarm_protocol::Stored;
 use patchswarm_trust::{Identity, Manifest};
 
-use super::guard::Guard;
+use super::aside::Aside;
+use super::careful::Careful;
+use super::guard::{Guard, SMALL_MAX};
 use super::scan::GiveUp;
+use super::storage::ranges_of;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
+use crate::files::FileContext;
 use crate::state::{Ownership, State};
-
-/// A file up to this size is hashed before it is served, which takes about a second at most.
-const SMALL_MAX: u64 = 256 << 20;
 
 pub(crate) struct Source {
     pub(super) patch: Patch,
     path: PathBuf,
     repair: bool,
     state: Arc<State>,
-    guard: Arc<Guard>,
+    pub(super) guard: Arc<Guard>,
+    careful: Arc<Careful>,
     /// Whether the file is served on trust: this state folder has not seen it match as it is now.
     unconfirmed: bool,
     /// Held while a save truncates, which must not cut into a later repair.
@@ -38,46 +40,73 @@ impl Source {
         state: &Arc<State>,
         give_up: GiveUp,
     ) -> Result<Option<(Self, Stored)>, Error> {
-        let file = open::source(path, manifest, repair)?;
-        let (found, expected) = (file.version()?, manifest.layout().size());
-        let (actual, fits) = (found.len, found.fits(expected));
-        let guard = Arc::new(Guard::new(file.clone(), path.into(), repair, state.clone()));
-        let is_ours = guard.is_ours()?;
-        // Only our own repair makes the file longer, and only by the last generation's slots.
-        let half_repaired = is_ours && actual <= working_len(manifest.layout());
-        if !fits && !repair && !half_repaired {
-            let wrong_size = Error::WrongSize { path: path.into(), actual, expected };
-            return Err(found.misfit.map_or(wrong_size, Error::Mismatch));
+        // So that nothing is set aside inside a folder that was given as `.`.
+        let named = match path.file_name() {
+            Some(_) => path.into(),
+            None => path.canonicalize().to("read", path)?,
+        };
+        let aside = Arc::new(Aside::beside(&named, Some(state.spare_aside())));
+        let file = open::source(path, manifest, repair, &aside)?;
+        let careful = Arc::new(Careful::new(file.clone(), aside.clone(), manifest.layout()));
+        if !repair {
+            careful.turn_on();
         }
-        let was_writing = state.ownership_of(path) == Some(Ownership::Writing);
+        let guard =
+            Guard::new(file.clone(), careful.clone(), manifest, path.into(), repair, state.clone());
+        let guard = Arc::new(guard);
         let source = Self {
-            patch: Patch::new(file, guard.clone(), None, manifest, identity),
             path: path.into(),
             repair,
             state: state.clone(),
+            unconfirmed: !guard.is_ours()? && manifest.layout().size() > SMALL_MAX,
+            patch: Patch::new(file, guard.clone(), None, aside, manifest, identity),
             guard,
-            unconfirmed: !is_ours && expected > SMALL_MAX,
+            careful,
             truncating: Mutex::new(()),
         };
+        Ok(source.examine(give_up)?.map(|stored| (source, stored)))
+    }
 
-        let suspect = if !fits {
-            true
-        } else if expected <= SMALL_MAX {
-            let Some(damaged) = source.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
-            if damaged.is_empty() {
-                state.set_ownership(path, Ownership::Left(found.fingerprint))?;
-            }
-            !damaged.is_empty()
-        } else {
-            repair || was_writing
+    fn examine(&self, give_up: GiveUp) -> Result<Option<Stored>, Error> {
+        let (file, path, layout) = (&self.patch.file, &self.path, self.patch.layout);
+        let (found, expected) = (file.version()?, layout.size());
+        let (fits, ownership) = (found.fits(expected), self.state.ownership_of(path));
+        let claim = match &ownership {
+            Some(Ownership::Repairing(claim)) => Some(claim).filter(|it| it.files == found.files),
+            _ => None,
         };
-        if !suspect {
-            return Ok(Some((source, Stored::Everything)));
+        // Only our own repair changes the length, and only by the last generation's slots.
+        let has_our_shape =
+            found.misfit.is_none() && (expected..=working_len(layout)).contains(&found.len);
+        if !(fits || self.repair || self.guard.is_ours()? || (claim.is_some() && has_our_shape)) {
+            let wrong_size = Error::WrongSize { path: path.clone(), actual: found.len, expected };
+            return Err(found.misfit.map_or(wrong_size, Error::Mismatch));
         }
-        source.allow_repair()?;
-        source.guard.change(|| source.patch.file.reserve(expected))??;
-        source.guard.rest()?;
-        Ok(Some((source, Stored::Unknown)))
+        // An earlier run has written to it, and its sync may have failed.
+        let is_unfinished =
+            claim.is_some() || ownership == Some(Ownership::Paused(found.fingerprint));
+        if is_unfinished {
+            file.forget_cached(path)?;
+        }
+        if fits && expected > SMALL_MAX && !self.repair && !is_unfinished {
+            return Ok(Some(Stored::Everything));
+        }
+        if expected <= SMALL_MAX || (is_unfinished && !self.repair) {
+            let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
+            if fits && damaged.is_empty() && !is_unfinished {
+                self.state.note_ownership(path, Ownership::Left(found.fingerprint));
+                return Ok(Some(Stored::Everything));
+            }
+            if claim.is_some_and(|claim| damaged.iter().all(|it| claim.generations.contains(it))) {
+                self.state.keep_ownership(path, Ownership::Paused(found.fingerprint))?;
+            }
+            self.guard.note_damage(damaged);
+        }
+        self.allow_repair(None)?;
+        self.careful.keep_tails()?;
+        self.guard.change(|| file.reserve(expected))??;
+        self.guard.rest()?;
+        Ok(Some(Stored::Unknown))
     }
 
     pub(crate) fn is_unconfirmed(&self) -> bool {
@@ -89,17 +118,24 @@ impl Source {
         // Taken first, so that an edit during the hash is not claimed as ours.
         let ownership = Ownership::Left(self.patch.file.version()?.fingerprint);
         match self.patch.matches_at_leisure(give_up)? {
-            Some(true) => self.state.set_ownership(&self.path, ownership).map(|()| true),
+            Some(true) => {
+                self.state.note_ownership(&self.path, ownership);
+                Ok(true)
+            }
             Some(false) => Err(Error::Mismatch(self.path.clone())),
             None => Ok(false),
         }
     }
 
     /// To be called on damage, before any repair is written.
-    pub(crate) fn allow_repair(&self) -> Result<(), Error> {
-        if !self.repair && !self.guard.is_ours()? {
+    pub(crate) fn allow_repair(&self, generation: Option<u32>) -> Result<(), Error> {
+        let is_rot = self.guard.is_ours()?;
+        if !self.repair && !is_rot {
             return Err(Error::Mismatch(self.path.clone()));
         }
+        self.guard.note_damage(generation);
+        let ranges = ranges_of(self.patch.layout, generation.as_slice());
+        self.patch.file.check_writable(&self.path, &ranges, is_rot)?;
         self.patch.file.allow_writes(&self.path)
     }
 
@@ -118,14 +154,20 @@ impl Source {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
         let truncating = self.truncating.lock().unwrap_or_else(PoisonError::into_inner);
         if !give_up() && !file.version()?.fits(size) {
-            self.guard.change(|| file.trim(size))??;
+            self.guard.change(|| self.careful.keep_tails().and_then(|()| file.trim(size)))??;
         }
         drop(truncating);
         self.guard.rest()?;
+        let paused = self.state.ownership_of(&self.path);
         Ok(match self.patch.scan(give_up, || file.sync())? {
             None => Attempt::Abandoned,
             Some(damaged) if !damaged.is_empty() => Attempt::Damaged(damaged),
-            Some(_) => Attempt::Matched,
+            Some(_) => {
+                // We may have been repairing a file that has since lost its name.
+                file.ensure_at(&self.path)?;
+                self.guard.finish(paused);
+                Attempt::Matched
+            }
         })
     }
 

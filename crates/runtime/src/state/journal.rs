@@ -1,17 +1,17 @@
 //! A file that entries are only ever added to. A crash may tear the last one, which is then dropped.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::marker::PhantomData;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use patchswarm_trust::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Error;
 use crate::files::{self, FileContext};
+use crate::{Error, platform};
 
 /// Each entry follows its length, and so many bytes of its hash.
 const CHECK_LEN: usize = 8;
@@ -19,30 +19,42 @@ const CHECK_LEN: usize = 8;
 #[derive(Clone)]
 pub(crate) struct Journal<T> {
     path: PathBuf,
-    file: Arc<File>,
+    file: Arc<Mutex<Tail>>,
     entries: PhantomData<T>,
+}
+
+struct Tail {
+    file: File,
+    /// Where the last whole entry ends. What a failed write has left beyond it is written over.
+    len: u64,
+    synced_len: u64,
 }
 
 impl<T: Serialize + DeserializeOwned> Journal<T> {
     /// Returns the entries up to the first that is damaged, and cuts the file off there.
     pub(super) fn open(path: PathBuf) -> Result<(Self, Vec<T>), Error> {
         let mut bytes = Vec::new();
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        let mut file = file.to("open", &path)?;
-        file.read_to_end(&mut bytes).to("read", &path)?;
+        let mut file = files::open_own(&path).to("open", &path)?;
+        match files::persistently(|| file.read_to_end(&mut bytes)) {
+            Err(error) if !platform::is_unreadable(&error) => return Err(error).to("read", &path),
+            // A bad sector is damage like any other.
+            _ => {}
+        }
         let (mut entries, mut rest) = (Vec::new(), &bytes[..]);
         while let Some((entry, after)) = first_entry(rest) {
             entries.push(entry);
             rest = after;
         }
-        if !rest.is_empty() {
-            file.set_len((bytes.len() - rest.len()) as u64).to("write", &path)?;
+        let len = (bytes.len() - rest.len()) as u64;
+        if file.metadata().to("read", &path)?.len() > len {
+            file.set_len(len).to("write", &path)?;
         }
-        let file = File::options().append(true).open(&path).to("open", &path)?;
-        Ok((Self { path, file: Arc::new(file), entries: PhantomData }, entries))
+        let file = Arc::new(Mutex::new(Tail { file, len, synced_len: len }));
+        Ok((Self { path, file, entries: PhantomData }, entries))
     }
 
-    /// From here on the entries survive a kill, and after [`sync`](Self::sync) a power cut.
+    /// From here on the entries survive a kill, and after [`sync`](Self::sync) a power cut. After an
+    /// error none of them counts, and they may be appended again.
     pub(crate) fn append<'a>(&self, entries: impl IntoIterator<Item = &'a T>) -> Result<(), Error>
     where
         T: 'a,
@@ -54,12 +66,29 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
             bytes.extend(&Digest::of(&entry).0[..CHECK_LEN]);
             bytes.extend(entry);
         }
-        (&*self.file).write_all(&bytes).to("write", &self.path)
+        let mut tail = self.tail();
+        platform::write_all_at(&tail.file, &bytes, tail.len).to("write", &self.path)?;
+        tail.len += bytes.len() as u64;
+        Ok(())
     }
 
     pub(crate) fn sync(&self) -> Result<(), Error> {
+        let len = self.tail().len;
         files::sync_file(&self.path)?;
-        files::sync_folder_of(&self.path)
+        files::sync_folder_of(&self.path)?;
+        self.tail().synced_len = len;
+        Ok(())
+    }
+
+    /// For after a failed sync, since the system does not try twice to write the same bytes. All
+    /// that came since the last good one must be appended again.
+    pub(crate) fn forget_unsynced(&self) {
+        let mut tail = self.tail();
+        tail.len = tail.synced_len;
+    }
+
+    fn tail(&self) -> MutexGuard<'_, Tail> {
+        self.file.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -74,6 +103,18 @@ fn first_entry<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_a_failed_write_has_left_hides_no_later_entry() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Journal::<u64>::open(folder.path().join("journal")).unwrap();
+        let (journal, _) = open();
+        journal.append(&[1]).unwrap();
+        let mut file = File::options().append(true).open(&journal.path).unwrap();
+        std::io::Write::write_all(&mut file, &[1, 0, 0]).unwrap();
+        journal.append(&[2]).unwrap();
+        assert_eq!(open().1, [1, 2]);
+    }
 
     #[test]
     fn a_torn_or_rotten_entry_ends_the_journal_and_new_ones_follow_the_last_good_one() {

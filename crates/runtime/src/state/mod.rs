@@ -4,14 +4,17 @@
 //! another patch, counts as absent.
 
 mod evidence;
+mod identity;
 mod journal;
 mod moving;
 mod ownership;
 mod resume;
 mod statements;
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::Sender;
 use std::sync::{Mutex, PoisonError};
 
 use patchswarm_protocol::Memo;
@@ -19,17 +22,16 @@ use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Ticket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::files::{self, FileContext, Lock, Readers};
+use crate::{Error, platform};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 pub use moving::move_records;
 use ownership::KeptOwnership;
-pub(crate) use ownership::{Fingerprint, Ownership};
+pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;
 pub use statements::amended_manifest;
 
-const IDENTITY: &str = "identity.key";
 const TICKET: &str = "ticket";
 const OWNERSHIP: &str = "file.json";
 const LABELS: &str = "labels";
@@ -39,8 +41,11 @@ const RESUME_SYNCED: &str = "resume-synced.json";
 /// The key of the peer that uses this state folder, made now if there is none yet.
 pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
     // An identity never changes, so it may be read while its peer runs.
-    let _lock = if state.join(IDENTITY).exists() { None } else { Some(lock(state)?) };
-    Ok(load_or_make_identity(state)?.id())
+    if let Some(identity) = identity::read(state)? {
+        return Ok(identity.id());
+    }
+    let _lock = lock(state)?;
+    Ok(identity::read_or_make(state)?.id())
 }
 
 /// Gives the state folder `to` the identity of `from`, as peers that share a [`Host`](crate::Host)
@@ -48,13 +53,13 @@ pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
 pub fn share_identity(from: &Path, to: &Path) -> Result<(), Error> {
     peer_key(from)?;
     let _lock = lock(to)?;
-    let key = files::read_small(&from.join(IDENTITY))?;
-    files::write_durably(&to.join(IDENTITY), &key, Readers::OwnerOnly)
+    let missing = || Error::IdentityDamaged(from.join(identity::IDENTITY));
+    identity::replace(to, &identity::read(from)?.ok_or_else(missing)?)
 }
 
 /// The culprit and the file of each proof that a state folder holds for this patch, unverified.
 pub fn proofs(state: &Path, manifest: &Manifest) -> Result<Vec<(PeerId, PathBuf)>, Error> {
-    Evidence::open(state, manifest)?.files()
+    Evidence::at(state, manifest).files()
 }
 
 /// A state folder that no other peer can open meanwhile.
@@ -64,6 +69,8 @@ pub(crate) struct State {
     /// Held while writing, since two writers of one file would share a draft.
     lock: Mutex<Lock>,
     ownership_unsynced: AtomicBool,
+    /// Last, so that it is dropped after the lock.
+    _watcher: Option<Sender<Infallible>>,
 }
 
 /// Anything that holds for one patch only.
@@ -82,11 +89,17 @@ impl State {
             manifest: manifest.clone(),
             lock,
             ownership_unsynced: false.into(),
+            _watcher: None,
         })
     }
 
+    /// The channel closes once nothing uses the folder any more.
+    pub(crate) fn watched_by(self, watcher: Sender<Infallible>) -> Self {
+        Self { _watcher: Some(watcher), ..self }
+    }
+
     pub(crate) fn identity(&self) -> Result<Identity, Error> {
-        load_or_make_identity(&self.folder)
+        identity::restore(&self.folder, self.manifest.terms().open)
     }
 
     /// The origins' logs of culprits, and what has come of each suspension.
@@ -95,11 +108,12 @@ impl State {
     }
 
     pub(crate) fn evidence(&self) -> Result<Evidence, Error> {
-        Evidence::open(&self.folder, &self.manifest)
+        Evidence::at(&self.folder, &self.manifest).created()
     }
 
     pub(crate) fn ticket(&self, peer: &PeerId) -> Option<Ticket> {
-        let ticket = files::read_ticket(&self.folder.join(TICKET)).ok()?;
+        let bytes = files::persistently(|| files::read_own(&self.folder.join(TICKET))).ok()??;
+        let ticket: Ticket = String::from_utf8_lossy(&bytes).parse().ok()?;
         ticket.verify(&self.manifest, peer).is_ok().then_some(ticket)
     }
 
@@ -110,6 +124,11 @@ impl State {
     /// Where a download notes which block is in each slot.
     pub(crate) fn labels(&self) -> PathBuf {
         self.folder.join(LABELS)
+    }
+
+    /// Where a server sets things aside if it may not write beside its file.
+    pub(crate) fn spare_aside(&self) -> PathBuf {
+        self.folder.join("set-aside")
     }
 
     pub(crate) fn resume(&self) -> Resume {
@@ -128,22 +147,34 @@ impl State {
 
     /// `None` unless `path` is known to be this patch: we downloaded to it, or saw it match.
     pub(crate) fn ownership_of(&self, path: &Path) -> Option<Ownership> {
-        let kept: KeptOwnership = self.read_json(OWNERSHIP)?;
-        (kept.path == ownership::resolve(path).ok()?).then_some(kept.ownership)
+        let (ownership, is_this_patch) = self.ownership_for_any_patch(path)?;
+        is_this_patch.then_some(ownership)
     }
 
-    /// A sync on a busy disk can take seconds, which the start should not wait for. So the record of ownership
-    /// survives a power cut only after [`sync_ownership`](Self::sync_ownership).
-    pub(crate) fn set_ownership(&self, path: &Path, ownership: Ownership) -> Result<(), Error> {
-        if self.ownership_of(path) == Some(ownership) {
-            return Ok(());
+    /// Also says whether that patch is this one. A record that cannot be read gives no right to anything.
+    pub(crate) fn ownership_for_any_patch(&self, path: &Path) -> Option<(Ownership, bool)> {
+        let Labelled::<KeptOwnership> { patch, content } = self.read_labelled(OWNERSHIP)?;
+        let is_for_path = content.path == ownership::resolve(path).ok()?;
+        is_for_path.then_some((content.ownership, patch == self.manifest.id()))
+    }
+
+    /// A sync on a busy disk can take seconds, which the start should not wait for. So this survives
+    /// a power cut only after [`sync_ownership`](Self::sync_ownership). A full disk is no reason to
+    /// stop either, so it only says whether it could write.
+    pub(crate) fn note_ownership(&self, path: &Path, ownership: Ownership) -> bool {
+        if self.ownership_of(path).as_ref() == Some(&ownership) {
+            return true;
         }
-        self.write(
-            OWNERSHIP,
-            &self.json(&KeptOwnership { path: ownership::resolve(path)?, ownership }),
-        )?;
-        self.ownership_unsynced.store(true, Ordering::SeqCst);
-        Ok(())
+        let written = self.record(path, ownership).and_then(|json| self.write(OWNERSHIP, &json));
+        self.ownership_unsynced.fetch_or(written.is_ok(), Ordering::SeqCst);
+        written.inspect_err(|error| tracing::warn!(%error, "a repair may need --repair")).is_ok()
+    }
+
+    /// The same, but it survives a power cut once this returns.
+    pub(crate) fn keep_ownership(&self, path: &Path, ownership: Ownership) -> Result<(), Error> {
+        let json = self.record(path, ownership)?;
+        let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
+        files::write_durably(&self.folder.join(OWNERSHIP), &json, Readers::Anyone)
     }
 
     pub(crate) fn sync_ownership(&self) -> Result<(), Error> {
@@ -155,10 +186,18 @@ impl State {
         Ok(())
     }
 
+    fn record(&self, path: &Path, ownership: Ownership) -> Result<Vec<u8>, Error> {
+        Ok(self.json(&KeptOwnership { path: ownership::resolve(path)?, ownership }))
+    }
+
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        let bytes = files::read_small(&self.folder.join(name)).ok()?;
-        let labelled: Labelled<T> = serde_json::from_slice(&bytes).ok()?;
+        let labelled = self.read_labelled(name)?;
         (labelled.patch == self.manifest.id()).then_some(labelled.content)
+    }
+
+    fn read_labelled<T: DeserializeOwned>(&self, name: &str) -> Option<Labelled<T>> {
+        let bytes = files::persistently(|| files::read_own(&self.folder.join(name))).ok()??;
+        serde_json::from_slice(&bytes).ok()
     }
 
     fn json(&self, content: &impl Serialize) -> Vec<u8> {
@@ -173,20 +212,15 @@ impl State {
 }
 
 fn lock(folder: &Path) -> Result<Lock, Error> {
-    files::create_folder(folder)?;
-    Lock::take(&folder.join("lock"))?.ok_or_else(|| Error::StateInUse(folder.into()))
-}
-
-fn load_or_make_identity(folder: &Path) -> Result<Identity, Error> {
-    let path = folder.join(IDENTITY);
-    if !path.try_exists().to("read", &path)? {
-        let identity = Identity::generate(&mut rand::rng());
-        files::write_durably(&path, identity.to_text().as_bytes(), Readers::OwnerOnly)?;
+    // The user may have made it a link, as systemd does. A stranger's link is refused.
+    let found = folder.components().as_path().symlink_metadata();
+    match files::if_present(found).to("read", folder)? {
+        Some(link) if link.is_symlink() && platform::other_owner(&link).is_none() => {
+            files::create_own_folder(&folder.canonicalize().to("read", folder)?)?;
+        }
+        _ => files::create_own_folder(folder)?,
     }
-    files::read_key(&path).map_err(|error| match error {
-        Error::KeyOrTicketFile { path, .. } => Error::IdentityDamaged(path),
-        other => other,
-    })
+    Lock::take(&folder.join("lock"))?.ok_or_else(|| Error::StateInUse(folder.into()))
 }
 
 #[cfg(test)]

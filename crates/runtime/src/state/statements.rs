@@ -27,10 +27,8 @@ impl State {
 }
 
 fn read(path: &Path) -> Result<Vec<Statement>, Error> {
-    if !path.try_exists().to("read", path)? {
-        return Ok(Vec::new());
-    }
-    Ok(Statement::from_file(&files::read_small(path)?).unwrap_or_default())
+    let bytes = files::read_own(path).to("read", path)?.unwrap_or_default();
+    Ok(Statement::from_file(&bytes).unwrap_or_default())
 }
 
 /// Named for its patch, so that a withdrawal outlasts the folder's use for another.

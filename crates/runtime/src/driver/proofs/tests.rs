@@ -10,19 +10,29 @@ const PATCH: [u8; 32 * BLOCK_LEN] = [0; _];
 
 /// An origin that has just been given so many proofs, and the culprits in order.
 fn origin_with(count: usize, folder: &TempDir) -> (Proofs, Vec<PeerId>) {
+    peer_with(count, folder, Role::Origin, |_| {})
+}
+
+fn peer_with(
+    count: usize,
+    folder: &TempDir,
+    role: Role,
+    prepare: impl FnOnce(&mut Proofs),
+) -> (Proofs, Vec<PeerId>) {
     let studio = Identity::from_bytes(&[1; 32]);
-    let terms = Terms::example(studio.id());
+    let terms = Terms { open: true, ..Terms::example(studio.id()) };
     let layout = Layout::new(PATCH.len() as u64, BLOCK_LEN).unwrap();
     let manifest = Manifest::publish(&PATCH[..], layout, terms, &studio).unwrap();
     let evidence = State::open(folder.path(), &manifest).unwrap().evidence().unwrap();
-    let mut proofs = Proofs::new(evidence.clone(), evidence.recover().unwrap(), Role::Origin, &[]);
+    let mut proofs = Proofs::new(evidence.clone(), evidence.recover().unwrap(), role, &[]);
+    prepare(&mut proofs);
     let convict = |_| {
         let cheat = Identity::generate(&mut rand::rng());
         let wrong = vec![1; BLOCK_LEN].into();
         let (block, header) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), wrong);
         let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &studio)));
         let conviction = Proof::build(&manifest, &header, &block.payload, &PATCH).unwrap();
-        proofs.keep(conviction.into()).unwrap();
+        proofs.keep(conviction.into());
         cheat.id()
     };
     let culprits = sorted((0..count).map(convict).collect());
@@ -38,7 +48,7 @@ fn sorted(mut culprits: Vec<PeerId>) -> Vec<PeerId> {
 async fn a_few_proofs_are_written_before_the_turn_ends() {
     let folder = TempDir::new().unwrap();
     let (mut proofs, culprits) = origin_with(FEW, &folder);
-    proofs.flush().unwrap();
+    proofs.flush();
     assert!(proofs.writing.is_idle());
     assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
 }
@@ -47,8 +57,8 @@ async fn a_few_proofs_are_written_before_the_turn_ends() {
 async fn a_flood_is_handed_out_at_once_and_declared_only_from_the_disk() {
     let folder = TempDir::new().unwrap();
     let (mut proofs, culprits) = origin_with(300, &folder);
-    assert!(culprits.iter().all(|culprit| proofs.get(culprit).is_some()));
-    proofs.flush().unwrap();
+    assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
+    proofs.flush();
     proofs.finished().await.unwrap();
     assert!(proofs.take_synced().is_empty(), "written is not synced");
 
@@ -67,4 +77,50 @@ async fn a_flood_that_was_declared_survives_the_loss_of_its_files() {
     std::fs::remove_file(proofs.evidence.path(&culprits[1])).unwrap();
     proofs.evidence.recover().unwrap();
     assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
+}
+
+#[tokio::test]
+async fn a_proof_that_the_disk_refuses_is_handed_out_but_declared_only_after_a_later_try() {
+    for (role, count) in [(Role::Origin, 1), (Role::Origin, 30), (Role::Player, 1)] {
+        let folder = TempDir::new().unwrap();
+        let evidence = folder.path().join("evidence");
+        let break_disk = |_: &mut Proofs| std::fs::remove_dir(&evidence).unwrap();
+        let (mut proofs, culprits) = peer_with(count, &folder, role, break_disk);
+        proofs.finish().await.unwrap();
+        assert!(proofs.take_synced().is_empty());
+        assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
+
+        std::fs::create_dir(&evidence).unwrap();
+        proofs.finish().await.unwrap();
+        assert_eq!(sorted(proofs.take_synced()), culprits);
+        assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
+    }
+}
+
+#[tokio::test]
+async fn an_open_patch_keeps_only_so_many_proofs_on_disk() {
+    let folder = TempDir::new().unwrap();
+    let nearly_fill = |proofs: &mut Proofs| proofs.room -= 65_536 - 10;
+    let (mut proofs, culprits) = peer_with(30, &folder, Role::Origin, nearly_fill);
+    proofs.finish().await.unwrap();
+    assert_eq!(proofs.evidence.culprits().unwrap().len(), 10);
+    assert_eq!(sorted(proofs.take_synced()), sorted(proofs.evidence.culprits().unwrap()));
+    assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
+}
+
+#[tokio::test]
+async fn a_proof_that_cannot_be_read_is_not_deleted_but_a_rotten_one_is() {
+    let folder = TempDir::new().unwrap();
+    let (mut proofs, culprits) = origin_with(2, &folder);
+    proofs.finish().await.unwrap();
+    let [unreadable, rotten] = [0, 1].map(|it| proofs.evidence.path(&culprits[it]));
+    std::fs::write(&rotten, "rot").unwrap();
+    // Of the ways to fail a read, this one needs no privilege and stops root too.
+    #[cfg(unix)]
+    {
+        std::fs::remove_file(&unreadable).unwrap();
+        std::os::unix::fs::symlink(&unreadable, &unreadable).unwrap();
+    }
+    proofs.evidence.culprits().unwrap();
+    assert!(unreadable.symlink_metadata().is_ok() && !rotten.exists());
 }

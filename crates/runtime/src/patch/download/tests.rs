@@ -1,5 +1,6 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use patchswarm_trust::{Layout, Terms};

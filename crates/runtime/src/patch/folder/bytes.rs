@@ -14,14 +14,14 @@ use crate::patch::file::read_or_zeros;
 use crate::{files, platform};
 
 /// The part of a range that lies in one file.
-struct Piece {
-    index: usize,
-    offset_in_file: u64,
-    in_range: Range<usize>,
+pub(super) struct Piece {
+    pub(super) index: usize,
+    pub(super) offset_in_file: u64,
+    pub(super) in_range: Range<usize>,
 }
 
 impl PatchFolder {
-    fn pieces(&self, offset: u64, len: usize) -> impl Iterator<Item = Piece> {
+    pub(super) fn pieces(&self, offset: u64, len: usize) -> impl Iterator<Item = Piece> {
         let (first, stop) = (self.ends.partition_point(|&end| end <= offset), offset + len as u64);
         let span = |index: usize| {
             (index, self.ends[index] - self.listing.entries()[index].size(), self.ends[index])
@@ -57,8 +57,9 @@ impl PatchFolder {
         platform::follow_no_link(options.read(true).write(writable));
         if (!writable || self.shaped.load(Ordering::SeqCst))
             && let Ok(file) = options.open(&path)
-            // Only Unix opens a folder or a pipe as if it were a file.
-            && (cfg!(windows) || file.metadata()?.is_file())
+            && let found = file.metadata()?
+            && found.is_file()
+            && (!writable || platform::marks_of(&file, &found)?.names <= 1)
         {
             return Ok(file);
         }
@@ -68,7 +69,12 @@ impl PatchFolder {
             for step in folders.filter_map(|folder| self.listing.find(folder)).chain([index]) {
                 self.mend(root, step, false)?;
             }
-        } else if !path.symlink_metadata()?.is_file() {
+            let _alone = self.mending.lock().unwrap_or_else(PoisonError::into_inner);
+            // It may be replaced by a copy, which changes its folder.
+            self.parent(index).into_iter().for_each(|parent| self.written(parent));
+            return files::open_own(&path);
+        }
+        if !path.symlink_metadata()?.is_file() {
             return Err(io::ErrorKind::NotFound.into());
         }
         match self.handed_over.load(Ordering::SeqCst) {
@@ -85,7 +91,11 @@ impl Disk for PatchFolder {
         let root = self.root();
         for Piece { index, offset_in_file, in_range } in self.pieces(offset, buffer.len()) {
             match files::if_present(self.file(&root, index, false))? {
-                Some(file) => read_or_zeros(&file, offset_in_file, &mut buffer[in_range])?,
+                Some(file) => {
+                    let start = offset + in_range.start as u64 - offset_in_file;
+                    let read = |offset, buffer: &mut [u8]| read_or_zeros(&file, offset, buffer);
+                    self.bad_sectors.read(start, offset_in_file, &mut buffer[in_range], read)?;
+                }
                 None => buffer[in_range].fill(0),
             }
         }
@@ -107,6 +117,7 @@ impl Disk for PatchFolder {
             platform::write_all_at(&file, &bytes[in_range], offset_in_file)?;
             self.written(index);
         }
+        self.bad_sectors.written(offset, bytes.len());
         let (within, from) = self.split(offset, bytes.len());
         if within < bytes.len() {
             let mut overhang = self.overhang.lock().unwrap_or_else(PoisonError::into_inner);

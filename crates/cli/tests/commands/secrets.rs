@@ -1,0 +1,58 @@
+//! Secret keys are neither published nor overwritten.
+
+use std::fs;
+
+use patchswarm_runtime::files::Lock;
+
+use crate::folders::tree;
+use crate::harness::{Launch, Process};
+
+fn with_a_build() -> Launch {
+    let launch = Launch::new(1, "");
+    fs::create_dir_all(launch.path("build/keys")).unwrap();
+    launch.write("build/game", "game");
+    launch
+}
+
+#[test]
+fn a_build_that_holds_a_secret_key_is_not_published() {
+    let launch = with_a_build();
+    launch.write("build/keys/any name", launch.read("pub/publisher.key"));
+    for command in ["publish", "release"] {
+        launch.fail(&format!("{command} build --origin a:1 --out new"), 2, "is a secret key");
+        assert!(!launch.has("new"));
+    }
+}
+
+#[test]
+fn two_commands_do_not_write_their_keys_to_one_folder() {
+    let launch = with_a_build();
+    fs::create_dir(launch.path("new")).unwrap();
+    let _first = Lock::on_folder(&launch.path("new")).unwrap().unwrap();
+    for command in ["publish", "release"] {
+        launch.fail(&format!("{command} build --origin a:1 --out new"), 6, "another patchswarm");
+        assert!(tree(&launch.path("new")).is_empty());
+    }
+}
+
+#[test]
+fn a_seeder_keeps_its_key_out_of_the_public_folder() {
+    let launch = with_a_build();
+    launch.succeed("release build --origin 127.0.0.1:1 --out new --open");
+    let public = tree(&launch.path("new/public"));
+    for path in [".", "release.payloads", "../public/release.payloads"] {
+        let line = format!("seed release.manifest {path} --json --listen 127.0.0.1:0");
+        let mut command = launch.command(&line);
+        command.current_dir(launch.path("new/public"));
+        Process::spawn(command).expect("started");
+        assert!(tree(&launch.path("new/public")) == public, "{path}");
+    }
+    assert!(launch.has("new/public.seed-state/identity.key"));
+}
+
+#[test]
+fn a_missing_key_or_ticket_is_a_fault_of_credentials() {
+    let launch = Launch::new(1, "");
+    launch.fail("origin pub/patch.manifest patch --key absent", 4, "no key or ticket");
+    launch.get("out", "--ticket absent").expect_failure(4, "no key or ticket");
+}

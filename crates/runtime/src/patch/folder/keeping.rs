@@ -1,0 +1,93 @@
+//! Looks over what a folder holds, and keeps what is not ours from being lost.
+
+use std::fs::{File, Metadata};
+use std::path::{Path, PathBuf};
+
+use patchswarm_trust::EntryKind;
+
+use super::bytes::Piece;
+use super::{PatchFolder, shape};
+use crate::Error;
+use crate::files::{self, FileContext};
+use crate::patch::aside::Aside;
+use crate::patch::storage;
+
+impl PatchFolder {
+    /// Shows `visit` each entry's place and what is there. Nothing is found through a link.
+    pub(super) fn each_entry(
+        &self,
+        root: &Path,
+        mut visit: impl FnMut(usize, &Path, Option<&Metadata>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut is_folder = vec![false; self.ends.len()];
+        for (index, entry) in self.listing.entries().iter().enumerate() {
+            let path = shape::place(root, entry);
+            let found = match self.parent(index).is_none_or(|parent| is_folder[parent]) {
+                true => files::if_present(path.symlink_metadata()).to("read", &path)?,
+                false => None,
+            };
+            is_folder[index] = found.as_ref().is_some_and(Metadata::is_dir);
+            visit(index, &path, found.as_ref())?;
+        }
+        Ok(())
+    }
+
+    /// The same for the listed files that are there.
+    pub(super) fn each_file(
+        &self,
+        root: &Path,
+        mut visit: impl FnMut(usize, &Path, &Metadata) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.each_entry(root, |index, path, found| {
+            let is_listed_as_file = self.listing.entries()[index].kind != EntryKind::Folder;
+            let file = found.filter(|found| is_listed_as_file && found.is_file());
+            file.map_or(Ok(()), |file| visit(index, path, file))
+        })
+    }
+
+    /// Takes away whatever the listing does not name, such as what an earlier patch left.
+    pub(in crate::patch) fn set_strays_aside(&self) -> Result<(), Error> {
+        let (root, mut unread) = (self.root(), vec![(PathBuf::new(), String::new())]);
+        while let Some((folder, prefix)) = unread.pop() {
+            let place = root.join(&folder);
+            for (name, kind) in shape::children(&place).to("read", &place)? {
+                let (path, name) = (format!("{prefix}{}", name.display()), folder.join(name));
+                match self.listing.find(&path).map(|index| self.listing.entries()[index].kind) {
+                    Some(EntryKind::Folder) if kind.is_dir() => unread.push((name, path + "/")),
+                    Some(EntryKind::File { .. }) if kind.is_file() => {}
+                    _ => self.aside.take(&root.join(&name), &name)?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn copy_pieces(
+        &self,
+        offset: u64,
+        bytes: &[u8],
+        aside: &Aside,
+    ) -> Result<(), Error> {
+        for Piece { index, offset_in_file, in_range } in self.pieces(offset, bytes.len()) {
+            if !storage::is_blank(&bytes[in_range.clone()]) {
+                aside.copy(&self.name_of(index), offset_in_file, &bytes[in_range])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies each file that is longer than it should be, whole: it is no version of ours.
+    pub(super) fn copy_long_files(&self, aside: &Aside) -> Result<(), Error> {
+        self.each_file(&self.root(), |index, path, found| {
+            if found.len() <= self.listing.entries()[index].size() {
+                return Ok(());
+            }
+            let file = files::open_plain(path, File::options().read(true)).to("read", path)?;
+            aside.copy(&self.name_of(index), 0, file)
+        })
+    }
+
+    pub(super) fn name_of(&self, index: usize) -> PathBuf {
+        shape::place(Path::new(""), &self.listing.entries()[index])
+    }
+}

@@ -1,0 +1,83 @@
+//! The names that a download goes by, and what can be proved of whatever is at `OUTPUT.partial`.
+
+use std::fs::File;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use crate::Error;
+use crate::files::{self, FileContext};
+use crate::state::{Ownership, State};
+
+pub(super) struct Names {
+    pub(super) output: PathBuf,
+    pub(super) partial: PathBuf,
+    /// An empty file that is there while `partial` is something that was once the output. It is not
+    /// in the state folder, which may be lost, and it holds for every patch.
+    mark: PathBuf,
+}
+
+/// Where `OUTPUT.partial` comes from.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Past {
+    /// It is not there yet.
+    None,
+    /// We began it as a download, of this patch or of another, and it was never the output.
+    Download { is_this_patch: bool },
+    /// It was the output, so the player's own files and edits may be in it.
+    Output,
+    /// The state folder does not know it.
+    Unknown,
+}
+
+impl Names {
+    pub(super) fn new(output: &Path) -> Self {
+        Self {
+            output: output.components().collect(),
+            partial: files::with_suffix(output, ".partial"),
+            mark: files::with_suffix(output, ".repairing"),
+        }
+    }
+
+    pub(super) fn past(&self, state: &State) -> Result<Past, Error> {
+        if !exists(&self.partial)? {
+            return Ok(Past::None);
+        }
+        if exists(&self.mark)? {
+            return Ok(Past::Output);
+        }
+        Ok(match state.ownership_for_any_patch(&self.output) {
+            Some((Ownership::Downloading, is_this_patch)) => Past::Download { is_this_patch },
+            Some(_) => Past::Output,
+            None => Past::Unknown,
+        })
+    }
+
+    /// To be called before the output is renamed to `partial`.
+    pub(super) fn mark(&self) -> Result<(), Error> {
+        match File::create_new(&self.mark) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            made => made.and_then(|file| file.sync_all()).to("create", &self.mark)?,
+        }
+        files::sync_folder_of(&self.mark)
+    }
+
+    /// A mark that stays only makes us more careful than we need be.
+    pub(super) fn unmark(&self) {
+        let is_ours = self.mark.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
+        if is_ours && matches!(exists(&self.partial), Ok(false)) {
+            files::remove_if_present(&self.mark).ok();
+        }
+    }
+}
+
+impl Past {
+    /// Whether the files that the patch lists hold nothing but what we wrote.
+    pub(super) fn is_ours(self) -> bool {
+        matches!(self, Self::None | Self::Download { .. })
+    }
+}
+
+/// A link counts, wherever it leads.
+pub(super) fn exists(path: &Path) -> Result<bool, Error> {
+    Ok(files::if_present(path.symlink_metadata()).to("read", path)?.is_some())
+}

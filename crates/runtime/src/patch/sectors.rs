@@ -1,0 +1,108 @@
+//! Makes a sector that cannot be read look like any other damage, since writing to it mends it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use patchswarm_trust::Digest;
+
+use crate::{files, platform};
+
+const SECTOR_LEN: u64 = 4096;
+
+/// A sector that still fails after so many writes is not being mended by them.
+const WRITES_MAX: u8 = 4;
+
+/// A disk with more than 64 MiB of them is dying, and its owner had better hear of it.
+const BAD_MAX: usize = 16_384;
+
+/// Those that have failed, by their offset in the patch, and how often each was written since.
+#[derive(Default)]
+pub(super) struct BadSectors(Mutex<BTreeMap<u64, u8>>);
+
+impl BadSectors {
+    /// Reads part of one file, which begins at `start` in the patch.
+    pub(super) fn read(
+        &self,
+        start: u64,
+        offset: u64,
+        buffer: &mut [u8],
+        read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        match read(offset, buffer) {
+            Err(error) if platform::is_unreadable(&error) => {}
+            result => return result,
+        }
+        let (mut offset, mut rest) = (offset, buffer);
+        while !rest.is_empty() {
+            let within = offset % SECTOR_LEN;
+            let (piece, after) = rest.split_at_mut(rest.len().min((SECTOR_LEN - within) as usize));
+            if let Err(error) = files::persistently(|| read(offset, piece)) {
+                let sector = start + offset - within;
+                if !platform::is_unreadable(&error) || !self.may_mend(sector) {
+                    return Err(error);
+                }
+                // Not zeros, which may be just what belongs there.
+                let noise = Digest::of(&sector.to_le_bytes()).0;
+                piece
+                    .iter_mut()
+                    .zip(within..)
+                    .for_each(|(byte, at)| *byte = noise[at as usize % 32]);
+            }
+            (offset, rest) = (offset + piece.len() as u64, after);
+        }
+        Ok(())
+    }
+
+    pub(super) fn written(&self, offset: u64, len: usize) {
+        let mut bad = self.bad();
+        bad.range_mut(offset..offset + len as u64).for_each(|(_, it)| *it = it.saturating_add(1));
+    }
+
+    fn may_mend(&self, sector: u64) -> bool {
+        let mut bad = self.bad();
+        bad.len() < BAD_MAX && *bad.entry(sector).or_default() < WRITES_MAX
+    }
+
+    fn bad(&self) -> MutexGuard<'_, BTreeMap<u64, u8>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// A file of zeros, whose second sector fails so many times.
+    fn read_with(sectors: &BadSectors, failures: usize) -> io::Result<Vec<u8>> {
+        let (left, mut buffer) = (Cell::new(failures), vec![9; 10_000]);
+        let read = |offset: u64, piece: &mut [u8]| {
+            if (offset..offset + piece.len() as u64).contains(&5000) && left.get() > 0 {
+                left.set(left.get() - 1);
+                return Err(io::Error::from_raw_os_error(libc::EIO));
+            }
+            piece.fill(0);
+            Ok(())
+        };
+        sectors.read(0, 100, &mut buffer, read).map(|()| buffer)
+    }
+
+    #[test]
+    fn an_error_that_passes_changes_nothing() {
+        assert_eq!(read_with(&BadSectors::default(), 2).unwrap(), [0; 10_000]);
+    }
+
+    #[test]
+    fn a_bad_sector_is_damage_until_writes_have_failed_to_mend_it() {
+        let sectors = BadSectors::default();
+        for _ in 0..WRITES_MAX {
+            let bytes = read_with(&sectors, usize::MAX).unwrap();
+            let is_zeros = |bytes: &[u8]| bytes.iter().all(|&byte| byte == 0);
+            assert!(is_zeros(&bytes[..3996]) && is_zeros(&bytes[8092..]) && !is_zeros(&bytes));
+            sectors.written(0, 8192);
+        }
+        assert!(read_with(&sectors, usize::MAX).is_err());
+    }
+}

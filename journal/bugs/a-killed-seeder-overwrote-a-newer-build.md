@@ -1,0 +1,17 @@
+# A seeder that was killed in a repair later overwrote whatever was put at its path
+
+Found as F10, K2. Severity S1. Mended.
+
+**How it showed.** A newer build was moved to the path, and the next start replaced it with the old patch, unasked.
+
+**Cause.** The record that we were writing vouched for any file at that path, for good.
+
+**Fix.** The record names the files' numbers and the generations under repair. Any other difference is an edit, and is left alone. What the repair overwrites
+within those generations is set aside first.
+
+**Test.** `a_killed_seeder_goes_on_with_its_repair_but_not_over_a_newer_build` and `a_seeder_keeps_an_edit_that_lands_between_two_of_its_writes` in
+`crates/runtime/src/patch/tests/repairs.rs`, and `model.rs` beside it.
+
+**Cost.** Two promises conflict, and the data comes first: if a file above 256 MiB has rot that nobody has found yet, and its server is killed while it writes a
+repair elsewhere, the next start takes that rot for an edit and needs `--repair`. So does one after a kill under `--repair`. Each new generation under repair
+costs a sync of the record.

@@ -1,0 +1,13 @@
+# A proof that rotted was not fetched again until a restart
+
+Found as J11. Severity S3. Mended.
+
+**How it showed.** Twenty intervals after a seeder had asked for it, the origin still had no valid proof, though another seeder did.
+
+**Cause.** The driver sent nothing, and did not tell the node.
+
+**Fix.** It gives the node `Input::ProofLost`. The culprit stays shut out as if suspended, and the proof is wanted again.
+
+**Test.** `a_proof_that_is_found_rotten_when_it_is_asked_for_is_fetched_again` in `crates/cli/tests/commands/kept_proofs.rs`.
+
+**Cost.** None on the wire.

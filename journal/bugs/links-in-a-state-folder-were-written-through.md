@@ -1,0 +1,14 @@
+# A link planted in a state folder made a peer overwrite any file
+
+Found as O1. Severity S1. Mended.
+
+**How it showed.** Another user made `OUTPUT.state/lock` a link to a private file, and `get` emptied that file and exited with 0.
+
+**Cause.** Our own files were opened like any other, and the lock was truncated.
+
+**Fix.** They are opened without following links, the lock is never written, and one that has other names is replaced by a copy. A state folder, a partial or a
+folder for what is set aside is refused if another user owns it.
+
+**Test.** `no_link_in_a_state_folder_is_written_through` in `crates/runtime/src/patch/tests/repairs.rs`, and the tests in `crates/runtime/src/files/own.rs`.
+
+**Cost.** Root can no longer use another user's state folder. On Windows owners are not compared, and the look for a link and the opening are two calls.

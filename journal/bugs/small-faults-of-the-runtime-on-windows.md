@@ -1,0 +1,15 @@
+# On Windows, keys were readable by other users, and three smaller things were wrong
+
+Found as W13. Severity S3. Mended.
+
+**How it showed.** By reading: (a) a key took its folder's access list; (b) a new folder in `C:\` could not be flushed; (d) sparse files counted at their full
+length; (e) one held file left all later ones sparse.
+
+**Cause.** The code for Windows left these out.
+
+**Fix.** (a) A secret gets a list with its user alone. (b) If the parent cannot be opened, the new folder is flushed. (d) The allocated size counts. (e) Each
+file is finished whatever became of the others.
+
+**Test.** `only_its_owner_may_read_a_secret_key` in `crates/cli/tests/commands/windows.rs`. Wine cannot show the other three, and they have not run on Windows.
+
+**Cost.** None.
