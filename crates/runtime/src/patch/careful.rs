@@ -61,6 +61,7 @@ impl Careful {
         let slots = from / slot_len..(from + bytes.len()).div_ceil(slot_len);
 
         let mut expendable = self.expendable();
+        self.file.prepare_write(offset, bytes.len()).to("write", self.file.name())?;
         let (mut held, hashes) = self.read_slots(generation, slots.clone())?;
         if expendable.get(&generation).is_none_or(|known| known[slots.clone()] != hashes) {
             let all = 0..self.layout.padded_len(generation) / slot_len;

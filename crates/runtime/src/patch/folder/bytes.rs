@@ -40,7 +40,7 @@ impl PatchFolder {
         (size.saturating_sub(offset).min(len as u64) as usize, offset.saturating_sub(size) as usize)
     }
 
-    fn file(&self, root: &Path, index: usize, writable: bool) -> io::Result<Arc<File>> {
+    pub(super) fn file(&self, root: &Path, index: usize, writable: bool) -> io::Result<Arc<File>> {
         if let Some(file) = self.open_files().get(index, writable) {
             return Ok(file);
         }
@@ -66,8 +66,13 @@ impl PatchFolder {
         if writable {
             // From the root down, so that a link put in a folder's place is replaced, not followed.
             let folders = entry.path.match_indices('/').map(|(end, _)| &entry.path[..end]);
-            for step in folders.filter_map(|folder| self.listing.find(folder)).chain([index]) {
+            for step in folders.filter_map(|folder| self.listing.find(folder)) {
                 self.mend(root, step, false)?;
+            }
+            // One that is too long is cut only by a save, which first copies it aside.
+            let found = files::if_present(path.symlink_metadata())?;
+            if !found.is_some_and(|found| found.is_file() && found.len() > entry.size()) {
+                self.mend(root, index, false)?;
             }
             let _alone = self.mending.lock().unwrap_or_else(PoisonError::into_inner);
             // It may be replaced by a copy, which changes its folder.

@@ -226,3 +226,19 @@ fn what_an_earlier_run_wrote_is_hashed_from_the_disk_and_not_from_the_cache() {
     let _download = home.open(&patch, false).unwrap();
     assert!(is_uncached("game.partial"));
 }
+
+#[test]
+fn a_file_that_is_replaced_during_a_repair_is_set_aside_before_it_is_written() {
+    let patch = game();
+    let (home, mut is_now) = (saved(&patch), killed_at(0));
+    home.edit("game/a.ini", 0, b"rot", true);
+    let mut meddle = || {
+        if is_now() {
+            fs::write(home.path("draft"), WORK).unwrap();
+            fs::rename(home.path("draft"), home.path("game.partial/a.ini")).unwrap();
+        }
+        false
+    };
+    home.get(&patch, false, &mut meddle).unwrap();
+    assert!(home.holds(&patch) && home.has_anywhere(WORK));
+}
