@@ -2,6 +2,8 @@
 //!
 //! Once the player has been told that it is saved, this run never moves it or writes to it again.
 
+mod examining;
+
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,7 +16,7 @@ use super::careful::Careful;
 use super::lent::Lent;
 use super::names::{Names, Past, exists};
 use super::scan::GiveUp;
-use super::storage::{Version, ranges_of};
+use super::storage::Version;
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext};
@@ -241,79 +243,6 @@ impl Download {
         // Or a power cut could leave half a repair under the output's name.
         files::sync_folder_of(output)?;
         file.allow_writes(partial)
-    }
-
-    fn examine_partial(&self, past: Past) -> Result<Found, Error> {
-        if past.is_ours() {
-            self.state.note_ownership(&self.names.output, Ownership::Downloading);
-        } else {
-            self.beware();
-        }
-        if self.patch.file.version()?.len == 0 {
-            return Ok(Found::Nothing);
-        }
-        self.patch.file.forget_cached(&self.names.partial)?;
-        Ok(Found::Leftovers)
-    }
-
-    /// An output that does not match is taken back if it seems only to have rotted, or if we are to
-    /// repair it.
-    fn examine_output(&self, give_up: GiveUp) -> Result<Option<Found>, Error> {
-        let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
-        let ownership = self.state.ownership_of(output);
-        let is_as_saved =
-            |version: &Version| ownership == Some(Ownership::Left(version.fingerprint));
-        let mut synced = None;
-        let (version, damaged) = loop {
-            let before = file.version()?;
-            let fits = before.fits(layout.size());
-            if !fits && !self.repair && !is_as_saved(&before) {
-                break (before, Vec::new());
-            }
-            if !is_as_saved(&before) {
-                file.forget_cached(output)?;
-            }
-            let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
-            if !fits || !damaged.is_empty() {
-                break (file.version()?, damaged);
-            }
-            // On Windows the sync itself may move a change time, so it is not done over for that.
-            let contents = Some((before.modified, before.files));
-            if std::mem::replace(&mut synced, contents) != contents {
-                self.sync_found_output(is_as_saved(&before))?;
-            }
-            if file.version()? == before {
-                file.hand_over();
-                return Ok(Some(Found::Output(Verified(before.modified))));
-            }
-        };
-        let is_rot = is_as_saved(&version);
-        match ownership {
-            _ if self.repair || is_rot => {}
-            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(output.clone())),
-            _ => return Err(Error::OutputTaken(output.clone())),
-        }
-        // The player keeps what they have unless the repair can be done.
-        if output.symlink_metadata().to("read", output)?.is_symlink() {
-            return Err(Error::Linked(output.clone()));
-        }
-        file.check_writable(output, &ranges_of(layout, &damaged), is_rot)?;
-        self.take_back(&mut self.stage())?;
-        Ok(Some(Found::Leftovers))
-    }
-
-    fn sync_found_output(&self, is_as_saved: bool) -> Result<(), Error> {
-        // What we saved ourselves is synced, and on Windows a game that runs from it forbids a sync.
-        if cfg!(windows) && is_as_saved {
-            return Ok(());
-        }
-        // The run that renamed it may have died before it synced the folder.
-        let synced =
-            self.patch.file.sync().and_then(|()| files::sync_folder_of(&self.names.output));
-        synced.map_err(|error| match error {
-            Error::HeldOpen { path, .. } => Error::OutputHeld(path),
-            other => other,
-        })
     }
 
     fn stage(&self) -> MutexGuard<'_, Stage> {

@@ -1,0 +1,88 @@
+//! What a start makes of the partial or the output that it finds.
+
+use super::{Download, Found, Verified};
+use crate::Error;
+use crate::files::{self, FileContext};
+use crate::patch::names::Past;
+use crate::patch::scan::GiveUp;
+use crate::patch::storage::{Version, ensure_room, ranges_of};
+use crate::state::Ownership;
+
+impl Download {
+    pub(super) fn examine_partial(&self, past: Past) -> Result<Found, Error> {
+        if past.is_ours() {
+            self.state.note_ownership(&self.names.output, Ownership::Downloading);
+        } else {
+            self.beware();
+        }
+        if self.patch.file.version()?.len == 0 {
+            return Ok(Found::Nothing);
+        }
+        self.patch.file.forget_cached(&self.names.partial)?;
+        Ok(Found::Leftovers)
+    }
+
+    /// An output that does not match is taken back if it seems only to have rotted, or if we are to
+    /// repair it.
+    pub(super) fn examine_output(&self, give_up: GiveUp) -> Result<Option<Found>, Error> {
+        let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
+        let ownership = self.state.ownership_of(output);
+        let is_as_saved =
+            |version: &Version| ownership == Some(Ownership::Left(version.fingerprint));
+        let mut synced = None;
+        let (version, damaged) = loop {
+            let before = file.version()?;
+            let fits = before.fits(layout.size());
+            if !fits && !self.repair && !is_as_saved(&before) {
+                break (before, Vec::new());
+            }
+            if !is_as_saved(&before) {
+                file.forget_cached(output)?;
+            }
+            let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
+            if !fits || !damaged.is_empty() {
+                break (file.version()?, damaged);
+            }
+            // On Windows the sync itself may move a change time, so it is not done over for that.
+            let contents = Some((before.modified, before.files));
+            if std::mem::replace(&mut synced, contents) != contents {
+                self.sync_found_output(is_as_saved(&before))?;
+            }
+            if file.version()? == before {
+                file.hand_over();
+                return Ok(Some(Found::Output(Verified(before.modified))));
+            }
+        };
+        let is_rot = is_as_saved(&version);
+        match ownership {
+            _ if self.repair || is_rot => {}
+            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(output.clone())),
+            _ => return Err(Error::OutputTaken(output.clone())),
+        }
+        // The player keeps what they have unless the repair can be done.
+        if output.symlink_metadata().to("read", output)?.is_symlink() {
+            return Err(Error::Linked(output.clone()));
+        }
+        let ranges = ranges_of(layout, &damaged);
+        file.check_writable(output, &ranges, is_rot)?;
+        if !self.repair {
+            ensure_room(ranges.iter().map(|range| range.end - range.start).sum(), output)?;
+        }
+        self.take_back(&mut self.stage())?;
+        Ok(Some(Found::Leftovers))
+    }
+
+    fn sync_found_output(&self, is_as_saved: bool) -> Result<(), Error> {
+        // What we saved ourselves is synced, and on Windows a game that runs from it forbids a sync.
+        if cfg!(windows) && is_as_saved {
+            return Ok(());
+        }
+        // The run that renamed it may have died before it synced the folder.
+        let synced =
+            self.patch.file.sync().and_then(|()| files::sync_folder_of(&self.names.output));
+        synced.map_err(|error| match error {
+            Error::HeldOpen { path, .. } => Error::OutputHeld(path),
+            other => other,
+        })
+    }
+}
