@@ -94,3 +94,17 @@ fn a_step_is_taken_for_a_repair_once_a_neighbour_bears_it_out() {
     rig.vote(ASKER, 0);
     assert_eq!((doubts(&mut rig), stated(&mut rig)), (false, [0, 0]));
 }
+
+/// Those that went while it was frozen seem only to be between two words.
+#[test]
+#[should_panic(expected = "known issue: a thawed origin counts the votes of those that have gone")]
+fn a_thawed_origin_doubts_its_clock_within_an_interval_whoever_has_gone() {
+    let mut rig = origin_among(&players(&[0; 4]));
+    assert!(rig.link(20) && rig.link(21));
+    for _ in 0..4 {
+        [20, 21].into_iter().for_each(|name| rig.vote(name, FAR_MS));
+        rig.idle(INTERVAL / 4);
+    }
+    let has_doubted = rig.events.iter().any(|event| matches!(event, Event::Doubted { .. }));
+    assert!(has_doubted, "known issue: a thawed origin counts the votes of those that have gone");
+}

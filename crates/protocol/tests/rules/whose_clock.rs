@@ -64,6 +64,16 @@ fn seeders_decide_between_an_origin_that_doubts_itself_and_one_that_is_sure() {
     assert_eq!([0, FAR_MS].map(is_refused_beside_a_seeder_that_is_ahead_by), [false, true]);
 }
 
+/// A wrong clock hears just the same from a wrong origin that knows it and a right one.
+#[test]
+#[should_panic(expected = "known issue: liars can make a wrong origin the more credible")]
+fn a_right_clock_with_no_seeder_is_served_though_liars_outvote_both_origins() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    assert!(rig.link(ORIGIN) && rig.link(SECOND_ORIGIN));
+    rig.tell_time_for(40, &[(ORIGIN, [0, FAR_MS]), (SECOND_ORIGIN, [FAR_MS; 2])]);
+    assert!(!rig.is_refused(), "known issue: liars can make a wrong origin the more credible");
+}
+
 /// A right clock among liars sees just the same. See journal/bugs/wrong-clock-with-no-origin.md.
 #[test]
 #[should_panic(expected = "known issue: a wrong clock passes while no origin is in reach")]
