@@ -6,7 +6,7 @@ Found as K6. Severity S2. Mended.
 
 **Cause.** A child could ask for seven keys of each chain, but the cache held six in all. The misses spent what the origins allow the seeder.
 
-**Fix.** Pages are fetched for a child only within one key of the next, and a source's cache holds six keys for each origin.
+**Fix.** A source fetches pages for a child only within one key of the next, and its cache holds six keys for each origin.
 
 **Test.** `hostile_children_cannot_keep_pages_from_a_seeders_other_children` in `crates/protocol/tests/rules/forwarded_pages.rs`.
 

@@ -19,9 +19,13 @@ impl Conduct {
     pub(crate) fn of(kind: AttackKind) -> Self {
         use AttackKind::*;
         match kind {
-            Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed | Bury => Self::Injects,
-            Frame | Flood | TimeLie | Useless | Nag => Self::Pesters,
-            Withhold | Eclipse | TagPollution | Squat | Tease | Pad | Stonewall => Self::Stalls,
+            Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Mixed | Bury | Drip => {
+                Self::Injects
+            }
+            Frame | Flood | TimeLie | Useless | Nag | FeignFull => Self::Pesters,
+            Withhold | Eclipse | TagPollution | Squat | Tease | Pad | Stonewall | Shuffle => {
+                Self::Stalls
+            }
             // The model gives each attacker one ticket.
             Hoard | HoardAll | Inquire | Redial | Reflect | Burn => Self::Stalls,
         }

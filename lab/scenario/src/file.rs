@@ -271,11 +271,17 @@ pub enum AttackKind {
     Stonewall,
     /// Follows one bad block with useless ones, to push it out of its victim's memory.
     Bury,
+    /// Refuses its requests while it says for a moment that it does not serve.
+    Shuffle,
+    /// Sends only bad blocks, just often enough to keep its turn.
+    Drip,
+    /// Calls only to say that it is full.
+    FeignFull,
 }
 
 impl AttackKind {
     /// Every attack.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 28] = [
         Self::Corrupt,
         Self::WrongCoefficients,
         Self::StaleKey,
@@ -301,6 +307,9 @@ impl AttackKind {
         Self::Burn,
         Self::Stonewall,
         Self::Bury,
+        Self::Shuffle,
+        Self::Drip,
+        Self::FeignFull,
     ];
 
     /// Whether one process makes this attack under many keys, and runs no honest node.

@@ -29,7 +29,7 @@ fn random_launches_keep_every_promise() {
 /// The launches that the test above passes over, because some player's only carrier rots.
 #[test]
 fn launches_with_a_rotting_carrier_keep_every_promise() {
-    [2, 51, 62, 157, 199, 379].into_par_iter().for_each(|seed| {
+    [2, 51, 62, 157, 199, 379, 762].into_par_iter().for_each(|seed| {
         let scenario = random::scenario_with_rotting_carriers(seed);
         assert_ne!(scenario, random::scenario(seed));
         let report = simulate(&scenario, Options::stressed(seed)).unwrap();

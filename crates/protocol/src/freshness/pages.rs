@@ -22,7 +22,7 @@ use crate::{Fault, LinkId, Role, Time};
 /// A player's own generations under a few keys, and as much again for children: under 1 MiB.
 const PLAYER_PAGES_MAX: usize = 2048;
 
-/// How far from the next disclosure, either way, pages are fetched for children. They need only the
+/// How far from the next disclosure, either way, a source fetches pages for children. They need the
 /// newest key and the next. With more, hostile ones could spend all that our parents allow us.
 const FORWARD_REACH: u32 = 1;
 
@@ -219,10 +219,11 @@ impl Pages {
 
     fn await_for(&mut self, cx: &mut Context, link: LinkId, id: PageId, upstream: &mut Upstream) {
         let ours = upstream.authority.as_ref().is_some_and(|authority| authority.owns(id.chain));
+        let reach = if cx.is_source() { FORWARD_REACH } else { PAGE_REACH };
         let near = upstream
             .keyring
             .next_index(id.chain)
-            .is_some_and(|next| next.abs_diff(id.index) <= FORWARD_REACH);
+            .is_some_and(|next| next.abs_diff(id.index) <= reach);
         if (ours || near) && self.asked.len() < self.cache.cap().get() {
             self.fetch(cx, id, upstream);
         }

@@ -17,7 +17,7 @@ use crate::census::Surveys;
 use crate::context::Context;
 use crate::freshness::{Authority, Clock, Keyring, Pages, Routes, Seals};
 use crate::mesh::{Mesh, turn_away};
-use crate::transfer::{Announcer, Download, Gate, Inventory, Upload};
+use crate::transfer::{Announcer, Carrier, Download, Gate, Inventory, Upload};
 use crate::wire::{CloseReason, Contact, Message};
 use crate::{Fault, Input, LinkId, Machine, Now, Output, Progress, Role, Settings, Stored, Time};
 
@@ -31,6 +31,7 @@ pub struct Node {
     download: Download,
     upload: Upload,
     gate: Gate,
+    carrier: Carrier,
 
     routes: Routes,
     seals: Seals,
@@ -50,7 +51,7 @@ pub struct Node {
     may_upload: bool,
     /// [`Output::Save`] has been given, and nothing has been found damaged since.
     saving: bool,
-    /// The patch is the player's own now, so what stops matching is not fetched again.
+    /// The patch is the player's own now, so nothing is written to it again.
     saved: bool,
     started_at: Time,
     waited_before: Duration,
@@ -91,6 +92,7 @@ impl Node {
             download: Download::new(&cx),
             upload: Upload::new(&mut cx),
             gate: Gate::default(),
+            carrier: Carrier::default(),
             routes: Routes::default(),
             seals: Seals::new(),
             keyring: Keyring::default(),
@@ -240,7 +242,11 @@ impl Node {
     }
 
     fn is_downloading(&self) -> bool {
-        self.may_download && self.is_trading() && !self.saved && !self.inventory.is_complete()
+        let lacks = match self.saved {
+            true => self.carrier.is_fetching(&self.inventory),
+            false => !self.inventory.is_complete(),
+        };
+        self.may_download && self.is_trading() && lacks
     }
 }
 

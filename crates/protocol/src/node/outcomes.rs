@@ -48,6 +48,10 @@ impl Node {
                 inventory.inspected(cx, generation, intact);
                 inventory.adopt(cx, generation, leftovers);
             }
+            Done::Carried { generation } => {
+                self.carrier.has_room_for(generation, inventory);
+                self.download.fed_at = cx.now;
+            }
             Done::Judged { source, header, payload, judgement } => {
                 self.on_judged(source, header, payload, judgement)
             }
@@ -111,7 +115,7 @@ impl Node {
         }
     }
 
-    /// Stored data has rotted. Nothing wrong has been signed, and it is fetched again unless saved.
+    /// Stored data has rotted. Nothing wrong has been signed, and it is fetched again: into memory, if the patch is saved.
     pub(super) fn damage(&mut self, generation: u32) {
         if !self.saved && std::mem::take(&mut self.saving) {
             self.cx.outputs.push_back(Output::Unsave);
@@ -120,6 +124,9 @@ impl Node {
             (self.download.fed_at, self.download.gained_at) = (self.cx.now, self.cx.now);
         }
         self.inventory.damage(&mut self.cx, generation);
+        if self.saved {
+            self.carrier.damaged(&self.cx, generation, &mut self.inventory);
+        }
     }
 
     /// A job that needed the decoded generation did not find it. If we already knew, the blocks

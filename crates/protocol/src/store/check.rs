@@ -7,7 +7,7 @@ use bytes::Bytes;
 use patchswarm_coding::{Coefficients, Tag};
 use patchswarm_trust::{MacKey, Page, PeerId, SignedHeader, Ticket};
 
-use super::{Arrived, Held, Place, Scratch, Sealed, Store, sized};
+use super::{Arrived, Disk, Held, Place, Scratch, Sealed, Store, sized};
 use crate::Arrival;
 
 /// Passed the MAC under a key that was secret when it arrived.

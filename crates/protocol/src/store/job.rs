@@ -36,6 +36,8 @@ pub(crate) enum Task {
     Mix(Order),
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
+    /// Make room in memory for a generation that has rotted in a saved patch.
+    Carry { generation: u32, given_up: Option<u32> },
     /// Keep the sound blocks of a generation that has rotted.
     Salvage { generation: u32 },
     /// Compare a signed block with the true generation.
@@ -87,6 +89,9 @@ pub(crate) enum Done {
         intact: bool,
         leftovers: Vec<Leftover>,
     },
+    Carried {
+        generation: u32,
+    },
     Judged {
         source: Source,
         header: SignedHeader,
@@ -134,7 +139,7 @@ impl Job {
             Task::Check { .. } | Task::Compare { .. } | Task::Salvage { .. } => 1,
             Task::Tag { .. } | Task::Mix(_) | Task::Verify { .. } => 2,
             Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 3,
-            Task::Inspect { .. } => 4,
+            Task::Inspect { .. } | Task::Carry { .. } => 4,
         }
     }
 
@@ -179,6 +184,10 @@ impl Store {
                 let leftovers =
                     if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
                 Done::Inspected { generation, intact, leftovers }
+            }
+            Task::Carry { generation, given_up } => {
+                self.carry(generation, given_up);
+                Done::Carried { generation }
             }
             Task::Salvage { generation } => {
                 let leftovers = self.salvage(generation, scratch)?;

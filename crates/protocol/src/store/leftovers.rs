@@ -31,7 +31,8 @@ impl Store {
     }
 
     pub(super) fn label(&self, generation: u32, slot: u8, row: &Coefficients, payload: Digest) {
-        if let Some(labels) = &self.labels {
+        let is_on_disk = !self.disk.is_in_memory(self.slot_offset(generation, slot));
+        if let Some(labels) = self.labels.as_ref().filter(|_| is_on_disk) {
             labels.write(label_offset(generation, slot), &label(row, payload)).ok();
         }
     }

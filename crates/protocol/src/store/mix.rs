@@ -6,7 +6,7 @@ use std::ops::Range;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Tag, encode, recode};
 use patchswarm_trust::{Block, SignedHeader};
 
-use super::{Checked, Scratch, Store, sized};
+use super::{Checked, Disk, Scratch, Store, sized};
 use crate::LinkId;
 
 /// The bytes of each block that are mixed at a time. Thirty-two such strips fit the second-level

@@ -5,6 +5,7 @@
 //! generation will occupy, one to a slot, and are decoded in place.
 
 mod check;
+mod copies;
 mod job;
 mod leftovers;
 mod mix;
@@ -19,6 +20,7 @@ use patchswarm_coding::{GENERATION_BLOCKS, Tag};
 use patchswarm_trust::{Identity, Manifest, PrivateMac, VerifiedBatches};
 use rand::CryptoRng;
 
+use self::copies::Overlaid;
 pub(crate) use check::{Checked, Finding, Trial};
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};
@@ -50,7 +52,7 @@ pub trait Disk: Send + Sync {
 pub struct Store {
     manifest: Arc<Manifest>,
     identity: Identity,
-    disk: Arc<dyn Disk>,
+    disk: Overlaid,
     /// See [`Self::with_labels`].
     labels: Option<Arc<dyn Disk>>,
     /// Never leaves this process, so what passes under it needs no delay and no stamp.
@@ -82,7 +84,7 @@ impl Store {
         Self {
             manifest,
             identity,
-            disk,
+            disk: Overlaid::new(disk),
             labels: None,
             private,
             source_tags,

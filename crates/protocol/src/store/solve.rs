@@ -5,7 +5,7 @@ use std::io;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, decode, invert};
 
 use super::mix::{STRIP_LEN, strips};
-use super::{Scratch, Store, sized};
+use super::{Disk, Scratch, Store, sized};
 
 pub(crate) enum Solved {
     /// The generation is on disk, and every row was a true combination of it.

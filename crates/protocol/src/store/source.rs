@@ -7,7 +7,7 @@ use patchswarm_coding::{GENERATION_BLOCKS, Tag};
 use patchswarm_trust::{Conviction, MacKey, Page, Proof, SignedHeader, TagPage, Tagger};
 
 use super::mix::strips;
-use super::{Scratch, Store, sized};
+use super::{Disk, Scratch, Store, sized};
 
 /// What is hashed or tagged at a time when nothing else needs the bytes. It stays in the processor's cache,
 /// and lets a peer verify on many threads without holding a generation for each.

@@ -277,6 +277,23 @@ impl Inventory {
         }
     }
 
+    /// A generation that is not open has nowhere to be, until we [`Self::want_again`] it.
+    pub(super) fn give_up(&mut self, cx: &Context, generation: u32) {
+        if self.is_whole(generation) {
+            self.whole -= 1;
+            self.verified_bytes -= cx.manifest.layout().file_len(generation) as u64;
+        }
+        self.generations[generation as usize].state = State::Unwanted;
+        self.generations[generation as usize].epoch += 1;
+        self.changed.insert(generation);
+    }
+
+    pub(super) fn want_again(&mut self, generation: u32) {
+        self.generations[generation as usize].state = State::Lacking;
+        self.generations[generation as usize].reserved = false;
+        self.reopened.insert(generation);
+    }
+
     /// Frees these blocks' slots, and says whether any was there.
     pub(super) fn remove(&mut self, generation: u32, arrivals: &[Arrival]) -> bool {
         let removed =

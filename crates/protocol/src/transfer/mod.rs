@@ -1,6 +1,7 @@
 //! Moving blocks: what we hold, what we ask for, what we serve, and the gates in between.
 
 mod announce;
+mod carrier;
 mod download;
 mod first_copy;
 mod gate;
@@ -20,6 +21,7 @@ mod upload;
 mod warm;
 
 pub(crate) use announce::Announcer;
+pub(crate) use carrier::Carrier;
 pub(crate) use download::Download;
 pub(crate) use gate::{Consequence, Gate, Sender};
 pub(crate) use inventory::Inventory;

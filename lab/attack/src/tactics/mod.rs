@@ -4,6 +4,7 @@ mod eclipse;
 mod false_inquiry;
 mod false_proof;
 mod false_suspect;
+mod feign_full;
 mod flood;
 mod frame;
 mod inject;
@@ -17,6 +18,7 @@ mod stale_key;
 mod tag_pollution;
 mod tease;
 mod time_lie;
+mod turns;
 mod useless;
 mod withhold;
 
@@ -162,6 +164,12 @@ fn build(kind: AttackKind, start: Time, per_s: Option<f64>, stage: &mut Stage) -
         AttackKind::Pad => Box::new(pad::Pad::new(pace)),
         AttackKind::Stonewall => Box::new(redial::Redial::new(redial::stonewall)),
         AttackKind::Bury => Box::new(redial::Redial::new(redial::bury)),
+        AttackKind::Shuffle => Box::new(turns::Shuffle::default()),
+        AttackKind::Drip => Box::new(turns::Drip::default()),
+        AttackKind::FeignFull => {
+            let per_s = per_s.or(Some(feign_full::CALLS_PER_S));
+            Box::new(feign_full::FeignFull(Pace::new(start, per_s, stage.interval())))
+        }
         AttackKind::Mixed => unreachable!("`mixed` is taken apart first"),
         _ => unreachable!("`{kind}` is a `Sybil`'s attack"),
     }

@@ -45,6 +45,7 @@ scenarios! {
     wrong_clocks: ["/clocks/refusals"],
     cut_off_region: ["/blocks/passed_hash", "/blocks/failed_source"],
     stonewalled: ["/blocks/passed_hash", "/blocks/failed_source"],
+    turn_takers: ["/blocks/passed_mac"],
     four_hops: ["/blocks/passed_mac", "/blocks/failed_mac"],
     home_routers: ["/blocks/passed_mac"],
     padded_stamps: ["/blocks/failed_mac"],
@@ -78,8 +79,8 @@ fn judge(outcome: &Outcome, felt: &[&str]) {
 }
 
 fn injects(attack: AttackKind) -> bool {
-    use AttackKind::{Bury, Corrupt, OnOff, Rejoin, StaleKey, WrongCoefficients};
-    matches!(attack, Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Bury)
+    use AttackKind::{Bury, Corrupt, Drip, OnOff, Rejoin, StaleKey, WrongCoefficients};
+    matches!(attack, Corrupt | WrongCoefficients | StaleKey | Rejoin | OnOff | Bury | Drip)
 }
 
 #[test]

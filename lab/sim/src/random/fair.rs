@@ -89,8 +89,8 @@ fn time_is_known(plan: &Plan, fates: &[Fate]) -> bool {
 ///
 /// A peer may be told of any two members of a group, so a group carries the patch only if all its
 /// members are honest, stay for good with their clocks in bounds, and can be dialled. A player
-/// whose disk rots does not, since it leaves a saved patch as it is (promise 1f), unless
-/// `rotting_carriers` are allowed.
+/// whose disk rots does too, but counts only with `rotting_carriers`, so that the plain draw's
+/// seeds keep their launches.
 fn all_are_fed(plan: &Plan, fates: &[Fate], rotting_carriers: bool) -> bool {
     let all: Vec<PeerIndex> = (0..plan.peers.len()).collect();
     let is_steady = |&index: &PeerIndex| {

@@ -44,8 +44,7 @@ pub struct Variant {
     /// With --random, add a good mirror and two bad ones, and give most players a goal
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     mirrors: bool,
-    /// With --random, let a player whose disk rots be another's only way to the patch. Such a
-    /// launch cannot be finished if the rot strikes the saved patch too soon
+    /// With --random, let a player whose disk rots be another's only way to the patch.
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     rotting_carriers: bool,
     /// With --random, draw only launches that end with several wrong origins, or no right one

@@ -178,6 +178,10 @@ impl Download {
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
     }
 
+    pub(super) fn any_lacks(&self, generation: u32) -> bool {
+        self.suppliers.values().any(|supplier| supplier.rank(generation) < FULL)
+    }
+
     /// Neighbours that say they can judge a block of this generation, the most reliable first.
     pub(crate) fn holders(&self, generation: u32) -> Vec<LinkId> {
         let mut holders: Vec<_> =
