@@ -52,6 +52,20 @@ fn colluders_cannot_pass_the_last_blocks_to_each_other_by_calling_again() {
     assert!(took.is_some_and(|took| took < seconds(14)), "{took:?}");
 }
 
+#[test]
+fn colluders_cannot_sit_on_requests_for_ever_by_making_our_downlink_seem_full() {
+    let mut rig = player(4, true);
+    rig.give(Input::DownlinkFull);
+    let link = |name| Holder::link(&mut rig, name, seconds(10_000), millis(20));
+    let mut holders = Vec::from_iter((10..18).map(link));
+    holders.push(Holder::link(&mut rig, HONEST, millis(50), millis(80)));
+    let took = run(&mut rig, seconds(300), |rig| {
+        rig.give(Input::DownlinkFull);
+        holders.iter_mut().for_each(|holder| holder.step(rig));
+    });
+    assert!(took.is_some(), "{} blocks came", received(&rig));
+}
+
 /// With no keys, each polluter sends a whole generation of bad blocks, slowly enough to outlast
 /// the other's ban.
 fn refetch_among_polluters(mut rig: Rig, honest_block_time: Duration) -> Option<Duration> {
