@@ -7,7 +7,7 @@ Found as C5. Severity S2. Mended.
 **Cause.** An origin makes no tag pages for a generation that has rotted. It threw all of that generation away for one bad byte, asked only the other
 origin for it, and got an ordinary share there among thirty peers.
 
-**Fix.** It keeps the source blocks whose private tags still match, and fetches only as many as have rotted. Everyone serves an origin first. If other
+**Fix.** If a neighbour holds the generation, it keeps the source blocks whose private tags still match, and fetches only as many as have rotted. Everyone serves an origin first. If other
 origins have not mended a generation for `T`, it asks any holder. The last two were tried alone, and left 3 of 24 streams failing, since the origin's
 own downlink was then the limit. Damage to a whole KiB touches every source block, and still costs the whole generation.
 

@@ -76,7 +76,10 @@ pub(crate) fn report(report: &Report) {
         Report::MirrorUsed { reason } => info!(?reason, "using a web mirror"),
         Report::MirrorFailed { message, .. } => warn!("{message}"),
         Report::Changed { generation } => {
-            warn!(generation, "the saved output has changed; that part is no longer served");
+            warn!(
+                generation,
+                "the saved output has changed; that part is no longer served from it"
+            );
         }
         Report::SetAside { to } => {
             warn!(to = %to.display(), "what was in the way may be somebody's work, and is kept");

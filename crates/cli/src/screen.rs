@@ -186,8 +186,8 @@ impl Screen {
             }
             Report::MirrorFailed { message, .. } => message.clone(),
             Report::Changed { generation } => format!(
-                "generation {generation} of {path} has changed since it was saved, and is no \
-                 longer served; to restore it, run this command again with --repair"
+                "generation {generation} of {path} has changed since it was saved, and is \
+                 left as it is; to restore it, run this command again with --repair"
             ),
             Report::SetAside { to } => format!(
                 "what was in the way may be somebody's work, and is kept in {}",

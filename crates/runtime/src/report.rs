@@ -52,7 +52,7 @@ pub enum Report {
     MirrorUsed { reason: crate::MirrorReason },
     /// A mirror that was working, or untried, has failed.
     MirrorFailed { url: String, message: String },
-    /// This part of the saved output no longer matches. It is left as it is, and not served.
+    /// This part of the saved output no longer matches. It is left as it is, and not served from there.
     Changed { generation: u32 },
     /// What was in the way of a download or a repair, and may be somebody's work, is kept in this
     /// new folder. Nothing there is ever deleted.

@@ -8,7 +8,7 @@ use crate::justice::FailedBlock;
 use crate::store::{Done, Judgement, Source};
 use crate::transfer::Consequence;
 use crate::wire::Message;
-use crate::{Fault, Output, Verdict};
+use crate::{Fault, Output, Role, Verdict};
 
 impl Node {
     pub(super) fn on_outcome(&mut self, done: Done) {
@@ -123,7 +123,15 @@ impl Node {
         if self.inventory.is_complete() {
             (self.download.fed_at, self.download.gained_at) = (self.cx.now, self.cx.now);
         }
+        // Bad blocks go unnoticed until an origin can tag again, so it fetches as little as it can.
+        // But that rearranges its bytes, which are better left alone if nobody has the rest.
+        let salvages = self.cx.role == Role::Origin
+            && self.inventory.is_whole(generation)
+            && !self.download.holders(generation).is_empty();
         self.inventory.damage(&mut self.cx, generation);
+        if salvages {
+            self.inventory.salvage(&mut self.cx, generation);
+        }
         if self.saved {
             self.carrier.damaged(&self.cx, generation, &mut self.inventory);
         }

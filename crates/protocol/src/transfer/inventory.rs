@@ -8,7 +8,7 @@ use super::FULL;
 use super::partial::Partial;
 use crate::context::Context;
 use crate::store::{Checked, Held, Inputs, Leftover, Task};
-use crate::{Arrival, Event, Role, Settings, Stored};
+use crate::{Arrival, Event, Settings, Stored};
 
 /// The declared cap on the quarantine, in generations. Their blocks wait in the output file's own
 /// space, so every open generation has room to finish, and the cap costs no memory or extra disk.
@@ -254,8 +254,7 @@ impl Inventory {
 
     /// Gives up all that we could mix of a generation, because some of it has rotted.
     pub(crate) fn damage(&mut self, cx: &mut Context, generation: u32) {
-        let was_whole = self.is_whole(generation);
-        if was_whole {
+        if self.is_whole(generation) {
             self.generations[generation as usize].state = State::Lacking;
             self.whole -= 1;
             self.verified_bytes -= cx.manifest.layout().file_len(generation) as u64;
@@ -269,12 +268,13 @@ impl Inventory {
         self.changed.insert(generation);
         self.reopened.insert(generation);
         cx.report(Event::Damaged { generation });
-        // Bad blocks go unnoticed until an origin can tag again, so it fetches as little as it can.
-        if was_whole && cx.role == Role::Origin {
-            self.generations[generation as usize].state = State::Unread;
-            self.inspecting += 1;
-            cx.work(Task::Salvage { generation });
-        }
+    }
+
+    /// Keeps what is sound of a decoded generation that has just been found damaged.
+    pub(crate) fn salvage(&mut self, cx: &mut Context, generation: u32) {
+        self.generations[generation as usize].state = State::Unread;
+        self.inspecting += 1;
+        cx.work(Task::Salvage { generation });
     }
 
     /// A generation that is not open has nowhere to be, until we [`Self::want_again`] it.

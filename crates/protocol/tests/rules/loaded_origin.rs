@@ -185,3 +185,14 @@ fn a_rotten_origin_fetches_only_as_many_blocks_as_have_rotted() {
     rig.wait(INTERVAL / 10);
     assert!(rig.disk.starts_with(&rig.launch.bytes));
 }
+
+#[test]
+fn a_rotten_origin_leaves_its_bytes_alone_while_nobody_else_has_them() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link(TAKER);
+    rig.download(TAKER, 0);
+    rig.disk.rot(100);
+    assert!(rig.download(TAKER, 0).unwrap().is_empty());
+    rig.disk.rot(100);
+    assert!(rig.disk.starts_with(&rig.launch.bytes));
+}
