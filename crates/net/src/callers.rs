@@ -50,7 +50,7 @@ pub(crate) enum Verdict {
     Ignore,
 }
 
-/// What a caller cannot change at will. Keys at a relay cost nothing.
+/// What a caller cannot change at will. Keys at another's relay cost nothing.
 #[derive(PartialEq, Eq, Hash)]
 enum Source {
     Subscriber(Option<IpAddr>),

@@ -82,6 +82,15 @@ pub enum Arrival {
     Response(u64),
 }
 
+/// Whether the other end has ever acknowledged anything.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Hearing {
+    Heard,
+    /// It has not, though it has been sent a frame.
+    Mute,
+    Unknown,
+}
+
 /// Why the link must be closed.
 #[derive(Debug, PartialEq)]
 pub struct Misuse(pub &'static str);
@@ -125,6 +134,14 @@ impl Channel {
     /// The totals so far.
     pub fn traffic(&self) -> Traffic {
         self.flight.traffic
+    }
+
+    pub(crate) fn hearing(&self) -> Hearing {
+        match (self.traffic().delivered_bytes, self.unacknowledged()) {
+            (0, 0) => Hearing::Unknown,
+            (0, _) => Hearing::Mute,
+            _ => Hearing::Heard,
+        }
     }
 
     /// The mean round trip, queues included.

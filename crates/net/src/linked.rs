@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    channel::{Channel, Path, Secret},
+    channel::{Channel, Hearing, Path, Secret},
     event::Event,
     host::Host,
     lines::Line,
@@ -55,7 +55,7 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
     let serial = host.next_serial(line);
     let Some(link) = host.reporter.link_number(connection.alpn(), serial) else { return false };
     host.connections().insert(link, connection.clone());
-    let Some(Orders { ping_quic, close }) = open(host, link, &connection, &remote) else {
+    let Some(Orders { ping_quic, mut close }) = open(host, link, &connection, &remote) else {
         host.connections().remove(&link);
         if connection.side().is_client() {
             host.reporter.report_failed_dial(link, *connection.remote_id().as_bytes());
@@ -65,17 +65,23 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
     if nat::is_relayed(&remote) {
         host.reporter.report(Event::Relayed { link, relayed: true });
     }
-    let (uses_udp, mut is_mute) = (!remote.is_relay() && line == Line::Internet, false);
-    tokio::select! {
-        _ = connection.closed() => host.pacer_of(link).remove(link),
-        _ = close => connection.close(0u32.into(), b""),
+    let (uses_udp, opened_at) = (!remote.is_relay() && line == Line::Internet, Instant::now());
+    let hearing = tokio::select! {
+        _ = connection.closed() => {
+            host.pacer_of(link).remove(link);
+            close.try_recv().ok()
+        }
+        hearing = &mut close => {
+            connection.close(0u32.into(), b"");
+            hearing.ok()
+        }
         never = follow_paths(host, link, &connection) => match never {},
-        never = judge_udp(host, link, &connection, &mut is_mute), if uses_udp => match never {},
+        never = judge_udp(host, link, &connection), if uses_udp => match never {},
         never = ping(&ping_quic, &connection) => match never {},
-    }
+    };
     host.connections().remove(&link);
     host.reporter.report_holding(Event::Closed { link }, Some(place));
-    is_mute
+    uses_udp && hearing == Some(Hearing::Mute) && opened_at.elapsed() >= MUTE_AFTER
 }
 
 fn open(host: &Host, link: u64, connection: &Connection, remote: &TransportAddr) -> Option<Orders> {
@@ -128,22 +134,14 @@ async fn follow_paths(host: &Host, link: u64, connection: &Connection) -> Infall
 }
 
 /// Counts the link as a sign that UDP works, except while it is mute.
-async fn judge_udp(
-    host: &Host,
-    link: u64,
-    connection: &Connection,
-    is_mute: &mut bool,
-) -> Infallible {
+async fn judge_udp(host: &Host, link: u64, connection: &Connection) -> Infallible {
     let mut direct = Some(host.nat.count_direct_link());
     loop {
         sleep(MUTE_AFTER).await;
-        let look = |it: &Channel| (it.traffic().delivered_bytes > 0, it.unacknowledged() > 0);
-        let Some((is_heard, is_waiting)) = host.pacer_of(link).channel(link).map(look) else {
-            continue;
-        };
-        *is_mute = !is_heard && is_waiting;
-        direct = (!*is_mute).then(|| direct.unwrap_or_else(|| host.nat.count_direct_link()));
-        if is_heard {
+        let hearing = host.pacer_of(link).channel(link).map(Channel::hearing);
+        let counts = hearing != Some(Hearing::Mute);
+        direct = counts.then(|| direct.unwrap_or_else(|| host.nat.count_direct_link()));
+        if hearing == Some(Hearing::Heard) {
             host.nat.on_udp_worked(&connection.remote_id());
             return pending().await;
         }

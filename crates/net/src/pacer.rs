@@ -22,7 +22,7 @@ pub(crate) use self::pump::Outgoing;
 use crate::{
     bell::Bell,
     budget::Budget,
-    channel::{Channel, Path, Traffic},
+    channel::{Channel, Hearing, Path, Traffic},
     event::{Event, Reporter},
     feedback::Feedback,
     meter::Meter,
@@ -85,8 +85,8 @@ struct Link {
     told: Told,
     /// Has the link's task send a QUIC ping.
     ping_quic: Arc<Notify>,
-    /// Dropping this has the link's task close the connection.
-    _keeps_open: oneshot::Sender<()>,
+    /// Has the link's task close the connection.
+    close: oneshot::Sender<Hearing>,
 }
 
 /// What others have last been told of a link.
@@ -107,7 +107,7 @@ struct Told {
 /// What the pacer asks of a link's task.
 pub(crate) struct Orders {
     pub(crate) ping_quic: Arc<Notify>,
-    pub(crate) close: oneshot::Receiver<()>,
+    pub(crate) close: oneshot::Receiver<Hearing>,
 }
 
 impl Pacer {
@@ -173,9 +173,9 @@ impl Pacer {
         opening: impl IntoIterator<Item = Event>,
     ) -> Option<Orders> {
         (*self.ids.entry(channel.id()).or_insert(link) == link).then_some(())?;
-        let (ping_quic, (_keeps_open, close)) = (Arc::new(Notify::new()), oneshot::channel());
+        let (ping_quic, (close, closed)) = (Arc::new(Notify::new()), oneshot::channel());
         let (opened_at, told, feedback) = (Instant::now(), Told::default(), Feedback::default());
-        let orders = Orders { ping_quic: ping_quic.clone(), close };
+        let orders = Orders { ping_quic: ping_quic.clone(), close: closed };
         let (closes_at, gives_credit) = (None, true);
         let state = Link {
             channel,
@@ -188,7 +188,7 @@ impl Pacer {
             gives_credit,
             told,
             ping_quic,
-            _keeps_open,
+            close,
         };
         self.links.insert(link, state);
         opening.into_iter().for_each(|event| self.shared.reporter.report(event));
@@ -219,9 +219,11 @@ impl Pacer {
 
     /// Ends the link at once, and reports what it has brought.
     pub(crate) fn remove(&mut self, link: u64) {
-        let Some(Link { channel, room, mut holding, told, .. }) = self.links.remove(&link) else {
+        let Some(Link { channel, room, mut holding, told, close, .. }) = self.links.remove(&link)
+        else {
             return;
         };
+        close.send(channel.hearing()).ok();
         self.memory.update(&mut holding, 0);
         self.ids.remove(&channel.id());
         told.timer.map(|at| self.timers.remove(&(at, link)));

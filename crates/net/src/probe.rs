@@ -1,6 +1,9 @@
 //! Finds out why an origin cannot be reached, for a message to the user.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use iroh::{
     EndpointAddr, PublicKey, TransportAddr,
@@ -12,10 +15,16 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{host::Host, nat};
+use crate::{
+    host::Host,
+    nat::{self, BUSY_HEADER, KEY_REQUEST},
+};
 
 /// Time for two tries at a handshake.
 const PROBE_MAX: Duration = Duration::from_millis(2500);
+
+/// If TCP has answered by then, the handshake is tried once more on a path that is known to be there.
+const PROMPT: Duration = Duration::from_millis(900);
 
 /// QUIC's codes for TLS alerts, such as that for a swarm that the other end is not in.
 const TLS_ALERTS: std::ops::Range<u64> = 0x100..0x200;
@@ -34,10 +43,19 @@ pub enum Found {
 }
 
 pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Found {
-    let by_udp = timeout(PROBE_MAX, shake_hands(host, swarm, key, at));
-    match tokio::join!(by_udp, timeout(PROBE_MAX, ask_relay(at))) {
-        (Ok(Some(found)), _) => found,
-        (_, Ok(Some(()))) => Found::TcpOnly,
+    let by_udp = || async { timeout(PROBE_MAX, shake_hands(host, swarm, key, at)).await.ok()? };
+    let by_tcp = async {
+        let asked_at = Instant::now();
+        let answer = timeout(PROBE_MAX, ask_relay(at)).await.ok()??;
+        Some((answer, asked_at.elapsed()))
+    };
+    match tokio::join!(by_udp(), by_tcp) {
+        (Some(found), _) => found,
+        // It has been ignoring handshakes, so their silence says nothing of our firewall.
+        (_, Some((answer, _))) if answer.contains(BUSY_HEADER) => Found::Origin,
+        // The path may have been cut, and have healed just in time for TCP's second try.
+        (_, Some((_, took))) if took > PROMPT => by_udp().await.unwrap_or(Found::TcpOnly),
+        (_, Some(_)) => Found::TcpOnly,
         _ => Found::Nothing,
     }
 }
@@ -60,11 +78,13 @@ async fn shake_hands(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -
 }
 
 /// Waits for an answer, since the system accepts connections even for a process that hangs.
-async fn ask_relay(at: SocketAddr) -> Option<()> {
+async fn ask_relay(at: SocketAddr) -> Option<String> {
     let mut stream = TcpStream::connect(at).await.ok()?;
-    let request = format!("GET /ping HTTP/1.1\r\nHost: {at}\r\nConnection: close\r\n\r\n");
+    let request = format!("{KEY_REQUEST}Host: {at}\r\nConnection: close\r\n\r\n");
     stream.write_all(request.as_bytes()).await.ok()?;
-    let mut start = [0; 5];
-    stream.read_exact(&mut start).await.ok()?;
-    (&start == b"HTTP/").then_some(())
+    let mut answer = Vec::with_capacity(256);
+    while answer.len() < "HTTP/".len() {
+        stream.read_buf(&mut answer).await.ok().filter(|&len| len > 0)?;
+    }
+    answer.starts_with(b"HTTP/").then(|| String::from_utf8_lossy(&answer).into_owned())
 }

@@ -11,10 +11,11 @@ use lru::LruCache;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
-use patchswarm_trust::{Manifest, Origin, PeerId, Ticket};
+use patchswarm_trust::{Manifest, Origin, PeerId};
 use tokio::task::JoinSet;
 
 use super::backlog::Backlog;
+use super::seeders::is_seeder;
 use super::{BATCH_MAX, joined};
 use crate::workers::cores;
 use crate::{Error, Host, Options, places};
@@ -274,13 +275,10 @@ impl Links {
         self.network.shutdown().await;
     }
 
-    /// A seeder gets our registration and can call us to its relay, so its word is not enough.
-    fn is_seeder(&self, link: u64, hello: &wire::Hello) -> bool {
-        let is_entitled = |it: &&Ticket| hello.seeder && (it.seeder || self.manifest.terms().open);
-        let Some(ticket) = hello.ticket.as_ref().filter(is_entitled) else { return false };
+    fn is_dialled_seeder(&self, link: u64, hello: &wire::Hello) -> bool {
         let dialled = self.network.connection(link).filter(|it| it.side().is_client());
         let peer = dialled.map(|it| PeerId(*it.remote_id().as_bytes()));
-        peer.is_some_and(|peer| ticket.verify(&self.manifest, &peer).is_ok())
+        peer.is_some_and(|peer| is_seeder(&self.manifest, &peer, hello))
     }
 
     fn translate(&mut self, event: net::Event) -> Input {
@@ -302,7 +300,7 @@ impl Links {
                         if let Message::Shortfall { blocks, .. } = message {
                             self.network.expect(link, -isize::from(blocks));
                         }
-                        if matches!(&message, Message::Hello(hello) if self.is_seeder(link, hello))
+                        if matches!(&message, Message::Hello(hello) if self.is_dialled_seeder(link, hello))
                         {
                             self.network.met_seeder(link);
                         }

@@ -15,6 +15,7 @@ mod mirrors;
 mod outputs;
 mod proofs;
 mod saving;
+mod seeders;
 mod stalls;
 mod statements;
 

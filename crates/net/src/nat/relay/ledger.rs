@@ -63,6 +63,15 @@ impl Ledger {
         lock(&self.accounts).insert(key, Arc::downgrade(&account));
         account
     }
+
+    /// Where the client with this key has connected from.
+    pub(super) fn address_of(&self, key: &Key) -> Option<IpAddr> {
+        Some(self.account(key)?.address)
+    }
+
+    fn account(&self, key: &Key) -> Option<Arc<Account>> {
+        lock(&self.accounts).get(key)?.upgrade()
+    }
 }
 
 impl Account {
@@ -78,7 +87,7 @@ impl Account {
 
     /// Another client's account at the same relay.
     pub(super) fn of(&self, key: &Key) -> Option<Arc<Self>> {
-        lock(&self.ledger.accounts).get(key)?.upgrade()
+        self.ledger.account(key)
     }
 }
 

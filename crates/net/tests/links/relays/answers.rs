@@ -25,7 +25,7 @@ use crate::{
 async fn serve(rounds: usize, mut spoil: impl FnMut(String) -> Vec<u8> + Send + 'static) {
     let (before, listener) = (panics(), TcpListener::bind("127.0.0.1:0").unwrap());
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let relay = spawn_blocking(move || {
+    let relay = std::thread::spawn(move || {
         for mut client in listener.incoming().take(rounds).map(Result::unwrap) {
             let answer = spoil(raw::answer(&mut client));
             client.write_all(&answer).ok();
@@ -38,7 +38,7 @@ async fn serve(rounds: usize, mut spoil: impl FnMut(String) -> Vec<u8> + Send + 
             while let Some(Ok(_)) = client.next().await {}
         }
     }
-    relay.await.unwrap();
+    spawn_blocking(|| relay.join().unwrap()).await.unwrap();
     assert_eq!(panics(), before);
 }
 

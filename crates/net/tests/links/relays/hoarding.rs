@@ -16,11 +16,16 @@ use crate::{
     peer::{Peer, config},
 };
 
-/// The most MiB that the relay holds. With the crowd still there, an honest datagram must pass.
-async fn peak_mib(attack: fn(SocketAddr) -> Vec<TcpStream>) -> isize {
+async fn unlimited_origin() -> Peer {
+    patchswarm_net::raise_descriptor_limit();
     let service =
         RelayService { is_origin: true, client_limit: 1 << 40, allow: Arc::new(|_| true) };
-    let origin = Peer::start(Config { serve_relay: Some(service), ..config(1) }).await;
+    Peer::start(Config { serve_relay: Some(service), ..config(1) }).await
+}
+
+/// The most MiB that the relay holds. With the crowd still there, an honest datagram must pass.
+async fn peak_mib(attack: fn(SocketAddr) -> Vec<TcpStream>) -> isize {
+    let origin = unlimited_origin().await;
     let (relay, gauge) = (origin.network.local_addr(), Gauge::new());
     let clients = move || {
         let _crowd = attack(relay);
@@ -79,4 +84,26 @@ async fn messages_that_are_never_finished_share_the_budget_too() {
         crowd
     });
     assert!(peak.await <= 12);
+}
+
+/// In each round, every client sends a datagram to the one that is so many places on.
+fn pass_round(mut crowd: Vec<TcpStream>, steps: impl Iterator<Item = usize>) -> Vec<TcpStream> {
+    let keys: Vec<_> = (0..crowd.len() as u32).map(|it| secret(it).public()).collect();
+    for step in steps {
+        for (client, key) in crowd.iter_mut().zip(keys.iter().cycle().skip(step)) {
+            client.write_all(&frame(true, &[&[TO_RELAY], key.as_bytes(), &[0, 0]])).unwrap();
+        }
+        crowd.iter_mut().for_each(|it| while read_frame(it).unwrap()[0] != FROM_RELAY {});
+    }
+    crowd
+}
+
+#[tokio::test]
+async fn a_relay_keeps_nothing_for_each_pair_of_clients() {
+    let origin = unlimited_origin().await;
+    let relay = origin.network.local_addr();
+    let warm_up = move || pass_round(crowd(relay, 120), std::iter::repeat_n(1, 70));
+    let (crowd, gauge) = (spawn_blocking(warm_up).await.unwrap(), Gauge::new());
+    let _crowd = spawn_blocking(|| pass_round(crowd, 0..120)).await.unwrap();
+    assert!(gauge.kib() < 400, "{} KiB", gauge.kib());
 }

@@ -1,0 +1,52 @@
+//! What a peer makes of an origin whose TCP port answers when its handshake has not.
+
+use std::{net::SocketAddr, time::Duration};
+
+use patchswarm_net::Found;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, UdpSocket},
+    time::{Instant, sleep},
+};
+
+use crate::peer::{Peer, config};
+
+/// Answers one request, after a delay.
+async fn answer(listener: TcpListener, delay: Duration, headers: &str) {
+    let (mut stream, _) = listener.accept().await.unwrap();
+    stream.read_buf(&mut Vec::with_capacity(256)).await.unwrap();
+    sleep(delay).await;
+    stream.write_all(format!("HTTP/1.1 200 OK\r\n{headers}\r\n").as_bytes()).await.unwrap();
+}
+
+/// Passes packets between `server` and one caller, once the cut has ended.
+async fn forward(socket: UdpSocket, server: SocketAddr, cut: Duration) {
+    let (mut caller, mut buffer, healed_at) = (server, [0; 1500], Instant::now() + cut);
+    while let Ok((len, from)) = socket.recv_from(&mut buffer).await {
+        caller = if from == server { caller } else { from };
+        if Instant::now() >= healed_at {
+            socket.send_to(&buffer[..len], if from == server { caller } else { server }).await.ok();
+        }
+    }
+}
+
+async fn probe(udp_cut_ms: u64, tcp_delay_ms: u64, headers: &'static str) -> Found {
+    let (origin, player) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
+    let (listener, socket) = loop {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+            break (listener, socket);
+        }
+    };
+    let at = listener.local_addr().unwrap();
+    tokio::spawn(answer(listener, Duration::from_millis(tcp_delay_ms), headers));
+    tokio::spawn(forward(socket, origin.network.local_addr(), Duration::from_millis(udp_cut_ms)));
+    player.network.probe(origin.network.id(), at).await
+}
+
+#[tokio::test]
+async fn udp_is_blamed_neither_for_a_cut_that_has_healed_nor_for_a_busy_origin() {
+    let busy = "Retry-After: 3\r\n";
+    let found = tokio::join!(probe(60_000, 0, ""), probe(2_400, 1_000, ""), probe(60_000, 0, busy));
+    assert_eq!(found, (Found::TcpOnly, Found::Origin, Found::Origin));
+}

@@ -1,0 +1,34 @@
+//! Whom the transport may take for a seeder.
+
+use patchswarm_protocol::wire::Hello;
+use patchswarm_trust::{Manifest, PeerId, Ticket};
+
+/// A seeder gets our registration and can call us to its relay, so its word is not enough.
+pub(super) fn is_seeder(manifest: &Manifest, peer: &PeerId, hello: &Hello) -> bool {
+    let entitles = |ticket: &Ticket| {
+        (ticket.seeder || manifest.terms().open) && ticket.verify(manifest, peer).is_ok()
+    };
+    hello.seeder && hello.ticket.as_ref().is_some_and(entitles)
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::{Identity, Layout, Terms};
+
+    use super::*;
+
+    #[test]
+    fn only_a_valid_seeders_ticket_makes_a_seeder() {
+        let [studio, peer] = [1, 2].map(|it| Identity::from_bytes(&[it; 32]));
+        let terms = Terms { open: false, ..Terms::example(studio.id()) };
+        let layout = Layout::new(1, 64).unwrap();
+        let manifest = Manifest::publish(&[0][..], layout, terms, &studio).unwrap();
+        let ticket = |issuer, seeder| Some(Ticket::issue_as(&manifest, &peer.id(), issuer, seeder));
+        let tickets = [ticket(&studio, true), ticket(&studio, false), ticket(&peer, true), None];
+        let believed = tickets.map(|ticket| {
+            let hello = Hello { ticket, seeder: true, isolated: false, payload: 0, home: None };
+            is_seeder(&manifest, &peer.id(), &hello)
+        });
+        assert_eq!(believed, [true, false, false, false]);
+    }
+}
