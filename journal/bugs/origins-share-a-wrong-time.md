@@ -19,3 +19,6 @@ and `crates/protocol/tests/rules/origin_clocks.rs`. The three cases that first s
 
 **Cost.** Liars or wrong clocks that hold half of an origin's votes now make it doubt itself, even if its seeders agree with it. It then
 [lets their time pass](a-crowd-of-wrong-clocks-passes.md), raises its alert, and sets no clock for `--correct-clock`. No format changed.
+
+Of 2,000 stress launches from seed 26000000, four broke 5e before and five after, none broke 5f or 5g, and every player finished. With
+`--wrong-origins`, every player finished in seeds 0 to 299, and two broke 5e (188 and 194).

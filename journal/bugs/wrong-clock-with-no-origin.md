@@ -16,7 +16,8 @@ which ends it.
 
 **What cannot be decided.** A peer is an hour ahead, among right neighbours. Or it is right, and they all lie by an hour. It hears the same, and 5f
 says that liars must not get it refused. A step forward tells it no more, since that may be the repair of a freeze. And two neighbours that are
-wrong alike look like two right ones that a wrong origin refused. In each case the peer is served.
+wrong alike look like two right ones that a wrong origin refused. In each case the peer is served. So the launch that first showed the lapse
+(seed 7502499, with six more attacks in the draw) still breaks 5e: its eleven wrong players share one time.
 
 **Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
 No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.
