@@ -21,8 +21,9 @@ FIELDS = dict(
     rejected="message",
     mirror_used="reason",
     mirror_failed="url message",
-    set_aside="path to",
+    set_aside="to",
 )
+UPDATE_FIELDS = FIELDS | dict(set_aside="path to", saved="version swarm_bytes mirror_bytes")
 MIXING_S = 1.5  # Blocks that are being mixed when an order comes still go.
 MEMORY_MIB = 512  # docs/capacity.md
 
@@ -30,7 +31,8 @@ MEMORY_MIB = 512  # docs/capacity.md
 def events(h, run):
     node, last, cap = run.node, run.first("started"), (256 * 32 + 96) * h.manifest.block_len + (32 << 20)
     for t, event in run.events:
-        h.check("E1", all(it in event for it in FIELDS.get(event["event"], "").split()), node, t, "an event lacks a field", event)
+        fields = (UPDATE_FIELDS if h.is_update and node.role == "player" else FIELDS).get(event["event"], "").split()
+        h.check("E1", all(it in event for it in fields), node, t, "an event lacks a field", event)
     for t, event in run.said("progress"):
         h.check(
             "E2",
