@@ -10,6 +10,8 @@ origin for it, and got an ordinary share there among thirty peers.
 **Fix.** If a neighbour holds the generation, it keeps the source blocks whose private tags still match, and fetches only as many as have rotted. Everyone serves an origin first. If other
 origins have not mended a generation for `T`, it asks any holder. The last two were tried alone, and left 3 of 24 streams failing, since the origin's
 own downlink was then the limit. Damage to a whole KiB touches every source block, and still costs the whole generation.
+With all three, 32 of 32 streams hold, within 1.27 intervals. Mending still takes time: in seed 5104614 the only origin rots five times behind a
+downlink of 2 Mbit/s, and takes half a minute. Meanwhile only a holder can judge a block.
 
 **Test.** `a_rotten_origin_mends_itself_before_the_other_is_missed` in `lab/sim/tests/launches.rs`, and one for each of the three parts in
 `crates/protocol/tests/rules/loaded_origin.rs`.
