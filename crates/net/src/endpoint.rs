@@ -10,23 +10,44 @@ use iroh::{
     },
 };
 use rustls::crypto::{CryptoProvider, ring};
+use tokio::net::TcpListener;
 
 use crate::{
     BindError, Config,
     meter::Meter,
-    nat::{self, Ports, SystemResolver},
+    nat::{self, Ports, Relay, SystemResolver},
 };
 
 /// iroh pings an idle link every 5 s, so this allows for two lost pings.
 const IDLE_MAX: Duration = Duration::from_secs(15);
 /// QUIC's default of 333 ms would leave a dial time for only one lost packet.
 const RTT_INITIAL: Duration = Duration::from_millis(150);
+/// How many of the system's free UDP ports are tried for one that is free on TCP too.
+const PORT_TRIES: usize = 32;
 
+/// Also takes the TCP port of the same number, for a peer that serves a relay.
 pub(crate) async fn bind(
     config: &Config,
-    meter: Arc<Meter>,
-    ports: Ports,
-) -> Result<Endpoint, BindError> {
+    meter: &Arc<Meter>,
+    ports: &Ports,
+) -> Result<(Endpoint, Option<TcpListener>), BindError> {
+    let mut tries = 1..if config.listen.port() == 0 { PORT_TRIES } else { 1 };
+    loop {
+        let endpoint = bind_udp(config, meter.clone(), ports.clone()).await?;
+        let address = endpoint.bound_sockets().first().copied().unwrap_or(config.listen);
+        match config.serve_relay.as_ref().map(|_| Relay::listen(address)).transpose() {
+            Ok(listener) => return Ok((endpoint, listener)),
+            Err(_) if tries.next().is_some() => endpoint.close().await,
+            Err(error) if config.is_origin() => return Err(error),
+            Err(error) => {
+                tracing::warn!("players without UDP cannot use this seeder: {error}");
+                return Ok((endpoint, None));
+            }
+        }
+    }
+}
+
+async fn bind_udp(config: &Config, meter: Arc<Meter>, ports: Ports) -> Result<Endpoint, BindError> {
     let failed = |reason: String| BindError::Listen { address: config.listen, reason };
     let mut builder = Endpoint::builder(presets::Minimal)
         .secret_key(SecretKey::from_bytes(&config.secret))

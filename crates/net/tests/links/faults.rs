@@ -68,3 +68,17 @@ async fn signals_are_read_again_after_the_socket_was_full() {
     internet.at_edge(1, "tc qdisc del dev wan root");
     assert!(answers(&internet, 200).await);
 }
+
+#[tokio::test]
+async fn a_source_that_may_take_any_port_finds_one_that_is_free_on_tcp_too() {
+    let Some(mut internet) = Internet::new() else { return };
+    internet.add(1, Nat::None);
+    internet.at_edge(1, "sysctl -qw net.ipv4.ip_local_port_range='40000 40199'");
+    let taken = (40_000..40_200).step_by(2).map(|port| internet.listen_at_edge(1, port));
+    let _taken: Vec<_> = taken.collect();
+    for _ in 0..10 {
+        let config = Config { serve_relay: serving(true), ..member(1) };
+        let (origin, _power) = internet.start_beside(1, 0, config).await;
+        assert_eq!(origin.network.local_addr().port() % 2, 1);
+    }
+}

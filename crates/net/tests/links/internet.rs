@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::Write,
-    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     process::Command,
     sync::atomic::{AtomicU32, Ordering},
 };
@@ -134,6 +134,11 @@ impl Internet {
     /// A socket on a host's router, or on the host if it has none.
     pub(crate) fn bind_at_edge(&self, number: u8, address: SocketAddr) -> Option<UdpSocket> {
         inside(&self.edge(number), || UdpSocket::bind(address).ok())
+    }
+
+    /// Likewise, by TCP.
+    pub(crate) fn listen_at_edge(&self, number: u8, port: u16) -> TcpListener {
+        inside(&self.edge(number), || TcpListener::bind((ip(number), port)).unwrap())
     }
 
     /// Runs `work` behind a host's router. Any thread that it starts is there too.

@@ -72,6 +72,8 @@ pub(super) fn read_frame(stream: &mut TcpStream) -> Option<Vec<u8>> {
 
 pub(super) fn open(relay: SocketAddr) -> TcpStream {
     let stream = TcpStream::connect(relay).unwrap();
+    // Or its port would be lost to other tests' listeners for a minute after it has closed.
+    socket2::SockRef::from(&stream).set_reuse_address(true).unwrap();
     stream.set_nodelay(true).unwrap();
     stream.set_read_timeout(Some(Duration::from_secs(40))).unwrap();
     stream
