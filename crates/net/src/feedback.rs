@@ -28,7 +28,9 @@ const ECHO_AGE_MAX: Duration = Duration::from_millis(100);
 pub(crate) struct Feedback {
     /// The first note's transit time. It takes out the offset between the two wrapping clocks.
     first_transit: Option<u32>,
+    /// For our own downlink, and for the echoes.
     baseline: Baseline,
+    echo_baseline: Baseline,
     echo: Option<(Echo, Instant)>,
     noted_at: Option<Instant>,
     asked_at: Option<Instant>,
@@ -85,14 +87,19 @@ impl Feedback {
         let Some(first_transit) = self.first_transit else {
             self.first_transit = Some(transit);
             self.baseline = Baseline::behind(known_queue, seconds, 0.0);
+            self.echo_baseline = self.baseline.allowing_for_filling();
             return None;
         };
         let delay = transit.wrapping_sub(first_transit) as i32;
-        let excess = self.baseline.excess_with_drains(seconds, f64::from(delay) / 1e6)?;
-        let (excess, own_delay) = (Duration::from_secs_f64(excess), nap::own_delay(now));
-        let wait = excess.saturating_sub(own_delay);
+        let [wait, excess] = [&mut self.baseline, &mut self.echo_baseline].map(|baseline| {
+            baseline
+                .excess_with_drains(seconds, f64::from(delay) / 1e6)
+                .map(Duration::from_secs_f64)
+        });
+        let own_delay = nap::own_delay(now);
+        let wait = wait?.saturating_sub(own_delay);
         // The sender believes the lowest of many echoes, so only half is excused in each.
-        let excess = excess.saturating_sub(own_delay / 2).as_micros() as u32;
+        let excess = excess?.saturating_sub(own_delay / 2).as_micros() as u32;
         if self.echo.is_none_or(|(best, at)| excess <= best.excess || now - at > ECHO_SPAN) {
             self.echo = Some((Echo { sent, excess }, now));
         }
@@ -155,5 +162,19 @@ mod tests {
         }
         assert_eq!(echo(&mut feedback), Some(Echo { sent: 2, excess: 200 }));
         assert_eq!(echo(&mut feedback), None);
+    }
+
+    /// A sender starts at 2 Mbit/s, and on a line of 0.5 each of its links has a turn five times a second.
+    #[test]
+    fn a_queue_that_fills_between_two_notes_is_echoed_and_a_frozen_clock_is_not() {
+        for (gap_s, delay_us, echoed_ms) in
+            [(0.2, 350_000, 350), (0.008, 285_000, 0), (3.0, 3_000_000, 0)]
+        {
+            let (mut feedback, now) = (Feedback::default(), Instant::now());
+            feedback.on_note((0, 0), 0.0, 0.0, now);
+            feedback.on_note((1, 1 + delay_us), 0.0, gap_s, now);
+            let echo = feedback.note(false, now).unwrap().echo.unwrap();
+            assert_eq!((echo.excess + 500) / 1000, echoed_ms);
+        }
     }
 }

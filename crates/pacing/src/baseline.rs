@@ -5,6 +5,10 @@ const CREEP: f64 = 200e-6;
 /// A queue fills by degrees. A delay that rises this far from one sample to the next shows that the
 /// route has changed, or that a clock has stood still. If not, the next low sample undoes the error.
 const JUMP: f64 = 0.15;
+/// But a sender that has yet to find its slow line fills a queue by this many seconds a second, and
+/// each of its links gets a sample only now and then. No queue is taken to add more than the second
+/// figure to a jump.
+const FILLING: (f64, f64) = (5.0, 0.85);
 /// So many seconds and samples are sure to include a moment with no queue of the sender's making.
 const STRETCH: (f64, u32) = (5.0, 200);
 /// A stretch leaves this much unexplained. It may be a queue after all, and once that is in the base,
@@ -16,6 +20,7 @@ const UNLEARNT: f64 = 0.02;
 pub struct Baseline {
     latest: Option<Latest>,
     stretch: Option<Stretch>,
+    allows_for_filling: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,14 +41,22 @@ impl Baseline {
     /// Starts from a sample that is thought to have stood in queues for this long. A link that opens
     /// behind a `queue` would otherwise take it for the path's own delay, and report none.
     pub fn behind(queue: f64, now: f64, delay: f64) -> Self {
-        Self { latest: Some(Latest { at: now, delay, base: delay - queue }), stretch: None }
+        Self { latest: Some(Latest { at: now, delay, base: delay - queue }), ..Self::default() }
+    }
+
+    /// For what we tell the sender. If its links took its full queue for a longer route, it would never
+    /// slow down, and so no low sample would ever undo that. The opposite error it finds by pausing.
+    pub fn allowing_for_filling(self) -> Self {
+        Self { allows_for_filling: true, ..self }
     }
 
     /// Takes a sample, and returns how much of it was spent in queues. The first only sets the base.
     pub fn excess(&mut self, now: f64, delay: f64) -> Option<f64> {
         let before = self.latest;
         let base = before.map_or(delay, |before| {
-            let has_jumped = delay - before.delay >= JUMP;
+            let filled = ((now - before.at) * FILLING.0).min(FILLING.1);
+            let has_jumped =
+                delay - before.delay >= JUMP + if self.allows_for_filling { filled } else { 0.0 };
             if has_jumped { delay } else { delay.min(before.base + (now - before.at) * CREEP) }
         });
         self.latest = Some(Latest { at: now, delay, base });
