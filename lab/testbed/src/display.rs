@@ -2,6 +2,7 @@
 //! and above the bars a line for each fault, refusal and expulsion. Without a
 //! terminal, the bars become a line every few seconds.
 
+mod expulsions;
 mod headlines;
 
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
@@ -95,8 +96,8 @@ impl<'a> Display<'a> {
                 (self.held_bytes[peer], self.saved[peer]) = (self.plan.patch_bytes, true)
             }
             News::Http { ref url } if self.on_loopback => self.headlines.dashboard(peer, url),
-            News::Http { .. } | News::Suspended { .. } => {}
-            News::Expelled { culprit } => self.headlines.expelled(peer, culprit),
+            News::Http { .. } => {}
+            News::Expelled { .. } | News::Suspended { .. } => self.headlines.shut_out(peer, news),
             News::Refused { error_ms } => self.headlines.refused(peer, error_ms),
         }
     }

@@ -1,12 +1,14 @@
 //! Puts what happens into words, and keeps a crowd's doings to one line.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use console::style;
 use patchswarm_scenario::timeline::{Ending, Event};
 use patchswarm_scenario::{Action, PeerIndex, Stop, seconds};
 use patchswarm_trust::PeerId;
 
+use super::expulsions::Expulsions;
+use crate::process::News;
 use crate::stage::Stage;
 use crate::sys;
 
@@ -18,18 +20,7 @@ pub(super) struct Headlines<'a> {
     lines: Vec<String>,
     /// Who has suffered what since the lines were last taken.
     victims: BTreeMap<String, Vec<PeerIndex>>,
-    running_honest: BTreeSet<PeerIndex>,
-    expulsions: BTreeMap<PeerId, Expulsion>,
-}
-
-/// How far the news of one culprit has spread.
-struct Expulsion {
-    first_us: u64,
-    latest_us: u64,
-    /// Honest peers that ran when it began, still do, and have not acted yet.
-    unaware: BTreeSet<PeerIndex>,
-    aware: usize,
-    announced: bool,
+    expulsions: Expulsions,
 }
 
 impl<'a> Headlines<'a> {
@@ -38,8 +29,7 @@ impl<'a> Headlines<'a> {
             stage,
             lines: Vec::new(),
             victims: BTreeMap::new(),
-            running_honest: BTreeSet::new(),
-            expulsions: BTreeMap::new(),
+            expulsions: Expulsions::default(),
         }
     }
 
@@ -65,11 +55,10 @@ impl<'a> Headlines<'a> {
     pub(super) fn event(&mut self, peer: PeerIndex, event: Event) {
         match event {
             Event::Up { .. } if self.stage.plan.peers[peer].honest() => {
-                self.running_honest.insert(peer);
+                self.expulsions.started(peer);
             }
             Event::Down { how } => {
-                self.running_honest.remove(&peer);
-                self.expulsions.values_mut().for_each(|e| _ = e.unaware.remove(&peer));
+                self.expulsions.ended(peer);
                 if matches!(how, Ending::Exited(1..) | Ending::Signalled(_)) {
                     let log = std::fs::read_to_string(self.stage.log(peer)).unwrap_or_default();
                     let died = style(format!("{} died", self.names(&[peer]))).for_stderr().red();
@@ -91,29 +80,18 @@ impl<'a> Headlines<'a> {
         self.lines.push(line);
     }
 
-    pub(super) fn expelled(&mut self, by: PeerIndex, culprit: PeerId) {
+    pub(super) fn shut_out(&mut self, by: PeerIndex, news: &News) {
         if !self.stage.plan.peers[by].honest() {
             return;
         }
-        let now_us = sys::now_us();
-        if !self.expulsions.contains_key(&culprit) {
+        for culprit in self.expulsions.hear(by, news, sys::now_us()) {
             let caught = style(format!("{} caught", self.culprit(culprit))).for_stderr().magenta();
-            self.lines.push(format!("{caught}: {} holds the proof", self.names(&[by])));
-        }
-        let expulsion = self.expulsions.entry(culprit).or_insert_with(|| Expulsion {
-            first_us: now_us,
-            latest_us: now_us,
-            unaware: self.running_honest.clone(),
-            aware: 0,
-            announced: false,
-        });
-        if expulsion.unaware.remove(&by) {
-            (expulsion.aware, expulsion.latest_us) = (expulsion.aware + 1, now_us);
+            self.lines.push(format!("{caught}: {} has shut it out", self.names(&[by])));
         }
     }
 
     pub(super) fn expelled_count(&self) -> usize {
-        self.expulsions.len()
+        self.expulsions.count()
     }
 
     /// What there is to tell since the last call.
@@ -121,13 +99,8 @@ impl<'a> Headlines<'a> {
         for (what, peers) in std::mem::take(&mut self.victims) {
             self.lines.push(fault(&self.names(&peers), &what));
         }
-        let complete =
-            self.expulsions.iter_mut().filter(|(_, e)| e.unaware.is_empty() && !e.announced);
-        let announce = |(&culprit, e): (&PeerId, &mut Expulsion)| {
-            e.announced = true;
-            (culprit, e.aware, seconds(e.latest_us - e.first_us))
-        };
-        for (culprit, peers, took_s) in Vec::from_iter(complete.map(announce)) {
+        for (culprit, peers, took_us) in self.expulsions.take_complete() {
+            let took_s = seconds(took_us);
             let out = style(format!("{} expelled", self.culprit(culprit))).for_stderr().green();
             self.lines.push(format!("{out} by all {peers} honest peers, {took_s:.2} s later"));
         }
