@@ -85,6 +85,7 @@ pub(super) enum Words {
     Excerpt(Who, Mix),
     GetSuspect(Who),
     SoloWait(u32),
+    CollectProofs(Vec<Who>),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -191,6 +192,7 @@ impl Words {
             }
             Self::HaveProofs(names) => Message::HaveProofs(ids(names)),
             Self::GetProofs(names) => Message::GetProofs(ids(names)),
+            Self::CollectProofs(names) => Message::CollectProofs(ids(names)),
             Self::LackProofs(names) => Message::LackProofs(ids(names)),
             Self::Proof(signer, mix, column) => {
                 let block = mix.signed_by(signer, rig);

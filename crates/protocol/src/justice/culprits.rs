@@ -91,6 +91,10 @@ impl Culprits {
         self.tally.count - self.reprieved.len() as u32
     }
 
+    pub(crate) fn count_proven(&self) -> usize {
+        self.proven.len()
+    }
+
     pub(crate) fn tally(&self) -> Tally {
         self.tally
     }

@@ -35,7 +35,11 @@ struct Supplier<K> {
     /// the same things so gets different ones from a busy origin, and can trade them.
     first: VecDeque<K>,
     later: Vec<K>,
+    /// What is in `first`, so that nothing takes two places there.
+    is_first: BTreeSet<K>,
     owed: Vec<K>,
+    /// What it has offered while it owed us an answer about it. A refusal of that is older news.
+    crossed: BTreeSet<K>,
     delivered: usize,
     /// When it last answered, or began to owe.
     moved_at: Time,
@@ -60,8 +64,9 @@ impl<K> Default for Fetcher<K> {
 
 impl<K: Copy + Ord> Fetcher<K> {
     pub(super) fn linked(&mut self, link: LinkId) {
-        let (first, later, owed, delivered, moved_at) = Default::default();
-        self.links.insert(link, Supplier { first, later, owed, delivered, moved_at });
+        let (first, later, is_first, owed, crossed, delivered, moved_at) = Default::default();
+        let supplier = Supplier { first, later, is_first, owed, crossed, delivered, moved_at };
+        self.links.insert(link, supplier);
     }
 
     pub(super) fn unlinked(&mut self, cx: &Context, link: LinkId) {
@@ -73,7 +78,9 @@ impl<K: Copy + Ord> Fetcher<K> {
     /// This neighbour may be asked for `key`. Says whether its queue had room.
     pub(super) fn offer(&mut self, link: LinkId, key: K, is_urgent: bool) -> bool {
         match self.links.get_mut(&link) {
-            Some(it) if is_urgent && it.first.len() < QUEUE_MAX => it.first.push_back(key),
+            Some(it) if is_urgent && it.first.len() < QUEUE_MAX => {
+                it.first.extend(it.is_first.insert(key).then_some(key))
+            }
             Some(it) if !is_urgent && it.later.len() < QUEUE_MAX => it.later.push(key),
             _ => return false,
         }
@@ -81,9 +88,17 @@ impl<K: Copy + Ord> Fetcher<K> {
         true
     }
 
-    /// How many things this neighbour has delivered, and how many urgent ones wait for it.
+    /// The same, for a neighbour that says that it has `key`.
+    pub(super) fn offered(&mut self, link: LinkId, key: K, is_urgent: bool) {
+        match self.links.get_mut(&link) {
+            Some(it) if it.owed.contains(&key) => _ = it.crossed.insert(key),
+            _ => _ = self.offer(link, key, is_urgent),
+        }
+    }
+
+    /// How many things this neighbour has delivered, and how many it owes or is next to be asked for.
     pub(super) fn record(&self, link: LinkId) -> (usize, usize) {
-        self.links.get(&link).map_or((0, 0), |it| (it.delivered, it.first.len()))
+        self.links.get(&link).map_or((0, 0), |it| (it.delivered, it.first.len() + it.owed.len()))
     }
 
     pub(super) fn is_owed_by(&self, link: LinkId, key: &K) -> bool {
@@ -104,8 +119,29 @@ impl<K: Copy + Ord> Fetcher<K> {
         supplier.delivered += usize::from(has_it);
         supplier.moved_at = cx.now;
         self.ready.insert(link);
-        if !has_it {
-            self.flights.entry(key).and_modify(|flight| flight.permits = flight.permits.max(1));
+        let has_offered_since = supplier.crossed.remove(&key);
+        if has_it {
+            return;
+        }
+        let next = self.flights.get_mut(&key).and_then(|flight| {
+            flight.permits = flight.permits.max(1);
+            (!has_offered_since && !flight.spare.is_empty()).then(|| flight.spare.remove(0))
+        });
+        if let Some(link) = next.or(has_offered_since.then_some(link)) {
+            self.ask_next(link, key);
+        }
+    }
+
+    /// The neighbour need not answer these requests any more: it has sent all that they ask for.
+    pub(super) fn settled(&mut self, link: LinkId, is_met: impl Fn(&K) -> bool) {
+        self.links.entry(link).and_modify(|supplier| supplier.owed.retain(|key| !is_met(key)));
+    }
+
+    fn ask_next(&mut self, link: LinkId, key: K) {
+        if let Some(supplier) = self.links.get_mut(&link) {
+            supplier.first.push_front(key);
+            supplier.is_first.insert(key);
+            self.ready.insert(link);
         }
     }
 
@@ -133,6 +169,7 @@ impl<K: Copy + Ord> Fetcher<K> {
         for (&link, supplier) in self.links.iter_mut().filter(|(_, it)| !it.owed.is_empty()) {
             if cx.now - supplier.moved_at > cx.interval * SILENCE_INTERVALS {
                 unanswered.extend(supplier.owed.drain(..).map(|key| (link, key)));
+                supplier.crossed.clear();
                 self.ready.insert(link);
             }
         }
@@ -176,10 +213,7 @@ impl<K: Copy + Ord> Fetcher<K> {
         }
         flight.permits = 2 * flight.asked.len();
         let next = std::mem::take(&mut flight.spare);
-        for &link in &next {
-            self.links.entry(link).and_modify(|supplier| supplier.first.push_front(key));
-            self.ready.insert(link);
-        }
+        next.iter().for_each(|&link| self.ask_next(link, key));
         !next.is_empty()
     }
 
@@ -219,9 +253,9 @@ impl<K: Copy + Ord> Fetcher<K> {
     }
 }
 
-impl<K> Supplier<K> {
+impl<K: Ord> Supplier<K> {
     fn next(&mut self, cx: &mut Context) -> Option<K> {
-        self.first.pop_front().or_else(|| {
+        self.first.pop_front().inspect(|key| _ = self.is_first.remove(key)).or_else(|| {
             let len = self.later.len();
             (len > 0).then(|| self.later.swap_remove(cx.rng.random_range(0..len)))
         })

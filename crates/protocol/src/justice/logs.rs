@@ -49,6 +49,8 @@ struct Page {
 struct Position {
     theirs: u32,
     told: u32,
+    /// For each page that it has asked for, where our last answer ended.
+    served: BTreeMap<u32, u32>,
 }
 
 impl Logs {
@@ -66,7 +68,8 @@ impl Logs {
 
     pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId) {
         let lengths: Vec<_> = self.lengths.iter().map(|(&log, &len)| (log, len)).collect();
-        let told = lengths.iter().map(|&(log, told)| (log, Position { theirs: 0, told }));
+        let told =
+            lengths.iter().map(|&(log, told)| (log, Position { told, ..Position::default() }));
         self.links.insert(link, told.collect());
         self.fetcher.linked(link);
         lengths.chunks(LIST_MAX).for_each(|it| cx.send(link, Message::LogLengths(it.to_vec())));
@@ -96,9 +99,13 @@ impl Logs {
         }
     }
 
-    pub(crate) fn serve(&self, cx: &mut Context, link: LinkId, log: LogId, from: u32) {
-        if let Some(part) = self.part(log, from) {
-            cx.message_cost += size_of_val(&part.culprits[..]);
+    /// A link loses nothing, so a page is sent on it again only if it has grown. Short answers go
+    /// ahead of everything, and repeating them would let one neighbour fill our uplink.
+    pub(crate) fn serve(&mut self, cx: &mut Context, link: LinkId, log: LogId, from: u32) {
+        let Some(part) = self.part(log, from) else { return };
+        let position = self.links.entry(link).or_default().entry(log).or_default();
+        cx.message_cost += size_of_val(&part.culprits[..]);
+        if position.served.insert(part.page(), part.end()) != Some(part.end()) {
             cx.send(link, Message::Log(part));
         }
     }
@@ -118,6 +125,9 @@ impl Logs {
         }
         let is_asked = |&(it, end): &(LogId, u32)| it == log && (end - 1) / LOG_PAGE_LEN == page;
         self.fetcher.answered(cx, link, is_asked, self.has(log, end));
+        if self.has(log, end) {
+            self.fetcher.settled(link, |key| is_asked(key) && key.1 <= end);
+        }
         self.heard_length(link, log, end);
         if added.is_some() { self.keep(cx, part) } else { Vec::new() }
     }

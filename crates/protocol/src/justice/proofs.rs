@@ -1,9 +1,12 @@
-//! How proofs move. Origins and seeders fetch every one, and a player only those that it needs.
+//! How proofs move. Origins and seeders fetch every one. A player fetches those that it needs, and
+//! collects the others when its line has room.
 //!
 //! A proof whose culprit no log lists goes up the routes at once, and to every neighbour if it stays
 //! unlisted: parents may collude, and the origins may be out of reach. A proof that is wanted is asked
 //! of the nearest sources, and then of everyone. One that is asked and lacks it wants it too.
 
+mod collecting;
+mod errands;
 mod fetching;
 mod spreading;
 
@@ -12,6 +15,8 @@ use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
+use self::collecting::Collection;
+use self::errands::Errands;
 use super::Culprits;
 use super::fetcher::Fetcher;
 use crate::context::Context;
@@ -62,6 +67,8 @@ pub(crate) struct Proofs {
     links: BTreeMap<LinkId, Neighbour>,
     fetcher: Fetcher<PeerId>,
     wanted: BTreeMap<PeerId, Urgency>,
+    errands: Errands,
+    collection: Collection,
     /// By urgency: since when each wanted proof has been waited for, before everyone is asked.
     searches: [VecDeque<(Time, PeerId)>; 2],
     /// When a proof last came.
@@ -121,10 +128,12 @@ impl Proofs {
 
     pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.links.remove(&link);
+        self.errands.unlinked(link);
         self.fetcher.unlinked(cx, link);
     }
 
-    /// A neighbour asks for proofs. One whose culprit we have not heard of waits for its log entry.
+    /// A neighbour asks for proofs. One whose culprit we have not heard of is answered when the log
+    /// entry or the proof comes, so that invented names draw nothing from us.
     /// Our uplink has lately carried so many `blocks` in an interval.
     pub(crate) fn asked(
         &mut self,
@@ -136,6 +145,8 @@ impl Proofs {
     ) {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
         let copies = COPIES.0.max((blocks as usize * cx.block_cost / COPIES.1) as u32);
+        // Our parents may be colluders, and so may those who have had the first copies.
+        let may_lead_up = routes.claims_route(link) && !routes.is_child(cx, link);
         let (mut lacked, mut put_off) = (Vec::new(), Vec::new());
         for &name in names {
             if !culprits.is_proven(&name) {
@@ -143,13 +154,17 @@ impl Proofs {
                 neighbour
                     .waits_for
                     .extend((neighbour.waits_for.len() < WAITING_MAX.1).then_some(name));
-            } else if !culprits.is_listed(&name)
+                continue;
+            }
+            self.collection.uplink.charge(cx);
+            if !culprits.is_listed(&name)
                 && routes.is_nearer(cx, link)
                 && self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval)
             {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
                 && !neighbour.waits_for.remove(&name)
+                && (culprits.is_listed(&name) || !may_lead_up)
                 && !self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
             {
                 self.put_off.push_back((cx.now, link, name));
@@ -169,10 +184,17 @@ impl Proofs {
         if !put_off.is_empty() {
             cx.send(link, Message::LackProofs(put_off));
         }
-        self.look_for(cx, link, lacked, routes);
+        self.look_for(cx, link, &lacked);
     }
 
-    pub(crate) fn advance(&mut self, cx: &mut Context, culprits: &Culprits, patience: Duration) {
+    pub(crate) fn advance(
+        &mut self,
+        cx: &mut Context,
+        culprits: &Culprits,
+        routes: &Routes,
+        patience: Duration,
+    ) {
+        self.run_errands(cx, culprits, routes);
         let wanted = &self.wanted;
         for (link, names) in self.fetcher.poll(cx, patience, |it| is_needed(wanted, culprits, it)) {
             cx.send(link, Message::GetProofs(names));
@@ -207,6 +229,7 @@ impl Proofs {
             now - since > most || now - since.max(moved_at) > quiet
         };
         self.unheard.take_if(|(it, at)| culprits.is_listed(it) || now - *at > interval * 16);
+        self.errands.tick(cx, self.got_at);
         self.copies.retain(|_, copies| !copies.has(now, 1, interval));
         let due = self.put_off.partition_point(|it| now - it.0 > interval / 2);
         for (_, link, name) in self.put_off.drain(..due) {
@@ -243,6 +266,9 @@ impl Proofs {
         for (link, name) in self.fetcher.forget_silent(cx) {
             if !culprits.is_known(&name) {
                 cx.blame(link, Fault::Useless);
+            } else if self.wanted.contains_key(&name) {
+                // It may be the only way to the proof, and may have failed to read it just then.
+                self.fetcher.offer(link, name, false);
             }
         }
     }

@@ -139,7 +139,12 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.strangers.remove(&id);
-        self.links.get_mut(&id)?.is_near = self.dialler.linked(cx, &peer) == Some(Want::Near);
+        let want = self.dialler.linked(cx, &peer);
+        self.update(id, |link| {
+            link.is_near = want == Some(Want::Near);
+            // Anyone can have us call its friends so, and they must not pass for our own choice.
+            link.chosen &= want != Some(Want::Stranded);
+        });
         self.origins.record(cx.now, &peer, Outcome::Linked);
         if role != Role::Origin {
             cx.conduct.let_in(cx.now, peer);

@@ -30,6 +30,8 @@ pub(super) struct Entry {
     pub(super) history: History,
     /// An origin has named it as near to us.
     pub(super) is_near: bool,
+    /// An origin has named it at all, so it can reach one.
+    pub(super) is_known_to_origin: bool,
     /// Whose word this is. Ourselves, once we have met it.
     introducer: PeerId,
     /// The introducer is neither an origin nor we ourselves, so it answers for our dials.
@@ -57,6 +59,16 @@ impl Book {
         })
     }
 
+    /// Those whose addresses are not gossip, and that may take calls. We pass on no gossip, or our
+    /// bytes would pay for the dials that a liar aims at a third party.
+    pub(super) fn worth_naming(&self) -> impl Iterator<Item = Contact> {
+        let takes_calls = |it: &Entry| it.history.reachable || it.contact.address.home.is_none();
+        self.entries
+            .values()
+            .filter(move |it| !it.is_gossip && takes_calls(it))
+            .map(|it| it.contact)
+    }
+
     pub(super) fn greeted_by(&mut self, introducer: PeerId) {
         if self.introducers.len() >= ENTRIES_MAX * 2 {
             self.introducers.retain(|peer| self.entries.values().any(|it| it.introducer == *peer));
@@ -75,8 +87,10 @@ impl Book {
         if contact.peer == cx.id || cx.manifest.origin_index(&contact.peer).is_some() {
             return;
         }
-        let is_gossip = introducer != cx.id && cx.manifest.origin_index(&introducer).is_none();
+        let is_known_to_origin = cx.manifest.origin_index(&introducer).is_some();
+        let is_gossip = introducer != cx.id && !is_known_to_origin;
         if let Some(entry) = self.entries.get_mut(&contact.peer) {
+            entry.is_known_to_origin |= is_known_to_origin;
             let has_failed = entry.history.failures > 0 && entry.contact != contact;
             if entry.introducer != cx.id
                 && (has_failed || !entry.may_dial_directly(&self.introducers))
@@ -105,7 +119,7 @@ impl Book {
         history.reachable = introducer == cx.id;
         self.entries.insert(
             contact.peer,
-            Entry { contact, history, is_near: false, introducer, is_gossip },
+            Entry { contact, history, is_near: false, is_known_to_origin, introducer, is_gossip },
         );
     }
 
@@ -172,6 +186,7 @@ impl Book {
 
     /// Goes round all the contacts, those that answered last time first. Two draws in three go to
     /// those that are known to take calls, so fresh gossip cannot keep us from the one way back.
+    /// But not to one that has only just failed, or a few dead ones would keep us from all the others.
     pub(super) fn draw_in_turn(
         &mut self,
         cx: &mut Context,
@@ -183,7 +198,10 @@ impl Book {
         let reachable = !due.is_empty() && cx.rng.random_ratio(2, 3);
         let next = due.into_iter().min_by_key(|Entry { history, .. }| {
             let has_answered = matches!(history.outcome, Outcome::Linked | Outcome::Full);
-            (history.reachable != reachable, !has_answered, history.due_at(cx, urgency, 1))
+            let due_at = history.due_at(cx, urgency, 1);
+            let is_pressing =
+                history.reachable && (has_answered || cx.now - due_at >= cx.interval / 4);
+            (if reachable { !is_pressing } else { history.reachable }, !has_answered, due_at)
         });
         self.dial(cx.now, &next?.contact.peer.clone())
     }

@@ -76,9 +76,11 @@ pub(super) enum Want {
     Near,
     /// A way to an origin, for us or for the other end.
     Route,
+    /// In a small swarm, a peer that no origin has named. We may be its only way to one.
+    Stranded,
 }
 
-const TURNS: [Want; 4] = [Want::Seeder, Want::Near, Want::Player, Want::Route];
+const TURNS: [Want; 5] = [Want::Seeder, Want::Near, Want::Player, Want::Route, Want::Stranded];
 
 pub(super) struct Dialler {
     /// Dials that have not ended in a hello or a failure, and when each last got further. Those to
@@ -128,7 +130,7 @@ impl Dialler {
     /// A dial that gains a link which we lacked does not count against the pace.
     pub(super) fn linked(&mut self, cx: &Context, peer: &PeerId) -> Option<Want> {
         let want = self.pending.remove(peer)?.0?;
-        if want != Want::Route {
+        if !matches!(want, Want::Route | Want::Stranded) {
             self.pace.give_back(cx.now, period(cx) / DIALS);
             self.ask_pause = ASK_PAUSE_MIN.max(self.ask_pause / 2);
         }
@@ -198,7 +200,7 @@ impl Mesh {
                 self.dialler.pace.take(cx.now, burst, span);
                 passes = 0;
             }
-            is_short |= lacks && !dialled && want != Want::Near;
+            is_short |= lacks && !dialled && !matches!(want, Want::Near | Want::Stranded);
             if want == Want::Player {
                 let is_small = cx.role != Role::Origin && !self.origins.any_is_full();
                 self.dialler.is_lonely = lacks && !dialled && is_small;
@@ -245,6 +247,12 @@ impl Mesh {
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
             Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,
             Want::Route => urgency > Urgency::Calm || self.dialler.is_lonely,
+            Want::Stranded => {
+                let origins = || self.admitted().filter(|(_, it)| it.role == Some(Role::Origin));
+                !self.origins.any_is_full()
+                    && !self.is_crowded(cx)
+                    && origins().any(|(_, link)| link.has_introduced)
+            }
         }
     }
 
@@ -278,22 +286,25 @@ impl Mesh {
             // A route through an origin's relay is no better than our link to an origin.
             Want::Route => !self.admitted().any(|(_, link)| link.role == Some(Role::Origin)),
             Want::Near => true,
+            Want::Stranded => false,
             Want::Seeder | Want::Player => needs.relays,
         };
-        let suits = |cx: &Context, Entry { contact, history, is_near, .. }: &Entry| {
-            let is_silent = history.outcome == Outcome::Silent;
-            let has_use = match want {
-                Want::Route if urgency == Urgency::Calm => is_silent && history.reachable,
-                Want::Route => is_silent || !is_sated,
-                Want::Near => *is_near && history.outcome == Outcome::Untried,
-                _ => contact.seeder == (want == Want::Seeder),
+        let suits =
+            |cx: &Context, Entry { contact, history, is_near, is_known_to_origin, .. }: &Entry| {
+                let is_silent = history.outcome == Outcome::Silent;
+                let has_use = match want {
+                    Want::Route if urgency == Urgency::Calm => is_silent && history.reachable,
+                    Want::Route => is_silent || !is_sated,
+                    Want::Near => *is_near && history.outcome == Outcome::Untried,
+                    Want::Stranded => !is_known_to_origin && history.outcome == Outcome::Untried,
+                    _ => contact.seeder == (want == Want::Seeder),
+                };
+                has_use
+                    && (may_relay || contact.address.can_meet(self.home))
+                    && !linked.contains(&contact.peer)
+                    && !expelled(&contact.peer)
+                    && !cx.conduct.is_banned(cx.now, &contact.peer)
             };
-            has_use
-                && (may_relay || contact.address.can_meet(self.home))
-                && !linked.contains(&contact.peer)
-                && !expelled(&contact.peer)
-                && !cx.conduct.is_banned(cx.now, &contact.peer)
-        };
         let ticket = self.ticket.as_ref().filter(|_| want == Want::Seeder);
         let order = |entry: &Entry| {
             let priority = ticket.map(|ticket| Priority::of(ticket, &entry.contact.peer));

@@ -65,6 +65,8 @@ impl History {
             + match urgency {
                 Urgency::Calm => rest * 4 * backoff,
                 _ if self.reachable => rest,
+                // It may have only just started, and be our only way out.
+                Urgency::Isolated if self.outcome == Outcome::Silent => rest * 2,
                 _ => rest * backoff,
             }
     }

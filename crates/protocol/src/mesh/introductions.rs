@@ -64,7 +64,7 @@ impl Mesh {
         }
     }
 
-    /// A peer vouches only for its neighbours. An origin names any that it has met, so that
+    /// A peer vouches for its neighbours, and for others only if it or the asker is isolated. An origin names any that it has met, so that
     /// newcomers do not all crowd around the few that it stays linked to.
     pub(super) fn introduce(&mut self, cx: &mut Context, to: LinkId) {
         let asker = &self.links[&to];
@@ -75,6 +75,9 @@ impl Mesh {
                 let hoards = self.hoarders(cx);
                 players.sort_by_cached_key(|(contact, _)| hoards(&contact.peer));
                 seeders.into_iter().map(|seeder| (seeder, 0)).chain(players).collect()
+            }
+            _ if asker.isolated || self.is_isolated(cx) => {
+                [self.neighbours_worth_naming(cx), self.acquaintances(cx)].concat()
             }
             _ => self.neighbours_worth_naming(cx),
         };
@@ -131,6 +134,15 @@ impl Mesh {
         move |peer| {
             linked.get(peer).copied().unwrap_or_else(|| cx.conduct.idle(cx.now, peer) > cx.interval)
         }
+    }
+
+    /// Those that we know of and have no link to. One that we cannot reach may be the asker's only way out.
+    fn acquaintances(&self, cx: &mut Context) -> Vec<(Contact, u8)> {
+        let unlinked =
+            self.book.worth_naming().filter(|it| self.links_to(&it.peer).next().is_none());
+        let mut contacts: Vec<_> = unlinked.map(|contact| (contact, 0)).collect();
+        contacts.shuffle(&mut cx.rng);
+        contacts
     }
 
     /// In a random order, but with those that only hold their places last.

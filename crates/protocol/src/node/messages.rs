@@ -120,6 +120,11 @@ impl Node {
                 let blocks = self.upload.shares.blocks_in(cx.interval);
                 proofs.asked(cx, link, &names, culprits, (&self.routes, blocks));
             }
+            Message::CollectProofs(names) if self.may_upload => {
+                let blocks = self.upload.shares.blocks_in(cx.interval);
+                proofs.wished_for(cx, link, &names, culprits, blocks);
+            }
+            Message::CollectProofs(_) => {}
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
             Message::Proof(proof) | Message::UrgentProof(proof) => self.on_proof(link, *proof),
 

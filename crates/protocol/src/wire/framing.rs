@@ -145,9 +145,10 @@ impl Message {
             Self::Peers(list) => list.len() <= LIST_MAX,
             Self::Pages(list) => list.len() <= LIST_MAX,
             Self::GetPages { generations, .. } => generations.len() <= LIST_MAX,
-            Self::HaveProofs(list) | Self::GetProofs(list) | Self::LackProofs(list) => {
-                list.len() <= LIST_MAX
-            }
+            Self::HaveProofs(list)
+            | Self::GetProofs(list)
+            | Self::LackProofs(list)
+            | Self::CollectProofs(list) => list.len() <= LIST_MAX,
             Self::LogLengths(list) => {
                 list.len() <= LIST_MAX && list.iter().all(|it| it.1 <= LOG_LEN_MAX)
             }

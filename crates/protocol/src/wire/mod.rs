@@ -128,6 +128,8 @@ pub enum Message {
     SoloWait(u32),
     /// Answers a statement: the sender has synced that one, or a better one. Also for drivers.
     Receipt,
+    /// Asks for those of these proofs that the receiver has, and has room to send. Nobody waits for them.
+    CollectProofs(Vec<PeerId>),
 }
 
 /// See [`Message::Hello`].

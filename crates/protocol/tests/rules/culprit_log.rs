@@ -4,7 +4,7 @@ use patchswarm_protocol::wire::{CloseReason, Message, Status};
 use patchswarm_protocol::{Event, Fault, Input, Role};
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId};
 
-use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::rig::{Flaw, INTERVAL, LOG, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 /// More culprits than two pages hold.
@@ -257,4 +257,29 @@ fn a_peer_that_was_away_asks_only_for_what_it_has_missed() {
     rig.link(HONEST);
     rig.say(HONEST, Message::LogLengths(vec![(missed.log, missed.end())]));
     assert_eq!(rig.pages_asked_of(HONEST), [CROWD.len() as u32]);
+}
+
+#[test]
+fn a_page_of_a_log_is_sent_on_one_link_again_only_if_it_has_grown() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    assert!(rig.link(ORIGIN));
+    rig.list(ORIGIN, [50, 51]);
+    assert!(rig.link(ATTACKER));
+    (0..100).for_each(|from| rig.say(ATTACKER, Message::GetLog(LOG, from % 2)));
+    assert_eq!(parts_sent(&mut rig, ATTACKER).len(), 1);
+    rig.list(ORIGIN, 52..70);
+    rig.say(ATTACKER, Message::GetLog(LOG, 2));
+    assert_eq!(parts_sent(&mut rig, ATTACKER).pop().map(|part| part.end()), Some(20));
+}
+
+#[test]
+fn one_answer_settles_all_the_requests_that_were_made_for_its_page() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(HONEST));
+    let parts = rig.sign_log(CROWD);
+    (1..=8).for_each(|len| rig.say(HONEST, Message::LogLengths(vec![(LOG, len * 10)])));
+    assert_eq!(rig.pages_asked_of(HONEST), [0; 4]);
+    rig.say(HONEST, Message::Log(parts[0].clone()));
+    (1..=4).for_each(|more| rig.say(HONEST, Message::LogLengths(vec![(LOG, LOG_PAGE_LEN + more)])));
+    assert_eq!(rig.pages_asked_of(HONEST), [LOG_PAGE_LEN; 4]);
 }

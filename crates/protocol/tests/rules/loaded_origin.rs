@@ -196,3 +196,26 @@ fn a_rotten_origin_leaves_its_bytes_alone_while_nobody_else_has_them() {
     rig.disk.rot(100);
     assert!(rig.disk.starts_with(&rig.launch.bytes));
 }
+
+/// Its keys are new, so each generation must be read once before it has a page. Here, as for 40 GB
+/// in docs/capacity.md, that takes two intervals.
+#[test]
+#[should_panic(expected = "known issue: a new origin's first pages came after their key")]
+fn a_new_origin_has_every_page_ready_for_its_first_key() {
+    let mut rig = Rig::new(&Launch::of_generations(16), Role::Origin);
+    rig.link(TAKER);
+    rig.holds_jobs = true;
+    let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 100);
+    rig.say(TAKER, Message::GetPages { chain, index, generations: (0..16).collect() });
+    for _ in 0..8 {
+        rig.finish_job(0);
+        rig.wait(INTERVAL / 8);
+    }
+    let pages = rig.take(TAKER, |message| match message {
+        Message::Pages(pages) => Some(pages.len()),
+        _ => None,
+    });
+    let made: usize = pages.iter().sum();
+    assert!(made >= 8, "the workers were given something else to do");
+    assert!(made == 16, "known issue: a new origin's first pages came after their key");
+}

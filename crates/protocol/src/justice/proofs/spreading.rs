@@ -34,11 +34,21 @@ impl Proofs {
         routes: &Routes,
     ) {
         self.wanted.remove(&culprit);
+        self.errands.done(&culprit);
         (self.got_at, self.has_news) = (cx.now, true);
-        for neighbour in self.links.values_mut() {
-            neighbour.news.extend(neighbour.waits_for.remove(&culprit).then_some(culprit));
+        let is_listed = culprits.is_listed(&culprit);
+        for (&link, neighbour) in &mut self.links {
+            let waits = neighbour.waits_for.remove(&culprit) && Some(link) != from;
+            if waits && is_listed {
+                neighbour.news.push(culprit);
+            } else if waits {
+                // We have not answered its request, so it would take no notice of an offer.
+                neighbour.queued += 1;
+                self.to_send.push_front((link, culprit));
+                informed.push(link);
+            }
         }
-        if culprits.is_listed(&culprit) {
+        if is_listed {
             return;
         }
         informed.extend(self.fetcher.candidates(&culprit).into_iter().chain(from));

@@ -1,0 +1,96 @@
+//! Players come to hold every proof, on a small share of their lines, so that no suspension need lapse.
+
+use std::ops::Range;
+
+use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::{Input, Role};
+
+use crate::owed_proofs::talk;
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST, TAKER};
+
+const CULPRITS: Range<Name> = 100..110;
+
+fn holder() -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    assert!(rig.link(ORIGIN) && rig.link(TAKER));
+    rig.list(ORIGIN, CULPRITS);
+    for culprit in CULPRITS {
+        let proof = rig.proof_against(culprit);
+        rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+    }
+    rig
+}
+
+/// A player that has been beside a holder of the proofs for so many intervals, and is now cut off.
+fn cut_off_after(intervals: u32) -> Rig {
+    let (mut rig, mut holder) = (Rig::new(&Launch::of_generations(1), Role::Player), holder());
+    rig.referee.guilty.extend(CULPRITS.map(id));
+    assert!(rig.link(HONEST));
+    for _ in 0..intervals * 4 {
+        holder.wait(INTERVAL / 4);
+        talk(&mut rig, &mut holder);
+        rig.wait(INTERVAL / 4);
+    }
+    rig.hang_up(HONEST);
+    assert_eq!(rig.node.progress().expelled as usize, CULPRITS.len());
+    rig
+}
+
+fn lets_a_culprit_in_again(mut rig: Rig) -> bool {
+    assert!(CULPRITS.into_iter().all(|culprit| !rig.link(culprit)));
+    rig.wait(INTERVAL * 20);
+    CULPRITS.into_iter().any(|culprit| rig.link(culprit))
+}
+
+fn proofs_sent(rig: &mut Rig, name: Name) -> usize {
+    let is_proof = |it: &Message| matches!(it, Message::Proof(_) | Message::UrgentProof(_));
+    rig.take(name, |it| is_proof(it).then_some(())).len()
+}
+
+#[test]
+fn a_partition_lets_no_culprit_back_in_once_a_player_has_had_time_to_collect() {
+    assert!(!lets_a_culprit_in_again(cut_off_after(30)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a suspension lapsed")]
+fn a_partition_straight_after_the_log_entry_lets_no_culprit_back_in() {
+    assert!(!lets_a_culprit_in_again(cut_off_after(1)), "known issue: a suspension lapsed");
+}
+
+#[test]
+fn collectors_together_get_only_a_share_of_a_slow_uplink() {
+    let mut rig = holder();
+    let mut sent = 0;
+    for _ in 0..10 {
+        for name in 10..20 {
+            assert!(rig.link_to(name).is_some() || rig.link(name));
+            rig.say(name, Message::CollectProofs(CULPRITS.map(id).collect()));
+            sent += proofs_sent(&mut rig, name);
+        }
+        rig.wait(INTERVAL);
+    }
+    assert!((1..=(INTERVAL * 10).as_secs() as usize + 1).contains(&sent), "{sent}");
+}
+
+#[test]
+fn proofs_that_are_waited_for_use_up_that_share_first() {
+    let mut rig = holder();
+    rig.say(TAKER, Message::GetProofs(CULPRITS.map(id).collect()));
+    assert_eq!(proofs_sent(&mut rig, TAKER), CULPRITS.len());
+    rig.say(TAKER, Message::CollectProofs(CULPRITS.map(id).collect()));
+    assert_eq!(proofs_sent(&mut rig, TAKER), 0);
+}
+
+#[test]
+fn a_wish_starts_no_search_and_a_paused_player_collects_nothing() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    assert!(rig.link(ORIGIN) && rig.link(ATTACKER));
+    rig.give(Input::Allow { download: false, upload: true });
+    rig.list(ORIGIN, CULPRITS);
+    rig.say(ATTACKER, Message::CollectProofs(CULPRITS.map(id).collect()));
+    rig.wait(INTERVAL * 5);
+    let asks = |it: &Message| matches!(it, Message::GetProofs(_) | Message::CollectProofs(_));
+    assert!(!rig.sent.iter().any(|(_, it)| asks(it)));
+}

@@ -1,0 +1,17 @@
+# After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late
+
+Found as K19f. Severity S2. No fix is possible.
+
+**How it showed.** [Under load](../origin-under-load.md), the first pages after a restart took up to 10 s, which is two key intervals.
+
+**Cause.** A page needs a read of its whole generation under a key that is still secret. An origin draws new keys at each start, so that no disk can make it use one twice, and so nothing can be tagged beforehand.
+40 GB at the 4 GB/s that eight cores reach are 10 s.
+
+**Fix.** None for the pages. Another origin's pages serve meanwhile, and a block that waits too long for a verdict is audited with a holder.
+
+**Test.** The expected failure below.
+
+**Cost.** None.
+
+**Still open.** For about ten seconds after the only origin of a 40 GB patch starts, some blocks cannot be checked by the MAC. Expected failure:
+`a_new_origin_has_every_page_ready_for_its_first_key` in `crates/protocol/tests/rules/loaded_origin.rs`.

@@ -1,0 +1,19 @@
+# On a machine with no processor time to spare, a newcomer learns of old culprits late
+
+Found as R1, R2, H5. Severity S2. Open.
+
+**How it showed.** In `kestrel-1k` on one machine, 32 newcomers took 3.5 to 7.5 s from being started to being on the network, and so broke 4a and 4c.
+
+**Cause.** The start waits for a processor, and for nothing else. We sampled every thread of 173 starting players, in a launch of 160 peers on two cores. The median start took
+1.5 s and 21 ms of processor time; the five slowest took 3.8 to 4.3 s and 23 to 29 ms. In the 22 commonest states, which hold nearly all of that time, a thread was ready to run and not running: none was
+a wait for a disk, a lock or the list of interfaces. So each got about 1% of a core. A third of the time passed in the first thread, most of it in loading the program and in tearing down the copy of the lab that it was forked from.
+
+**Fix.** None. At that share the handshakes alone would be late, and no single step takes more than a few of those milliseconds. Until it is on the network the process can neither call nor be called,
+so no culprit gains anything. The checker still counts that time.
+
+**Test.** The expected failure below starves a newcomer in the simulator.
+
+**Cost.** None.
+
+**Still open.** A player that gets almost no processor time as it starts can take more than two key intervals to learn of earlier culprits. Expected failure:
+`a_newcomer_on_a_full_machine_learns_of_old_culprits_in_time` in `lab/sim/tests/late_expulsions.rs`.

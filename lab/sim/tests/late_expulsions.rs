@@ -1,0 +1,61 @@
+//! Launches in which an expulsion is still late. Each test turns red once its cause is mended.
+//!
+//! Any change to the protocol reshuffles a random launch, so each cause has several.
+
+use patchswarm_checker::Report;
+use patchswarm_sim::{Options, random, simulate};
+
+/// Whether it has broken a deadline of promises 3 and 4.
+fn is_late(report: &Report) -> bool {
+    report.violations.iter().any(|it| ["3b", "4a", "4c"].contains(&it.promise.to_string().as_str()))
+}
+
+fn any_is_late(seeds: &[u64]) -> bool {
+    let launch = |seed| simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+    seeds.iter().any(|&seed| is_late(&launch(seed)))
+}
+
+/// The only peer that could call across a cut knows no address beyond it, or tries others first.
+#[test]
+#[should_panic(expected = "known issue: a path was found late")]
+fn every_path_that_honest_peers_could_find_is_found_in_time() {
+    let seeds = [7_301_108, 7_302_452, 7_301_410, 5_102_415, 5_100_382];
+    assert!(!any_is_late(&seeds), "known issue: a path was found late");
+}
+
+/// Many attackers turn at once, and all the evidence must cross a line of about 1 Mbit/s.
+#[test]
+#[should_panic(expected = "known issue: evidence waited on a slow line")]
+fn evidence_against_a_crowd_crosses_a_slow_line_in_time() {
+    let seeds = [574, 842, 7_302_525, 5_100_537, 908_024, 798];
+    assert!(!any_is_late(&seeds), "known issue: evidence waited on a slow line");
+}
+
+const BUSY_NEWCOMER: &str = r#"
+    name = "busy-newcomer"
+    seed = 1
+    patch_mib = 1
+    key_interval_s = 1
+    max_skew_s = 0.5
+    deadline_s = 100
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 10, down_mbit = 10 },
+        { name = "early", role = "player", count = 2, up_mbit = 2, down_mbit = 10 },
+        { name = "corrupt", role = "player", count = 1, up_mbit = 2, down_mbit = 10, attack = "corrupt" },
+        { name = "late", role = "player", count = 1, up_mbit = 2, down_mbit = 10, arrive_s = [6, 6] },
+    ]
+"#;
+
+#[test]
+#[should_panic(expected = "known issue: a newcomer without processor time was late")]
+fn a_newcomer_on_a_full_machine_learns_of_old_culprits_in_time() {
+    let launch = |faults: &str| {
+        simulate(&format!("{BUSY_NEWCOMER}{faults}").parse().unwrap(), Options::default()).unwrap()
+    };
+    let control = launch("");
+    assert!(control.held() && control.injectors_expelled == 1, "{control}");
+    let starved = launch(
+        "fault = [{ at_s = 5, for_s = 10, kind = 'starve', group = 'late', cores = 0.0002 }]",
+    );
+    assert!(!is_late(&starved), "known issue: a newcomer without processor time was late");
+}
