@@ -7,7 +7,8 @@ Found as K3. Severity S1. Mended.
 **Cause.** Lengths and times cannot tell the two apart, and rot must be repaired with no manual step.
 
 **Fix.** Before an unasked repair writes to a generation, its old bytes are copied to `OUTPUT.set-aside`, synced and reported. Each later write checks that its
-slots still hold what was copied or what we wrote. Origins and seeders do the same.
+slots still hold what was copied or what we wrote. A file up to 32 MiB is copied whole, so that it can be used as it is.
+Origins and seeders do the same.
 
 **Test.** `an_edit_that_kept_the_time_is_set_aside_before_it_is_repaired` in `crates/runtime/src/patch/tests/repairs.rs`, and `model.rs` beside it.
 

@@ -25,6 +25,7 @@ fn an_output_that_rotted_between_runs_is_taken_away_and_repaired() {
     launch.get("out", "").expect_success();
     drop(origin);
     launch.rot("out");
+    let rotten = launch.read("out");
 
     let mut player = launch.get("out", "");
     player.expect("progress");
@@ -32,7 +33,7 @@ fn an_output_that_rotted_between_runs_is_taken_away_and_repaired() {
     let _origin = launch.origin();
     player.expect_success();
     launch.assert_is_the_patch("out");
-    assert!(player.count("set_aside") == 1 && launch.has("out.set-aside/1/out"));
+    assert!(player.count("set_aside") == 1 && launch.read("out.set-aside/1/out") == rotten);
 }
 
 #[test]

@@ -1,12 +1,21 @@
 //! Where things go that are in our way and that we cannot prove to be ours. Nothing here is ever
 //! deleted or replaced.
 
-use std::io::{self, ErrorKind, Read};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use patchswarm_protocol::store::Disk;
+
 use crate::files::{self, FileContext};
 use crate::{Error, platform};
+
+/// A file up to this length is copied whole, so that its owner can use it as it is. Of a longer one
+/// only the parts that are overwritten are. The unit tests' small files are of both kinds.
+const WHOLE_MAX: u64 = if cfg!(test) { 4096 } else { 32 << 20 };
 
 /// `PATH.set-aside`, with a numbered shelf for each run that needed one.
 pub(crate) struct Aside {
@@ -20,6 +29,14 @@ pub(crate) struct Aside {
 struct Shelves {
     current: Option<PathBuf>,
     untold: Vec<PathBuf>,
+    /// Where each file is that was copied whole, by its name.
+    wholes: BTreeMap<PathBuf, PathBuf>,
+}
+
+/// Where one file lies in a patch.
+pub(super) struct Span<'a> {
+    pub(super) disk: &'a dyn Disk,
+    pub(super) range: Range<u64>,
 }
 
 impl Aside {
@@ -41,9 +58,36 @@ impl Aside {
         files::sync_folder_of(path)
     }
 
-    /// Copies the bytes that the file `name` had from `offset` on. They survive a power cut once
-    /// this returns.
-    pub(super) fn copy(&self, name: &Path, offset: u64, mut bytes: impl Read) -> Result<(), Error> {
+    /// Makes sure that there is a copy of these `bytes`, which the file `name` has at `offset`.
+    pub(super) fn keep(
+        &self,
+        name: &Path,
+        file: Span,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<(), Error> {
+        if is_blank(bytes) {
+            return Ok(());
+        }
+        let mut whole = self.shelves().wholes.get(name).cloned();
+        if whole.is_none() && file.range.end - file.range.start <= WHOLE_MAX {
+            let place = whole.insert(self.copy(name, 0, file)?).clone();
+            self.shelves().wholes.insert(name.into(), place);
+        }
+        match whole.is_some_and(|place| holds(&place, offset, bytes).unwrap_or(false)) {
+            true => Ok(()),
+            false => self.copy(name, offset, bytes).map(drop),
+        }
+    }
+
+    /// Copies the bytes that the file `name` had from `offset` on, and says where to. They survive a
+    /// power cut once this returns.
+    pub(super) fn copy(
+        &self,
+        name: &Path,
+        offset: u64,
+        mut bytes: impl Read,
+    ) -> Result<PathBuf, Error> {
         let name = match offset {
             0 => name.to_owned(),
             _ => Path::new(&format!("from-byte-{offset}")).join(name),
@@ -53,7 +97,7 @@ impl Aside {
         let copied = io::copy(&mut bytes, &mut file).and_then(|_| file.sync_all());
         // The original is still whole, and half a copy for each try would fill the disk.
         copied.inspect_err(|_| drop(files::remove_if_present(&place))).to("write", &place)?;
-        files::sync_folder_of(&place)
+        files::sync_folder_of(&place).map(|()| place)
     }
 
     /// Runs `make` with a place for `name`, on a new shelf if that is taken on the present one.
@@ -97,6 +141,26 @@ impl Aside {
     fn shelves(&self) -> MutexGuard<'_, Shelves> {
         self.shelves.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+impl Read for Span<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let len = (self.range.end - self.range.start).min(buffer.len() as u64) as usize;
+        self.disk.read(self.range.start, &mut buffer[..len])?;
+        self.range.start += len as u64;
+        Ok(len)
+    }
+}
+
+/// Zeros are what a file holds where nobody has written.
+pub(super) fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
+}
+
+fn holds(copy: &Path, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+    let (mut file, mut held) = (File::open(copy)?, vec![0; bytes.len()]);
+    file.seek(SeekFrom::Start(offset))?;
+    file.read_exact(&mut held).map(|()| held == bytes)
 }
 
 fn new_shelf(folder: &Path) -> Result<PathBuf, Error> {

@@ -66,7 +66,7 @@ impl Careful {
         if expendable.get(&generation).is_none_or(|known| known[slots.clone()] != hashes) {
             let all = 0..self.layout.padded_len(generation) / slot_len;
             let (old, hashes) = self.read_slots(generation, all)?;
-            self.file.copy_range(start, &old, &self.aside)?;
+            self.file.copy_range(self.layout.size(), start, &old, &self.aside)?;
             held = old[slots.start * slot_len..slots.end * slot_len].to_vec();
             expendable.insert(generation, hashes);
         }

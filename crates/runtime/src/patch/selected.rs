@@ -128,7 +128,7 @@ impl Storage for Spread {
     }
 
     /// What was selected lies in its owner's own folder, where nothing is a player's.
-    fn copy_range(&self, _offset: u64, _bytes: &[u8], _aside: &Aside) -> Result<(), Error> {
+    fn copy_range(&self, _: u64, _: u64, _: &[u8], _: &Aside) -> Result<(), Error> {
         Ok(())
     }
 

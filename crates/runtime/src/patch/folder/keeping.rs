@@ -9,8 +9,7 @@ use super::bytes::Piece;
 use super::{PatchFolder, shape};
 use crate::Error;
 use crate::files::{self, FileContext};
-use crate::patch::aside::Aside;
-use crate::patch::storage;
+use crate::patch::aside::{Aside, Span};
 
 impl PatchFolder {
     /// Shows `visit` each entry's place and what is there. Nothing is found through a link.
@@ -69,9 +68,9 @@ impl PatchFolder {
         aside: &Aside,
     ) -> Result<(), Error> {
         for Piece { index, offset_in_file, in_range } in self.pieces(offset, bytes.len()) {
-            if !storage::is_blank(&bytes[in_range.clone()]) {
-                aside.copy(&self.name_of(index), offset_in_file, &bytes[in_range])?;
-            }
+            let end = self.ends[index];
+            let file = Span { disk: self, range: end - self.listing.entries()[index].size()..end };
+            aside.keep(&self.name_of(index), file, offset_in_file, &bytes[in_range])?;
         }
         Ok(())
     }
@@ -83,7 +82,7 @@ impl PatchFolder {
                 return Ok(());
             }
             let file = files::open_plain(path, File::options().read(true)).to("read", path)?;
-            aside.copy(&self.name_of(index), 0, file)
+            aside.copy(&self.name_of(index), 0, file).map(drop)
         })
     }
 
