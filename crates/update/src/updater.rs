@@ -143,7 +143,10 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
         served = serve(&job, &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
-    if updated.is_ok() || pace.controls.is_cancelled() {
+    if updated.is_ok() {
+        // The game is ready all the same, and the next run tries again.
+        job.clear_away().unwrap_or_else(|error| tracing::warn!("{error}"));
+    } else if pace.controls.is_cancelled() {
         job.clear_away()?;
     }
     updated.and(served).and(ended)

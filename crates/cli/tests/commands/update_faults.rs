@@ -106,6 +106,17 @@ fn one_failed_read_does_not_make_a_mod_of_a_pak() {
 }
 
 #[test]
+fn a_download_that_cannot_be_deleted_does_not_fail_a_saved_update() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    stage_everything(&launch);
+    assert_eq!(failing(&launch, ("unlinkat", ".patchswarm/download", "error=EIO"), ""), Some(0));
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
 fn a_rewrite_that_fails_to_open_its_download_is_still_finished_without_the_network() {
     if !can_run("strace true") {
         return;

@@ -127,7 +127,9 @@ impl<'a> Job<'a> {
                 self.carry_out(self.make_room(&mut survey)?, &survey, supply)?;
             }
         }
-        self.disk.remove_own(&self.disk.stage())
+        // Not left for after the lingering. If it fails, `clear_away` tries again and says why.
+        self.disk.remove_own(&self.disk.stage()).ok();
+        Ok(())
     }
 
     /// The payload that an earlier run fetched for this release, and did not clear away.
