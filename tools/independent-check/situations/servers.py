@@ -143,7 +143,7 @@ def fifty_megabytes_a_second():
     moving = [it for it in run.said("progress") if 0 < it["done_bytes"] < it["total_bytes"]]
     rate = 1024 * MIB / 1e6 / (len(moving) + 1)
     expect("6b", max(it["unchecked_bytes"] for it in moving) <= (256 * 32 + 96) * 65536 + 32 * MIB, "unchecked data keeps to its cap")
-    expect("6b", run.said("saved") and rate > 35 and most < 256, "throughput holds, in little memory", f"{rate:.0f} MB/s, {most} MiB")
+    expect("6b", run.said("saved") and rate > 35 and most < 256, f"throughput holds, at {rate:.0f} MB/s in {most} MiB")
     expect("O8", origin.memory_mib() < 512, "the origin has under 0.5 GiB", origin.memory_mib())
 
 
