@@ -40,6 +40,17 @@ impl Disk {
         Ok(true)
     }
 
+    /// An earlier run may have died just after it moved a file aside. The new name must be safe
+    /// before any sync of the game's folders makes the old one go.
+    pub(super) fn sync_shelves(&self) -> Result<(), Error> {
+        let top = self.own(SET_ASIDE);
+        if !is_present(&top)? {
+            return Ok(());
+        }
+        self.sync_all(&walk(&top)?.0.into_iter().collect())?;
+        self.sync_way_to(&self.own(""))
+    }
+
     /// Those of these files that are in use for longer than a moment.
     pub(super) fn lasting_users(&self, paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
         let mut users = (self.find_users)(paths)?;

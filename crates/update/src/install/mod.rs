@@ -96,6 +96,7 @@ impl<'a> Job<'a> {
     /// Returns once the install is verified and synced. The supply may still be serving.
     pub(crate) fn run(&mut self, supply: &mut dyn Supply) -> Result<(), Error> {
         self.disk.check_own_folders()?;
+        self.disk.sync_shelves()?;
         self.admit()?;
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
             self.check_paths_unused(rewrite.paths())?;

@@ -11,7 +11,11 @@ use crate::{Error, platform};
 
 /// What is at `path` itself, even if that is a link.
 pub(super) fn metadata(path: &Path) -> Result<Option<Metadata>, Error> {
-    Ok(if_present(path.symlink_metadata()).to("read", path)?)
+    match path.symlink_metadata() {
+        // A link on the way leads in a circle, so nothing lies beneath it.
+        Err(error) if platform::is_loop(&error) => Ok(None),
+        found => Ok(if_present(found).to("read", path)?),
+    }
 }
 
 pub(super) fn is_present(path: &Path) -> Result<bool, Error> {

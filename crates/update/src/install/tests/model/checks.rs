@@ -33,11 +33,21 @@ impl Story {
                 "torn file: {path}"
             );
         }
+        // While a pak is tried for a mapping, its last byte is in a note.
+        let is_shortened = |path: &str, bytes: &[u8]| {
+            let mut paks = self.versions.iter().filter_map(|(tree, _)| bytes_of(tree.get(path)?));
+            self.player.path(".patchswarm/rewrite/last-byte").exists()
+                && paks.any(|pak| {
+                    pak.split_last()
+                        .is_some_and(|(_, rest)| bytes == rest || bytes == [rest, &[0]].concat())
+                })
+        };
         // A cut may leave a file under two names, and the player then edit or delete one. So what
         // is set aside need not be theirs still, but it must have been theirs once.
         for (path, bytes) in aside.iter().filter_map(|(path, it)| Some((path, bytes_of(it)?))) {
             let (shelf, old_path) = path.split_once('/').unwrap();
-            let is_waiting = shelf == "unjudged" && is_the_games(old_path, bytes);
+            let is_waiting = shelf == "unjudged"
+                && (is_the_games(old_path, bytes) || is_shortened(old_path, bytes));
             require!(own.ever.contains(bytes) || is_waiting, "set aside, but not theirs: {path}");
         }
         Ok(())

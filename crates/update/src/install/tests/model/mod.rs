@@ -257,6 +257,13 @@ fn explore(scope: Scope) {
 }
 
 #[test]
+fn a_file_that_a_killed_run_set_aside_outlasts_a_power_cut_in_the_next() {
+    for (seed, paks) in [(101_763, false), (104_661, false), (104_641, true)] {
+        Story::new(seed, Scope { links: false, paks, late_losses: true }).tell().unwrap();
+    }
+}
+
+#[test]
 fn random_updates_lose_nothing_and_end_in_the_right_tree() {
     explore(Scope { links: false, paks: false, late_losses: false });
 }
