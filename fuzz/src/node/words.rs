@@ -205,7 +205,7 @@ impl Words {
                 rig.launch.inquiry(signer.name(), &block)
             }
             Self::WrongChunk(chunk) => rig.sent.iter().rev().find_map(|(_, sent)| match sent {
-                Message::Inquiry { signer, sketch } => Some(Message::WrongChunk {
+                Message::Inquiry { signer, sketch, .. } => Some(Message::WrongChunk {
                     signer: *signer,
                     salt: sketch.salt,
                     chunk: chunk.into(),

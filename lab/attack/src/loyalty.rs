@@ -64,7 +64,7 @@ fn screen_evidence(
     match &mut message {
         Message::Suspect(suspect) if stage.is_colluder(&suspect.signer) => return None,
         // Either answer wastes the accuser's uplink, and lets it think that it has been heard.
-        Message::Inquiry { signer, sketch } if stage.is_colluder(signer) => {
+        Message::Inquiry { signer, sketch, .. } if stage.is_colluder(signer) => {
             let answer = match stage.variant(id, &[true, false]) {
                 true => Message::WrongChunk { signer: *signer, salt: sketch.salt, chunk: 0 },
                 false => Message::GetSuspect(*signer),

@@ -107,7 +107,7 @@ mod tests {
         let conviction = Proof::build(&manifest, &header, &block.payload, source).unwrap();
         let sketch = Box::new(Sketch::new(&header, &block.payload, [0; 8]));
         [
-            Message::Inquiry { signer: signer.id(), sketch },
+            Message::Inquiry { signer: signer.id(), sketch, hops_left: 16 },
             Message::Excerpt(Box::new(Excerpt::new(&header, &block.payload, 0).unwrap())),
             Message::Block(block),
             Message::Proof(Box::new(conviction.proof().clone())),

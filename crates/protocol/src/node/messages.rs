@@ -93,8 +93,8 @@ impl Node {
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
 
             Message::Suspect(suspect) => self.on_suspect(link, *suspect),
-            Message::Inquiry { signer, sketch } => {
-                self.on_inquiry(link, (neighbour.peer, signer), *sketch)
+            Message::Inquiry { signer, sketch, hops_left } => {
+                self.on_inquiry(link, (neighbour.peer, signer), *sketch, hops_left)
             }
             Message::WrongChunk { signer, salt, chunk } => {
                 self.evidence.accusations.send_excerpt(cx, link, (signer, salt), chunk);

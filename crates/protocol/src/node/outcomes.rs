@@ -24,7 +24,8 @@ impl Node {
                 self.try_shortcuts();
             }
             Done::Checked { grounds, findings } => {
-                gate.checked(cx, &grounds, findings, inventory);
+                let places = self.evidence.accusations.room(cx);
+                gate.checked(cx, &grounds, findings, places, inventory);
                 self.try_shortcuts();
             }
             Done::Solved { generation, solved } => {

@@ -1,6 +1,6 @@
 //! The quarantine: every signed block waits here for a verdict, and leaves by one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use patchswarm_trust::{Block, PeerId, Ticket};
@@ -32,6 +32,8 @@ pub(crate) struct Gate {
     pub(super) has_passed: bool,
     /// A key, stamp or page has come, so some block may be ready for a check.
     pub(crate) stirred: bool,
+    /// Blocks that failed a check while there was no place for their accusations.
+    pub(super) deferred: BTreeSet<Arrival>,
     pub(super) hash: HashGate,
     /// Generations from elsewhere that wait for a job to finish writing to their slots.
     pub(crate) imports: Vec<patchswarm_trust::Generation>,
@@ -255,6 +257,7 @@ impl Gate {
         arrival: Arrival,
         inventory: &mut Inventory,
     ) -> bool {
+        self.deferred.remove(&arrival);
         let spare = self.spares.iter().position(|waiting| waiting.held.arrival() == arrival);
         spare.map(|at| self.spares.remove(at)).is_some() || inventory.remove(generation, &[arrival])
     }

@@ -66,6 +66,9 @@ impl Gate {
         let unlocked = inventory.open.values_mut().filter(|partial| !partial.locked);
         let slotted = unlocked.flat_map(|partial| partial.waiting_mut());
         for waiting in slotted.chain(&mut self.spares).filter(|waiting| !waiting.on_trial) {
+            if self.deferred.contains(&waiting.held.arrival()) {
+                continue;
+            }
             let generation = waiting.held.header().generation();
             let usable =
                 keyring.keys().filter(|key| pages.get(&page_for(key, generation)).is_some());
@@ -91,11 +94,14 @@ impl Gate {
         }
     }
 
+    /// There are so many `places` for accusations. A block that fails beyond them keeps the room that
+    /// was set aside when it was requested, and fails again later.
     pub(crate) fn checked(
         &mut self,
         cx: &mut Context,
         grounds: &Arc<Grounds>,
         findings: Vec<(Held, Finding)>,
+        mut places: usize,
         inventory: &mut Inventory,
     ) {
         self.checks_running -= 1;
@@ -112,6 +118,11 @@ impl Gate {
                     );
                 }
                 Finding::Undecided => self.adjourn(generation, arrival, inventory),
+                Finding::Failed(_) if places == 0 => {
+                    self.consequences.push(Consequence::Cut(held.header().signer()));
+                    self.deferred.insert(arrival);
+                    self.adjourn(generation, arrival, inventory);
+                }
                 // It was let go, or judged another way, while the check ran.
                 _ if !self.remove(generation, arrival, inventory) => {}
                 Finding::Redundant => redundant.push(arrival),
@@ -119,6 +130,7 @@ impl Gate {
                 Finding::Failed(payload) => {
                     let header = held.header().clone();
                     failed.push(arrival);
+                    places -= 1;
                     self.consequences.push(Consequence::Cut(header.signer()));
                     let failed_block = FailedBlock { header, payload, grounds: grounds.clone() };
                     self.consequences.push(Consequence::Suspect(Box::new(failed_block)));
@@ -138,6 +150,25 @@ impl Gate {
             }
         }
         inventory.solve_if_ripe(cx, generation);
+    }
+
+    /// Has as many of the deferred blocks tried again as there are now `places` for.
+    pub(crate) fn resume_if_room(
+        &mut self,
+        inventory: &mut Inventory,
+        places: impl FnOnce() -> usize,
+    ) {
+        if self.deferred.is_empty() || self.is_checking() {
+            return;
+        }
+        let resumed = BTreeSet::from_iter((0..places()).map_while(|_| self.deferred.pop_first()));
+        if resumed.is_empty() {
+            return;
+        }
+        let slotted = inventory.open.values_mut().flat_map(|partial| partial.waiting_mut());
+        let waiting = slotted.chain(&mut self.spares);
+        waiting.filter(|it| resumed.contains(&it.held.arrival())).for_each(|it| it.tried = 0);
+        self.stirred = true;
     }
 
     fn adjourn(&mut self, generation: u32, arrival: Arrival, inventory: &mut Inventory) {

@@ -107,6 +107,8 @@ pub enum Message {
         signer: PeerId,
         /// What the block was like.
         sketch: Box<Sketch>,
+        /// As in the [`Suspect`] that would follow.
+        hops_left: u8,
     },
     /// Answers an inquiry, and asks for a [`Message::Excerpt`].
     WrongChunk {

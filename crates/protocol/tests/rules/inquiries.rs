@@ -140,7 +140,8 @@ fn thousands_of_tickets_share_one_budget_and_a_true_inquiry_goes_first() {
     for name in 1000..2000 {
         rig.link(name);
         for signer in 100..108 {
-            rig.say(name, Message::Inquiry { signer: id(signer), sketch: sketch.clone() });
+            let sketch = sketch.clone();
+            rig.say(name, Message::Inquiry { signer: id(signer), sketch, hops_left: 4 });
         }
         if name < 1900 {
             rig.hang_up(name);

@@ -94,7 +94,7 @@ impl Sybil {
         });
         let signer = PeerId(self.rng.random());
         self.count("inquire: empty sketch");
-        self.send(id, Message::Inquiry { signer, sketch });
+        self.send(id, Message::Inquiry { signer, sketch, hops_left: u8::MAX });
     }
 
     fn burn(&mut self, id: LinkId) {

@@ -15,7 +15,10 @@ pub(super) fn inquiry(stage: &mut Stage) -> Option<(Deed, Message)> {
     let (header, mut payload) = (header(stage, signer, &block)?, block.payload.to_vec());
     stage.flip_a_bit(&mut payload);
     let sketch = Box::new(Sketch::new(&header, &payload, stage.rng.random()));
-    Some(("frame: sketch of an altered block", Message::Inquiry { signer, sketch }))
+    Some((
+        "frame: sketch of an altered block",
+        Message::Inquiry { signer, sketch, hops_left: u8::MAX },
+    ))
 }
 
 pub(super) fn excerpt(stage: &mut Stage, signer: PeerId, chunk: u32) -> Option<(Deed, Message)> {

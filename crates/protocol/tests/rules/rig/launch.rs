@@ -157,7 +157,7 @@ impl Launch {
     /// Asks a holder which chunk of this block is wrong.
     pub(crate) fn inquiry(&self, signer: Name, block: &Block) -> Message {
         let sketch = Sketch::new(&self.header(signer, block).unwrap(), &block.payload, [0; 8]);
-        Message::Inquiry { signer: id(signer), sketch: Box::new(sketch) }
+        Message::Inquiry { signer: id(signer), sketch: Box::new(sketch), hops_left: 4 }
     }
 
     pub(crate) fn excerpt(&self, signer: Name, block: &Block, chunk: u32) -> Message {
