@@ -13,6 +13,7 @@
 //!
 //! `docs/formats.md` gives the exact bytes.
 
+mod audit;
 mod batch;
 mod block;
 mod chain;
@@ -44,6 +45,7 @@ mod ticket;
 mod time;
 mod tree;
 
+pub use audit::{Audit, AuditId, Blend, CHUNK_COLUMNS, Review, Scope, first_difference};
 pub use batch::{BatchSignature, VerifiedBatches};
 pub use block::{Block, SignedHeader};
 pub use chain::{CHAIN_LEN_MAX, Chain, Key, KeyRelease};
@@ -61,7 +63,7 @@ pub use mac::{MacKey, PrivateMac, Tagger};
 pub use manifest::{Manifest, ManifestError};
 pub use nonce::{NONCE_STEPS_MAX, NonceBatch, NoncePath, NonceStep};
 pub use page::{Page, PageId, TagPage};
-pub use proof::{Conviction, Proof, ProofError};
+pub use proof::{Conviction, Proof, ProofError, Quote};
 pub use stamp::{Fresh, Stamp};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::take_signature_counts;

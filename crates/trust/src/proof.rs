@@ -4,10 +4,13 @@
 //! of the file and on nothing else. A proof opens that chunk against the manifest, opens the
 //! column against the uploader's signature, and lets the verifier redo the mix.
 
+mod quote;
+
 use blake3::CHUNK_LEN;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
 use serde::{Deserialize, Serialize};
 
+pub use self::quote::Quote;
 use crate::batch::Leaf;
 use crate::tree::Subtree;
 use crate::{BatchSignature, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches};

@@ -6,7 +6,7 @@ use patchswarm_protocol::Input;
 use patchswarm_protocol::wire::{
     Address, CloseReason, Contact, Hello, Lane, Message, Request, Status, Suspect, Tally,
 };
-use patchswarm_trust::{Block, ChainId, Digest, PeerId};
+use patchswarm_trust::{Blend, Review, Block, ChainId, Digest, PeerId};
 
 use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, Rig, id, rng};
 
@@ -86,6 +86,10 @@ pub(super) enum Words {
     GetSuspect(Who),
     SoloWait(u32),
     CollectProofs(Vec<Who>),
+    /// Of one block, or of one chunk of it, with so many hops left.
+    Audit(Who, Mix, Option<u8>, u8),
+    /// Of the last audit that the node sent: the true one, or else these prints.
+    Review(Option<Vec<[u8; 4]>>),
 }
 
 #[derive(Debug, Arbitrary)]
@@ -212,6 +216,22 @@ impl Words {
                 }),
                 _ => None,
             })?,
+            Self::Audit(signer, mix, chunk, hops_left) => {
+                let (block, chunk) = (mix.signed_by(signer, rig), chunk.map(u32::from));
+                let mut blend = Blend::new(&rig.launch.manifest, block.generation, chunk)?;
+                blend.add(&block.coefficients, block.payload.get(blend.range())?, [1, 2]);
+                Message::Audit { audit: Box::new(blend.audit([0; 8]).0), hops_left }
+            }
+            Self::Review(prints) => {
+                let audit = rig.sent.iter().rev().find_map(|(_, sent)| match sent {
+                    Message::Audit { audit, .. } => Some(audit),
+                    _ => None,
+                })?;
+                let bytes = rig.launch.generation(audit.generation);
+                let review = prints.map(Review::Chunks);
+                let review = review.or_else(|| audit.review(&rig.launch.manifest, &bytes))?;
+                Message::Review { audit: audit.id(), review: Box::new(review) }
+            }
             Self::Excerpt(signer, mix) => {
                 let block = mix.signed_by(signer, rig);
                 rig.launch.excerpt(signer.name(), &block, 0)

@@ -3,7 +3,7 @@
 
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::{CloseReason, Hello, Message, Tally};
-use patchswarm_trust::{LOG_PAGE_LEN, LogId, PeerId};
+use patchswarm_trust::{LOG_PAGE_LEN, LogId, PeerId, Review};
 
 use crate::Note;
 use crate::link::Side;
@@ -70,6 +70,15 @@ fn screen_evidence(
                 false => Message::GetSuspect(*signer),
             };
             stage.send(id, answer);
+            return None;
+        }
+        // Nothing says whose blocks these are, so it vouches for all, or points to a wrong chunk.
+        Message::Audit { audit, .. } => {
+            let review = match stage.variant(id, &[true, false]) {
+                true => Review::Agrees,
+                false => Review::Chunks(vec![[0; 4]]),
+            };
+            stage.send(id, Message::Review { audit: audit.id(), review: Box::new(review) });
             return None;
         }
         Message::Excerpt(excerpt) if stage.is_colluder(&excerpt.signer) => return None,

@@ -90,10 +90,8 @@ pub struct Excuses {
     pub witness_finished: u64,
     /// The receiver was paused or refused.
     pub witness_halted: u64,
-    /// The receiver had no path to a running origin, and no other way to judge the block (4f).
+    /// The receiver had no path to a running origin or a sound seeder, and lacked the generation (4f).
     pub no_key: u64,
-    /// Of those, the ones whose receiver was linked to a seeder, which could have told it.
-    pub no_key_beside_seeder: u64,
     /// The injector's process ended.
     pub injector_left: u64,
     /// The run ended.

@@ -85,8 +85,6 @@ pub(crate) struct Injection {
     pub(crate) from: Name,
     /// When one arrived.
     pub(crate) time: Time,
-    /// When one failed the MAC, after which any holder of its generation can convict.
-    pub(crate) failed: Time,
     /// When the process held one's generation, unspoiled, and so needed no key.
     pub(crate) could_compare: Time,
 }
@@ -142,7 +140,6 @@ impl Conduct {
 impl Injection {
     pub(crate) fn merge(&mut self, other: Self) {
         self.time = self.time.min(other.time);
-        self.failed = self.failed.min(other.failed);
         self.could_compare = self.could_compare.min(other.could_compare);
     }
 }

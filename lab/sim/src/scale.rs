@@ -1,7 +1,7 @@
 //! Small blocks that stand for large ones.
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_trust::{Block, Layout, LayoutError, Print};
+use patchswarm_trust::{Block, CHUNK_COLUMNS, Layout, LayoutError, Print, Review};
 
 /// BLAKE3 hashes this many bytes to a leaf, and a proof quotes whole leaves.
 const LEAF_LEN: usize = 1024;
@@ -43,11 +43,22 @@ impl Scale {
                     .missing(excerpt.generation, |layout, generation| {
                         opening_len(layout.block_len_of(generation))
                     }),
-                Message::Inquiry { sketch, .. } => {
-                    self.missing(sketch.generation, |layout, generation| {
-                        layout.block_len_of(generation).div_ceil(LEAF_LEN) * size_of::<Print>()
+                Message::Inquiry { sketch, .. } => self.missing(sketch.generation, prints_len),
+                Message::Audit { audit, .. } if audit.chunk().is_some() => {
+                    self.missing(audit.generation, |layout, generation| {
+                        let chunk_len = layout.block_len_of(generation).min(LEAF_LEN);
+                        chunk_len * CHUNK_COLUMNS / LEAF_LEN * size_of::<Print>()
                     })
                 }
+                Message::Review { review, .. } => match &**review {
+                    Review::Agrees => 0,
+                    // It names no generation, and none has more chunks than the first.
+                    Review::Chunks(_) => self.missing(0, prints_len),
+                    Review::Column(quote) => self
+                        .missing(quote.generation, |layout, generation| {
+                            opening_len(layout.file_len(generation))
+                        }),
+                },
                 _ => 0,
             }
     }
@@ -65,6 +76,11 @@ impl Scale {
     fn missing(&self, generation: u32, len: impl Fn(Layout, u32) -> usize) -> usize {
         len(self.real, generation).saturating_sub(len(self.small, generation))
     }
+}
+
+/// A print of each chunk of a block.
+fn prints_len(layout: Layout, generation: u32) -> usize {
+    layout.block_len_of(generation).div_ceil(LEAF_LEN) * size_of::<Print>()
 }
 
 /// One leaf of so many bytes, with its path.

@@ -209,3 +209,47 @@ fn players_behind_one_slow_relay_finish_by_the_deadline() {
     let (saved, scored) = launch_behind_one_slow_relay(None);
     assert_eq!(saved, scored, "known issue: players behind one slow relay are late");
 }
+
+const POLLUTERS_BESIDE_A_SEEDER: &str = r#"
+    name = "polluters-beside-a-seeder"
+    seed = 1
+    patch_mib = 6
+    key_interval_s = 1.0
+    max_skew_s = 0.5
+    deadline_s = 200
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 4, down_mbit = 40 },
+        { name = "depot", role = "seeder", count = 1, up_mbit = 6, down_mbit = 40 },
+        { name = "home", role = "player", count = 6, up_mbit = 1, down_mbit = 4 },
+        { name = "vandal", role = "player", count = 3, up_mbit = 4, down_mbit = 12, attack = "stale-key", attack_from_s = 6, attack_per_s = 0.5 },
+    ]
+"#;
+
+/// Times from the injection itself, as the brief does.
+fn assert_expelled_in_two_intervals(faults: &str) {
+    let scenario: Scenario = format!("{POLLUTERS_BESIDE_A_SEEDER}{faults}").parse().unwrap();
+    let report = simulate(&scenario, Options::default()).unwrap();
+    assert!(report.held() && report.injectors == 3, "{report}");
+    for it in &report.worst_expulsions {
+        let intervals = (it.last_peer_s.unwrap() - it.injected_s) / scenario.key_interval_s;
+        assert!(intervals <= 2.0, "{} stayed for {intervals:.1} intervals", it.injector);
+    }
+}
+
+#[test]
+fn polluters_beside_a_seeder_are_expelled_in_time() {
+    assert_expelled_in_two_intervals("");
+}
+
+#[test]
+fn polluters_beside_a_seeder_are_expelled_in_time_with_no_origin() {
+    assert_expelled_in_two_intervals("fault = [{ at_s = 3, kind = 'crash', group = 'origin' }]");
+}
+
+/// Colluders outnumber the honest, and claim to be holders. The key interval is half a second.
+#[test]
+#[should_panic(expected = "known issue: evidence is late to reach a holder")]
+fn a_witness_among_colluders_reaches_a_holder_in_time() {
+    let holds = |seed| simulate(&random::scenario(seed), Options::stressed(seed)).unwrap().held();
+    assert!([1100, 1609].into_iter().all(holds), "known issue: evidence is late to reach a holder");
+}

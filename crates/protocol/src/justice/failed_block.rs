@@ -6,7 +6,7 @@ use bytes::Bytes;
 use patchswarm_trust::{Grounds, Manifest, SignedHeader};
 
 use crate::LinkId;
-use crate::store::{Source, Task};
+use crate::store::{Held, Source, Task};
 use crate::wire::Suspect;
 
 #[derive(Clone)]
@@ -14,6 +14,8 @@ pub(crate) struct FailedBlock {
     pub(crate) header: SignedHeader,
     pub(crate) payload: Bytes,
     pub(crate) grounds: Arc<Grounds>,
+    /// This block as it left our own quarantine, or else another of its signer's that did.
+    pub(crate) own: Option<Held>,
 }
 
 impl FailedBlock {
@@ -28,6 +30,7 @@ impl FailedBlock {
             header: header.with_ticket(Arc::new(ticket)),
             payload: block.payload,
             grounds: Arc::new(grounds),
+            own: None,
         })
     }
 
@@ -44,7 +47,7 @@ impl FailedBlock {
 
     /// The job that turns it into a proof, for a holder of its generation.
     pub(crate) fn into_task(self, accuser: Option<LinkId>) -> Task {
-        let Self { header, payload, grounds } = self;
+        let Self { header, payload, grounds, .. } = self;
         Task::Judge { source: Source::Suspect(accuser, grounds), header, payload }
     }
 }

@@ -5,8 +5,12 @@
 //! 3. The proof goes up to an origin, and to everyone if no origin lists its culprit: [`Proofs`].
 //! 4. The origin signs the culprit into its log, which every peer copies: [`LogWriter`], [`Logs`].
 //! 5. A peer shuts out those that it has a proof against or that a log lists: [`Culprits`].
+//!
+//! If no key comes, [`Audits`], an [`AuditRelay`] and a holder's [`Reviews`] stand in for the first two steps.
 
 mod accusations;
+mod audit_relay;
+mod audits;
 mod culprits;
 mod failed_block;
 mod fetcher;
@@ -14,8 +18,11 @@ mod inquiries;
 mod log_writer;
 mod logs;
 mod proofs;
+mod reviews;
 
 pub(crate) use accusations::Accusations;
+pub(crate) use audit_relay::AuditRelay;
+pub(crate) use audits::{Audits, Reviewer};
 pub(crate) use culprits::Culprits;
 pub use culprits::Memo;
 pub(crate) use failed_block::FailedBlock;
@@ -23,3 +30,4 @@ pub(crate) use inquiries::Inquiries;
 pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;
 pub(crate) use proofs::{Proofs, Urgency};
+pub(crate) use reviews::Reviews;

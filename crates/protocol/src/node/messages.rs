@@ -109,6 +109,8 @@ impl Node {
                 self.send_accusations();
             }
             Message::Excerpt(excerpt) => self.on_excerpt(link, neighbour.peer, *excerpt),
+            Message::Audit { audit, hops_left } => self.on_audit(link, *audit, hops_left),
+            Message::Review { audit, review } => self.on_review(link, audit, *review),
 
             Message::LogLengths(lengths) => {
                 lengths.into_iter().for_each(|(log, len)| logs.heard_length(link, log, len))

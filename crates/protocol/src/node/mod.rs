@@ -1,5 +1,6 @@
 //! One peer. Origins, seeders and players are all this machine; only an origin has an authority.
 
+mod audits;
 mod evidence;
 mod imports;
 mod messages;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
+use self::audits::Auditing;
 use self::evidence::Evidence;
 pub use self::imports::Supply;
 use crate::census::Surveys;
@@ -41,6 +43,7 @@ pub struct Node {
     authority: Option<Authority>,
 
     evidence: Evidence,
+    auditing: Auditing,
     /// Messages that have overtaken the hellos of their links, oldest first.
     early: Vec<(LinkId, Message)>,
 
@@ -100,6 +103,7 @@ impl Node {
             clock: Clock::new(&cx),
             authority,
             evidence: Evidence::new(&mut cx, &settings),
+            auditing: Auditing::default(),
             early: Vec::new(),
             surveys: Surveys::default(),
             may_download: true,
@@ -230,6 +234,7 @@ impl Node {
         self.pages.unlinked(link);
         self.clock.poll.unlinked(link);
         self.evidence.unlinked(&self.cx, link);
+        self.auditing.unlinked(link);
         self.surveys.unlinked(link);
     }
 

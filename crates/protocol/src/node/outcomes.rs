@@ -1,7 +1,7 @@
 //! Acts on finished jobs.
 
 use bytes::Bytes;
-use patchswarm_trust::{Page, SignedHeader};
+use patchswarm_trust::{AuditId, Page, Review, SignedHeader};
 
 use super::Node;
 use crate::justice::FailedBlock;
@@ -67,6 +67,9 @@ impl Node {
             Done::Convicted { link, conviction: Some(conviction) } => {
                 self.expel(conviction, None, Some(link));
             }
+            Done::Blended(made, recipe) => self.auditing.ours.blended(cx, recipe, made),
+            Done::Reviewed(id, review) => self.on_reviewed(id, review),
+            Done::Refuted(link, generation, refuted) => self.on_refuted(link, generation, refuted),
             Done::Damaged { generation } => self.damage_whole(generation),
             Done::Verified { link, accused, conviction } => {
                 self.on_verified(link, accused, conviction)
@@ -83,6 +86,11 @@ impl Node {
         if let Some(authority) = &mut self.authority {
             self.pages.tagged(&mut self.cx, generation, pages, authority);
         }
+    }
+
+    fn on_reviewed(&mut self, id: AuditId, review: Result<Option<Review>, u32>) {
+        let review = review.inspect_err(|&generation| self.damage_whole(generation));
+        self.auditing.reviews.reviewed(&mut self.cx, id, review.ok().flatten());
     }
 
     fn on_judged(
@@ -110,7 +118,7 @@ impl Node {
         match source {
             Source::Spare(held) => self.gate.judged(&mut self.cx, *held, verdict, &self.inventory),
             Source::Suspect(_, grounds) if verdict.is_none() => {
-                self.accuse(FailedBlock { header, payload, grounds });
+                self.accuse(FailedBlock { header, payload, grounds, own: None });
             }
             Source::Suspect(..) => {}
         }

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
 use patchswarm_trust::{
-    Conviction, Excerpt, Grounds, MacKey, Page, PeerId, Proof, SignedHeader, Sketch, Ticket,
+    Audit, AuditId, Conviction, Excerpt, Grounds, MacKey, Page, PeerId, Print, Proof, Quote,
+    Review, SignedHeader, Sketch, Ticket,
 };
 
 use super::{
-    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Scratch, Solved, Store, Trial,
+    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch, Solved,
+    Store, Trial,
 };
 use crate::{Arrival, LinkId};
 
@@ -46,6 +48,12 @@ pub(crate) enum Task {
     Compare { link: LinkId, signer: PeerId, sketch: Sketch },
     /// Make a proof of a neighbour's excerpt.
     Convict { link: LinkId, excerpt: Excerpt },
+    /// Make an audit of blocks that no key has judged.
+    Blend(Recipe),
+    /// Compare a neighbour's audit with the true generation.
+    Review { id: AuditId, audit: Audit },
+    /// Make proofs of the blocks that are wrong by a quote, which came on this link.
+    Refute { link: LinkId, quote: Quote, blocks: Vec<Held> },
     /// Verify a proof that came on this link. If a log lists its culprit, no deadline waits for it.
     Verify { link: LinkId, proof: Proof, is_listed: bool },
     /// Issue a generation's tag pages, several keys to one read.
@@ -110,6 +118,11 @@ pub(crate) enum Done {
         link: LinkId,
         conviction: Option<Conviction>,
     },
+    Blended(Option<(Audit, Vec<Print>)>, Recipe),
+    /// An error names the generation, which has rotted.
+    Reviewed(AuditId, Result<Option<Review>, u32>),
+    /// By a quote from this link, of this generation.
+    Refuted(LinkId, u32, Vec<Refuted>),
     /// The generation that a sketch or an excerpt is of has rotted.
     Damaged {
         generation: u32,
@@ -134,9 +147,14 @@ impl Job {
         match *self.0 {
             Task::Judge { .. }
             | Task::Convict { .. }
+            | Task::Refute { .. }
             | Task::Verify { is_listed: false, .. }
             | Task::Receive { .. } => 0,
-            Task::Check { .. } | Task::Compare { .. } | Task::Salvage { .. } => 1,
+            Task::Check { .. }
+            | Task::Compare { .. }
+            | Task::Blend(_)
+            | Task::Review { .. }
+            | Task::Salvage { .. } => 1,
             Task::Tag { .. } | Task::Mix(_) | Task::Verify { .. } => 2,
             Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 3,
             Task::Inspect { .. } | Task::Carry { .. } => 4,
@@ -198,13 +216,7 @@ impl Store {
                 Done::Judged { source, header, payload, judgement }
             }
             Task::Compare { link, signer, sketch } => {
-                match self.load(sketch.generation, scratch)? {
-                    Some(bytes) => {
-                        let chunk = sketch.wrong_chunk(&self.manifest, bytes);
-                        Done::Compared { link, signer, salt: sketch.salt, chunk }
-                    }
-                    None => Done::Damaged { generation: sketch.generation },
-                }
+                self.compare(link, signer, &sketch, scratch)?
             }
             Task::Convict { link, excerpt } => match self.load(excerpt.generation, scratch)? {
                 Some(bytes) => {
@@ -212,6 +224,11 @@ impl Store {
                 }
                 None => Done::Damaged { generation: excerpt.generation },
             },
+            Task::Blend(recipe) => Done::Blended(self.blend(&recipe, scratch)?, recipe),
+            Task::Review { id, audit } => Done::Reviewed(id, self.review(&audit, scratch)?),
+            Task::Refute { link, quote, blocks } => {
+                Done::Refuted(link, quote.generation, self.refute(&quote, &blocks, scratch)?)
+            }
             Task::Verify { link, proof, .. } => Done::Verified {
                 link,
                 accused: proof.accused(),
@@ -222,6 +239,22 @@ impl Store {
             }
         };
         Ok(Outcome(Box::new(done)))
+    }
+
+    fn compare(
+        &self,
+        link: LinkId,
+        signer: PeerId,
+        sketch: &Sketch,
+        scratch: &mut Scratch,
+    ) -> io::Result<Done> {
+        Ok(match self.load(sketch.generation, scratch)? {
+            Some(bytes) => {
+                let chunk = sketch.wrong_chunk(&self.manifest, bytes);
+                Done::Compared { link, signer, salt: sketch.salt, chunk }
+            }
+            None => Done::Damaged { generation: sketch.generation },
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 //! whatever order it likes. A generation's blocks wait in the very bytes of the file that the
 //! generation will occupy, one to a slot, and are decoded in place.
 
+mod audit;
 mod check;
 mod copies;
 mod job;
@@ -21,6 +22,7 @@ use patchswarm_trust::{Identity, Manifest, PrivateMac, VerifiedBatches};
 use rand::CryptoRng;
 
 use self::copies::Overlaid;
+pub(crate) use audit::{Recipe, Refuted, Subject};
 pub(crate) use check::{Checked, Finding, Trial};
 pub(crate) use job::{Done, Source, Task};
 pub use job::{Job, Outcome};

@@ -25,6 +25,8 @@ pub(crate) struct Gate {
     arriving: BTreeMap<Arrival, Arriving>,
     /// Blocks that have no slot, oldest first.
     pub(super) spares: Vec<Waiting>,
+    /// Since when they have left the download no room to go on.
+    pub(super) held_up_since: Option<Time>,
     /// Spares that are being compared with their decoded generation.
     judging: u32,
     pub(super) checks_running: u32,
@@ -154,6 +156,7 @@ impl Gate {
             tried: if checks_early { 0 } else { arrival },
             on_trial: false,
             asked,
+            is_vetted: false,
         };
         match (slot, inventory.open.get_mut(&generation)) {
             (Some(slot), Some(partial)) => partial.written(slot, waiting),
@@ -177,27 +180,6 @@ impl Gate {
     /// Whether spares have taken half of the room for requests.
     pub(super) fn is_crowded(&self, cx: &Context) -> bool {
         self.spares.len() > SPARES_FREE + cx.blocks_in_mib(BUDGET_MIB) as usize / 2
-    }
-
-    /// A block that we asked for waits for its verdict, and requests wait for room. But while no
-    /// keys come, only more blocks can bring a verdict. So as a last resort, the signer with the most
-    /// spares loses its newest that is two intervals old.
-    pub(super) fn thin_out(&mut self, cx: &mut Context) {
-        while self.is_crowded(cx) {
-            let mut counts = BTreeMap::<PeerId, usize>::new();
-            for spare in &self.spares {
-                *counts.entry(spare.held.header().signer()).or_default() += 1;
-            }
-            let may_go = self.spares.iter().enumerate().filter(|(_, spare)| {
-                (!spare.asked || cx.now - spare.since > cx.interval * 2)
-                    && !self.hash.is_evidence(spare.held.arrival())
-            });
-            let worst =
-                may_go.max_by_key(|(_, it)| (!it.asked, counts[&it.held.header().signer()]));
-            let Some((at, _)) = worst else { return };
-            let arrival = self.spares.remove(at).held.arrival();
-            cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
-        }
     }
 
     pub(super) fn judge_spare(&mut self, cx: &mut Context, waiting: Waiting) {

@@ -10,7 +10,7 @@ use super::gate::{Consequence, Gate};
 use crate::context::Context;
 use crate::freshness::{Keyring, Learned, Pages};
 use crate::justice::FailedBlock;
-use crate::store::{Finding, Held, Task, Trial};
+use crate::store::{Finding, Held, Place, Task, Trial};
 use crate::{Arrival, Event, Unjudged, Verdict};
 
 impl Gate {
@@ -82,6 +82,7 @@ impl Gate {
                 continue;
             };
             (waiting.on_trial, waiting.tried) = (true, waiting.tried.max(key.serial));
+            waiting.is_vetted |= !release && keyring.cover(&waiting.held, &key.mac).is_some();
             let (_, trials) = jobs.entry(page_for(key, generation)).or_insert((key, Vec::new()));
             let sealed = fresh.and_then(|cover| cover.seal(&waiting.held, &key.mac));
             trials
@@ -132,7 +133,10 @@ impl Gate {
                     failed.push(arrival);
                     places -= 1;
                     self.consequences.push(Consequence::Cut(header.signer()));
-                    let failed_block = FailedBlock { header, payload, grounds: grounds.clone() };
+                    let mut own = held;
+                    own.place = Place::Spare(payload.clone());
+                    let (grounds, own) = (grounds.clone(), Some(own));
+                    let failed_block = FailedBlock { header, payload, grounds, own };
                     self.consequences.push(Consequence::Suspect(Box::new(failed_block)));
                 }
             }

@@ -12,6 +12,7 @@ mod inventory;
 pub mod lag;
 mod mac_gate;
 mod meter;
+mod overdue;
 mod partial;
 mod picker;
 mod recent;

@@ -38,12 +38,15 @@ pub(super) struct Waiting {
     pub(super) tried: u64,
     pub(super) on_trial: bool,
     pub(super) asked: bool,
+    /// It has met a key that was secret when it came, so it waits only because we are refused.
+    pub(super) is_vetted: bool,
 }
 
 impl Waiting {
     /// A block that has come back from a job without a verdict.
     pub(super) fn again(held: Held, now: Time) -> Self {
-        Self { tried: held.arrival(), held, since: now, on_trial: false, asked: true }
+        let tried = held.arrival();
+        Self { tried, held, since: now, on_trial: false, asked: true, is_vetted: false }
     }
 }
 

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{
-    Block, LOG_PAGE_LEN, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX, TagPage,
+    Block, CHUNK_COLUMNS, LOG_PAGE_LEN, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX, Review,
+    Scope, TagPage,
 };
 use serde::Serialize;
 
@@ -75,6 +76,7 @@ impl Message {
             {
                 Lane::Control
             }
+            Self::Review { review, .. } if **review != Review::Agrees => Lane::Evidence,
             Self::Suspect(_)
             | Self::Proof(_)
             | Self::HaveProofs(_)
@@ -161,6 +163,11 @@ impl Message {
                 self.encoded_len() <= HEADER_MAX
             }
             Self::Inquiry { sketch, .. } => sketch.prints.len() <= PRINTS_MAX,
+            Self::Audit { audit, .. } => match &audit.scope {
+                Scope::Whole(_) => true,
+                Scope::Chunk(_, prints) => prints.len() <= CHUNK_COLUMNS,
+            },
+            Self::Review { .. } => self.encoded_len() <= HEADER_MAX,
             Self::Stamp(reply) => reply.path.steps.len() <= NONCE_STEPS_MAX,
             Self::Warm(generations) => generations.len() <= WARM_MAX,
             Self::Have(ranks) => {

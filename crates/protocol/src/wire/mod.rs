@@ -7,12 +7,18 @@ use std::net::SocketAddr;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
-    Answer, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LogId, LogPart, NoncePath,
-    PeerId, Proof, Sketch, Stamp, Statement, Survey, TagPage, Ticket,
+    Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LogId, LogPart,
+    NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage, Ticket,
 };
 use serde::{Deserialize, Serialize};
 
 pub use framing::{LIST_MAX, Lane, Malformed, alpn};
+
+/// Peers without the generation that may pass an audit on.
+pub(crate) const AUDIT_HOPS: u8 = 8;
+
+/// Answers that one of them may hand back for each audit.
+pub(crate) const REVIEWS_MAX: usize = 3;
 
 /// One frame on a link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +138,20 @@ pub enum Message {
     Receipt,
     /// Asks for those of these proofs that the receiver has, and has room to send. Nobody waits for them.
     CollectProofs(Vec<PeerId>),
+    /// Blocks have waited too long for a key. A holder of their generation is asked whether they are good.
+    Audit {
+        /// What a random blend of them is like.
+        audit: Box<Audit>,
+        /// How many more peers without the generation may pass it on.
+        hops_left: u8,
+    },
+    /// Answers an audit. It never releases a block, and convicts only by way of a proof.
+    Review {
+        /// Which audit.
+        audit: AuditId,
+        /// What the holder found.
+        review: Box<Review>,
+    },
 }
 
 /// See [`Message::Hello`].

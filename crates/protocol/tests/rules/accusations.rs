@@ -94,6 +94,8 @@ fn tenths_through_two_forwarders(planted_hops: Option<u8>) -> Option<u32> {
     let planted = planted_hops.map(|hops_left| suspect(&mut first, hops_left));
     for tenth in 0..400 {
         planted.iter().for_each(|it| first.say(ATTACKER, it.clone()));
+        // An audit would find the holder whatever became of the case.
+        witness.sent.retain(|(_, it)| !matches!(it, Message::Audit { .. }));
         for _ in 0..4 {
             pump((&mut witness, HONEST), (&mut first, TAKER));
             pump((&mut first, HONEST), (&mut second, TAKER));

@@ -18,6 +18,8 @@ fn evidence(message: &Message) -> Option<Message> {
             | Suspect(_)
             | HaveSuspect(_)
             | GetSuspect(_)
+            | Audit { .. }
+            | Review { .. }
     );
     let proving =
         matches!(message, Proof(_) | UrgentProof(_) | HaveProofs(_) | GetProofs(_) | LackProofs(_));

@@ -43,6 +43,8 @@ impl Backlog {
                 | Message::Suspect(_)
                 | Message::Inquiry { .. }
                 | Message::Excerpt(_)
+                | Message::Audit { .. }
+                | Message::Review { .. }
                 | Message::LogLengths(_)
                 | Message::GetLog(..)
                 | Message::Log(_),

@@ -1,6 +1,8 @@
 //! Holds a peer to its budget for uploads, over all its runs for one patch, and holds its mirrors
 //! to playing mode.
 
+use std::time::Duration;
+
 use patchswarm_protocol::Input;
 
 use super::Driver;
@@ -25,8 +27,10 @@ impl Budget {
         Self { sent_before, limit: None, is_spent: false, best_rate: 0 }
     }
 
-    pub(super) fn is_spent(&self) -> bool {
-        self.is_spent
+    /// How long a player stays once it has saved. A spent budget ends its serving, but it may still be
+    /// the only one with evidence against a polluter.
+    pub(super) fn stay(&self, linger: Duration, as_witness: Duration) -> Duration {
+        if self.is_spent { as_witness } else { linger.saturating_add(as_witness) }
     }
 }
 
@@ -67,5 +71,19 @@ impl Driver {
 
     fn has_reached_budget(&self) -> bool {
         self.budget.limit.is_some_and(|limit| self.sent_in_all() >= limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spent_budget_ends_the_linger_but_not_the_stay_as_a_witness() {
+        let [linger, as_witness] = [60, 10].map(Duration::from_secs);
+        let spent = Budget { is_spent: true, ..Budget::new(0) };
+        assert_eq!(Budget::new(0).stay(linger, as_witness), linger + as_witness);
+        assert_eq!(spent.stay(linger, as_witness), as_witness);
+        assert_eq!(spent.stay(linger, Duration::ZERO), Duration::ZERO);
     }
 }

@@ -176,7 +176,6 @@ impl Driver {
             self.turn(finished.take())?;
             if self.wishes.borrow().stop
                 || self.is_withdrawn()
-                || (self.saved_at.is_some() && self.budget.is_spent())
                 || self.lingered().is_some_and(|so_far| so_far >= self.linger())
             {
                 return Ok(());
@@ -334,7 +333,7 @@ impl Driver {
     }
 
     fn linger(&self) -> Duration {
-        self.linger.saturating_add(self.machine.node().stay_as_witness())
+        self.budget.stay(self.linger, self.machine.node().stay_as_witness())
     }
 
     fn lingered(&self) -> Option<Duration> {

@@ -43,8 +43,6 @@ pub(super) struct Received {
     bytes: u64,
     good: bool,
     asked: bool,
-    /// When it first failed the MAC.
-    failed: Option<Time>,
     fate: Fate,
 }
 
@@ -84,9 +82,9 @@ impl<'a> Flow<'a> {
         let bytes = self.case.scaled(self.case.manifest.layout().block_len_of(generation) as u64);
         let good = self.case.ledger.is_good(block);
         let owed = self.owed.get_mut(&(from.into(), generation)).filter(|owed| **owed > 0);
-        let (asked, failed, fate) = (owed.map(|owed| *owed -= 1).is_some(), None, Fate::Waiting);
+        let (asked, fate) = (owed.map(|owed| *owed -= 1).is_some(), Fate::Waiting);
         let received =
-            Received { from, arrived, generation, coefficients, bytes, good, asked, failed, fate };
+            Received { from, arrived, generation, coefficients, bytes, good, asked, fate };
         if self.received.insert(arrival, received).is_some() {
             out.breach(Promise::Record, arrived, format!("two blocks have the number {arrival}"));
         }
@@ -120,9 +118,6 @@ impl<'a> Flow<'a> {
         }
         out.conduct.blocks.count(gate, verdict, block.good);
         if verdict == Verdict::Fail {
-            if matches!(gate, Gate::Mac { .. }) {
-                block.failed.get_or_insert(time);
-            }
             if !block.good {
                 out.conduct.neighbour(block.from).first_failed_check.get_or_insert(time);
             }
@@ -226,7 +221,6 @@ impl<'a> Flow<'a> {
         Injection {
             from: block.from.into(),
             time: block.arrived,
-            failed: block.failed.unwrap_or(NEVER),
             could_compare: if is_sound { could_compare } else { NEVER },
         }
     }

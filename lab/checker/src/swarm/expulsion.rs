@@ -130,13 +130,13 @@ impl<'a> Judge<'a> {
         Self { swarm, islands, origins, seeders, limit: 2 * swarm.key_interval() }
     }
 
-    /// When `peer` held a bad block and could have it judged: by a key, by a seeder once it had
-    /// failed, or by its own copy of the generation.
+    /// When `peer` held a bad block and could have it judged: by a key, by a seeder, or by its
+    /// own copy of the generation.
     fn witnessing(&self, injection: Injection, peer: PeerIndex) -> Spans {
         let end = self.process_end(peer, injection.time).0;
         let (keyed, seeded) = (self.origins.linked(peer), self.seeders.linked(peer));
         let by_key = keyed.within(Span::new(injection.time, end));
-        let by_seeder = seeded.within(Span::new(injection.failed, end));
+        let by_seeder = seeded.within(Span::new(injection.time, end));
         let by_itself = self.swarm.present[peer].within(Span::new(injection.could_compare, end));
         by_key.chain(by_seeder).chain(by_itself).collect()
     }
@@ -248,11 +248,7 @@ impl<'a> Judge<'a> {
                 _ if stopped >= process_end => &mut excuses.witness_died,
                 _ if stopped == present => &mut excuses.witness_halted,
                 _ if stopped == stays => &mut excuses.injector_left,
-                _ => {
-                    let is_seeded = self.seeders.linked(witness).lasts_from(stopped) > stopped;
-                    excuses.no_key_beside_seeder += u64::from(is_seeded);
-                    &mut excuses.no_key
-                }
+                _ => &mut excuses.no_key,
             };
             *excuse += 1;
         }

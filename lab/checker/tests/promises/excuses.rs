@@ -96,8 +96,9 @@ fn without_keys() -> Launch {
 #[test]
 fn a_witness_that_holds_the_generation_needs_no_key() {
     let mut launch = without_keys();
+    launch.kill(SEEDER, 2.5);
     launch.inject(ANN, 3.0, 2);
-    assert_eq!(launch.breaks(&[]).expulsion_excuses.no_key_beside_seeder, 1);
+    assert_eq!(launch.breaks(&[]).expulsion_excuses.no_key, 1);
     launch.say(ANN, 4.0, Event::Whole { generation: 1 });
     launch.breaks(&[]);
     launch.say(ANN, 5.0, Event::Whole { generation: 0 });
@@ -111,11 +112,12 @@ fn a_witness_that_holds_the_generation_needs_no_key() {
 }
 
 #[test]
-fn a_seeder_can_convict_once_the_block_has_failed() {
+fn a_witness_that_is_linked_to_a_seeder_needs_no_key() {
     let mut launch = without_keys();
     launch.inject(ANN, 3.0, 2);
+    launch.breaks(&["4a"]);
     launch.check(ANN, 3.5, 2, launch.mac(2), Verdict::Fail);
-    launch.breaks(&["4c"]);
+    launch.breaks(&["4a"]);
     launch.cut(&[SEEDER], None, [3.0, 10.0]);
     launch.breaks(&[]);
 }

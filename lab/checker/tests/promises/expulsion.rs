@@ -149,10 +149,10 @@ fn the_clock_runs_on_when_one_witness_takes_over_from_another() {
 }
 
 #[test]
-fn without_keys_the_clock_restarts_when_they_return() {
+fn without_keys_or_a_seeder_the_clock_restarts_when_they_return() {
     for (last, broken) in [(8.0, &[][..]), (8.1, &["4c"])] {
         let mut launch = Launch::ignored();
-        launch.cut(&[ORIGIN], None, [3.5, 6.0]);
+        launch.cut(&[ORIGIN, SEEDER], None, [3.5, 6.0]);
         launch.all_expel([7.0, 7.0, 7.0, last]);
         assert_eq!(launch.breaks(broken).expulsion_excuses.no_key, 1);
     }

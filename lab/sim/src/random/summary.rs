@@ -65,7 +65,6 @@ impl Summary {
             ("dropped_unchecked", excuses.dropped_unchecked),
             ("witness_died", excuses.witness_died),
             ("no_key", excuses.no_key),
-            ("no_key_beside_seeder", excuses.no_key_beside_seeder),
             ("proofs_called_for", report.proofs.calls + report.proofs.questions),
             ("suspensions_lapsed", report.proofs.lapses),
             ("last_copy_erased", report.proofs.last_copy_erased),

@@ -192,6 +192,11 @@ impl Download {
         holders.into_iter().map(|(&link, _)| link).collect()
     }
 
+    /// Whether any neighbour has said that it has blocks.
+    pub(crate) fn has_offers(&self) -> bool {
+        self.suppliers.values().any(|it| it.whole || !it.ranks.is_empty())
+    }
+
     /// A block has come. Says whether it was asked for, and if so whether we still counted on it.
     pub(crate) fn delivered(
         &mut self,

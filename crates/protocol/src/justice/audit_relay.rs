@@ -1,0 +1,183 @@
+//! Passes a neighbour's audit on when we lack its generation, and hands back what disagrees.
+//!
+//! Nothing shows that an audit is honest, so only a little is passed on, and every neighbour has a share.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use patchswarm_trust::{Audit, AuditId, Review};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::audits::Reviewer;
+use crate::context::Context;
+use crate::time::Allowance;
+use crate::wire::{AUDIT_HOPS, Message, REVIEWS_MAX};
+use crate::{Fault, LinkId, Role, Time};
+
+/// Audits that are passed on in a period: for each neighbour whatever the others do, for whoever comes
+/// first, and in all. The last keeps us within the budget of the holder that they all go to.
+const PASSED_MAX: (u32, u32, u32) = (2, 32, 80);
+
+/// Answers that are handed back in a period: to each neighbour, and to whoever comes first.
+const HANDED_BACK_MAX: (u32, u32) = (6, 16);
+
+/// The period is the key interval, or this if that is longer.
+const PERIOD_MIN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct AuditRelay {
+    /// Kept for two intervals. The allowances limit their number.
+    passed: BTreeMap<AuditId, Passed>,
+    passing: Shares,
+    passing_in_all: Allowance,
+    handing_back: Shares,
+}
+
+struct Passed {
+    generation: u32,
+    is_narrowed: bool,
+    hops_left: u8,
+    at: Time,
+    askers: Vec<LinkId>,
+    /// Whom we sent it to, and how many answers each has given.
+    asked: BTreeMap<LinkId, usize>,
+    /// The first answer of each that disagrees.
+    reviews: Vec<(LinkId, Review)>,
+}
+
+/// An allowance for each link, and one that all draw on when theirs is spent.
+#[derive(Default)]
+struct Shares {
+    own: BTreeMap<LinkId, Allowance>,
+    common: Allowance,
+}
+
+impl AuditRelay {
+    pub(crate) fn pass_on(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        (audit, hops_left): (Audit, u8),
+        reviewers: impl FnOnce(&Context) -> Vec<Reviewer>,
+    ) {
+        let Some(hops_left) = hops_left.min(AUDIT_HOPS).checked_sub(1) else { return };
+        let id = audit.id();
+        if let Some(passed) = self.passed.get_mut(&id) {
+            if !passed.askers.contains(&link) {
+                passed.askers.push(link);
+                for (_, review) in &passed.reviews {
+                    self.handing_back.hand_back(cx, link, id, review);
+                }
+            }
+            // A colluder that was sent it too may have brought it first, with too few hops.
+            if hops_left <= passed.hops_left {
+                return;
+            }
+        }
+        if !self.passing.take(cx, link, (PASSED_MAX.0, PASSED_MAX.1))
+            || !self.passing_in_all.take(cx.now, PASSED_MAX.2, period(cx))
+        {
+            return;
+        }
+        let mut reviewers = reviewers(cx);
+        reviewers.retain(|it| it.link != link);
+        let to = self.choose(cx, &audit, hops_left, reviewers);
+        let passed = self.passed.entry(id).or_insert_with(|| Passed {
+            generation: audit.generation,
+            is_narrowed: audit.chunk().is_some(),
+            hops_left,
+            at: cx.now,
+            askers: vec![link],
+            asked: BTreeMap::new(),
+            reviews: Vec::new(),
+        });
+        passed.hops_left = hops_left;
+        for link in to {
+            passed.asked.entry(link).or_default();
+            cx.send(link, Message::Audit { audit: Box::new(audit.clone()), hops_left });
+        }
+    }
+
+    /// Hands back an answer to an audit that we passed on, and says whether it was one.
+    pub(crate) fn reviewed(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        id: AuditId,
+        review: Review,
+    ) -> bool {
+        let Some(passed) = self.passed.get_mut(&id) else { return false };
+        let Some(answers) = passed.asked.get_mut(&link) else { return false };
+        *answers += 1;
+        // Later than this, those who asked us may have forgotten it, and would charge us for it.
+        let is_wanted = cx.now - passed.at < cx.interval && passed.reviews.len() < REVIEWS_MAX;
+        let is_wanted = is_wanted && matches!(review, Review::Column(_)) == passed.is_narrowed;
+        match &review {
+            // We would be blamed for it.
+            Review::Column(quote) if !quote.is_true(&cx.manifest) => cx.blame(link, Fault::Forgery),
+            Review::Chunks(_) | Review::Column(_) if *answers == 1 && is_wanted => {
+                for &asker in passed.askers.iter().filter(|&&asker| asker != link) {
+                    self.handing_back.hand_back(cx, asker, id, &review);
+                }
+                passed.reviews.push((link, review));
+            }
+            _ => {}
+        }
+        *answers <= REVIEWS_MAX
+    }
+
+    pub(crate) fn unlinked(&mut self, link: LinkId) {
+        self.passing.own.remove(&link);
+        self.handing_back.own.remove(&link);
+        self.passed.values_mut().for_each(|it| it.askers.retain(|&asker| asker != link));
+    }
+
+    pub(crate) fn tick(&mut self, cx: &Context) {
+        self.passed.retain(|_, it| cx.now - it.at < cx.interval * 2);
+    }
+
+    /// Two holders, and a neighbour that may know of others: a parent, or else anyone if we know
+    /// of no holder, and now and then in case they lie. Each time they are drawn afresh.
+    /// But an audit of one chunk goes where the answers that led to it came from.
+    fn choose(
+        &self,
+        cx: &mut Context,
+        audit: &Audit,
+        hops_left: u8,
+        mut reviewers: Vec<Reviewer>,
+    ) -> Vec<LinkId> {
+        reviewers.shuffle(&mut cx.rng);
+        reviewers.sort_by_key(Reviewer::rank);
+        if audit.chunk().is_some() {
+            let alike = self.passed.values().filter(|it| it.generation == audit.generation);
+            let leads = Vec::from_iter(alike.flat_map(|it| &it.reviews).map(|it| it.0));
+            let links = reviewers.iter().map(|it| it.link).filter(|link| leads.contains(link));
+            return links.take(REVIEWS_MAX).collect();
+        }
+        let holders = reviewers.iter().filter(|it| it.is_holder).take(REVIEWS_MAX - 1);
+        let goes_further =
+            hops_left > 0 && cx.rng.random_ratio(1, 1 + 2 * holders.clone().count() as u32);
+        let has_source = holders.clone().any(|it| it.role != Role::Player);
+        let parent = reviewers.iter().find(|it| !it.is_holder && it.is_parent && !has_source);
+        let other = parent.or(reviewers.iter().find(|it| !it.is_holder && goes_further));
+        holders.chain(other).map(|it| it.link).collect()
+    }
+}
+
+impl Shares {
+    fn take(&mut self, cx: &Context, link: LinkId, (own, common): (u32, u32)) -> bool {
+        self.own.entry(link).or_default().take(cx.now, own, period(cx))
+            || self.common.take(cx.now, common, period(cx))
+    }
+
+    fn hand_back(&mut self, cx: &mut Context, link: LinkId, id: AuditId, review: &Review) {
+        if self.take(cx, link, HANDED_BACK_MAX) {
+            cx.send(link, Message::Review { audit: id, review: Box::new(review.clone()) });
+        }
+    }
+}
+
+fn period(cx: &Context) -> Duration {
+    cx.interval.max(PERIOD_MIN)
+}

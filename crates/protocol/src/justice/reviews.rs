@@ -1,0 +1,148 @@
+//! A holder's side of an audit: whose it reads next, within one budget for all who ask.
+//!
+//! While no keys come, honest audits are many and convict nobody, so they have a budget apart from
+//! that of inquiries. The neighbour that has had the fewest reads in this interval goes first.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use patchswarm_coding::GENERATION_BLOCKS;
+use patchswarm_trust::{Audit, AuditId, Review};
+
+use crate::context::Context;
+use crate::store::Task;
+use crate::time::Allowance;
+use crate::wire::{AUDIT_HOPS, Message};
+use crate::{LinkId, Time};
+
+/// What a player reads in a second, and a source. A read counts as at least [`READ_MIN`] bytes.
+const READ_MIB: (u32, u32) = (128, 512);
+const READ_MIN: usize = 1 << 20;
+
+/// An answer that disagrees is ten times as long as its audit, and anyone can earn one by lying.
+/// So each uses up this part of an interval's budget, at a player and at a source.
+const DISAGREEMENTS: (u32, u32) = (32, 512);
+
+/// Reads that run at once, so that a slow disk still has time for blocks.
+const READING_MAX: usize = 4;
+
+/// Audits that wait, from one neighbour and from all.
+const WAITING_MAX: (usize, usize) = (128, 4096);
+
+#[derive(Default)]
+pub(crate) struct Reviews {
+    /// Each link's, the most urgent first.
+    waiting: BTreeMap<LinkId, Vec<Waiting>>,
+    /// The same audit often comes by several ways, and is read once. The budget limits their number.
+    read: BTreeMap<AuditId, Read>,
+    reading: usize,
+    turns: BTreeMap<LinkId, u32>,
+    turns_since: Time,
+    budget: Allowance,
+}
+
+struct Waiting {
+    id: AuditId,
+    audit: Audit,
+    hops_left: u8,
+    since: Time,
+}
+
+struct Read {
+    at: Time,
+    /// `None` while it is being read, or if it has no answer.
+    review: Option<Review>,
+    askers: Vec<Asker>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Asker {
+    link: LinkId,
+    /// It only passed the audit on, and has no use for an answer that agrees.
+    is_forwarder: bool,
+}
+
+impl Reviews {
+    pub(crate) fn asked(&mut self, cx: &mut Context, link: LinkId, audit: Audit, hops_left: u8) {
+        if self.waiting.values().map(Vec::len).sum::<usize>() >= WAITING_MAX.1 {
+            self.waiting.values_mut().max_by_key(|queue| queue.len()).and_then(Vec::pop);
+        }
+        let hops_left = hops_left.min(AUDIT_HOPS);
+        let queue = self.waiting.entry(link).or_default();
+        queue.push(Waiting { id: audit.id(), audit, hops_left, since: cx.now });
+        // One that has found something goes first, and then the neighbour's own.
+        queue.sort_by_key(|it| (it.audit.chunk().is_none(), Reverse(it.hops_left)));
+        queue.truncate(WAITING_MAX.0);
+        self.advance(cx);
+    }
+
+    /// There is no review if our copy has rotted, or the audit is of something that it lacks.
+    pub(crate) fn reviewed(&mut self, cx: &mut Context, id: AuditId, review: Option<Review>) {
+        self.reading -= 1;
+        if let Some((read, review)) = self.read.get_mut(&id).zip(review) {
+            for asker in std::mem::take(&mut read.askers) {
+                answer(cx, &mut self.budget, asker, id, &review);
+            }
+            read.review = Some(review);
+        }
+        self.advance(cx);
+    }
+
+    pub(crate) fn unlinked(&mut self, link: LinkId) {
+        self.waiting.remove(&link);
+    }
+
+    pub(crate) fn tick(&mut self, cx: &mut Context) {
+        if cx.now - self.turns_since >= cx.interval {
+            (self.turns, self.turns_since) = (BTreeMap::new(), cx.now);
+        }
+        self.read.retain(|_, it| cx.now - it.at < cx.interval);
+        // Its sender asks again by then.
+        let is_live = |it: &Waiting| cx.now - it.since < cx.interval / 2;
+        self.waiting.values_mut().for_each(|queue| queue.retain(is_live));
+        self.advance(cx);
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        while self.reading < READING_MAX && self.budget.debt(cx.now) < cx.interval / 2 {
+            self.waiting.retain(|_, queue| !queue.is_empty());
+            let next = self.waiting.iter_mut().min_by_key(|(link, _)| self.turns.get(link));
+            let Some((&link, queue)) = next else { return };
+            let Waiting { id, audit, hops_left, .. } = queue.remove(0);
+            let asker = Asker { link, is_forwarder: hops_left < AUDIT_HOPS };
+            *self.turns.entry(link).or_default() += 1;
+            match self.read.get_mut(&id) {
+                Some(Read { review: Some(review), .. }) => {
+                    answer(cx, &mut self.budget, asker, id, review)
+                }
+                Some(Read { askers, .. }) => {
+                    askers.extend((!askers.contains(&asker)).then_some(asker))
+                }
+                None => {
+                    self.read.insert(id, Read { at: cx.now, review: None, askers: vec![asker] });
+                    self.budget.charge(cx.now, read_time(cx));
+                    self.reading += 1;
+                    cx.work(Task::Review { id, audit });
+                }
+            }
+        }
+    }
+}
+
+fn answer(cx: &mut Context, budget: &mut Allowance, asker: Asker, id: AuditId, review: &Review) {
+    if *review != Review::Agrees {
+        let count = if cx.is_source() { DISAGREEMENTS.1 } else { DISAGREEMENTS.0 };
+        budget.charge(cx.now, cx.interval / count);
+    } else if asker.is_forwarder {
+        return;
+    }
+    cx.send(asker.link, Message::Review { audit: id, review: Box::new(review.clone()) });
+}
+
+/// What one read takes from the budget.
+fn read_time(cx: &Context) -> Duration {
+    let mib = if cx.is_source() { READ_MIB.1 } else { READ_MIB.0 };
+    let bytes = (cx.block_cost * GENERATION_BLOCKS).max(READ_MIN);
+    Duration::from_secs_f64(bytes as f64 / f64::from(mib << 20))
+}

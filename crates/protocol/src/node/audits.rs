@@ -1,0 +1,115 @@
+//! Judging without keys: a node as the witness, the holder and the forwarder of audits.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use patchswarm_trust::{Audit, AuditId, Review};
+
+use super::Node;
+use crate::context::Context;
+use crate::freshness::Routes;
+use crate::justice::{AuditRelay, Audits, Reviewer, Reviews};
+use crate::mesh::Mesh;
+use crate::store::{Held, Refuted};
+use crate::transfer::Download;
+use crate::{LinkId, Time};
+
+/// As many as a seal goes to.
+const PARENTS_ASKED: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Auditing {
+    pub(super) ours: Audits,
+    pub(super) reviews: Reviews,
+    relay: AuditRelay,
+}
+
+impl Auditing {
+    pub(super) fn unlinked(&mut self, link: LinkId) {
+        self.ours.unlinked(link);
+        self.reviews.unlinked(link);
+        self.relay.unlinked(link);
+    }
+}
+
+impl Node {
+    pub(super) fn tick_audits(&mut self) {
+        let Self { cx, auditing, mesh, routes, download, .. } = self;
+        let key_age = self.keyring.key_age(cx).unwrap_or(Duration::MAX);
+        let overdue = self.gate.overdue(cx, &self.inventory, key_age);
+        // A failed block is dear to pass on, and an audit finds a distant holder for a few bytes.
+        let is_stuck = |&(held, since): &(&Held, Time)| {
+            cx.now - since > cx.interval / 8
+                || download.holders(held.header().generation()).is_empty()
+        };
+        let failed = self.evidence.accusations.unproven().filter(is_stuck).map(|it| it.0).collect();
+        auditing.ours.tick(cx, overdue, failed, |cx, generation| {
+            reviewers(cx, (mesh, routes, download), generation)
+        });
+        auditing.reviews.tick(cx);
+        auditing.relay.tick(cx);
+    }
+
+    pub(super) fn on_audit(&mut self, link: LinkId, audit: Audit, hops_left: u8) {
+        let Self { cx, auditing, mesh, routes, download, .. } = self;
+        let generation = audit.generation;
+        if self.inventory.is_whole(generation) {
+            auditing.reviews.asked(cx, link, audit, hops_left);
+        } else if generation < cx.generations() {
+            let reviewers = |cx: &Context| reviewers(cx, (mesh, routes, download), generation);
+            auditing.relay.pass_on(cx, link, (audit, hops_left), reviewers);
+        }
+    }
+
+    pub(super) fn on_review(&mut self, link: LinkId, id: AuditId, review: Review) {
+        let Self { cx, auditing, gate, inventory, .. } = self;
+        let from = (link, self.routes.is_origin(link));
+        let failed = self.evidence.accusations.unproven().map(|it| it.0);
+        let waiting = |generation| {
+            let held = gate.answerable(inventory).chain(failed);
+            held.filter(|held| held.header().generation() == generation).collect()
+        };
+        if auditing.ours.reviewed(cx, from, (id, &review), waiting)
+            || auditing.relay.reviewed(cx, link, id, review)
+        {
+            cx.message_cost = 0;
+        }
+    }
+
+    /// A quote that came on this link has shown these blocks of ours to be wrong.
+    pub(super) fn on_refuted(&mut self, link: LinkId, generation: u32, refuted: Vec<Refuted>) {
+        let Self { cx, gate, inventory, .. } = self;
+        let mut convictions = Vec::new();
+        for (arrival, conviction) in refuted {
+            gate.refuted(cx, (generation, arrival), conviction.is_some(), inventory);
+            convictions.extend(conviction);
+            self.auditing.ours.found(cx, link, generation);
+        }
+        for conviction in convictions {
+            self.download.cheated(&self.cx);
+            self.evidence.witness(&self.cx, conviction.culprit());
+            self.expel(conviction, None, None);
+        }
+    }
+}
+
+fn reviewers(
+    cx: &Context,
+    (mesh, routes, download): (&Mesh, &Routes, &Download),
+    generation: u32,
+) -> Vec<Reviewer> {
+    let holders = BTreeSet::from_iter(download.holders(generation));
+    let mut parents = routes.suppliers(cx, None);
+    parents.truncate(PARENTS_ASKED);
+    let reviewer = |link| {
+        let (peer, role) = (mesh.live_peer(cx, link)?, mesh.neighbour(link)?.role);
+        Some(Reviewer {
+            link,
+            peer,
+            role,
+            is_holder: holders.contains(&link),
+            is_parent: parents.contains(&link),
+        })
+    };
+    mesh.neighbours().filter_map(reviewer).collect()
+}

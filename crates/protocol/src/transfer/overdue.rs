@@ -1,0 +1,119 @@
+//! Blocks that no key judges in time: which are put to a holder, and what gives if they fill the memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+
+use super::partial::Waiting;
+use super::{BUDGET_MIB, Gate, Inventory};
+use crate::context::Context;
+use crate::store::Held;
+use crate::{Arrival, Event, Unjudged, Verdict};
+
+/// Eighths of an interval after which a block is overdue. A key is due within eight. One that came just
+/// after the block may have been public, so then the next is needed. While none come, a block waits only
+/// for others to share its audit.
+const PATIENCE: u32 = 9;
+const PATIENCE_ONCE_TRIED: u32 = 11;
+const PATIENCE_WITHOUT_KEYS: u32 = 4;
+
+/// Eighths of an interval after the last key, from which we take it that none come.
+const KEYLESS_AFTER: u32 = 10;
+
+impl Gate {
+    /// The generations in which a block is overdue, with all that wait there and whether each is.
+    pub(crate) fn overdue<'a>(
+        &'a self,
+        cx: &Context,
+        inventory: &'a Inventory,
+        key_age: Duration,
+    ) -> BTreeMap<u32, Vec<(&'a Held, bool)>> {
+        let eighth = cx.interval / 8;
+        let is_overdue = |it: &Waiting| {
+            let patience = match key_age > eighth * KEYLESS_AFTER {
+                true => PATIENCE_WITHOUT_KEYS,
+                false if it.tried > it.held.arrival() => PATIENCE_ONCE_TRIED,
+                false => PATIENCE,
+            };
+            cx.now - it.since > eighth * patience && !it.is_vetted
+        };
+        let generation = |it: &Waiting| it.held.header().generation();
+        let late = self.auditable(inventory).filter(|it| is_overdue(it)).map(generation);
+        let (late, mut overdue) = (BTreeSet::from_iter(late), BTreeMap::<u32, Vec<_>>::new());
+        if !late.is_empty() {
+            for it in self.auditable(inventory).filter(|it| late.contains(&generation(it))) {
+                overdue.entry(generation(it)).or_default().push((&it.held, is_overdue(it)));
+            }
+        }
+        overdue
+    }
+
+    /// The waiting blocks that a proof could be made of.
+    pub(crate) fn answerable<'a>(
+        &'a self,
+        inventory: &'a Inventory,
+    ) -> impl Iterator<Item = &'a Held> {
+        self.auditable(inventory).map(|it| &it.held)
+    }
+
+    /// What we read of this block is wrong: as it `was_signed`, or else because it has rotted.
+    pub(crate) fn refuted(
+        &mut self,
+        cx: &mut Context,
+        (generation, arrival): (u32, Arrival),
+        was_signed: bool,
+        inventory: &mut Inventory,
+    ) {
+        if inventory.open.get(&generation).is_some_and(|partial| partial.locked) {
+            return;
+        }
+        if was_signed && self.remove(generation, arrival, inventory) {
+            let (arrivals, gate) = (vec![arrival], crate::Gate::Source);
+            cx.report(Event::Check { arrivals, gate, verdict: Verdict::Fail });
+        }
+        // One that has left its slot meanwhile may be sound, and another's bytes were read.
+        let slotted = inventory.open.get(&generation).into_iter().flat_map(|it| it.waiting());
+        if slotted.map(|it| it.held.arrival()).any(|it| it == arrival) {
+            self.remove(generation, arrival, inventory);
+            cx.report(Event::Drop { arrival, why: Unjudged::Rotted });
+        }
+    }
+
+    /// A block that we asked for waits for its verdict, and requests wait for room. But only more blocks
+    /// can finish the download, or clear good blocks that add nothing. So if spares have held it up for
+    /// an interval while a neighbour `has_offers`, some go. Every holder in reach has been asked about
+    /// them by then, so they are good unless none is honest. They go by lot, so that no signer can choose.
+    pub(crate) fn make_room(&mut self, cx: &mut Context, inventory: &Inventory, has_offers: bool) {
+        while self.is_crowded(cx)
+            && let Some(at) = self.spares.iter().rposition(|it| !it.asked)
+        {
+            self.drop_spare(cx, at);
+        }
+        let is_held_up = has_offers
+            && self.is_crowded(cx)
+            && (self.in_memory() > cx.blocks_in_mib(BUDGET_MIB) * 3 / 4
+                || inventory.open.values().any(|partial| partial.mismatched));
+        self.held_up_since = is_held_up.then(|| self.held_up_since.unwrap_or(cx.now));
+        while self.is_crowded(cx) && self.held_up_since.is_some_and(|at| cx.now - at > cx.interval)
+        {
+            let (now, age_min) = (cx.now, cx.interval * 2);
+            let may_go = self.spares.iter().enumerate().filter(|(_, it)| {
+                now - it.since > age_min && !self.hash.is_evidence(it.held.arrival())
+            });
+            let Some((at, _)) = may_go.choose(&mut cx.rng) else { return };
+            self.drop_spare(cx, at);
+        }
+    }
+
+    fn drop_spare(&mut self, cx: &mut Context, at: usize) {
+        let arrival = self.spares.remove(at).held.arrival();
+        cx.report(Event::Drop { arrival, why: Unjudged::OverQuota });
+    }
+
+    /// An origin's blocks are left out, since nothing convicts one.
+    fn auditable<'a>(&'a self, inventory: &'a Inventory) -> impl Iterator<Item = &'a Waiting> {
+        let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
+        slotted.chain(&self.spares).filter(|it| it.held.header().ticket().is_some())
+    }
+}

@@ -1,0 +1,20 @@
+# While no origin could be reached, a polluter beside a seeder stayed for up to 21 key intervals
+
+Found as C2, K9, H2. Severity S2. Mended.
+
+**How it showed.** With the origin down, three polluters stayed for 8 to 21 intervals, and the report said "Every promise held". A missing tag page had the same effect.
+
+**Cause.** Only a failed MAC opened an accusation. Without a key, a victim had to fill the generation, fail its hash and fetch it again. The checker started no clock until then.
+
+**Fix.** [Audits](../../docs/protocol/expulsion.md#auditing). A witness blends a generation's overdue blocks at random, and sends holders one short hash. On a mismatch it narrows that down
+to a column, and is sent the chunk of the patch that the column depends on. It checks that against the manifest, and builds the proofs itself. So a holder's word releases nothing and convicts
+nobody, and no witness can be blamed for a good block. Every neighbour is asked, within a budget, since a lie that all is well cannot be detected, and those that lack the generation pass the audit on.
+The checker's clock now starts at the injection whenever a sound seeder is linked, and `no_key_beside_seeder` is gone.
+
+We did not use the existing `Inquiry`. It costs 1 KB for each block of 256 KiB where an audit costs 80 bytes for a generation, it goes only one hop without grounds, and a good excerpt is a forgery.
+
+**Test.** `crates/protocol/tests/rules/audits.rs`, `polluters_beside_a_seeder_are_expelled_in_time_with_no_origin` in `lab/sim/tests/launches.rs`, and
+`a_witness_that_is_linked_to_a_seeder_needs_no_key` in `lab/checker/tests/promises/excuses.rs`.
+
+**Cost.** Protocol: two new messages, `Audit` and `Review`. None is sent while keys and pages come in time and nobody pollutes. Otherwise a source reads up to 512 MiB a second for them, and a player
+128 MiB. Anybody with a ticket can make them do so.
