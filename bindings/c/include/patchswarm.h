@@ -222,7 +222,7 @@ void patchswarm_pause(const struct PatchswarmJob *job);
 // Undoes `patchswarm_pause`.
 void patchswarm_resume(const struct PatchswarmJob *job);
 
-// Replaces both limits on the rate. 0 lifts one, and one below 10,000 counts as that.
+// Replaces both limits on the rate. 0 lifts one, and one below 32,000 counts as that.
 void patchswarm_set_limits(const struct PatchswarmJob *job,
                            uint64_t up_bits_per_s,
                            uint64_t down_bits_per_s);

@@ -20,7 +20,7 @@ pub extern "C" fn patchswarm_resume(job: Option<&Job>) {
     steer(job, Controls::resume);
 }
 
-/// Replaces both limits on the rate. 0 lifts one, and one below 10,000 counts as that.
+/// Replaces both limits on the rate. 0 lifts one, and one below 32,000 counts as that.
 #[unsafe(no_mangle)]
 pub extern "C" fn patchswarm_set_limits(
     job: Option<&Job>,

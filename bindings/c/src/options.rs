@@ -13,7 +13,7 @@ use crate::failure::Failure;
 use crate::text;
 
 /// The slowest and the fastest rate that the command line takes, in bits a second.
-const RATE_MIN: u64 = 10_000;
+const RATE_MIN: u64 = 32_000;
 const RATE_MAX: u64 = 1_000_000_000_000;
 
 /// How to run a job. Zero it, and set `size`, `manifest`, `publisher` and `path`. In every other

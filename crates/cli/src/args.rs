@@ -234,10 +234,11 @@ fn parse_mbit(text: &str) -> Result<u64, &'static str> {
     bits_per_second(text.parse().unwrap_or(f64::NAN))
 }
 
+/// Below a few packets a second no link survives, so the transport keeps to no lower limit.
 pub(crate) fn bits_per_second(mbit: f64) -> Result<u64, &'static str> {
-    match (0.01..=1e6).contains(&mbit) {
+    match (0.032..=1e6).contains(&mbit) {
         true => Ok((mbit * 1e6).round() as u64),
-        false => Err("give a rate from 0.01 to 1000000, or leave the option out for no limit"),
+        false => Err("give a rate from 0.032 to 1000000, or leave the option out for no limit"),
     }
 }
 
@@ -262,7 +263,7 @@ mod tests {
     #[test]
     fn rates_may_be_fractional_but_not_absurd() {
         assert_eq!(parse_mbit("2.5"), Ok(2_500_000));
-        for text in ["0", "-1", "NaN", "inf", "fast"] {
+        for text in ["0", "0.01", "-1", "NaN", "inf", "fast"] {
             assert!(parse_mbit(text).is_err(), "{text}");
         }
     }

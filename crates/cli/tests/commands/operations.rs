@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
@@ -67,13 +68,11 @@ fn an_idle_caller_gives_up_its_place_to_the_next() {
     let launch = Launch::new(MIB, "");
     let mut origin = launch.origin();
     let site = Site::of(&mut origin);
-    let idle = Vec::from_iter((0..65).map(|_| TcpStream::connect(&site.address).unwrap()));
+    let _idle = Vec::from_iter((0..190).map(|_| TcpStream::connect(&site.address).unwrap()));
+    let asked_at = Instant::now();
     site.code("/health");
-    // Had the check waited for a place to lapse, the last of those that had one would have too.
-    let (mut last, mut answer) = (&idle[63], String::new());
-    last.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    last.read_to_string(&mut answer).unwrap();
-    assert!(answer.contains(" 200 "), "{answer}");
+    // Waiting for their places to lapse would take 10 s.
+    assert!(asked_at.elapsed() < Duration::from_secs(7));
 }
 
 #[test]
