@@ -6,6 +6,8 @@ wrong. A design that lost is still in the history, at the commit that its entry 
 **Start with [the decisions that stand today](decisions.md).** The other entries describe the system as it was when they were written, and
 one that a later entry has replaced says so at its top. [Earlier measurements](earlier-measurements.md) has the results of past builds.
 
+[The bugs](bugs/README.md) have a folder and an index of their own.
+
 Older entries use some words that [the glossary](../docs/protocol/glossary.md) has since replaced.
 
 | an older entry says | we now say |
