@@ -8,38 +8,145 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 | partly mended |
+| S1 | [`update` exited with 0 without syncing the files that it had not written](update-did-not-sync-unchanged-files.md) | F3 | partly mended |
+| S2 | [A newcomer to an open patch gets nothing from a seeder while no origin is in reach](a-newcomer-to-an-open-patch-needs-an-origin.md) | new | open |
+| S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
+| S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
+| S2 | [After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late](a-new-origins-first-pages-are-late.md) | K19f | no fix is possible |
+| S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7 | partly mended |
+| S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | open |
+| S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7 | partly mended |
+| S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
+| S3 | [A thawed origin counts the votes of neighbours that have gone](a-thawed-origin-counts-old-votes.md) | K5 | open |
+| S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | new | no fix is possible |
+| S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | partly mended |
+| S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | partly mended |
+| S3 | [Players whose only source is one slow line miss the random launches' deadline](late-behind-a-thin-source.md) | thin-source | open |
+| S3 | [Surveys missed most of the swarm after their origin's clock was set back](surveys-after-a-clock-goes-back.md) | R3 | partly mended |
 
 ## Mended
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
+| S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
+| S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
+| S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 | mended |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 | mended |
+| S1 | [After a failed sync, the next `get` said "saved" of data that never reached the disk](get-said-saved-after-a-failed-sync.md) | F2 | mended |
+| S1 | [After a failed sync, the next `update` said "saved" of data that never reached the disk](update-trusted-the-cache-after-a-failed-sync.md) | F2 | mended |
+| S1 | [After an interrupted repair, `get` deleted the player's saved games](get-deleted-saves-after-a-repair.md) | F1, K1, W9 | mended |
+| S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
+| S1 | [On Windows, `get` said "saved" of an output that it had not flushed](windows-said-saved-without-a-flush.md) | W8 | mended |
+| S1 | [On Windows, `get` took a newer build with the same round time for rot](windows-took-a-newer-build-for-rot.md) | W7 | mended |
+| S1 | [On Windows, `update` flushed no folder](windows-update-flushed-no-folder.md) | W6 | mended |
+| S1 | [On Windows, `update` rewrote a pak in place and so changed its hard-linked backup](windows-update-rewrote-a-hard-linked-pak.md) | W2, K19a | mended |
+| S1 | [On Windows, `update` skipped the flush of a staged file that a scanner was reading](windows-update-skipped-a-flush.md) | W1 | mended |
+| S1 | [On Windows, a pak was rewritten under a game that had mapped it](windows-update-rewrote-a-mapped-pak.md) | W5 | mended |
+| S1 | [On macOS, `update` never noticed a program that had a file open](macos-update-saw-no-running-game.md) | K19b | mended |
+| S1 | [One failed `stat` made `update` overwrite a mod, and exit with 0](update-took-an-error-for-absence.md) | F4 | mended |
+| S1 | [One read error at a start deleted an origin's only proof](a-read-error-deleted-a-proof.md) | J1 | mended |
+| S1 | [Putting back a staged pak overwrote a file that the player had just put there](putting-back-a-pak-overwrote-a-file.md) | F8 | mended |
+| S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
+| S1 | [Two overlapping `publish` or `release` commands overwrote each other's secret keys](overlapping-commands-overwrote-keys.md) | F11 | mended |
+| S1 | [`--repair` changed a backup that was a hard link to the patch](a-repair-changed-a-hard-linked-backup.md) | new | mended |
 | S1 | [`amend` undid an earlier amendment that it had failed to learn of](amend-built-on-a-stale-list.md) | O12 | mended |
+| S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
+| S1 | [`update` believed the times of files that it had hashed before the download](update-believed-times-after-the-download.md) | F12, W3 | mended |
+| S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
+| S2 | [A bad sector or a damaged identity ended every run](rot-needed-a-manual-step.md) | F14 | mended |
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 | mended |
+| S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
+| S2 | [A forged source address took over a new link](a-forged-address-took-over-a-link.md) | T3 | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
+| S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
+| S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
+| S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
+| S2 | [A pak was rewritten under a game that had it open through another mount](update-missed-a-game-in-a-sandbox.md) | F17 | mended |
+| S2 | [A panic in any parser of the relay ended the process](a-parsers-panic-ended-the-process.md) | A7 | mended |
+| S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
+| S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
 | S2 | [A player whose events were not read ignored `stop` and never exited](unread-events-made-a-player-deaf.md) | O5 | mended |
+| S2 | [A player whose network passed only some UDP never tried TCP](partial-udp-stranded-a-player.md) | T10, K10 | mended |
+| S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
+| S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
+| S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
+| S2 | [A stranger could have any peer probe addresses of its choice](a-stranger-had-us-probe.md) | T9 | mended |
+| S2 | [A stranger's WebSocket pings filled a source](pings-filled-a-relay.md) | A1 | mended |
+| S2 | [A stranger's closed connections were kept for a minute, and not counted](closed-connections-were-kept.md) | T8 | mended |
+| S2 | [A stranger's unfinished messages filled a source](unfinished-messages-filled-a-relay.md) | A2 | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
 | S2 | [After `amend`, a server with `--also` could not start](also-could-not-restart-after-amend.md) | O3 | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
+| S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
+| S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
+| S2 | [Asking again and again for a short log filled a source's control lane](repeated-requests-for-a-log.md) | K13 | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Hostile children could keep tag pages from a seeder's other children](children-keep-pages-from-each-other.md) | K6 | mended |
+| S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
+| S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
+| S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
+| S2 | [On a full disk, the news of one culprit ended origins, seeders and players that had saved](a-full-disk-ended-a-peer.md) | J7, H8 | mended |
+| S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | mended |
+| S2 | [One failed `open` spoiled a rewrite in place, which then needed the network](one-error-spoiled-a-rewrite.md) | F15 | mended |
+| S2 | [One failed bind ended UDP for good](a-failed-bind-ended-udp.md) | T4 | mended |
+| S2 | [One line of HTTP from a stranger aborted any origin or seeder](one-request-aborted-a-source.md) | T1 | mended |
+| S2 | [One neighbour could make players fetch every proof, ahead of those that they owed](one-request-fetched-every-proof.md) | J5 | mended |
+| S2 | [One read-only file made `get` fail, and after rot the game's folder stayed away](a-read-only-file-stopped-get.md) | W11 | mended |
 | S2 | [One ticket that called again and again filled a source's queue of mixes without limit](calling-again-queues-mixes.md) | L3 | mended |
+| S2 | [Rot at a lingering player stranded everyone behind it for good](rot-at-a-lingering-player.md) | K11 | mended |
+| S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
+| S2 | [Two origins with the same wrong clock got every right clock refused](origins-share-a-wrong-time.md) | C1, K5, H1 | mended |
+| S2 | [What was staged for one release kept the next from fitting, for good](stale-stage-filled-the-disk.md) | F16 | mended |
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
+| S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
+| S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
+| S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | mended |
+| S3 | [A lease of one second made a player flood its router and its origin](a-short-lease-made-a-flood.md) | A6 | mended |
+| S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 | mended |
+| S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
+| S3 | [A peer said `withdrawn` before that was on its disk](withdrawn-was-said-before-it-was-kept.md) | new | mended |
+| S3 | [A player blamed its firewall for a cut that had just healed](udp-was-blamed-for-a-cut.md) | new | mended |
+| S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
+| S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
+| S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
+| S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 | mended |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 | mended |
+| S3 | [An expelled key kept a connection to a relay that it already had](an-expelled-key-kept-its-relay.md) | K19g | mended |
+| S3 | [An install forgot its pin, and another publisher's game could wipe it](install-forgot-its-pin.md) | F20, O16 | mended |
+| S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
 | S3 | [Idle liars could cut an honest player's share of a source to a thousandth of a liar's](idle-liars-set-the-median.md) | L8 | mended |
+| S3 | [If an update's plan changed, what was fetched and not applied was fetched again](changed-plan-fetched-everything-again.md) | K19h | mended |
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [Nothing could stop a job that was fetching its manifest](the-manifests-fetch-could-not-be-stopped.md) | O11 | mended |
+| S3 | [On Windows, `update` misjudged locked files, sparse files and protected folders](windows-update-smaller-faults.md) | W13 | mended |
+| S3 | [On Windows, keys were readable by other users, and three smaller things were wrong](small-faults-of-the-runtime-on-windows.md) | W13 | mended |
+| S3 | [On a disk without modes, `verify` called every plain file wrong](verify-failed-on-a-disk-without-modes.md) | F21 | mended |
+| S3 | [Stalled handshakes from one address kept every other caller out](stalled-handshakes-took-every-place.md) | T12 | mended |
+| S3 | [Strangers filled an origin's register of players behind NATs](strangers-filled-the-register.md) | T11 | mended |
+| S3 | [Tests passed without running, and said nothing](silent-skips.md) | C8 | mended |
 | S3 | [The check before a release passed seeders that were empty or had a player's ticket](the-check-before-release-missed-bad-seeders.md) | O16 | mended |
+| S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 | mended |
+| S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 | mended |
+| S3 | [The transport counted a shared frame once for each link, and closed honest links](a-shared-frame-counted-for-each-link.md) | K19e | mended |
+| S3 | [The transport's tests hid their skips, and one failed on starved cores](transport-tests-hid-skips.md) | C8 | mended |
+| S3 | [Twenty handshakes a second from a stranger filled a slow uplink](handshakes-filled-a-slow-uplink.md) | K19d | mended |
+| S3 | [Two players behind one router that started together met late, and fetched the same blocks](housemates-meet-late.md) | C8 | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 | mended |
+| S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
+| S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
+| S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
+| S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |

@@ -94,3 +94,15 @@ fn neighbours_that_send_nothing() {
     origin.expect("progress");
     expect_stall(&mut launch.get("out", ""), "no_blocks", "still trying");
 }
+
+#[test]
+#[should_panic(expected = "known issue: only an origin gives tickets")]
+fn a_newcomer_to_an_open_patch_finishes_from_a_seeder_while_no_origin_is_in_reach() {
+    let launch = Launch::new(MIB, "--open");
+    let mut seeder = launch.seed("patch", &launch.admit("seeder"));
+    let mut newcomer = launch.get("out", &format!("--linger 1h {}", seeder.contact()));
+    while newcomer.count("saved") + newcomer.count("stalled") == 0 {
+        newcomer.expect("progress");
+    }
+    assert!(launch.has("out"), "known issue: only an origin gives tickets");
+}

@@ -1,5 +1,6 @@
 //! A withdrawal is never forgotten, outrun or confirmed too soon.
 
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -50,6 +51,21 @@ fn it_is_confirmed_only_once_it_is_on_the_disk() {
     origin.kill().end();
     let _origin = launch.origin();
     launch.get("out", "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn an_origin_that_has_said_withdrawn_has_it_on_the_disk() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write("slow.c", "#include <unistd.h>\nint fsync(int file) { return usleep(500000); }");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "slow.c", "-o", "slow.so"]).current_dir(launch.path(""));
+    assert!(compiler.status().unwrap().success());
+    launch.write(STATEMENT, withdrawal(&launch));
+    let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json --no-http";
+    let mut origin = launch.command(&format!("{line} --listen 127.0.0.1:0"));
+    origin.env("LD_PRELOAD", launch.path("slow.so"));
+    Process::spawn(origin).expect("withdrawn");
+    assert!(launch.has(&kept_by_origin(&launch)));
 }
 
 #[test]

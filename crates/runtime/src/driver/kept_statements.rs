@@ -43,6 +43,10 @@ impl KeptStatements {
         self.unwritten.is_none() && self.writing.is_idle()
     }
 
+    pub(super) fn is_writing(&self) -> bool {
+        !self.writing.is_idle()
+    }
+
     pub(super) fn tick(&mut self, now: Time) {
         if self.retry_at <= now {
             self.retry_at = now + RETRY_EVERY;

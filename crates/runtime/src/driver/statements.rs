@@ -106,7 +106,7 @@ impl Driver {
     /// Takes the place of the usual loop once the patch is withdrawn. A player stays until its
     /// neighbours know. An origin or a seeder stays until it is stopped, to tell whoever calls.
     pub(super) async fn spread_withdrawal(&mut self, reason: String) -> Result<(), Error> {
-        self.news.push(Report::Withdrawn { reason });
+        let mut untold = Some(Report::Withdrawn { reason });
         self.saving.give_up();
         self.mirrors.stop();
         // A server that was started with the withdrawal may be the only one to know.
@@ -121,10 +121,13 @@ impl Driver {
         loop {
             self.give_receipts();
             self.links.flush();
+            // Like a save, it is declared once no power cut can undo it, unless the disk has failed.
+            self.news.extend(untold.take_if(|_| !self.keeper.statements.is_writing()));
             self.news.drain(..).for_each(|report| self.reports.send(report));
             let is_done =
                 self.audience.told_at.is_empty() || self.at.now.monotonic - since > ANSWER_MAX;
-            if self.controls.is_stopped() || (self.role == Role::Player && is_done) {
+            let may_end = self.controls.is_stopped() || (self.role == Role::Player && is_done);
+            if may_end && untold.is_none() {
                 return Ok(());
             }
             tokio::select! {
