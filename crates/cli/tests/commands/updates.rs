@@ -203,7 +203,7 @@ fn a_withdrawn_release_is_not_installed_nor_called_ready_and_an_install_of_it_is
     let launch = released("--open");
     let _origin = origin(&launch, "");
     received(update(&launch, "early", ""));
-    let mut late = update(&launch, "game", "--down-mbit 0.02");
+    let mut late = update(&launch, "game", "--down-mbit 0.032");
     while late.expect("progress")["links"] == 0 {}
     launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
     late.expect_failure(11, "withdrawn");
