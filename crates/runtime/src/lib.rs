@@ -80,7 +80,9 @@ pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use peer::Peer;
 pub use report::{Ending, Report, Status};
 pub use stall::Stall;
-pub use state::{amended_manifest, move_records, peer_key, proofs, share_identity};
+pub use state::{
+    amended_manifest, move_records, peer_key, proofs, remember_withdrawal, share_identity,
+};
 pub use totals::Totals;
 
 /// Saves a player about 5 MiB, by having its few threads allocate from one heap. This holds for

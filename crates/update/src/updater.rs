@@ -128,6 +128,7 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
     }
     let release = Release::new(peer.manifest.clone())?;
     let _lock = lock(install)?;
+    runtime::remember_withdrawal(&peer.state, &peer.manifest);
     let disk = Disk::new(install)?;
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
     let wishes = Wishes { is_pinned, allow_older: *allow_older, disk_max };

@@ -1,6 +1,7 @@
 //! A withdrawal is never forgotten, outrun or confirmed too soon.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -9,6 +10,7 @@ use patchswarm_trust::{Change, Statement};
 
 use crate::harness::{GENERATION, Launch, MIB, Process, free_port};
 use crate::statements::{AS_PUBLISHER, STATEMENT, announce};
+use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
 
 const WITHDRAW: &str =
@@ -16,8 +18,12 @@ const WITHDRAW: &str =
 
 /// The file of a withdrawal that nobody has been told of.
 fn withdrawal(launch: &Launch) -> Vec<u8> {
-    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
-    let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
+    withdrawal_of(launch, "pub/patch.manifest", "pub/publisher.key")
+}
+
+fn withdrawal_of(launch: &Launch, manifest: &str, key: &str) -> Vec<u8> {
+    let manifest = files::read_manifest(&launch.path(manifest)).unwrap();
+    let publisher = files::read_key(&launch.path(key)).unwrap();
     let change = Change::Withdrawal { reason: "crashes".into() };
     Statement::to_file([&Statement::issue(&manifest, &publisher, change)])
 }
@@ -139,4 +145,46 @@ fn a_quick_mirror_does_not_outrun_the_withdrawal_that_lies_on_it() {
     });
     launch.get("out", &format!("--mirror {url}/patch")).expect_failure(11, "crashes");
     assert!(!launch.has("out"));
+}
+
+#[test]
+fn a_mirror_that_fails_at_first_to_give_the_withdrawal_is_asked_again() {
+    let launch = Launch::new(GENERATION, "--open");
+    let (patch, statement, asked) = (launch.bytes.clone(), withdrawal(&launch), AtomicU32::new(0));
+    let url = scripted(move |path, caller| match path {
+        "/patch" => reply(caller, 200, &patch),
+        _ if asked.fetch_add(1, Ordering::SeqCst) < 2 => reply(caller, 503, b""),
+        _ => reply(caller, 200, &statement),
+    });
+    launch.get("out", &format!("--mirror {url}/patch")).expect_failure(11, "crashes");
+    assert!(!launch.has("out"));
+}
+
+#[test]
+fn an_install_remembers_one_that_lay_beside_its_manifest() {
+    let (launch, file) = (updates::released("--open"), format!("{MANIFEST}.statement"));
+    let _origin = updates::origin(&launch, "--no-http");
+    let update = || launch.start(&format!("update {MANIFEST} --install game"));
+    launch.write(&file, withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
+    update().expect_failure(11, "crashes");
+
+    fs::remove_file(launch.path(&file)).unwrap();
+    update().expect_failure(11, "crashes");
+    updates::assert_holds(&launch, "game", "v1");
+}
+
+/// Here the files are in place already, and one is left to delete.
+#[test]
+#[should_panic(expected = "known issue: an update that needs no download asks nobody")]
+fn an_update_that_needs_no_download_hears_of_it_from_the_origin() {
+    let launch = updates::released("--open");
+    fs::copy(launch.path("v2/data/pak"), launch.path("game/data/pak")).unwrap();
+    launch.write("game/added", "added");
+    let _origin = updates::origin(&launch, "--no-http");
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+    fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
+
+    let (code, errors) = launch.start(&format!("update {MANIFEST} --install game")).end();
+    assert!(code != Some(0), "known issue: an update that needs no download asks nobody");
+    assert_eq!(code, Some(11), "{errors}");
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use patchswarm_mirror::LazyClient;
 use patchswarm_trust::Statement;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
 use super::joined;
 use crate::statement_location;
@@ -14,12 +15,15 @@ use crate::statement_location;
 /// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
 const ENQUIRY_MAX: Duration = Duration::from_secs(10);
 
+/// Between requests to a mirror that holds up a save.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
 /// Mirrors are named by their URLs.
 #[derive(Default)]
 pub(super) struct Enquiries {
-    running: JoinSet<(String, Vec<Statement>)>,
+    running: JoinSet<Option<(String, Vec<Statement>)>>,
     asked: BTreeSet<String>,
-    /// Those whose answer has come at least once, or has failed to.
+    /// Those that have answered at least once, or have held up the save for as long as they may.
     heard: BTreeSet<String>,
     /// Those that have supplied part of the patch.
     used: BTreeSet<String>,
@@ -31,13 +35,8 @@ impl Enquiries {
         self.asked.insert(mirror.into());
         let (mirror, client) = (mirror.to_owned(), client.clone());
         self.running.spawn(async move {
-            let url = statement_location(mirror.as_ref());
-            let ask = async {
-                let bytes = client.get().await.ok()?.get_small(url.to_str()?, Statement::LEN_MAX);
-                Statement::from_file(&bytes.await.ok()?).ok()
-            };
-            let statements = tokio::time::timeout(ENQUIRY_MAX, ask).await.ok().flatten();
-            (mirror, statements.unwrap_or_default())
+            let statements = timeout(ENQUIRY_MAX, enquire(&mirror, &client)).await.ok()??;
+            Some((mirror, statements))
         });
     }
 
@@ -45,8 +44,24 @@ impl Enquiries {
         self.asked.contains(mirror)
     }
 
-    pub(super) fn note_use(&mut self, mirror: &str) {
-        self.used.insert(mirror.into());
+    /// A mirror that is in use and has not answered is asked until it does, or its time is up.
+    pub(super) fn note_use(&mut self, mirror: &str, client: &LazyClient) {
+        if !self.used.insert(mirror.into()) || self.heard.contains(mirror) {
+            return;
+        }
+        let (mirror, client) = (mirror.to_owned(), client.clone());
+        self.running.spawn(async move {
+            let insist = async {
+                loop {
+                    match enquire(&mirror, &client).await {
+                        Some(statements) => return statements,
+                        None => sleep(RETRY_PAUSE).await,
+                    }
+                }
+            };
+            let statements = timeout(ENQUIRY_MAX, insist).await.unwrap_or_default();
+            Some((mirror, statements))
+        });
     }
 
     /// Or a small download would be saved before its mirror had said that it is withdrawn.
@@ -57,7 +72,7 @@ impl Enquiries {
     /// Waits for a request to end. Safe to cancel.
     pub(super) async fn answered(&mut self) {
         let Some(answer) = self.running.join_next().await else { return pending().await };
-        let (mirror, statements) = joined(answer);
+        let Some((mirror, statements)) = joined(answer) else { return };
         self.heard.insert(mirror);
         self.statements.extend(statements);
     }
@@ -65,5 +80,14 @@ impl Enquiries {
     /// One that a mirror has sent. It has not been checked.
     pub(super) fn take_statement(&mut self) -> Option<Statement> {
         self.statements.pop()
+    }
+}
+
+/// `None` if the mirror has not said whether it has any.
+async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Statement>> {
+    let url = statement_location(mirror.as_ref());
+    match client.get().await.ok()?.get_small(url.to_str()?, Statement::LEN_MAX).await {
+        Ok(bytes) => Some(Statement::from_file(&bytes).unwrap_or_default()),
+        Err(error) => error.means_absent().then(Vec::new),
     }
 }

@@ -161,7 +161,7 @@ impl Mirrors {
         self.hurry();
         match &result {
             Ok(_) => {
-                self.enquiries.note_use(&fetch.url);
+                self.enquiries.note_use(&fetch.url, &self.client);
                 self.told_failures.remove(&fetch.url);
             }
             Err(error) if self.told_failures.insert(fetch.url.clone()) => {

@@ -30,7 +30,7 @@ pub use moving::move_records;
 use ownership::KeptOwnership;
 pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;
-pub use statements::amended_manifest;
+pub use statements::{amended_manifest, remember_withdrawal};
 
 const TICKET: &str = "ticket";
 const OWNERSHIP: &str = "file.json";

@@ -14,6 +14,20 @@ pub fn amended_manifest(state: &Path, manifest: &Manifest) -> Result<Manifest, E
     Ok(manifest.amended_by_any(&read(&path(state, manifest))?))
 }
 
+/// Keeps a withdrawal that came with the manifest, from a file or a URL that the next run may not
+/// find. For whoever ends because of it, and starts no peer that would keep it.
+pub fn remember_withdrawal(state: &Path, manifest: &Manifest) {
+    let keep = || {
+        let state = State::open(state, manifest)?;
+        state.keep_statements(&state.amended_manifest()?)
+    };
+    if manifest.withdrawal().is_some()
+        && let Err(error) = keep()
+    {
+        tracing::warn!(%error, "the publisher's statement was not saved");
+    }
+}
+
 impl State {
     pub(crate) fn amended_manifest(&self) -> Result<Manifest, Error> {
         amended_manifest(&self.folder, &self.manifest)
