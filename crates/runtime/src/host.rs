@@ -19,7 +19,7 @@ const NETWORK_THREADS: (usize, usize) = (2, 5);
 
 /// A port that several peers share. Give each of them a clone in
 /// [`Options::host`](crate::Options::host). They must all have the same key, and the first to start
-/// chooses the address and the limits.
+/// chooses the limits. An origin's port is the one in the first manifest that is not withdrawn.
 #[derive(Clone)]
 pub struct Host(Arc<Shared>);
 
@@ -53,6 +53,13 @@ impl Host {
     /// There is one relay, so a culprit of any of the patches is kept from it.
     pub(crate) fn banned_from_relay(&self) -> Arc<RwLock<BTreeSet<PeerId>>> {
         self.0.banned_from_relay.clone()
+    }
+
+    /// The manifest that says where the origins are. A withdrawn patch can no longer be amended, so
+    /// it may name a port that has been left since.
+    pub(crate) fn leading_manifest(&self) -> &Manifest {
+        let manifests = &self.0.manifests;
+        manifests.iter().find(|it| it.withdrawal().is_none()).unwrap_or(&manifests[0])
     }
 
     /// The first peer binds the port, with room for all, and the others join it.

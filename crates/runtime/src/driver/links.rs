@@ -72,7 +72,8 @@ enum Action {
 impl Links {
     pub(super) async fn bind(options: &Options, settings: &Settings) -> Result<Self, Error> {
         let manifest = options.manifest.clone();
-        let origins = &manifest.terms().origins;
+        let leading = options.host.as_ref().map_or(&manifest, Host::leading_manifest);
+        let origins = &leading.terms().origins;
         let is_origin = settings.role == Role::Origin;
         let listed =
             origins.iter().find(|origin| is_origin && origin.key == settings.identity.id());
@@ -87,6 +88,7 @@ impl Links {
             down_limit: options.limits.down,
             links_max: connections_max(settings.role),
             fills_wide_links: settings.role != Role::Player,
+            relays: origins.iter().map(|origin| origin.address.clone()).collect(),
             serve_relay: banned_from_relay
                 .clone()
                 .map(|banned| relay_service(is_origin, banned, options.relay_limit)),
@@ -130,8 +132,11 @@ impl Links {
     }
 
     pub(super) fn set_manifest(&mut self, manifest: Manifest) {
-        let origins = manifest.terms().origins.iter().map(|origin| origin.address.clone());
-        self.network.set_origins(&origins.collect::<Vec<_>>());
+        // A withdrawal moves nobody, and another patch on this network may have a later list.
+        if manifest.withdrawal().is_none() {
+            let origins = manifest.terms().origins.iter().map(|origin| origin.address.clone());
+            self.network.set_origins(&origins.collect::<Vec<_>>());
+        }
         self.manifest = manifest;
     }
 
