@@ -15,3 +15,6 @@ second. Statements from files and URLs are stored too. Only "not found" means th
 
 **Cost.** A change of protocol: one byte in answer to a statement. A start now fails with 7 if the manifest's web server fails on the request for the
 statement.
+
+**Independent check.** The script that first showed it passes, and a reading found no receipt that leaves before the sync. But
+[`update` did not store](update-forgot-a-withdrawal-from-a-file.md) a withdrawal from a file, which is now mended.

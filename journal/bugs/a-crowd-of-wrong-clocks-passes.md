@@ -9,7 +9,7 @@ checker reports 5e. It excuses a crowd that is further off, since the origin the
 but for a shift of all wall clocks. 5e asks that the fifth be refused in one history, and 5f that it be served in the other.
 
 **Fix.** None can keep both. It is served, since no check of a block rests on a clock, and [refusing it](two-small-clock-errors.md) strands
-right players. The promises and the checker are left as they were.
+right players. The promises are left as they were. The checker reports this case, but [excuses more crowds](origins-share-a-wrong-time.md) than it did.
 
 **Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
 

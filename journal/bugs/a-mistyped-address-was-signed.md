@@ -13,3 +13,5 @@ with 7.
 `crates/cli/tests/commands/amendments.rs`.
 
 **Cost.** A manifest or statement with such an address is now refused. No peer could start with one before.
+
+**Independent check.** The script that first showed it passes, and so does a slip in [the operator's drill](also-listened-on-a-withdrawn-releases-port.md).

@@ -11,3 +11,6 @@ Found as O3. Severity S2. Mended.
 **Test.** `it_restarts_after_each_release_is_amended` in `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** None.
+
+**Independent check.** The script that first showed it passes. But once the releases named different ports, the origin
+[could come up on either](also-listened-on-a-withdrawn-releases-port.md), which is now mended.

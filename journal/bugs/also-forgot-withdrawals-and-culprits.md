@@ -15,3 +15,6 @@ under both folders' locks.
 `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** One rename for each proof, when a release changes its place.
+
+**Independent check.** The script for the withdrawal passes, and so does [the operator's drill](also-listened-on-a-withdrawn-releases-port.md).
+The moving of records was read against the later setting aside of files, and no fault was found.

@@ -12,3 +12,6 @@ Found as O13. Severity S3. Mended.
 **Test.** `a_releases_mirror_is_named_by_its_public_folder` in `crates/cli/tests/commands/amendments.rs`.
 
 **Cost.** None.
+
+**Independent check.** The script that first showed it passes, and in [the operator's drill](also-listened-on-a-withdrawn-releases-port.md)
+a player finishes from an added mirror alone.

@@ -20,5 +20,8 @@ A peer keeps the last time that it shared with each origin, and an origin that f
 Every message is the same but for a shift of all wall clocks, and 5f asks for the opposite of 5e. Here the tie goes to the origin, whose
 clock somebody looks after: otherwise any wrong clock would pass by being the first to call.
 
+**Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
+refused, if that origin had been right at its start.
+
 **Still open.** An origin whose clock was already wrong when its only neighbour came refuses that neighbour, until a second one comes or the
 player uses `--correct-clock`. The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.

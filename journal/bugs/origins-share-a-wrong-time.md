@@ -22,3 +22,12 @@ and `crates/protocol/tests/rules/origin_clocks.rs`. The three cases that first s
 
 Of 2,000 stress launches from seed 26000000, four broke 5e before and five after, none broke 5f or 5g, and every player finished. With
 `--wrong-origins`, every player finished in seeds 0 to 299, and two broke 5e (188 and 194).
+
+**Independent check.** In 66 simulated launches, two of 40 peers lied, as players or as seeders, beside one or two origins that were right, wrong from the start,
+stepped once, twice or by degrees, or frozen. Every player finished and the checker found no breach, though some were
+[refused for a while](a-newcomer-is-refused-for-a-moment.md). Seed 188 is [a thawed origin's old votes](a-thawed-origin-counts-old-votes.md).
+In 194 wrong clocks had outvoted two origins. The third restarted, and the player that we traced kept its dead link to it for 2.2 s more.
+
+The checker is stricter than before about when a doubt is due. Allowing a doubt whenever the origin is wrong excuses no other peer. It is looser about when a right
+origin may doubt, and so excuses more wrong clocks than before. That is less than 5e asks, but those origins hear what wrong ones would, whose players 5f
+protects. [The record's page](../../docs/record.md) now lists it among the gaps.

@@ -14,3 +14,5 @@ nothing for 2 s is left behind; a run that ends by itself still waits for its re
 `a_reader_that_is_merely_slow_is_told_of_the_save` in `crates/cli/tests/commands/stopping.rs`.
 
 **Cost.** Up to three more idle threads in a process. A log that is not read loses lines beyond 16,384.
+
+**Independent check.** The script that first showed it passes. Nothing else was run.

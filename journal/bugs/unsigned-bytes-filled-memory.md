@@ -11,3 +11,5 @@ Found as O8. Severity S2. Mended.
 **Test.** `a_body_longer_than_any_true_one_is_not_decoded` and `a_file_that_no_statement_could_fill_is_not_decoded` in `crates/trust`.
 
 **Cost.** None.
+
+**Independent check.** The script that first showed it passes. Nothing else was run.
