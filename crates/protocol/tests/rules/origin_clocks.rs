@@ -108,3 +108,17 @@ fn a_thawed_origin_doubts_its_clock_within_an_interval_whoever_has_gone() {
     let has_doubted = rig.events.iter().any(|event| matches!(event, Event::Doubted { .. }));
     assert!(has_doubted, "known issue: a thawed origin counts the votes of those that have gone");
 }
+
+/// Liars can make a right origin doubt itself in just the same way.
+#[test]
+#[should_panic(expected = "known issue: an origin with a wrong clock goes on serving")]
+fn an_origin_whose_clock_is_shown_to_be_wrong_stops_serving() {
+    let mut rig = origin_among(&players(&[FAR_MS; 6]));
+    assert!(doubts(&mut rig));
+    let mut said = rig.take(ASKER, |message| match message {
+        Message::Status(status) => Some(status.serving),
+        _ => None,
+    });
+    let is_serving = said.pop().unwrap();
+    assert!(!is_serving, "known issue: an origin with a wrong clock goes on serving");
+}
