@@ -1,19 +1,24 @@
-//! The publisher's side of statements: fetching the one in force, and handing over a new one.
+//! Statements for those who run no peer: fetching the one in force, and handing over a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use patchswarm_mirror::LazyClient;
 use patchswarm_net::{self as net, Event, Events, Network};
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_trust::{Manifest, Origin, PeerId};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::Error;
-use crate::driver::{base_config, look_up};
+use crate::driver::{base_config, joined, look_up};
+use crate::location::enquire;
+use crate::{Error, Options, amended_manifest};
 
 /// Time for two dials, since an origin in a crowd may ignore one.
 const EXCHANGE_MAX: Duration = Duration::from_secs(7);
+
+/// How long a player waits for the origins, and then for the mirrors. It may well be offline.
+const ASKING_MAX: Duration = Duration::from_secs(3);
 
 /// So that a peer that refuses us at once is not called in a loop.
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -32,33 +37,74 @@ pub struct Exchange {
 /// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for a few seconds at most; not for asynchronous code.
 pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exchange, Error> {
+    block_on(Exchange::with(manifest, peers, peers.len(), EXCHANGE_MAX))?
+}
+
+/// The manifest under the latest statement that an origin has or, if none answers, a mirror. For a
+/// player that has all it needs, and so starts no peer. Blocks likewise.
+pub fn ask_for_statements(options: &Options) -> Result<Manifest, Error> {
+    let manifest = amended_manifest(&options.state, &options.manifest)?;
+    block_on(async {
+        match Exchange::with(&manifest, &manifest.terms().origins, 1, ASKING_MAX).await {
+            Ok(exchange) if !exchange.answered.is_empty() => exchange.manifest,
+            _ => ask_mirrors(&manifest, &options.mirrors).await,
+        }
+    })
+}
+
+async fn ask_mirrors(manifest: &Manifest, own_mirrors: &[String]) -> Manifest {
+    let (client, mut answers) = (LazyClient::default(), JoinSet::new());
+    for mirror in [&manifest.terms().mirrors, own_mirrors].concat() {
+        let client = client.clone();
+        answers.spawn(async move { timeout(ASKING_MAX, enquire(&mirror, &client)).await.ok()? });
+    }
+    let mut manifest = manifest.clone();
+    while let Some(answer) = answers.join_next().await {
+        manifest = manifest.amended_by_any(&joined(answer).unwrap_or_default());
+    }
+    manifest
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> Result<T, Error> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(Error::System)?;
-    let exchange = runtime.block_on(async {
-        let (network, events) = Network::bind(base_config(manifest, rand::random())).await?;
-        let mut exchange = Exchange {
-            manifest: manifest.clone(),
-            answered: BTreeSet::new(),
-            informed: BTreeSet::new(),
-        };
-        timeout(EXCHANGE_MAX, exchange.run(&network, events, peers)).await.ok();
-        network.shutdown().await;
-        Ok(exchange)
-    });
+    let result = runtime.block_on(work);
     // A name that is still being looked up is of no more use.
     runtime.shutdown_background();
-    exchange
+    Ok(result)
 }
 
 impl Exchange {
-    async fn run(&mut self, network: &Network, mut events: Events, peers: &[Origin]) -> Option<()> {
+    /// Ends once `enough` of the peers have done their part, or the time is up.
+    async fn with(
+        manifest: &Manifest,
+        peers: &[Origin],
+        enough: usize,
+        time: Duration,
+    ) -> Result<Self, Error> {
+        let (network, events) = Network::bind(base_config(manifest, rand::random())).await?;
+        let (answered, informed) = (BTreeSet::new(), BTreeSet::new());
+        let mut exchange = Self { manifest: manifest.clone(), answered, informed };
+        timeout(time, exchange.run(&network, events, peers, enough)).await.ok();
+        network.shutdown().await;
+        Ok(exchange)
+    }
+
+    async fn run(
+        &mut self,
+        network: &Network,
+        mut events: Events,
+        peers: &[Origin],
+        enough: usize,
+    ) -> Option<()> {
         let ours = self.manifest.statement().cloned();
         let mut awaited: BTreeMap<_, _> = peers.iter().map(|peer| (peer.key, peer)).collect();
         let (mut links, mut dials) = (BTreeMap::new(), JoinSet::new());
         for &peer in awaited.values() {
             dials.spawn(dial(network.clone(), peer.clone(), Duration::ZERO));
         }
-        while !awaited.is_empty() {
+        let spare = awaited.len().saturating_sub(enough);
+        while awaited.len() > spare {
             let lost = match events.recv().await? {
                 Event::Linked { link, peer, .. } => {
                     links.insert(link, PeerId(peer));

@@ -67,7 +67,7 @@ mod workers;
 
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
-pub use courier::{Exchange, exchange_statements};
+pub use courier::{Exchange, ask_for_statements, exchange_statements};
 pub use driver::backlog::Backlog;
 pub use error::Error;
 pub use host::Host;

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Client, without_password};
+use patchswarm_mirror::{Client, LazyClient, without_password};
 use patchswarm_trust::{Manifest, PeerId, Statement};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -57,6 +57,15 @@ pub fn statement_location(beside: &Path) -> PathBuf {
     let path = path.trim_end_matches('/');
     let is_host_only = path.matches('/').count() == 2;
     format!("{path}{}.statement{query}", if is_host_only { "/patch" } else { "" }).into()
+}
+
+/// A mirror's statements, unchecked. `None` if it has not said whether it has any.
+pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Statement>> {
+    let url = statement_location(mirror.as_ref());
+    match client.get().await.ok()?.get_small(url.to_str()?, Statement::LEN_MAX).await {
+        Ok(bytes) => Some(Statement::from_file(&bytes).unwrap_or_default()),
+        Err(error) => error.means_absent().then(Vec::new),
+    }
 }
 
 fn as_url(location: &Path) -> Option<&str> {

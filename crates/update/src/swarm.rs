@@ -20,6 +20,7 @@ pub(crate) struct Swarm {
     running: Option<Running>,
     /// What all peers so far have taken from the swarm, and from mirrors.
     pub(crate) received: (u64, u64),
+    has_asked: bool,
 }
 
 struct Running {
@@ -32,7 +33,7 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        Self { options, lingers, pace, running: None, received: (0, 0) }
+        Self { options, lingers, pace, running: None, received: (0, 0), has_asked: false }
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -117,6 +118,14 @@ impl Supply for Swarm {
     fn withdrawal(&self) -> Result<Option<String>, Error> {
         let manifest = runtime::amended_manifest(&self.options.state, &self.options.manifest)?;
         Ok(manifest.withdrawal().map(String::from))
+    }
+
+    fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
+        if self.received == (0, 0) && !std::mem::replace(&mut self.has_asked, true) {
+            self.options.manifest = runtime::ask_for_statements(&self.options)?;
+            runtime::remember_withdrawal(&self.options.state, &self.options.manifest);
+        }
+        Ok(())
     }
 
     /// Whatever ended this peer will end the next too, if it matters.

@@ -175,16 +175,29 @@ fn an_install_remembers_one_that_lay_beside_its_manifest() {
 
 /// Here the files are in place already, and one is left to delete.
 #[test]
-#[should_panic(expected = "known issue: an update that needs no download asks nobody")]
 fn an_update_that_needs_no_download_hears_of_it_from_the_origin() {
     let launch = updates::released("--open");
     fs::copy(launch.path("v2/data/pak"), launch.path("game/data/pak")).unwrap();
     launch.write("game/added", "added");
-    let _origin = updates::origin(&launch, "--no-http");
+    let origin = updates::origin(&launch, "--no-http");
     launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
     fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
 
-    let (code, errors) = launch.start(&format!("update {MANIFEST} --install game")).end();
-    assert!(code != Some(0), "known issue: an update that needs no download asks nobody");
-    assert_eq!(code, Some(11), "{errors}");
+    let update = || launch.start(&format!("update {MANIFEST} --install game"));
+    update().expect_failure(11, "withdrawn");
+    drop(origin);
+    update().expect_failure(11, "withdrawn");
+    assert!(launch.has("game/dropped"));
+}
+
+#[test]
+fn an_update_that_needs_no_download_hears_of_it_from_a_mirror() {
+    let launch = updates::released("--open");
+    let manifest = files::read_manifest(&launch.path(MANIFEST)).unwrap();
+    let publisher = files::read_key(&launch.path("pub2/publisher.key")).unwrap();
+    let change = Change::Withdrawal { reason: "crashes".into() };
+    let file = Statement::to_file([&Statement::issue(&manifest, &publisher, change)]);
+    let url = scripted(move |_, caller| reply(caller, 200, &file));
+    let line = format!("update {MANIFEST} --install v2 --mirror {url}");
+    launch.start(&line).expect_failure(11, "crashes");
 }

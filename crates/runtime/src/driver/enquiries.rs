@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::joined;
-use crate::statement_location;
+use crate::location::enquire;
 
 /// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
 const ENQUIRY_MAX: Duration = Duration::from_secs(10);
@@ -80,14 +80,5 @@ impl Enquiries {
     /// One that a mirror has sent. It has not been checked.
     pub(super) fn take_statement(&mut self) -> Option<Statement> {
         self.statements.pop()
-    }
-}
-
-/// `None` if the mirror has not said whether it has any.
-async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Statement>> {
-    let url = statement_location(mirror.as_ref());
-    match client.get().await.ok()?.get_small(url.to_str()?, Statement::LEN_MAX).await {
-        Ok(bytes) => Some(Statement::from_file(&bytes).unwrap_or_default()),
-        Err(error) => error.means_absent().then(Vec::new),
     }
 }

@@ -45,6 +45,11 @@ pub(crate) trait Supply {
     /// The publisher's reason, if the release is known to have been withdrawn.
     fn withdrawal(&self) -> Result<Option<String>, Error>;
 
+    /// Makes sure that a withdrawal would be known, even if nothing has had to be fetched.
+    fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);
 }

@@ -116,7 +116,7 @@ impl<'a> Job<'a> {
             };
             let is_complete = changes.placed.iter().all(is_staged);
             if is_complete {
-                self.heed_withdrawal(supply)?;
+                self.ask_about_withdrawal(supply)?;
                 if self.commit(changes, &survey)? {
                     break;
                 }
@@ -160,6 +160,15 @@ impl<'a> Job<'a> {
         }
     }
 
+    /// Before the game begins to change. A check or a repair of the installed release waits for nobody.
+    fn ask_about_withdrawal(&self, supply: &mut dyn Supply) -> Result<(), Error> {
+        let installed = self.record.as_ref().map(|record| record.installed.release);
+        if installed != Some(self.release.manifest().id()) {
+            supply.ask_about_withdrawal()?;
+        }
+        self.heed_withdrawal(supply)
+    }
+
     fn carry_out(
         &mut self,
         Fitted { plan, schedule, download, disk_bytes }: Fitted,
@@ -183,8 +192,8 @@ impl<'a> Job<'a> {
                 return Ok(());
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
+            self.ask_about_withdrawal(supply)?;
             self.check_unused(&self.changes(survey)?)?;
-            self.heed_withdrawal(supply)?;
             self.rewrite(&rewrite, survey)?;
         }
         Ok(())

@@ -1,0 +1,17 @@
+# An update that had nothing left to fetch installed a withdrawn release
+
+Found as new. Severity S1. Mended.
+
+**How it showed.** In an independent check, a release was withdrawn, and its origin knew. An install that lacked none of its files was updated to it,
+with exit code 0, from a copy of the manifest that had no statement beside it.
+
+**Cause.** Statements come over links and from mirrors, and an update that needs no download starts no peer.
+
+**Fix.** Before it changes the game to another release, an update that has received nothing in this run asks the origins and, if none answers, the
+mirrors.
+
+**Test.** `an_update_that_needs_no_download_hears_of_it_from_the_origin` and `an_update_that_needs_no_download_hears_of_it_from_a_mirror` in
+`crates/cli/tests/commands/withdrawals.rs`.
+
+**Cost.** Such an update waits 3 s if no origin answers, and up to 3 s more for mirrors. A check or repair of the installed release, and a commit that
+has begun, wait for nobody.
