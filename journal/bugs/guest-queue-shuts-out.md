@@ -11,4 +11,6 @@ the honest, so each ticket ahead still costs `T/8`.
 
 **Test.** `an_isolated_peer_gets_a_place_among_eleven_hundred_liars` in `crates/protocol/tests/rules/scarce_things.rs`.
 
-**Cost.** A full queue takes about 1 MB. While it is long, a guest stays for as little as two intervals.
+**Cost.** A full queue takes about 1 MB. While it is long, a guest stays for two intervals on average.
+
+**Independent check.** The place that an honest guest had waited for could be [taken away at once](a-guest-was-pushed-out-at-once.md). That is mended too.

@@ -23,7 +23,7 @@ const GUESTS_MAX: usize = 16;
 const QUEUE_MAX: usize = 16_384;
 
 /// There is one turn in an interval for so many callers that wait, and at most so many turns, at
-/// which a guest still stays for two intervals.
+/// which a guest still stays for two intervals on average.
 const CALLERS_PER_TURN: usize = 64;
 const TURNS_MAX: usize = 8;
 
@@ -78,9 +78,14 @@ impl Mesh {
             return true;
         }
         let mut leaver = self.who_gives_way(cx, new, role);
-        if leaver.is_none() && wants_guest_place && self.queue.has_turn(cx, self.links[&new].peer) {
-            leaver = self.guests.iter().copied().min_by_key(|id| self.links[id].opened_at);
-            self.guests.insert(new);
+        if leaver.is_none() && wants_guest_place {
+            let may_go = self.guests.iter().copied().filter(|id| !self.queue.is_new(cx, *id));
+            let oldest = may_go.min_by_key(|id| self.links[id].opened_at);
+            if self.queue.has_turn(cx, self.links[&new].peer, oldest.is_some()) {
+                self.queue.let_in(cx, new);
+                self.guests.insert(new);
+                leaver = oldest;
+            }
         }
         leaver.inspect(|&id| self.close(cx, id, CloseReason::Full)).is_some()
     }
@@ -162,6 +167,8 @@ pub(super) struct GuestQueue {
     callers: VecDeque<Caller>,
     /// One an interval while few wait, so that a guest stays for as many intervals as there are places.
     invitations: Allowance,
+    /// The last few that had their turns, and when.
+    admitted: Vec<(LinkId, Time)>,
 }
 
 struct Caller {
@@ -172,15 +179,30 @@ struct Caller {
 }
 
 impl GuestQueue {
-    /// Notes the call, and says whether this peer's turn has come.
-    fn has_turn(&mut self, cx: &mut Context, peer: PeerId) -> bool {
+    /// Whether a guest's turn began less than an interval ago. Nobody may end it yet, or liars could do
+    /// so at once: by saving up their invitations, or by calling again until it was the oldest.
+    /// There are turns for only half of the places in that time, so they cannot keep all of them new.
+    fn is_new(&self, cx: &Context, guest: LinkId) -> bool {
+        self.admitted.iter().any(|&(id, at)| id == guest && cx.now - at < cx.interval)
+    }
+
+    fn let_in(&mut self, cx: &Context, guest: LinkId) {
+        self.admitted.retain(|&(_, at)| cx.now - at < cx.interval);
+        self.admitted.push((guest, cx.now));
+    }
+
+    /// Notes the call, and says whether this peer's turn has come. It keeps its invitation until a
+    /// place `can_be_freed`.
+    fn has_turn(&mut self, cx: &mut Context, peer: PeerId, can_be_freed: bool) -> bool {
         self.callers.retain(|it| cx.now - it.called_at < cx.interval * QUEUE_INTERVALS);
         let turns = self.callers.len().div_ceil(CALLERS_PER_TURN).clamp(1, TURNS_MAX) as u32;
         if let Some(next) = self.callers.iter_mut().find(|caller| !caller.invited) {
             next.invited = self.invitations.take(cx.now, turns, cx.interval);
         }
         match self.callers.iter().position(|caller| caller.peer == peer) {
-            Some(at) if self.callers[at].invited => return self.callers.remove(at).is_some(),
+            Some(at) if self.callers[at].invited && can_be_freed => {
+                return self.callers.remove(at).is_some();
+            }
             Some(at) => self.callers[at].called_at = cx.now,
             None => {
                 if self.callers.len() == QUEUE_MAX {

@@ -1,5 +1,7 @@
 //! Turns, places and addresses: what a peer with a ticket could hold without breaking any rule.
 
+use std::ops::Range;
+
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::wire::{Address, Contact, Hello, Message, Request};
 use patchswarm_protocol::{Input, Role};
@@ -180,4 +182,47 @@ fn wait_for_a_guests_place(liars: Name, intervals: u32) -> Option<u32> {
 #[test]
 fn an_isolated_peer_gets_a_place_among_eleven_hundred_liars() {
     assert!(wait_for_a_guests_place(1100, 300).is_some());
+}
+
+const SEATED: Range<Name> = 100..140;
+const QUEUED: Range<Name> = 140..170;
+
+/// A full player that has just let in an honest guest. The liars that were ahead of it in the queue
+/// have their invitations, and have not used them.
+fn player_with_a_new_guest() -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    let behind = 200..500;
+    let callers = SEATED.chain(QUEUED).chain([HONEST]).chain(behind.clone());
+    callers.for_each(|name| _ = rig.link_as_remote(name));
+    assert!(rig.link_to(HONEST).is_none());
+    let gets_in = |liar| {
+        rig.wait(INTERVAL / 5);
+        for link in Vec::from_iter(SEATED.filter_map(|name| rig.link_to(name))) {
+            rig.give(Input::BlockLeft(link));
+        }
+        rig.link_as_remote(liar);
+        rig.link_as_remote(HONEST)
+    };
+    assert!(behind.rev().take(70).any(gets_in));
+    rig
+}
+
+#[test]
+fn liars_that_save_up_their_turns_cannot_push_a_guest_out_at_once() {
+    let mut rig = player_with_a_new_guest();
+    rig.wait(INTERVAL / 2);
+    assert!(QUEUED.filter(|&name| rig.link_as_remote(name)).count() >= 15);
+    assert!(rig.link_to(HONEST).is_some());
+}
+
+#[test]
+fn liars_that_call_again_to_seem_newer_cannot_push_a_guest_out_at_once() {
+    let mut rig = player_with_a_new_guest();
+    rig.wait(INTERVAL / 2);
+    for name in Vec::from_iter(SEATED.filter(|&name| rig.link_to(name).is_some())) {
+        rig.hang_up(name);
+        rig.link_as_remote(name);
+    }
+    assert!(QUEUED.filter(|&name| rig.link_as_remote(name)).take(3).count() == 3);
+    assert!(rig.link_to(HONEST).is_some());
 }
