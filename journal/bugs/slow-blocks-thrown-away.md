@@ -13,5 +13,7 @@ attacker can drip bytes too.
 
 **Test.** All three in `crates/protocol/tests/rules/slow_senders.rs`.
 
-**Cost.** A neighbour that sits on one or two cancelled blocks keeps its link for 131 s longer, with blocks of 256 KiB. Nothing waits for those
-blocks.
+**Cost.** A neighbour that sits on one or two cancelled blocks keeps its link for 131 s longer, with blocks of 256 KiB. Those blocks keep
+their room meanwhile.
+
+**Independent check.** The longer wait let attackers [hold all the room for requests](sitters-passed-for-slow.md) for nine minutes, so it now has a limit.

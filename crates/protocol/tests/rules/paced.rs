@@ -27,6 +27,8 @@ pub(crate) struct Holder {
     pub(crate) block_time: Duration,
     round_trip: Duration,
     pub(crate) flaw: Flaw,
+    /// How many blocks that have begun to leave it does not take back when they are cancelled.
+    pub(crate) begins: usize,
     /// Each block that it owes, and when it hears of that.
     owed: VecDeque<(u32, Time)>,
     /// When the first of those will have left, once it has begun to.
@@ -41,7 +43,7 @@ impl Holder {
         round_trip: Duration,
     ) -> Self {
         let (owed, leaves_at, flaw) = (VecDeque::new(), None, Flaw::None);
-        let mut holder = Self { name, block_time, round_trip, flaw, owed, leaves_at };
+        let mut holder = Self { name, block_time, round_trip, flaw, begins: 1, owed, leaves_at };
         holder.call(rig);
         holder
     }
@@ -65,7 +67,7 @@ impl Holder {
             if let Message::Request(Request { generation, blocks, .. }) = message {
                 self.owed.extend((0..blocks).map(|_| (generation, now + self.round_trip)));
             } else {
-                let begun = usize::from(self.leaves_at.is_some());
+                let begun = self.leaves_at.map_or(0, |_| self.begins.min(self.owed.len()));
                 for (generation, _) in self.owed.split_off(begun) {
                     rig.say(self.name, Message::Shortfall { generation, blocks: 1 });
                 }
@@ -96,8 +98,12 @@ pub(crate) fn is_time_for(rig: &Rig, period: Duration) -> bool {
 
 /// With full-size blocks. The origin, if there is one, gives it keys and no blocks.
 pub(crate) fn player(generations: usize, has_origin: bool) -> Rig {
+    player_with_block_cost(generations, has_origin, BLOCK_COST)
+}
+
+pub(crate) fn player_with_block_cost(generations: usize, has_origin: bool, cost: usize) -> Rig {
     let launch = Launch::of_generations(generations);
-    let mut rig = Rig::with_block_cost(&launch, Role::Player, BLOCK_COST);
+    let mut rig = Rig::with_block_cost(&launch, Role::Player, cost);
     rig.chain = Chain::new(&launch.manifest, 0, 4096, &mut rng(9));
     if has_origin {
         rig.link(ORIGIN);

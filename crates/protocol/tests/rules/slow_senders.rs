@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use patchswarm_protocol::{Event, Fault};
 
-use crate::paced::{Holder, millis, player, received, run, seconds};
+use crate::paced::{Holder, millis, player, player_with_block_cost, received, run, seconds};
+use crate::rig::Name;
 use crate::{ATTACKER, HONEST};
 
 fn assert_is_enough(block_time: Duration) {
@@ -33,4 +34,31 @@ fn a_holder_whose_last_block_never_comes_still_loses_the_link() {
     let mut holder = Holder::link(&mut rig, ATTACKER, seconds(1000), millis(20));
     run(&mut rig, seconds(160), |rig| holder.step(rig));
     assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Stalled));
+}
+
+/// With the largest blocks, the memory for requests holds 32. Each sitter answers a cancellation for
+/// all but two blocks, which might be on their way, and calls again when it has lost the link.
+fn download_beside_sitters(count: Name) -> Option<Duration> {
+    let mut rig = player_with_block_cost(8, true, 1 << 20);
+    let mut honest = Holder::link(&mut rig, HONEST, millis(100), millis(80));
+    let sit = |name| {
+        let mut sitter = Holder::link(&mut rig, name, seconds(10_000), millis(20));
+        sitter.begins = 2;
+        sitter
+    };
+    let mut sitters = Vec::from_iter((10..10 + count).map(sit));
+    run(&mut rig, seconds(100), |rig| {
+        sitters.iter_mut().for_each(|sitter| sitter.step(rig));
+        honest.step(rig);
+    })
+}
+
+#[test]
+fn neighbours_that_pass_for_slow_do_not_take_the_room_for_all() {
+    let alone = download_beside_sitters(0).unwrap();
+    let beside = [16, 22].map(download_beside_sitters);
+    assert!(
+        beside.iter().all(|took| took.is_some_and(|took| took < alone * 3)),
+        "{alone:?}, {beside:?}"
+    );
 }
