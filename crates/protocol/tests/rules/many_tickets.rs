@@ -70,18 +70,23 @@ fn tickets_that_hold_a_place_and_take_nothing_keep_nobody_out_however_often_they
     }
 }
 
-/// The attackers really download, so nothing in their conduct tells them from the others.
-#[test]
-fn busy_attackers_who_call_every_seeder_keep_out_nobody_that_an_origin_sent_there() {
-    let launch = Launch::of_generations(1);
-    let mut origin = Rig::new(&launch, Role::Origin);
+/// Those of 2,000 players whom an origin with 401 seeders sends to the rig's own.
+fn players_sent_here(launch: &Launch) -> Vec<Name> {
+    let mut origin = Rig::new(launch, Role::Origin);
     (1000..1400).chain([Name::MAX]).for_each(|name| _ = origin.visit(name, true));
     let is_sent_here = |&name: &Name| {
         origin.visit(name, false).iter().any(|contact| contact.peer == id(Name::MAX))
     };
     let players: Vec<Name> = (2000..4000).filter(is_sent_here).collect();
     assert!(players.len() > 15);
+    players
+}
 
+/// The attackers really download, so nothing in their conduct tells them from the others.
+#[test]
+fn busy_attackers_who_call_every_seeder_keep_out_nobody_that_an_origin_sent_there() {
+    let launch = Launch::of_generations(1);
+    let players = players_sent_here(&launch);
     let mut seeder = Rig::new(&launch, Role::Seeder);
     let crowd_in = |seeder: &mut Rig| (100..900).for_each(|name| _ = seeder.link(name));
     crowd_in(&mut seeder);
@@ -91,6 +96,31 @@ fn busy_attackers_who_call_every_seeder_keep_out_nobody_that_an_origin_sent_ther
     }
     crowd_in(&mut seeder);
     assert!(players.iter().all(|&name| seeder.link_to(name).is_some()));
+}
+
+/// They hold a third of the places that are in use. A twentieth of the tickets are theirs, and
+/// twice that share of the uplink would be fair enough.
+#[test]
+#[should_panic(expected = "known issue: attackers that download take a third of a seeder")]
+fn busy_attackers_who_call_every_seeder_get_little_of_its_uplink() {
+    let launch = Launch::of_generations(1);
+    let players = players_sent_here(&launch);
+    let attackers = 100..100 + players.len() as Name / 2;
+    let takers = Vec::from_iter(attackers.clone().chain(players));
+    let mut seeder = Rig::new(&launch, Role::Seeder);
+    for &name in &takers {
+        seeder.connect(name, false);
+        seeder.say(name, Message::Hello(seeder.hello(Some(launch.player_ticket(name)), false)));
+    }
+    // Too few for anyone to have had the whole patch, after which it would go last.
+    let steps = takers.len() * 10;
+    let served = seeder.serve(&takers, steps);
+    assert_eq!(served.len(), steps);
+    let taken = served.iter().filter(|name| attackers.contains(name)).count();
+    assert!(
+        taken * 10 <= steps,
+        "known issue: attackers that download take a third of a seeder: {taken} of {steps} blocks"
+    );
 }
 
 /// A twentieth of the tickets come all at once, early or late, and then call over and over.

@@ -114,8 +114,8 @@ fn two_polluters_cannot_keep_an_origin_from_mending_its_copy() {
 }
 
 /// Hogs call, serve a few blocks to earn credit, sit on the requests that this brings, and call again
-/// before they would be banned.
-fn download_beside_hogs(count: Name, bait: usize) -> Option<Duration> {
+/// before they would be banned: with a fresh ticket, if they have `many_tickets`.
+fn download_beside_hogs(count: Name, bait: usize, many_tickets: bool) -> Option<Duration> {
     let mut rig = player(200, true);
     let mut honest = Holder::link(&mut rig, HONEST, millis(20), millis(80));
     let mut hogs = Vec::from_iter((10..10 + count).map(|name| (name, 0, Time::ZERO)));
@@ -124,12 +124,13 @@ fn download_beside_hogs(count: Name, bait: usize) -> Option<Duration> {
         for (name, served, calls_at) in &mut hogs {
             if rig.now.monotonic >= *calls_at {
                 rig.hang_up(*name);
+                let pause = millis(24_000 + 100 * u64::from(10 + (*name - 10) % count));
+                *name += if many_tickets { count } else { 0 };
                 rig.link_holder(*name);
                 rig.link_to(*name)
                     .into_iter()
                     .for_each(|link| rig.give(Input::RoundTrip(link, seconds(2))));
-                (*served, *calls_at) =
-                    (0, rig.now.monotonic + millis(24_000 + 100 * u64::from(*name)));
+                (*served, *calls_at) = (0, rig.now.monotonic + pause);
             }
             if is_time_for(rig, INTERVAL / 2) {
                 say_serving(rig, *name, true);
@@ -145,10 +146,20 @@ fn download_beside_hogs(count: Name, bait: usize) -> Option<Duration> {
 
 #[test]
 fn neighbours_that_sit_on_requests_do_not_take_the_room_for_all() {
-    let alone = download_beside_hogs(0, 0).unwrap();
-    let beside = [(3, 64), (16, 8)].map(|(count, bait)| download_beside_hogs(count, bait));
+    let alone = download_beside_hogs(0, 0, false).unwrap();
+    let beside = [(3, 64), (16, 8)].map(|(count, bait)| download_beside_hogs(count, bait, false));
     assert!(
         beside.iter().all(|took| took.is_some_and(|took| took < alone * 2)),
         "{alone:?}, {beside:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: fresh tickets take the room for requests")]
+fn fresh_tickets_that_sit_on_requests_do_not_take_the_room_for_all() {
+    let [alone, beside] = [0, 3].map(|count| download_beside_hogs(count, 64, true).unwrap());
+    assert!(
+        beside < alone * 2,
+        "known issue: fresh tickets take the room for requests: {alone:?}, {beside:?}"
     );
 }
