@@ -253,3 +253,13 @@ fn a_witness_among_colluders_reaches_a_holder_in_time() {
     let holds = |seed| simulate(&random::scenario(seed), Options::stressed(seed)).unwrap().held();
     assert!([1100, 1609].into_iter().all(holds), "known issue: evidence is late to reach a holder");
 }
+
+/// The only origin rots five times behind a slow downlink, and makes no tag pages while it mends.
+#[test]
+fn a_polluter_is_expelled_in_time_while_a_lone_origin_mends() {
+    (5_104_614..5_104_618).into_par_iter().for_each(|seed| {
+        let scenario = Scenario { seed, ..random::scenario(5_104_614) };
+        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
+        assert!(report.held(), "seed {seed}: {report}");
+    });
+}

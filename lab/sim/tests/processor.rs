@@ -28,21 +28,25 @@ fn with_origin_starved_to(cores: Option<f64>, seed: u64) -> Report {
 
 #[test]
 fn a_starved_origin_falls_behind_and_the_launch_recovers() {
-    let [fed, ample, starved] =
-        [None, Some(1.0), Some(0.002)].map(|cores| with_origin_starved_to(cores, 1));
     let behind_s = |report: &Report| report.charged["origin"].behind_max_s;
-    assert!(behind_s(&fed) == 0.0 && behind_s(&ample) < 0.1 && ample.held(), "{ample}");
-    assert!((9.0..12.0).contains(&behind_s(&starved)), "{starved}");
+    let ample = with_origin_starved_to(Some(1.0), 1);
+    assert!(behind_s(&ample) < 0.1 && ample.held(), "{ample}");
 
-    // One launch's wait varies by three seconds with its luck, which is all of the margin.
-    let mean_wait_s = |first: &Report, cores| {
-        let others = (2..=4).map(|seed| with_origin_starved_to(cores, seed).wait_p50_s);
-        (first.wait_p50_s + others.sum::<f64>()) / 4.0
-    };
-    assert!(mean_wait_s(&starved, Some(0.002)) > mean_wait_s(&fed, None) + 3.0, "{starved}");
+    // With no fault the wait is 18 to 21 s by luck, which is all of the margin, so that is averaged.
+    let seeds = [1, 2, 3, 4];
+    let fed = seeds.map(|seed| with_origin_starved_to(None, seed));
+    let usual_wait_s = fed.iter().map(|it| it.wait_p50_s).sum::<f64>() / fed.len() as f64;
 
-    // An expulsion may be late meanwhile, but nothing else may go wrong.
-    let is_lateness = |promise: Promise| ["4a", "4c"].contains(&promise.to_string().as_str());
-    assert!(starved.violations.iter().all(|it| is_lateness(it.promise)), "{starved}");
-    assert_eq!(starved.worst_expulsions[0].peers_expelled, fed.worst_expulsions[0].peers_expelled);
+    for (seed, fed) in seeds.into_iter().zip(fed) {
+        let starved = with_origin_starved_to(Some(0.002), seed);
+        assert!(behind_s(&fed) == 0.0, "{fed}");
+        assert!((9.0..12.0).contains(&behind_s(&starved)), "{starved}");
+        assert!(starved.wait_p50_s > fed.wait_p50_s.max(usual_wait_s + 3.0), "{starved}");
+
+        // An expulsion may be late meanwhile, but nothing else may go wrong.
+        let is_lateness = |promise: Promise| ["4a", "4c"].contains(&promise.to_string().as_str());
+        assert!(starved.violations.iter().all(|it| is_lateness(it.promise)), "{starved}");
+        let expelled_by = |report: &Report| report.worst_expulsions[0].peers_expelled;
+        assert_eq!(expelled_by(&starved), expelled_by(&fed));
+    }
 }
