@@ -14,3 +14,6 @@ the key.
 
 **Cost.** A peer that loses a link in mid-transfer waits `T/2` for blocks from that neighbour. The limit has not been measured on a real seeder with
 2,000 links.
+
+**Independent check.** `load-seeder` ran twice on this code and twice on the code from before the limit, with the seeder on two cores of a busy machine, where it keeps about 500 links. It sent
+1.2 and 1.4 Gbit/s in the steady phase with the limit, and 1.9 and 1.0 without, so any cost is smaller than that noise. All four runs missed the tool's targets, which are for eight cores.

@@ -15,3 +15,5 @@ eight, neighbours are asked in turn, new links last, and nobody overtakes. A hol
 
 **Cost.** While it goes by turns, a slow neighbour can hold up the end of a download. Each hostile link still gets its turns, of 5 s and four round
 trips if it sends nothing.
+
+**Independent check.** Up to twenty such colluders stranded nobody in [twelve simulated launches](polluters-take-turns-at-a-refetch.md).

@@ -12,3 +12,5 @@ Found as L8. Severity S3. Mended.
 replaces a unit test that asked for less than an eighth.
 
 **Cost.** A taker that states an absurd wait gets an eighth of the usual share, and not less.
+
+**Independent check.** The new unit test is as strict as the old one: it asks for the exact share where that asked for an order.

@@ -14,3 +14,6 @@ job is handed over. Pages whose keys have passed out of reach are not made.
 `a_busy_origin_catches_up_with_its_tags_after_a_start_under_full_demand` in `crates/protocol/tests/rules/loaded_origin.rs`.
 
 **Cost.** None.
+
+**Independent check.** A real origin whose tagging took 60% of its disk, with keys every 200 ms, had its reads stopped for a minute. At the first look, 20 s later, every page
+was in time, and its memory had grown from 26 to 27 MB. Killed and started again with every generation wanted at once, it had 77% in time after 6 s and all of them 20 s after that. A newcomer was served after both.

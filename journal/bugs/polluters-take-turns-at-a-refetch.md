@@ -15,3 +15,6 @@ turn. Nobody overtakes a refetch. A slow holder gets twice as long for a block a
 `a_holder_that_takes_many_intervals_for_a_block_still_gets_a_whole_turn` in `crates/protocol/tests/rules/turns.rs`.
 
 **Cost.** The quickest holder is no longer the one that is asked. Each polluter ahead of the honest holder still gets its turn, of 32 slow blocks.
+
+**Independent check.** In twelve simulated launches, 40 to 50 attackers that drip bad blocks, shuffle requests or withhold them surrounded three players and a seeder, while the origin was
+dead or rotten. Every player saved, within 42 s, and no honest link was cut. In six of the eight with a dead origin an expulsion was [late](evidence-is-late-to-reach-a-holder.md), by up to half an interval.

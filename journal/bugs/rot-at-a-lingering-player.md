@@ -15,3 +15,6 @@ take turns. The saved patch is still never written.
 `lab/sim/tests/launches.rs`, which now has seed 762.
 
 **Cost.** A lingering player whose output has rotted or been edited uses up to 32 MiB more memory, and downloads again for its neighbours' sake.
+
+**Independent check.** By reading only: after the save, a block gets a slot only in a generation that is already in memory, a generation leaves memory only when it has no
+slots in use, and imports are refused. No way to a write of the saved patch was found.

@@ -17,3 +17,7 @@ downlink of 2 Mbit/s, and takes half a minute. Meanwhile only a holder can judge
 `crates/protocol/tests/rules/loaded_origin.rs`.
 
 **Cost.** Players wait while an origin takes its blocks. An origin that asks other holders can be sent bad blocks, which it finds by the hash.
+
+**Independent check.** A real origin was killed during the rearranging, in a full generation and in the short last one, and after it with three generations rotten.
+Each time it had set the generation aside first, and after a restart it mended itself and a player saved the right patch. A file that had been edited was left alone.
+Seed 5104614 keeps every promise under 16 random streams with [audits](no-deadline-without-keys.md), and `a_polluter_is_expelled_in_time_while_a_lone_origin_mends` runs four of them.
