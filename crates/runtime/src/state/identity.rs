@@ -85,7 +85,8 @@ fn make(folder: &Path) -> Result<Identity, Error> {
 
 fn read_spare(folder: &Path) -> Result<Option<Identity>, Error> {
     let path = folder.join(SPARE);
-    let bytes = files::read_own(&path).to("read", &path)?.unwrap_or_default();
+    let bytes = files::persistently(|| files::read_own(&path)).to("read", &path)?;
+    let bytes = bytes.unwrap_or_default();
     let text = String::from_utf8_lossy(&bytes);
     let Some((secret, public)) = text.split_once('\n') else { return Ok(None) };
     Ok(Identity::from_text(secret).ok().filter(|key| key.id().to_string() == public.trim()))

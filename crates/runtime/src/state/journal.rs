@@ -10,11 +10,13 @@ use patchswarm_trust::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::files::{self, FileContext};
+use crate::files::{self, FileContext, Readers};
 use crate::{Error, platform};
 
 /// Each entry follows its length, and so many bytes of its hash.
 const CHECK_LEN: usize = 8;
+
+const UNREAD: &str = ".unread-";
 
 #[derive(Clone)]
 pub(crate) struct Journal<T> {
@@ -31,26 +33,38 @@ struct Tail {
 }
 
 impl<T: Serialize + DeserializeOwned> Journal<T> {
-    /// Returns the entries up to the first that is damaged, and cuts the file off there.
+    /// Returns the entries up to the first that is damaged, and cuts the file off there. One that
+    /// cannot be read to its end may be the only copy of the rest, and is kept under another name.
     pub(super) fn open(path: PathBuf) -> Result<(Self, Vec<T>), Error> {
         let mut bytes = Vec::new();
         let mut file = files::open_own(&path).to("open", &path)?;
-        match files::persistently(|| file.read_to_end(&mut bytes)) {
+        let is_read = match files::persistently(|| file.read_to_end(&mut bytes)) {
             Err(error) if !platform::is_unreadable(&error) => return Err(error).to("read", &path),
-            // A bad sector is damage like any other.
-            _ => {}
+            result => result.is_ok(),
+        };
+        let (entries, sound) = entries_in(&bytes);
+        if !is_read {
+            drop(file);
+            let kept = files::with_suffix(&path, &format!("{UNREAD}{:08x}", rand::random::<u32>()));
+            files::rename_new(&path, &kept).to("rename", &path)?;
+            files::write_durably(&path, sound, Readers::Anyone)?;
+            file = files::open_own(&path).to("open", &path)?;
         }
-        let (mut entries, mut rest) = (Vec::new(), &bytes[..]);
-        while let Some((entry, after)) = first_entry(rest) {
-            entries.push(entry);
-            rest = after;
-        }
-        let len = (bytes.len() - rest.len()) as u64;
+        let len = sound.len() as u64;
         if file.metadata().to("read", &path)?.len() > len {
             file.set_len(len).to("write", &path)?;
         }
         let file = Arc::new(Mutex::new(Tail { file, len, synced_len: len }));
         Ok((Self { path, file, entries: PhantomData }, entries))
+    }
+
+    /// The entries of the files that once could not be read, if they can be now.
+    pub(super) fn once_unread(&self) -> Vec<T> {
+        let prefix = format!("{}{UNREAD}", self.path.file_name().unwrap_or_default().display());
+        let found = std::fs::read_dir(files::folder_of(&self.path)).into_iter().flatten().flatten();
+        let kept = found.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+        let read = kept.filter_map(|it| files::read_own(&it.path()).ok()?);
+        read.flat_map(|bytes| entries_in(&bytes).0).collect()
     }
 
     /// From here on the entries survive a kill, and after [`sync`](Self::sync) a power cut. After an
@@ -90,6 +104,16 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
     fn tail(&self) -> MutexGuard<'_, Tail> {
         self.file.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Those up to the first that is damaged, and the bytes that they take.
+fn entries_in<T: DeserializeOwned>(bytes: &[u8]) -> (Vec<T>, &[u8]) {
+    let (mut entries, mut rest) = (Vec::new(), bytes);
+    while let Some((entry, after)) = first_entry(rest) {
+        entries.push(entry);
+        rest = after;
+    }
+    (entries, &bytes[..bytes.len() - rest.len()])
 }
 
 fn first_entry<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
