@@ -17,6 +17,9 @@ use super::storage::{Storage, generation_at};
 use crate::Error;
 use crate::files::FileContext;
 
+/// Slots that change during so many copies in a row are in somebody's use.
+const COPIES_MAX: usize = 4;
+
 pub(super) struct Careful {
     file: Arc<dyn Storage>,
     aside: Arc<Aside>,
@@ -61,15 +64,20 @@ impl Careful {
         let slots = from / slot_len..(from + bytes.len()).div_ceil(slot_len);
 
         let mut expendable = self.expendable();
-        self.file.prepare_write(offset, bytes.len()).to("write", self.file.name())?;
-        let (mut held, hashes) = self.read_slots(generation, slots.clone())?;
-        if expendable.get(&generation).is_none_or(|known| known[slots.clone()] != hashes) {
+        let mut copies = 0..COPIES_MAX;
+        // A copy waits for the disk, so the slots are read again after it.
+        let mut held = loop {
+            self.file.prepare_write(offset, bytes.len()).to("write", self.file.name())?;
+            let (held, hashes) = self.read_slots(generation, slots.clone())?;
+            if expendable.get(&generation).is_some_and(|known| known[slots.clone()] == hashes) {
+                break held;
+            }
+            copies.next().ok_or_else(|| Error::Moved(self.file.name().into()))?;
             let all = 0..self.layout.padded_len(generation) / slot_len;
             let (old, hashes) = self.read_slots(generation, all)?;
             self.file.copy_range(self.layout.size(), start, &old, &self.aside)?;
-            held = old[slots.start * slot_len..slots.end * slot_len].to_vec();
             expendable.insert(generation, hashes);
-        }
+        };
         self.file.write(offset, bytes).to("write", self.file.name())?;
         held[from % slot_len..][..bytes.len()].copy_from_slice(bytes);
         let known = expendable.entry(generation).or_default();
