@@ -102,8 +102,8 @@ pub enum Error {
     Moved(PathBuf),
 
     #[error(
-        "{0} is a link or belongs to another user, so what is in it cannot be trusted; remove it, \
-         or run as the user who owns it"
+        "{0} is a link or belongs to another user, so what is in it cannot be trusted; move it \
+         away, or run as the user who owns it"
     )]
     NotOurs(PathBuf),
     #[error("another patchswarm is using the state folder {0}; stop it, or choose another --state")]

@@ -13,6 +13,7 @@ pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
 pub use crate::platform::{Marks, is_executable, marks_at, open_to_sync, set_executable};
 use crate::{Error, platform};
+pub(crate) use own::ensure_own;
 pub use own::{Lock, create_own_folder, open_own, open_plain, read_own};
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file

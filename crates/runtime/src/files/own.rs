@@ -4,7 +4,7 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek};
 use std::path::Path;
 
-use super::{SMALL_FILE_MAX, create_folder, if_present, patiently, remove_if_present};
+use super::{SMALL_FILE_MAX, create_folder, folder_of, if_present, patiently, remove_if_present};
 use crate::error::FileContext;
 use crate::{Error, platform};
 
@@ -108,6 +108,15 @@ pub fn create_own_folder(path: &Path) -> Result<(), Error> {
     match found.is_dir() {
         true => Ok(()),
         false => Err(ErrorKind::NotADirectory.into()).to("create the folder", path),
+    }
+}
+
+/// Refuses a file or a folder of another user, who could change it after we have verified it.
+pub(crate) fn ensure_own(path: &Path, found: &fs::Metadata) -> Result<(), Error> {
+    let folder = if found.is_dir() { path } else { folder_of(path) };
+    match is_ours(folder, found).to("write in", folder)? {
+        true => Ok(()),
+        false => Err(Error::NotOurs(path.into())),
     }
 }
 

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_protocol::store::Disk;
@@ -22,6 +23,7 @@ pub(crate) struct Aside {
     folder: PathBuf,
     /// For a server that may write to its file but not beside it.
     spare_folder: Option<PathBuf>,
+    promised: AtomicU64,
     shelves: Mutex<Shelves>,
 }
 
@@ -42,12 +44,17 @@ pub(super) struct Span<'a> {
 impl Aside {
     pub(super) fn beside(path: &Path, spare_folder: Option<PathBuf>) -> Self {
         let folder = files::with_suffix(path, ".set-aside");
-        Self { folder, spare_folder, shelves: Mutex::default() }
+        Self { folder, spare_folder, promised: 0.into(), shelves: Mutex::default() }
     }
 
     /// The shelves that have been begun since the last call. It never waits for a copy.
     pub(crate) fn take_untold(&self) -> Vec<PathBuf> {
         std::mem::take(&mut self.shelves().untold)
+    }
+
+    /// Damaged parts of this length in all are about to be kept.
+    pub(super) fn expect(&self, len: u64) {
+        self.promised.store(len, Ordering::SeqCst);
     }
 
     /// Moves a file, a link or a whole folder, which goes under `name`.
@@ -70,7 +77,8 @@ impl Aside {
             return Ok(());
         }
         let mut whole = self.shelves().wholes.get(name).cloned();
-        if whole.is_none() && file.range.end - file.range.start <= WHOLE_MAX {
+        let len = file.range.end - file.range.start;
+        if whole.is_none() && len <= WHOLE_MAX && self.has_room_to_spare() {
             let place = whole.insert(self.copy(name, 0, file)?).clone();
             self.shelves().wholes.insert(name.into(), place);
         }
@@ -98,6 +106,12 @@ impl Aside {
         // The original is still whole, and half a copy for each try would fill the disk.
         copied.inspect_err(|_| drop(files::remove_if_present(&place))).to("write", &place)?;
         files::sync_folder_of(&place).map(|()| place)
+    }
+
+    /// Whole copies are a courtesy, which must not take the room that the repair needs.
+    fn has_room_to_spare(&self) -> bool {
+        let needed = WHOLE_MAX + self.promised.load(Ordering::SeqCst);
+        fs4::available_space(files::folder_of(&self.folder)).is_ok_and(|free| free >= needed)
     }
 
     /// Runs `make` with a place for `name`, on a new shelf if that is taken on the present one.

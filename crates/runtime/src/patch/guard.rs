@@ -17,10 +17,11 @@ use super::careful::Careful;
 use super::storage::{Storage, generation_at};
 use crate::Error;
 use crate::files::FileContext;
-use crate::state::{Claim, Ownership, State};
+use crate::state::{Claim, Ownership, Spell, State};
 
-/// A file up to this size is hashed before it is served or repaired, in about a second at most.
-pub(super) const SMALL_MAX: u64 = 256 << 20;
+/// A file up to this size is hashed before it is served or repaired, in about a second at most. The
+/// unit tests' files are of both kinds.
+pub(super) const SMALL_MAX: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
 
 pub(super) struct Guard {
     file: Arc<dyn Storage>,
@@ -41,6 +42,7 @@ struct Repair {
     activity: Activity,
     /// The generations that we may be writing to.
     claimed: BTreeSet<u32>,
+    spell: Option<Spell>,
 }
 
 #[derive(Default, PartialEq)]
@@ -96,12 +98,17 @@ impl Guard {
             }
             claimed.append(&mut self.damaged.lock().unwrap_or_else(PoisonError::into_inner));
         }
-        if is_idle || claimed.len() > repair.claimed.len() {
-            let claim = Claim { files: self.file.version()?.files, generations: claimed.clone() };
+        let mut spell = repair.spell;
+        let is_running_out = spell.is_some_and(|spell| !spell.is_young());
+        if is_idle || is_running_out || claimed.len() > repair.claimed.len() {
+            let version = self.file.version()?;
+            let may_hide_rot = !self.forced && self.manifest.layout().size() > SMALL_MAX;
+            spell = may_hide_rot.then(|| Spell::from_now(version.fingerprint));
+            let claim = Claim { files: version.files, generations: claimed.clone(), spell };
             // Synced, or after a power cut our own writes would look like an edit.
             self.state.keep_ownership(&self.path, Ownership::Repairing(claim))?;
         }
-        *repair = Repair { activity: Activity::Writing, claimed };
+        *repair = Repair { activity: Activity::Writing, claimed, spell };
         Ok(write())
     }
 
@@ -148,7 +155,7 @@ impl Guard {
             Some(Ownership::Left(fingerprint) | Ownership::Paused(fingerprint)) => {
                 self.file.version()?.fingerprint == fingerprint
             }
-            Some(Ownership::Downloading | Ownership::Repairing(_)) | None => false,
+            Some(Ownership::Downloading(_) | Ownership::Repairing(_)) | None => false,
         })
     }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use crate::Error;
 use crate::files::{self, FileContext};
-use crate::state::{Ownership, State};
+use crate::state::{Fingerprint, Ownership, State};
 
 pub(super) struct Names {
     pub(super) output: PathBuf,
@@ -46,10 +46,18 @@ impl Names {
             return Ok(Past::Output);
         }
         Ok(match state.ownership_for_any_patch(&self.output) {
-            Some((Ownership::Downloading, is_this_patch)) => Past::Download { is_this_patch },
+            Some((record, is_this_patch)) if record == self.as_download()? => {
+                Past::Download { is_this_patch }
+            }
+            Some((Ownership::Downloading(_), _)) | None => Past::Unknown,
             Some(_) => Past::Output,
-            None => Past::Unknown,
         })
+    }
+
+    /// The record that vouches for what is at `partial` now, and for nothing that takes its place.
+    pub(super) fn as_download(&self) -> Result<Ownership, Error> {
+        let found = self.partial.symlink_metadata().to("read", &self.partial)?;
+        Ok(Ownership::Downloading(Fingerprint::of_birth(&found)))
     }
 
     /// To be called before the output is renamed to `partial`.

@@ -76,6 +76,7 @@ pub(super) fn partial(
     }
     let Some(listing) = manifest.listing() else {
         let file = files::open_own(partial).to("create", partial)?;
+        files::ensure_own(partial, &file.metadata().to("read", partial)?)?;
         return Ok(Arc::new(PatchFile::writable(file, partial, lock()?)?));
     };
     match found {

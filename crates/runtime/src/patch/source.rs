@@ -15,7 +15,7 @@ use super::storage::ranges_of;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
 use crate::files::FileContext;
-use crate::state::{Ownership, State};
+use crate::state::{Claim, Ownership, State};
 
 pub(crate) struct Source {
     pub(super) patch: Patch,
@@ -97,7 +97,13 @@ impl Source {
                 self.state.note_ownership(path, Ownership::Left(found.fingerprint));
                 return Ok(Some(Stored::Everything));
             }
-            if claim.is_some_and(|claim| damaged.iter().all(|it| claim.generations.contains(it))) {
+            let is_unedited = |claim: &Claim| {
+                damaged.iter().all(|it| claim.generations.contains(it))
+                    || claim
+                        .spell
+                        .is_some_and(|it| it.explains(found.fingerprint, found.last_change))
+            };
+            if claim.is_some_and(is_unedited) {
                 self.state.keep_ownership(path, Ownership::Paused(found.fingerprint))?;
             }
             self.guard.note_damage(damaged);

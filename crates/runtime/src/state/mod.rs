@@ -12,6 +12,7 @@ mod resume;
 mod statements;
 
 use std::convert::Infallible;
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
@@ -28,7 +29,7 @@ pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 pub use moving::move_records;
 use ownership::KeptOwnership;
-pub(crate) use ownership::{Claim, Fingerprint, Ownership};
+pub(crate) use ownership::{Claim, Fingerprint, Ownership, Spell};
 pub(crate) use resume::Resume;
 pub use statements::{amended_manifest, remember_withdrawal};
 
@@ -212,10 +213,12 @@ impl State {
 }
 
 fn lock(folder: &Path) -> Result<Lock, Error> {
-    // The user may have made it a link, as systemd does. A stranger's link is refused.
+    // The user may have made it a link, as systemd does. A stranger's link is refused, and on Windows,
+    // where we cannot tell whose it is, any link.
+    let is_own = |link: &Metadata| cfg!(unix) && platform::other_owner(link).is_none();
     let found = folder.components().as_path().symlink_metadata();
     match files::if_present(found).to("read", folder)? {
-        Some(link) if link.is_symlink() && platform::other_owner(&link).is_none() => {
+        Some(link) if link.is_symlink() && is_own(&link) => {
             files::create_own_folder(&folder.canonicalize().to("read", folder)?)?;
         }
         _ => files::create_own_folder(folder)?,

@@ -11,7 +11,7 @@ use crate::state::Ownership;
 impl Download {
     pub(super) fn examine_partial(&self, past: Past) -> Result<Found, Error> {
         if past.is_ours() {
-            self.state.note_ownership(&self.names.output, Ownership::Downloading);
+            self.state.note_ownership(&self.names.output, self.names.as_download()?);
         } else {
             self.beware();
         }
@@ -60,13 +60,17 @@ impl Download {
             _ => return Err(Error::OutputTaken(output.clone())),
         }
         // The player keeps what they have unless the repair can be done.
-        if output.symlink_metadata().to("read", output)?.is_symlink() {
+        let found = output.symlink_metadata().to("read", output)?;
+        if found.is_symlink() {
             return Err(Error::Linked(output.clone()));
         }
+        files::ensure_own(output, &found)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
         if !self.repair {
-            ensure_room(ranges.iter().map(|range| range.end - range.start).sum(), output)?;
+            let len = ranges.iter().map(|range| range.end - range.start).sum();
+            ensure_room(len, output)?;
+            self.patch.aside.expect(len);
         }
         self.take_back(&mut self.stage())?;
         Ok(Some(Found::Leftovers))

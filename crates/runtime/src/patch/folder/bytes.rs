@@ -11,7 +11,7 @@ use patchswarm_protocol::store::Disk;
 
 use super::{PatchFolder, shape};
 use crate::patch::file::read_or_zeros;
-use crate::{files, platform};
+use crate::{Error, files, platform};
 
 /// The part of a range that lies in one file.
 pub(super) struct Piece {
@@ -50,7 +50,23 @@ impl PatchFolder {
         Ok(file)
     }
 
-    /// Usually one call to the system, and more only if the entry is not what it should be.
+    /// The entry's folders must be right already. Its file is made if need be.
+    pub(super) fn open_to_write(&self, root: &Path, index: usize) -> io::Result<File> {
+        let path = shape::place(root, &self.listing.entries()[index]);
+        let file = files::open_own(&path)?;
+        match self.holds(root, index, &file)? {
+            true => Ok(file),
+            false => Err(io::Error::other(Error::Moved(path))),
+        }
+    }
+
+    /// A link may have taken the place of one of its folders since we last looked.
+    fn holds(&self, root: &Path, index: usize, file: &File) -> io::Result<bool> {
+        let root = (self.root_handle.as_file(), root);
+        platform::lies_in(file, root, &self.listing.entries()[index].path)
+    }
+
+    /// A few calls to the system, and more only if the entry is not what it should be.
     fn open_file(&self, root: &Path, index: usize, writable: bool) -> io::Result<File> {
         let entry = &self.listing.entries()[index];
         let (path, mut options) = (shape::place(root, entry), File::options());
@@ -60,6 +76,7 @@ impl PatchFolder {
             && let found = file.metadata()?
             && found.is_file()
             && (!writable || platform::marks_of(&file, &found)?.names <= 1)
+            && (!writable || self.holds(root, index, &file)?)
         {
             return Ok(file);
         }
@@ -77,7 +94,7 @@ impl PatchFolder {
             let _alone = self.mending.lock().unwrap_or_else(PoisonError::into_inner);
             // It may be replaced by a copy, which changes its folder.
             self.parent(index).into_iter().for_each(|parent| self.written(parent));
-            return files::open_own(&path);
+            return self.open_to_write(root, index);
         }
         if !path.symlink_metadata()?.is_file() {
             return Err(io::ErrorKind::NotFound.into());

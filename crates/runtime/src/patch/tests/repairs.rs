@@ -242,3 +242,13 @@ fn a_file_that_is_replaced_during_a_repair_is_set_aside_before_it_is_written() {
     home.get(&patch, false, &mut meddle).unwrap();
     assert!(home.holds(&patch) && home.has_anywhere(WORK));
 }
+
+#[test]
+fn a_file_that_cannot_be_finished_does_not_leave_the_later_ones_undone() {
+    let home = Home::new();
+    let (download, _) = home.open(&game(), false).unwrap();
+    fs::remove_file(home.path("game.partial/a.ini")).unwrap();
+    let time = std::time::UNIX_EPOCH + Duration::from_secs(1 << 30);
+    assert!(download.patch.file.finish_writing(&home.path("game.partial"), time).is_err());
+    assert_eq!(home.path("game.partial/data/pak").metadata().unwrap().modified().unwrap(), time);
+}
