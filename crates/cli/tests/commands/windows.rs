@@ -186,14 +186,15 @@ fn a_repair_that_is_resumed_under_another_spelling_keeps_the_saves() {
     assert_eq!(launch.read("out/saves/mine"), b"level 9");
 }
 
-/// Wine shows a file's access list as its mode, in which the owner's rights are the group's too.
+/// Wine shows a file's access list as its mode, in which the owner's rights are the group's too. Only
+/// a list of our own makes a key executable, so no umask passes for one.
 #[test]
 #[ignore = "needs scripts/test-emulated"]
 fn only_its_owner_may_read_a_secret_key() {
     let launch = Launch::new(0, "--open");
     get(&launch, "out", "").expect_success();
     for name in ["out.state/identity.key", "out.state/identity-spare.key"] {
-        assert_eq!(launch.path(name).metadata().unwrap().permissions().mode() & 0o007, 0);
+        assert_eq!(launch.path(name).metadata().unwrap().permissions().mode() & 0o707, 0o700);
     }
 }
 

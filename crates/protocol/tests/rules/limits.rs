@@ -2,7 +2,7 @@
 //! can finish, and whatever a stranger can fill has a limit.
 
 use patchswarm_protocol::wire::{LIST_MAX, Message};
-use patchswarm_protocol::{Event, Fault, Role};
+use patchswarm_protocol::{Event, Fault, Node, Role};
 use patchswarm_trust::{Digest, PeerId};
 
 use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig};
@@ -151,4 +151,16 @@ fn strangers_cannot_add_links_without_end() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     (10..110).for_each(|name| _ = rig.link(name));
     assert_eq!(rig.node.progress().links as usize, Role::Player.links_max());
+}
+
+/// There a key costs nothing. A node holds what it is started with as it holds those that it catches.
+#[test]
+#[should_panic(expected = "known issue: an open patch's culprits fill the memory")]
+fn an_open_patch_keeps_only_so_many_culprits_in_memory() {
+    const CULPRITS: u32 = 200_000;
+    let mut rig = Rig::new(&Launch::new(32 * BLOCK_LEN, BLOCK_LEN, true), Role::Player);
+    let names = (0..CULPRITS).map(|number| PeerId(Digest::of(&number.to_le_bytes()).0));
+    rig.settings.convicted = names.collect();
+    let held = Node::new(rig.settings.clone(), rig.now).progress().expelled;
+    assert!(held < CULPRITS, "known issue: an open patch's culprits fill the memory");
 }

@@ -1,0 +1,156 @@
+//! `get` and `seed` when a system call fails or is slow, or when the disk is nearly full.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, symlink};
+use std::time::{Duration, Instant};
+
+use patchswarm_trust::{Digest, Proof};
+
+use crate::evidence::convict;
+use crate::folders::{folder_launch, tree};
+use crate::harness::{GENERATION, Launch, MIB, PATIENCE, Process};
+use crate::update_faults::{can_run, under};
+
+const GET: &str = "get pub/patch.manifest --output out --json --listen 127.0.0.1:0";
+
+const WORK: &[u8] = b"two hundred hours of play";
+
+/// Runs `get`, in which this call on this path meets a fault.
+fn faulty(launch: &Launch, call: &str, path: &str, fault: &str) -> Process {
+    let whole = launch.path("").canonicalize().unwrap().join(path);
+    let (whole, inject) = (whole.to_str().unwrap(), format!("inject={call}:{fault}"));
+    let strace = ["strace", "-f", "-o", "trace", "-P", whole, "-P", path, "-e", call];
+    under(&[&strace[..], &["-e", &inject]].concat(), &launch.command(GET))
+}
+
+/// Runs `get`, and `meddle` just before it first makes this call on this path.
+fn just_before(launch: &Launch, call: &str, path: &str, meddle: impl FnOnce()) {
+    // The call is held back until strace is killed.
+    let (mut player, since) = (faulty(launch, call, path, "delay_enter=600000000"), Instant::now());
+    while !fs::read_to_string(launch.path("trace")).is_ok_and(|it| it.contains(call)) {
+        assert!(since.elapsed() < PATIENCE, "the call never comes");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    meddle();
+    player.kill().end();
+}
+
+#[test]
+fn an_edit_that_lands_while_a_copy_is_being_synced_is_set_aside_too() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(GENERATION, "--open");
+    let _origin = launch.origin();
+    launch.get("out", "").expect_success();
+    launch.rot("out");
+    let edited = WORK.repeat(GENERATION)[..GENERATION].to_vec();
+    just_before(&launch, "fsync", "out.set-aside/1/out", || {
+        let file = fs::File::options().write(true).open(launch.path("out.partial")).unwrap();
+        file.write_all_at(&edited, 0).unwrap();
+    });
+    launch.assert_is_the_patch("out");
+    let mut kept = tree(&launch.path("out.set-aside")).into_values().flatten();
+    assert!(kept.any(|(bytes, _)| bytes == edited));
+}
+
+/// Puts a link to `papers` in a folder's place, between the look at that and the making of its file.
+fn swap_a_folder_for_a_link(launch: &Launch) {
+    let _origin = launch.origin();
+    just_before(launch, "openat", "out.partial/bin/game", || {
+        fs::remove_dir(launch.path("out.partial/bin")).unwrap();
+        symlink("../papers", launch.path("out.partial/bin")).unwrap();
+    });
+}
+
+#[test]
+fn a_folder_that_is_swapped_for_a_link_just_after_its_check_has_no_file_overwritten() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = folder_launch(1, "--open");
+    fs::create_dir(launch.path("papers")).unwrap();
+    launch.write("papers/game", WORK);
+    swap_a_folder_for_a_link(&launch);
+    assert_eq!(launch.read("papers/game"), WORK);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a file is made through a link that has just appeared")]
+fn a_folder_that_is_swapped_for_a_link_just_after_its_check_has_no_file_made() {
+    let is_untouched = can_run("strace true") && {
+        let launch = folder_launch(1, "--open");
+        fs::create_dir(launch.path("papers")).unwrap();
+        swap_a_folder_for_a_link(&launch);
+        !launch.has("papers/game")
+    };
+    assert!(is_untouched, "known issue: a file is made through a link that has just appeared");
+}
+
+#[test]
+fn rot_is_repaired_on_a_disk_with_room_for_the_damaged_part_but_not_for_the_file() {
+    if !can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        return;
+    }
+    let launch = Launch::new(6 * MIB, "--open");
+    let _origin = launch.origin();
+    fs::create_dir(launch.path("disk")).unwrap();
+    let script = "mount -t tmpfs -o size=9m none disk && \"$@\" && touch -r disk/out time && \
+        echo rot | dd of=disk/out conv=notrunc && touch -r time disk/out && \"$@\" && cmp disk/out patch";
+    let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+    under(&unshare, &launch.command(&GET.replace(" out ", " disk/out "))).expect_success();
+}
+
+#[test]
+fn one_failed_read_of_the_spare_key_does_not_let_a_rotten_one_replace_it() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(0, "--open");
+    launch.get("out", "").expect_success();
+    let key = launch.read("out.state/identity.key");
+    let mut rotten = key.clone();
+    rotten[40] = b'0' + u8::from(key[40] == b'0');
+    launch.write("out.state/identity.key", rotten);
+    faulty(&launch, "read", "out.state/identity-spare.key", "error=EIO:when=1").expect_success();
+    assert_eq!(launch.read("out.state/identity.key"), key);
+}
+
+#[test]
+fn a_journal_of_proofs_that_one_run_cannot_read_is_there_for_the_next() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(MIB, "");
+    let (_, path) = convict(&launch);
+    let entry = postcard::to_stdvec(&Proof::from_bytes(&launch.read(&path)).unwrap()).unwrap();
+    let ticket = launch.admit("out");
+    launch.write("out.state/ticket", launch.read("out.ticket"));
+    launch.write("out", &launch.bytes);
+    // As after a flood of proofs and a power cut, which took the proof's own file.
+    let journal = format!("out.state/proofs.{}", path.rsplit('.').nth(1).unwrap());
+    let head = [&(entry.len() as u32).to_le_bytes()[..], &Digest::of(&entry).0[..8]];
+    launch.write(&journal, [head.concat(), entry].concat());
+
+    faulty(&launch, "read", &journal, "error=EIO").expect_success();
+    launch.get("out", &ticket).expect_success();
+    assert!(launch.has(&path.replace("pub/origin-0.key.state", "out.state")));
+}
+
+/// After a failed write-back the cache holds bytes that the disk does not.
+#[test]
+fn a_servers_unfinished_repair_is_hashed_from_the_disk_and_not_from_the_cache() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(MIB, "--open");
+    launch.seed("patch", "").expect("started");
+    launch.rot("patch");
+    launch.seed("patch", "").expect("started");
+    let seed = launch.command("seed pub/patch.manifest patch --json --listen 127.0.0.1:0");
+    let strace = "strace -f -o trace -P patch -e fadvise64,pread64 -e inject=pread64:signal=KILL";
+    under(&strace.split(' ').collect::<Vec<_>>(), &seed).end();
+    let trace = String::from_utf8(launch.read("trace")).unwrap();
+    let (before, _) = trace.split_once("pread64(").unwrap();
+    assert!(before.contains("POSIX_FADV_DONTNEED"), "{trace}");
+}
