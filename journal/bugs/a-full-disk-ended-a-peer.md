@@ -14,3 +14,5 @@ origin still lists nobody whose proof is not synced.
 `a_proof_that_the_disk_refuses_is_handed_out_but_declared_only_after_a_later_try` in `crates/runtime/src/driver/proofs/tests.rs`.
 
 **Cost.** Up to 16,384 proofs in memory, at a player too, while its disk is full.
+
+**Independent check.** The change was read, and its tests of the commands fail on the unmended program. Nothing more was found.

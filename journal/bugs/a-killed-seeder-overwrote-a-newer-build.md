@@ -12,6 +12,7 @@ within those generations is set aside first.
 **Test.** `a_killed_seeder_goes_on_with_its_repair_but_not_over_a_newer_build` and `a_seeder_keeps_an_edit_that_lands_between_two_of_its_writes` in
 `crates/runtime/src/patch/tests/repairs.rs`, and `model.rs` beside it.
 
-**Cost.** Two promises conflict, and the data comes first: if a file above 256 MiB has rot that nobody has found yet, and its server is killed while it writes a
-repair elsewhere, the next start takes that rot for an edit and needs `--repair`. So does one after a kill under `--repair`. Each new generation under repair
-costs a sync of the record.
+**Cost.** A start after a kill under `--repair` needs `--repair` again. Each new generation under repair costs a sync of the record.
+
+**Independent check.** The fix stopped a large server whose rot had not all been found; see [that page](unfound-rot-stopped-a-killed-server.md). The model has
+small files only, which is why it missed that. It passed 200 fresh seeds of each kind.

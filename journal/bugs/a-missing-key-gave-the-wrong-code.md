@@ -12,3 +12,5 @@ Found as O16. Severity S3. Mended.
 `crates/runtime/src/patch/tests/repairs.rs`.
 
 **Cost.** None.
+
+**Independent check.** The change was read, and its tests of the commands fail on the unmended program. Nothing more was found.

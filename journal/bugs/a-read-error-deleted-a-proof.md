@@ -11,3 +11,5 @@ Found as J1. Severity S1. Mended.
 **Test.** `a_proof_that_cannot_be_read_is_not_deleted_but_a_rotten_one_is` in `crates/runtime/src/driver/proofs/tests.rs`.
 
 **Cost.** None.
+
+**Independent check.** The proofs' own files are safe, but [their journal was not](read-errors-spoiled-a-state-folder.md). That is mended.

@@ -11,3 +11,5 @@ Found as J11. Severity S3. Mended.
 **Test.** `a_proof_that_is_found_rotten_when_it_is_asked_for_is_fetched_again` in `crates/cli/tests/commands/kept_proofs.rs`.
 
 **Cost.** None on the wire.
+
+**Independent check.** On the unmended program the test was still waiting for the proof after 100 seconds.

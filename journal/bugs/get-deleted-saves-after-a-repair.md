@@ -16,3 +16,6 @@ the random histories of `model.rs` beside it, and `a_repair_that_is_resumed_unde
 
 **Cost.** A new event, `set_aside`, and a folder that only the user empties. A download whose state folder was lost sets its unfinished generations aside.
 `file.json` has new kinds of record, so a download that an older program began counts as unknown.
+
+**Independent check.** No unlisted file was lost. But the record of a download [vouched for any later partial](a-stale-record-vouched-for-another-file.md),
+which is mended.

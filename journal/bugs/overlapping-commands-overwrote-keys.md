@@ -11,3 +11,5 @@ Found as F11. Severity S1. Mended.
 **Test.** `two_commands_do_not_write_their_keys_to_one_folder` in `crates/cli/tests/commands/secrets.rs`.
 
 **Cost.** None.
+
+**Independent check.** The change was read, and its tests of the commands fail on the unmended program. Nothing more was found.

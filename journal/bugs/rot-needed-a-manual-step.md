@@ -14,3 +14,5 @@ sectors. The key has a spare with a check. If both are lost, a peer of an open p
 `crates/runtime/src/state/identity.rs`.
 
 **Cost.** A second secret file in the state folder, `identity-spare.key`.
+
+**Independent check.** The fix let [failed reads spoil two files](read-errors-spoiled-a-state-folder.md), which is mended.

@@ -12,3 +12,5 @@ inside `public`.
 **Test.** `a_build_that_holds_a_secret_key_is_not_published` and `a_seeder_keeps_its_key_out_of_the_public_folder` in `crates/cli/tests/commands/secrets.rs`.
 
 **Cost.** Each file is opened once more. A seeder that was started in one of those two ways gets a new identity, unless its old state folder is moved.
+
+**Independent check.** The change was read, and its tests of the commands fail on the unmended program. Nothing more was found.

@@ -10,6 +10,11 @@ length; (e) one held file left all later ones sparse.
 **Fix.** (a) A secret gets a list with its user alone. (b) If the parent cannot be opened, the new folder is flushed. (d) The allocated size counts. (e) Each
 file is finished whatever became of the others.
 
-**Test.** `only_its_owner_may_read_a_secret_key` in `crates/cli/tests/commands/windows.rs`. Wine cannot show the other three, and they have not run on Windows.
+**Test.** (a) `only_its_owner_may_read_a_secret_key` in `crates/cli/tests/commands/windows.rs`. (e)
+`a_file_that_cannot_be_finished_does_not_leave_the_later_ones_undone` in `crates/runtime/src/patch/tests/repairs.rs`. Wine cannot show the other two, and they
+have not run on Windows.
 
 **Cost.** None.
+
+**Independent check.** Wine gives the group whatever the owner has, so the first test cannot ask for more than that others have nothing. It now also asks for a
+mode that only our own list gives.
