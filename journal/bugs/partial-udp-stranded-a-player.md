@@ -11,3 +11,5 @@ Found as T10, K10. Severity S2. Mended.
 **Test.** Four firewalls in `crates/net/tests/links/firewalls.rs`, such as `a_player_turns_to_tcp_if_only_quic_passes`.
 
 **Cost.** A peer with no direct link opens one TCP connection after each dial that times out. The answer to `GET /key` may have one more header.
+
+**Independent check.** It found that [a relayed call ended such a link](a-relayed-call-ended-a-link-by-tcp.md), which is mended. A needless move to TCP on a starved machine was only read for: it needs an answer by TCP just after the failure, and costs speed alone.

@@ -11,3 +11,5 @@ Found as T6. Severity S2. Mended.
 **Test.** `clients_that_do_not_read_share_one_budget` in `crates/net/tests/links/relays/hoarding.rs`, and the tests in `crates/net/src/nat/relay/ledger.rs`.
 
 **Cost.** A frame that finds no room is dropped.
+
+**Independent check.** When the newer of a key's two connections ended, the ledger forgot the key, and the owner's frames for it were dropped from then on. [That is mended](a-relayed-call-ended-a-link-by-tcp.md). Reading the frames, the socket and the ledger found no other fault.

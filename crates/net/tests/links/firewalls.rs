@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use patchswarm_net::{Event, Lane};
+use patchswarm_net::{Address, Event, Lane};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     internet::{Internet, Nat},
-    nat::{at_origin, is_direct, member, origin, player, transfer},
+    nat::{at_origin, home, is_direct, member, origin, player, transfer},
     peer::{Peer, pattern},
 };
 
@@ -33,19 +33,24 @@ async fn greet(player: &mut Peer, origin: &mut Peer) -> Option<u64> {
     has_arrived.then_some(link)
 }
 
+async fn link_by_tcp(player: &mut Peer, origin: &mut Peer) -> u64 {
+    for _ in 0..8 {
+        if let Some(link) = greet(player, origin).await {
+            transfer(player, link, origin).await;
+            assert!(!is_direct(player, link));
+            return link;
+        }
+        sleep(Duration::from_millis(500)).await;
+    }
+    panic!("no link ever carried a frame");
+}
+
 async fn ends_on_tcp(dropped: &str) {
     let Some(mut internet) = Internet::new() else { return };
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
     drop_udp(&internet, dropped);
-    for _ in 0..8 {
-        if let Some(link) = greet(&mut player, &mut origin).await {
-            transfer(&player, link, &mut origin).await;
-            return assert!(!is_direct(&player, link));
-        }
-        sleep(Duration::from_millis(500)).await;
-    }
-    panic!("no link ever carried a frame");
+    link_by_tcp(&mut player, &mut origin).await;
 }
 
 #[tokio::test]
@@ -66,6 +71,34 @@ async fn a_player_turns_to_tcp_if_only_quic_passes() {
 #[tokio::test]
 async fn a_player_turns_to_tcp_if_only_the_links_own_packets_are_dropped() {
     ends_on_tcp("@th,64,3 1").await;
+}
+
+/// The player then has two connections to the origin's TCP port, under one key.
+#[tokio::test]
+async fn a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_alone() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut callee, _callee_power) = internet.start(3, Nat::Symmetric, member(3)).await;
+    let chain = "type filter hook forward priority 0; meta l4proto udp @th,64,1 1 drop;";
+    internet.at_edge(3, &format!("nft 'table ip office {{ chain through {{ {chain} }}; }}'"));
+    let address = Address { direct: None, home: Some(home(&mut callee).await.origin) };
+    let tunnel = link_by_tcp(&mut callee, &mut origin).await;
+    let (mut caller, _, _caller_power) =
+        player(&mut internet, 4, Nat::Symmetric, &mut origin).await;
+    caller.network.dial(callee.network.id(), address);
+    let relayed = caller.linked().await;
+    transfer(&caller, relayed, &mut callee).await;
+
+    // The link's own packets are taken from any relay. QUIC's are not, and it ends a silent link.
+    let connection = callee.network.connection(tunnel).unwrap();
+    let before = connection.stats().frame_rx.path_acks;
+    let acknowledged = async {
+        while connection.stats().frame_rx.path_acks == before {
+            assert_eq!(connection.close_reason(), None);
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(40), acknowledged).await.expect("QUIC hears nothing");
 }
 
 /// A public peer would otherwise ask the origins again only after a minute.

@@ -22,7 +22,7 @@ const FRAME_COST: usize = 256;
 
 pub(super) struct Ledger {
     held: Mutex<Held>,
-    /// Each key's newest connection, which is the one that gets its frames.
+    /// A key has one account, whichever of its connections gets its frames.
     accounts: Mutex<HashMap<Key, Weak<Account>>>,
 }
 
@@ -58,13 +58,17 @@ impl Ledger {
     }
 
     pub(super) fn open(self: &Arc<Self>, key: Key, from: IpAddr) -> Arc<Account> {
+        let mut accounts = lock(&self.accounts);
+        if let Some(account) = accounts.get(&key).and_then(Weak::upgrade) {
+            return account;
+        }
         let (ledger, address) = (self.clone(), subscriber(from));
         let account = Arc::new(Account { ledger, key, address, held: AtomicUsize::new(0) });
-        lock(&self.accounts).insert(key, Arc::downgrade(&account));
+        accounts.insert(key, Arc::downgrade(&account));
         account
     }
 
-    /// Where the client with this key has connected from.
+    /// Where the client with this key first connected from.
     pub(super) fn address_of(&self, key: &Key) -> Option<IpAddr> {
         Some(self.account(key)?.address)
     }
@@ -155,6 +159,16 @@ mod tests {
             assert!(charges.iter().map(|it| it.cost).sum::<usize>() < BUDGET);
             assert!(ledger.open([0; 32], honest.into()).charge(BATCH).is_some());
         }
+    }
+
+    /// The relay then goes back to the older one, and the owner's frames must follow.
+    #[test]
+    fn a_client_keeps_its_account_when_the_newer_of_its_two_connections_ends() {
+        let ledger = Ledger::new(BUDGET);
+        let [owner, _older, newer] =
+            [0, 1, 1].map(|it| ledger.open([it; 32], [192, 0, 2, it].into()));
+        drop(newer);
+        assert!(owner.of(&[1; 32]).is_some());
     }
 
     #[test]

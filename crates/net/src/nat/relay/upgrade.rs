@@ -4,7 +4,7 @@ use data_encoding::BASE64;
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::{KEY_REQUEST, VERSION};
+use super::{KEY_REQUEST, TUNNEL_PATH, VERSION};
 
 /// Several times the length of an honest caller's request.
 const LEN_MAX: usize = 2048;
@@ -17,10 +17,17 @@ pub(super) enum Request {
     Key,
     /// Opens a WebSocket.
     Upgrade {
-        host: String,
+        wish: Wish,
         answer: String,
     },
     Other,
+}
+
+/// What a caller that opens a WebSocket has asked for.
+pub(super) struct Wish {
+    pub(super) host: String,
+    /// It wants the relay's owner.
+    pub(super) is_tunnel: bool,
 }
 
 impl Request {
@@ -52,6 +59,8 @@ impl Request {
              Sec-WebSocket-Accept: {accept}\r\nSec-WebSocket-Protocol: {}\r\n\r\n",
             VERSION.to_str()
         );
-        Some(Self::Upgrade { host: str::from_utf8(header("Host")?).ok()?.to_owned(), answer })
+        let host = str::from_utf8(header("Host")?).ok()?.to_owned();
+        let wish = Wish { host, is_tunnel: request.path?.starts_with(TUNNEL_PATH) };
+        Some(Self::Upgrade { wish, answer })
     }
 }

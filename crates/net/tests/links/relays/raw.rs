@@ -17,9 +17,10 @@ pub(super) const FROM_RELAY: u8 = 6;
 pub(super) const PING: u8 = 9;
 pub(super) const PONG: u8 = 10;
 
+/// For a tunnel, so that the client can reach the relay's owner as well as others like itself.
 pub(super) fn request(relay: SocketAddr) -> String {
     format!(
-        "GET /relay HTTP/1.1\r\nHost: {relay}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+        "GET /tunnel/relay HTTP/1.1\r\nHost: {relay}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
          Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
     )
 }
@@ -84,7 +85,8 @@ pub(super) fn challenged(relay: SocketAddr, secret: &SecretKey) -> Option<(TcpSt
     let mut stream = open(relay);
     stream.write_all(request(relay).as_bytes()).ok()?;
     read_head(&mut stream)?;
-    let signed = [&read_frame(&mut stream)?[1..], format!("http://{relay}/").as_bytes()].concat();
+    let signed =
+        [&read_frame(&mut stream)?[1..], format!("http://{relay}/tunnel/").as_bytes()].concat();
     let signed = blake3::derive_key("iroh-relay handshake v3 challenge signature", &signed);
     let (key, signature) = (secret.public(), secret.sign(&signed).to_bytes());
     Some((stream, frame(true, &[&[1], key.as_bytes(), &[64], &signature])))

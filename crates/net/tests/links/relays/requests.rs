@@ -39,7 +39,7 @@ async fn no_request_line_makes_a_relay_panic() {
     let (before, origin) = (panics(), origin(Vec::new()).await);
     let relay = origin.network.local_addr();
     for line in ["GET /ping", "GET /<", "GET a/b", "GET http://", "GET /\u{e9}`", "# /relay"] {
-        let request = raw::request(relay).replace("GET /relay", line);
+        let request = raw::request(relay).replace("GET /tunnel/relay", line);
         spawn_blocking(move || say(raw::open(relay), request.as_bytes())).await.unwrap();
         assert_eq!(panics(), before, "{line}");
     }
