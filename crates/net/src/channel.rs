@@ -96,7 +96,7 @@ pub(crate) enum Hearing {
 pub struct Misuse(pub &'static str);
 
 impl Misuse {
-    /// The neighbour is to blame for this one: only its own packets count, and each just once.
+    /// Only the neighbour's own packets count for this one, and each just once.
     pub(crate) const FLOOD: Self = Self("too many packets bring no frame");
 }
 

@@ -51,7 +51,8 @@ pub enum Event {
         /// The link it left by.
         link: u64,
     },
-    /// The neighbour has sent far too many packets that bring no frame. `Closed` follows.
+    /// The neighbour has sent far too many packets that bring no frame, and not by way of a relay.
+    /// `Closed` follows.
     Flooded {
         /// The link.
         link: u64,

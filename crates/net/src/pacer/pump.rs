@@ -95,8 +95,9 @@ impl Pacer {
     pub(super) fn on_misuse(&mut self, link: u64, misuse: &Misuse) {
         tracing::debug!(link, reason = misuse.0, "closing a misused link");
         // A closing link takes no frames, so even an honest neighbour's packets bring none.
-        let is_open = self.links.get(&link).is_some_and(|state| state.closes_at.is_none());
-        if *misuse == Misuse::FLOOD && is_open {
+        // A relay can hold packets back until they have been repeated, and then pass on all at once.
+        let can_blame = |it: &Link| it.closes_at.is_none() && !it.route.path().is_relay();
+        if *misuse == Misuse::FLOOD && self.links.get(&link).is_some_and(can_blame) {
             self.shared.reporter.report(Event::Flooded { link });
         }
         self.remove(link);
@@ -166,5 +167,47 @@ impl Pacer {
         self.scheduler.sent(self.budget.seconds(now), link, lane, sent);
         self.settle(link);
         bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use iroh::SecretKey;
+
+    use super::*;
+    use crate::{
+        channel::{Channel, Path},
+        event::Reporter,
+        pacer::Shared,
+        room::Room,
+        route::Route,
+        wire::{DATAGRAM_MAX, Note, Part},
+    };
+
+    /// Whether a flood that comes this way is put down to the neighbour. It ends the link anyhow.
+    fn is_blamed(way: FourTuple) -> bool {
+        let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+        let ((_, mut events), now) = (reporter.join(Vec::new()), Instant::now());
+        let mut pacer = Pacer::new(Shared { meter, bell, throttle, reporter }, 16, 1 << 20, now);
+        let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
+        let [ours, mut theirs] =
+            [false, true].map(|it| Channel::new(&[[1; 32], [2; 32]], it, [1024; 3], path, now));
+        pacer.add(0, (ours, Route::new(way.clone()), Room::new(1024)), []).unwrap();
+        let notes = Part::Note(Note::default()).to_vec().repeat(128);
+        for _ in 0..1_000 {
+            let mut packet = theirs.write_raw(&notes, now).unwrap().seal();
+            pacer.receive(0, &way, [&mut packet[..]].into_iter(), now);
+        }
+        pacer.sweep(Instant::now() + SWEEP_EVERY);
+        assert!(pacer.links().is_empty());
+        std::iter::from_fn(|| events.try_recv()).any(|event| event == Event::Flooded { link: 0 })
+    }
+
+    #[test]
+    fn a_relay_cannot_have_a_neighbour_blamed_for_a_flood() {
+        let url = "http://192.0.2.2:1".parse().unwrap();
+        let endpoint_id = SecretKey::from_bytes(&[1; 32]).public();
+        assert!(is_blamed(FourTuple::Ip { remote: ([192, 0, 2, 1], 1).into(), local: None }));
+        assert!(!is_blamed(FourTuple::Relay { url, endpoint_id }));
     }
 }
