@@ -11,3 +11,5 @@ Found as A4. Severity S2. Mended.
 **Test.** `a_description_that_would_take_long_or_much_memory_is_refused` in `crates/net/tests/links/mapping.rs`, and the mutation test beside it.
 
 **Cost.** A router whose description is beyond those limits, or in UTF-16, gives no port by UPnP.
+
+**Independent check.** Read only. Both places that build a tree of XML check its cost first, and neither long names nor another encoding get round the check.

@@ -11,3 +11,5 @@ Found as T12. Severity S3. Mended.
 **Test.** `stalled_handshakes_from_one_address_do_not_keep_other_callers_out` in `crates/net/tests/links/quic/misused.rs`, and the tests in `crates/net/src/callers.rs`.
 
 **Cost.** A crowd behind one address gets half of the free places at a time. An honest caller behind the attacker's own address must still compete with it.
+
+**Independent check.** 300 honest players called one origin from one address within 2 s, as real processes on five busy cores. All had saved 1 MiB after 18 s, and every promise held.

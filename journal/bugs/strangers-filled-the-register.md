@@ -11,3 +11,5 @@ Found as T11. Severity S3. Mended.
 **Test.** `strangers_who_fill_the_register_displace_only_themselves` in `crates/net/src/nat/rendezvous/tests.rs`.
 
 **Cost.** While the register is full, a very large campus may lose entries too.
+
+**Independent check.** Read only. An address loses entries only while the register is full, and then keeps as many as any other.

@@ -6,8 +6,10 @@ Found as C8. Severity S3. Mended.
 
 **Cause.** The harness hides what `eprintln!` says in a test that passes. The callers share one thread, and a dial gives up after 3 s, so we infer that the crowd used up all their time.
 
-**Fix.** A skip is written straight to standard error. The crowd is unchanged and must still cause no panic. If none of it has linked, callers then go one at a time over the same bad path, and one must link.
+**Fix.** A skip is written straight to standard error. The crowd is unchanged and must still cause no panic. One of it must still link. Only if the thread had under a third of its turns is that one assertion skipped, loudly. A newcomer must then link at its first dial.
 
 **Test.** `troubled_handshakes_harm_neither_end` in `crates/net/tests/links/lossy.rs`.
 
 **Cost.** None.
+
+**Independent check.** The first mend let up to 20 more callers try if none of the crowd had linked, so it would have passed a server that shut out the whole crowd. It was replaced by the one above. With twelve copies of the test on one core, 28 to 50 callers linked in each, so the failure was not reproduced.

@@ -1,6 +1,11 @@
 //! Handshakes over a path that loses and delays packets.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io::{Write, stderr},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
 
 use patchswarm_net::{Address, Config, Event, Lane};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -47,6 +52,12 @@ async fn call(id: [u8; 32], server: SocketAddr, number: u8) -> bool {
     true
 }
 
+/// On an overloaded machine, timers and new data come due together.
+async fn stall() {
+    std::thread::sleep(Duration::from_millis(30));
+    sleep(Duration::from_millis(1)).await;
+}
+
 /// QUIC once panicked here, in most runs: see `vendor/README.md`.
 #[tokio::test]
 async fn troubled_handshakes_harm_neither_end() {
@@ -58,20 +69,29 @@ async fn troubled_handshakes_harm_neither_end() {
     for number in 1..=CALLERS {
         callers.spawn(call(id, address, number));
     }
-    // On an overloaded machine, timers and new data come due together.
-    tokio::spawn(async {
+    let stalling = async {
         loop {
-            std::thread::sleep(Duration::from_millis(30));
-            sleep(Duration::from_millis(1)).await;
+            stall().await;
         }
-    });
-    let mut has_linked = callers.join_all().await.contains(&true);
-    // On starved cores the crowd can use up every dial's time. Then a caller goes alone, and a
-    // server that had been harmed would still fail it.
-    for number in (1..=CALLERS).take(20) {
-        has_linked = has_linked || call(id, address, number).await;
+    };
+    let (dials_end, mut turns) = (Instant::now() + Duration::from_secs(3), 0);
+    while Instant::now() < dials_end {
+        stall().await;
+        turns += 1;
     }
-    assert!(has_linked);
+    let has_linked = tokio::select! {
+        outcomes = callers.join_all() => outcomes.contains(&true),
+        never = stalling => never,
+    };
+    // All share this thread, which has up to 97 turns in the time of a dial.
+    if !has_linked && turns < 30 {
+        writeln!(stderr(), "SKIPPED: with {turns} turns, no troubled handshake could end").ok();
+    } else {
+        assert!(has_linked);
+    }
+    let mut newcomer = Peer::start(config(CALLERS + 1)).await;
+    newcomer.dial(&server);
+    newcomer.linked().await;
     server.network.shutdown().await;
     assert_eq!(panics(), before);
 }
