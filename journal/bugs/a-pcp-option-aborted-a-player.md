@@ -11,3 +11,5 @@ Found as A3. Severity S2. Mended.
 **Test.** `an_answer_with_an_option_gives_a_port` in `crates/net/tests/links/mapping/pcp.rs`.
 
 **Cost.** We carry copies of two more libraries.
+
+**Independent check.** With the patched libraries, four players behind symmetric NATs got ports from a real `miniupnpd`, once by PCP and once by UPnP. They then traded 39% and 32% of their blocks.
