@@ -11,3 +11,5 @@ Found as O14. Severity S3. Mended.
 **Test.** `a_peer_that_is_stopped_during_a_slow_sync_has_let_go_of_its_files` in `crates/cli/tests/commands/launcher.rs`.
 
 **Cost.** In a launcher, and in `update`, stopping takes as long as a sync that is under way.
+
+**Independent check.** The script that first showed it, with the C library and a slow disk, now passes.

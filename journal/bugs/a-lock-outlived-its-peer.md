@@ -11,3 +11,5 @@ Found as C4. Severity S3. Mended.
 **Test.** `a_lock_ends_when_it_is_dropped_though_a_child_shares_its_file` in `crates/runtime/src/files/own.rs`.
 
 **Cost.** None.
+
+**Independent check.** The script that first showed it, with each child's exec held up, now passes.

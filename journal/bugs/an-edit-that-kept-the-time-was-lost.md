@@ -16,4 +16,5 @@ Origins and seeders do the same.
 place, and a write in the instant between our read and our write of one slot is not seen. A file's part that holds only zeros is not copied.
 
 **Independent check.** That instant included the copy's sync, and [an edit was lost in it](an-edit-during-a-copy-was-lost.md). Whole copies [could take the
-repair's room](a-whole-copy-took-a-repairs-room.md). Both are mended.
+repair's room](a-whole-copy-took-a-repairs-room.md). Both are mended. Then 259 repairs, of `get` on a file and of a seeder on a file and a folder, each met one
+failed call or a kill, and a real power cut. None lost the edit or ended wrongly, and each next run finished.
