@@ -45,6 +45,9 @@ const SERVED: (u32, Duration) = (128, Duration::from_millis(50));
 /// again half an interval later, by when most have had it from each other.
 const COPIES: (u32, usize) = (4, 32 << 10);
 
+/// Unlisted culprits whose proofs one neighbour may have beyond those copies, if it claims a route.
+const FAVOURED_MAX: usize = 128;
+
 /// Answers to players in an interval that go on the control lane, ahead of tag pages and suspects.
 const URGENT_PER_INTERVAL: u32 = 6;
 
@@ -107,6 +110,20 @@ struct Neighbour {
     news: Vec<PeerId>,
     /// It has not been told of so many of the oldest in `announced`.
     backlog: usize,
+    /// Unlisted culprits whose proofs it has had beyond [`COPIES`], since it claims a route.
+    favoured: BTreeSet<PeerId>,
+}
+
+impl Neighbour {
+    /// Anyone can claim a route, so that buys one copy of each new proof and no more.
+    fn is_owed_a_copy(&mut self, name: PeerId, culprits: &Culprits) -> bool {
+        if self.favoured.len() == FAVOURED_MAX {
+            self.favoured.retain(|it| !culprits.is_listed(it));
+        }
+        !culprits.is_listed(&name)
+            && self.favoured.len() < FAVOURED_MAX
+            && self.favoured.insert(name)
+    }
 }
 
 impl Proofs {
@@ -164,7 +181,7 @@ impl Proofs {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
                 && !neighbour.waits_for.remove(&name)
-                && (culprits.is_listed(&name) || !may_lead_up)
+                && (!may_lead_up || !neighbour.is_owed_a_copy(name, culprits))
                 && !self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
             {
                 self.put_off.push_back((cx.now, link, name));
@@ -229,7 +246,7 @@ impl Proofs {
             now - since > most || now - since.max(moved_at) > quiet
         };
         self.unheard.take_if(|(it, at)| culprits.is_listed(it) || now - *at > interval * 16);
-        self.errands.tick(cx, self.got_at);
+        self.postpone_errands(cx);
         self.copies.retain(|_, copies| !copies.has(now, 1, interval));
         let due = self.put_off.partition_point(|it| now - it.0 > interval / 2);
         for (_, link, name) in self.put_off.drain(..due) {

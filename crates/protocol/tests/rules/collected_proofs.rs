@@ -94,3 +94,19 @@ fn a_wish_starts_no_search_and_a_paused_player_collects_nothing() {
     let asks = |it: &Message| matches!(it, Message::GetProofs(_) | Message::CollectProofs(_));
     assert!(!rig.sent.iter().any(|(_, it)| asks(it)));
 }
+
+#[test]
+fn a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting() {
+    let (mut rig, mut holder) = (Rig::new(&Launch::of_generations(1), Role::Player), holder());
+    rig.referee.guilty.extend(CULPRITS.map(id));
+    holder.referee.guilty.insert(id(50));
+    assert!(rig.link(HONEST) && rig.link(ATTACKER));
+    let proof = Message::Proof(Box::new(rig.proof_against(50)));
+    for _ in 0..60 * 8 {
+        rig.say(ATTACKER, proof.clone());
+        holder.wait(INTERVAL / 8);
+        talk(&mut rig, &mut holder);
+        rig.wait(INTERVAL / 8);
+    }
+    assert!(CULPRITS.into_iter().all(|culprit| rig.has_expelled(culprit)));
+}

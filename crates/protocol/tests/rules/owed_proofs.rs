@@ -147,3 +147,51 @@ fn colluders_that_take_the_first_copies_keep_no_new_proof_from_another_way_up() 
     let is_proof = |it: &Message| matches!(it, Message::Proof(_) | Message::UrgentProof(_));
     assert_eq!(rig.take(HONEST, |it| is_proof(it).then_some(())).len(), 1);
 }
+
+#[test]
+fn claiming_a_route_buys_one_more_copy_of_a_new_proof_and_not_a_stream_of_them() {
+    let mut rig = keyed_player(1);
+    let proof = rig.proof_against(CULPRIT);
+    rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+    assert!(rig.link(ATTACKER));
+    rig.say(ATTACKER, Message::Status(Status { distance: Some(9), ..rig.plain_status() }));
+    for _ in 0..8 {
+        rig.say(ATTACKER, Message::GetProofs(vec![id(CULPRIT); LIST_MAX]));
+        rig.wait(INTERVAL / 20);
+    }
+    let is_proof = |it: &Message| matches!(it, Message::Proof(_) | Message::UrgentProof(_));
+    let copies = rig.take(ATTACKER, |it| is_proof(it).then_some(())).len();
+    assert!((1..=6).contains(&copies), "{copies}");
+}
+
+/// A player that has been asked for 3,000 proofs while no holder was in reach, for 20 intervals.
+fn after_a_partition() -> Player {
+    let mut player = Player::new(1000..4000);
+    player.rig.hang_up(ORIGIN);
+    player.is_asked_for(TAKER, 1001..1002);
+    player.is_asked_for(ATTACKER, 1002..4000);
+    for _ in 0..20 * 8 {
+        for name in [TAKER, ATTACKER] {
+            let asked = player.rig.proofs_asked_of(name);
+            player.rig.say(name, Message::LackProofs(asked));
+        }
+        player.rig.wait(INTERVAL / 8);
+    }
+    assert!(player.rig.link(ORIGIN));
+    player
+}
+
+#[test]
+fn requests_that_piled_up_during_a_partition_do_not_hold_up_a_callers_proof() {
+    let mut player = after_a_partition();
+    assert!(!player.rig.link(1000));
+    (0..20).for_each(|_| player.step());
+    assert!(player.rig.has_expelled(1000));
+}
+
+#[test]
+fn a_neighbours_request_outlasts_a_partition_among_thousands_of_others() {
+    let mut player = after_a_partition();
+    (0..20).for_each(|_| player.step());
+    assert!(player.rig.has_expelled(1001));
+}

@@ -54,7 +54,8 @@ pub(super) struct Share {
 }
 
 impl Share {
-    /// A proof has crossed the line, for whatever reason.
+    /// A proof has crossed the line. One that we receive counts only if it is new, or a neighbour
+    /// could use up the share by repeating it.
     pub(super) fn charge(&mut self, cx: &Context) {
         self.allowance.charge(cx.now, self.gap(cx));
         self.allowance.forgive_beyond(cx.now, cx.interval.max(GAP_MAX) * 2);

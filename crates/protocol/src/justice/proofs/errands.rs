@@ -15,12 +15,17 @@ use crate::{LinkId, Time};
 /// Errands that a player runs at once, which is what one neighbour may owe it, and a source.
 const RUNNING_MAX: (usize, usize) = (32, 256);
 
+/// Errands that have lost their places, and whose proofs are still looked for.
+const OVERDUE_MAX: usize = 32;
+
 #[derive(Default)]
 pub(super) struct Errands {
     /// None of these queues is empty.
     waiting: BTreeMap<LinkId, VecDeque<PeerId>>,
     turns: VecDeque<LinkId>,
     running: BTreeMap<PeerId, Time>,
+    /// Oldest first.
+    overdue: Vec<PeerId>,
 }
 
 impl Errands {
@@ -39,15 +44,20 @@ impl Errands {
         }
     }
 
+    /// The proof has come, or we now want it ourselves.
     pub(super) fn done(&mut self, culprit: &PeerId) {
         self.running.remove(culprit);
+        self.overdue.retain(|other| other != culprit);
     }
 
     /// A proof that does not come may be lost, and must not keep its place. The last came at `got_at`.
-    pub(super) fn tick(&mut self, cx: &Context, got_at: Time) {
-        self.running.retain(|_, &mut since| {
-            cx.now - since < cx.interval && cx.now - since.max(got_at) < cx.interval / 4
+    /// Returns those that are to be looked for no longer.
+    pub(super) fn tick(&mut self, cx: &Context, got_at: Time) -> Vec<PeerId> {
+        let late = self.running.extract_if(.., |_, &mut since| {
+            cx.now - since >= cx.interval || cx.now - since.max(got_at) >= cx.interval / 4
         });
+        self.overdue.extend(late.map(|(name, _)| name));
+        self.overdue.drain(..self.overdue.len().saturating_sub(OVERDUE_MAX)).collect()
     }
 
     /// Returns the proofs to hurry for now, of those that `need` it.

@@ -35,6 +35,9 @@ impl Proofs {
     ) {
         self.wanted.remove(&culprit);
         self.errands.done(&culprit);
+        if from.is_some() {
+            self.collection.downlink.charge(cx);
+        }
         (self.got_at, self.has_news) = (cx.now, true);
         let is_listed = culprits.is_listed(&culprit);
         for (&link, neighbour) in &mut self.links {
