@@ -3,13 +3,13 @@
 use std::fmt::Display;
 use std::io::{ErrorKind, Write, stderr, stdout};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use patchswarm_runtime::files::FileContext;
 use patchswarm_runtime::{MirrorReason, Options, Part, Report, Status};
-use patchswarm_trust::PatchId;
+use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
 use crate::args::PeerArgs;
@@ -19,6 +19,9 @@ use crate::outlet::{EVENTS, REMARKS};
 
 /// Without a terminal, one progress report in this many is printed, so that logs stay short.
 const PLAIN_EVERY: u32 = 5;
+
+/// A person is told of so many expulsions. A player comes to hold the proofs of thousands.
+const EXPULSIONS_SHOWN: u32 = 3;
 
 /// How a command tells what happens. If in neither way, it talks to a person.
 #[derive(Clone, Copy, Default)]
@@ -51,6 +54,7 @@ pub(crate) struct Screen {
     /// Present while there is a download to show.
     bar: Option<ProgressBar>,
     progress_reports: u32,
+    expulsions: u32,
     /// Present if the process serves several patches, so that each line says whose it is.
     patch: Option<PatchId>,
 }
@@ -61,7 +65,8 @@ impl Screen {
             Part::Player { output, .. } => (output.clone(), true),
             Part::Origin { path, .. } | Part::Seeder { path, .. } => (path.clone(), false),
         };
-        Self { voice, path, bar: is_player.then(new_bar), progress_reports: 0, patch: None }
+        let bar = is_player.then(new_bar);
+        Self { voice, path, bar, progress_reports: 0, expulsions: 0, patch: None }
     }
 
     pub(crate) fn naming(self, patch: Option<PatchId>) -> Self {
@@ -197,11 +202,8 @@ impl Screen {
                 format!("generation {generation} is damaged on disk; fetching it again")
             }
             Report::Expelled { culprit, proof } => {
-                format!(
-                    "expelled {} for a forged block; proof: {}",
-                    culprit.short(),
-                    proof.display()
-                )
+                self.expulsions += 1;
+                return expulsion(self.expulsions, culprit, proof);
             }
             Report::Refused { error_ms } => format!(
                 "refused: this computer's clock is at least {:.1} s {}; set it right, and the \
@@ -282,6 +284,15 @@ fn new_bar() -> ProgressBar {
     ProgressBar::no_length().with_style(bar_style()).with_finish(ProgressFinish::AndClear)
 }
 
+fn expulsion(count: u32, culprit: &PeerId, proof: &Path) -> Option<String> {
+    if count <= EXPULSIONS_SHOWN {
+        let (culprit, proof) = (culprit.short(), proof.display());
+        return Some(format!("expelled {culprit} for a forged block; proof: {proof}"));
+    }
+    let folder = proof.parent().filter(|_| count == EXPULSIONS_SHOWN + 1)?;
+    Some(format!("further expulsions are not shown; their proofs are in {}", folder.display()))
+}
+
 fn why(reason: MirrorReason) -> &'static str {
     match reason {
         MirrorReason::Refused => "the swarm refuses this peer",
@@ -306,5 +317,17 @@ fn pace(status: &Status) -> String {
         _ if links == 0 => "looking for peers".into(),
         Some(left) => format!("{rate}/s, {} left, {links} linked", HumanDuration(left)),
         None => format!("waiting for blocks, {links} linked"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_whole_launchs_expulsions_take_four_lines() {
+        let line = |count| expulsion(count, &PeerId([7; 32]), "evidence/a.proof".as_ref());
+        let lines: Vec<_> = (1..=12_500).filter_map(line).collect();
+        assert!(lines.len() == 4 && lines[3].ends_with("in evidence"), "{lines:?}");
     }
 }

@@ -79,8 +79,8 @@ impl Controls {
     }
 
     /// Fetches the proof against a [suspended](crate::Report::Suspended) peer, which is then
-    /// reported as [expelled](crate::Report::Expelled). A player otherwise fetches a proof only
-    /// when its culprit calls.
+    /// reported as [expelled](crate::Report::Expelled). A player otherwise hurries for a proof only
+    /// when its culprit calls, and collects the others slowly. Each is reported once, when it comes.
     pub fn fetch_proof(&self, culprit: PeerId) {
         self.wanted_proofs().push(culprit);
         self.0.send_modify(|_| ());

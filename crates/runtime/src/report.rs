@@ -15,6 +15,9 @@ use crate::{Stall, Totals};
 /// owner, so beyond this reports are lost.
 const REPORTS_MAX: usize = 16_384;
 
+/// Places that news of culprits leaves to all other reports. On an open patch there is no end to it.
+const RESERVED: usize = 256;
+
 /// Progress is left out while this many reports wait, since it would be stale when read.
 const BACKLOG_MAX: usize = 16;
 
@@ -64,7 +67,7 @@ pub enum Report {
     /// A peer is shut out for good, on the proof in this file.
     Expelled { culprit: PeerId, proof: PathBuf },
     /// An origin says that it holds proofs against these peers, so they are shut out.
-    /// [`Controls::fetch_proof`](crate::Controls::fetch_proof) gets such a proof.
+    /// [`Controls::fetch_proof`](crate::Controls::fetch_proof) hurries for such a proof.
     Suspended { culprits: Vec<PeerId> },
     /// Our clock is this far ahead (or, if negative, behind). Nothing moves until it is right.
     Refused { error_ms: i64 },
@@ -127,6 +130,7 @@ impl Reports {
             Report::Progress(_) | Report::Checking { .. } | Report::Census(_) => BACKLOG_MAX,
             // These come in thousands, and the save says as much as any that are left out.
             Report::Decoded { .. } => REPORTS_MAX / 2,
+            Report::Expelled { .. } | Report::Suspended { .. } => REPORTS_MAX - RESERVED,
             _ => REPORTS_MAX,
         };
         if backlog < backlog_max {
@@ -190,6 +194,18 @@ mod tests {
         let status =
             Speedometer::default().status(Time::ZERO, Totals::default(), 1, Progress::default());
         (0..2 * REPORTS_MAX).for_each(|_| reports.send(Report::Progress(status)));
+        let saved = Report::Saved { swarm_bytes: 1, mirror_bytes: 0 };
+        reports.send(saved.clone());
+        assert_eq!(std::iter::from_fn(|| receiver.try_recv().ok()).last(), Some(saved));
+    }
+
+    #[test]
+    fn nor_can_unread_news_of_culprits() {
+        let (reports, mut receiver) = Reports::new();
+        for culprit in std::iter::repeat_n(PeerId([7; 32]), REPORTS_MAX) {
+            reports.send(Report::Suspended { culprits: vec![culprit] });
+            reports.send(Report::Expelled { culprit, proof: PathBuf::new() });
+        }
         let saved = Report::Saved { swarm_bytes: 1, mirror_bytes: 0 };
         reports.send(saved.clone());
         assert_eq!(std::iter::from_fn(|| receiver.try_recv().ok()).last(), Some(saved));
