@@ -1,6 +1,6 @@
 # After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late
 
-Found as K19f. Severity S2. No fix is possible.
+Found as K19f. Severity S2. Open.
 
 **How it showed.** [Under load](../origin-under-load.md), the first pages after a restart took up to 10 s, which is two key intervals.
 
@@ -13,5 +13,8 @@ Found as K19f. Severity S2. No fix is possible.
 
 **Cost.** None.
 
-**Still open.** For about ten seconds after the only origin of a 40 GB patch starts, some blocks cannot be checked by the MAC. Expected failure:
+**Independent check.** The arithmetic shows only that no fix is possible while an origin draws its keys at its start and tags on eight cores. More cores would do, and so might tags that are made
+beforehand under a key which cannot be used twice. Neither was tried, so this is open. The test runs on the rig's clock, so load cannot change its result.
+
+**Still open.** For about ten seconds after the only origin of a 40 GB patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. Expected failure:
 `a_new_origin_has_every_page_ready_for_its_first_key` in `crates/protocol/tests/rules/loaded_origin.rs`.

@@ -13,4 +13,8 @@ saw the delay jump, took that for a longer route, and reported no queue from the
 **Test.** `a_queue_that_fills_between_two_notes_is_echoed_and_a_frozen_clock_is_not` in `crates/net/src/feedback.rs`. The launch then held on seeds 13, 14,
 17, 18 and 7131, in 1.30 to 1.37 intervals, and on three fresh seeds in 1.24 to 1.38. Its overhead fell from 15.5% to 10%.
 
-**Cost.** If a route grows longer by under a second while a link is idle, the sender takes that for a queue until it has paused to test it.
+**Cost.** If a route grows longer by under a second while a link is idle, or the sender's clock stands still for under a second, the sender takes that for a queue until it has paused to test it.
+
+**Independent check.** The launch held on seeds 13, 14, 17 and 7131, run side by side, in 1.18 to 1.40 intervals. The receiver's clock runs on while the sender's stands still, so
+a freeze of 285 ms is now echoed as a queue; the test's case of that length leaves this time out. Measuring the gap on the sender's clock mended that, but then seeds 14 and 17 were late, at 2.15
+and 2.00 intervals. So that change was taken back: a late expulsion is worse than a sender that slows down for a while.

@@ -14,3 +14,5 @@ refusal moves the request to the next neighbour at once, and one that stays sile
 `an_offer_counts_though_it_overtakes_the_refusal_that_was_sent_before_it` in `crates/protocol/tests/rules/owed_proofs.rs`.
 
 **Cost.** None.
+
+**Independent check.** The four tests that first showed the bug, controls included, pass. Reading the new paths found no further case.

@@ -14,3 +14,7 @@ also takes only one place in a link's queue.
 `a_request_for_every_proof_goes_no_further_than_the_neighbour_that_it_was_made_of` in `crates/protocol/tests/rules/owed_proofs.rs`.
 
 **Cost.** Behind 32 requests for proofs that are lost, another neighbour's request waits for `T/4` to `T`.
+
+**Independent check.** The three tests that first showed the bug pass. A variant broke the fix: while no holder was in reach, each hurried proof lost its place but stayed wanted,
+so after a partition of 20 intervals thousands stood ahead of a caller's. Now only 32 stay wanted, and the others wait for another turn:
+`requests_that_piled_up_during_a_partition_do_not_hold_up_a_callers_proof`.

@@ -13,3 +13,6 @@ could not link for 2.5 intervals.
 `crates/protocol/tests/rules/culprit_log.rs`. Seed 7301264 held afterwards.
 
 **Cost.** Protocol: a repeated `GetLog` is no longer answered.
+
+**Independent check.** The test that first showed the bug passes. By reading, no honest asker can need an answer that is now held back, since its requests for a page never
+go backwards. A neighbour that calls again still gets each page once more.
