@@ -9,6 +9,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_runtime::files;
 
 use crate::harness::{Launch, MIB, SLOWLY};
+use crate::update_faults::{can_run, under};
 
 /// Each path, with a file's bytes and whether it is executable.
 pub(crate) type Tree = BTreeMap<PathBuf, Option<(Vec<u8>, bool)>>;
@@ -49,6 +50,20 @@ pub(crate) fn tree(root: &Path) -> Tree {
 
 pub(crate) fn assert_is_the_tree(launch: &Launch, name: &str) {
     assert!(tree(&launch.path(name)) == tree(&launch.path("patch")), "{name} is not the patch");
+}
+
+/// FUSE answers a sync of the whole file system with success, and passes nothing on.
+#[test]
+fn each_of_many_files_is_synced_by_itself() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = folder_launch(MIB, "--open");
+    let _origin = launch.origin();
+    let get = launch.command("get pub/patch.manifest --output out");
+    under(&["strace", "-f", "-y", "-o", "trace", "-e", "fsync,fdatasync"], &get).expect_success();
+    let trace = String::from_utf8(launch.read("trace")).unwrap();
+    assert!((0..300).all(|index| trace.contains(&format!("/data/maps/{index}\\303\\251>"))));
 }
 
 #[test]

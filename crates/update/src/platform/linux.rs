@@ -26,10 +26,9 @@ const EXEC_MAX: Duration = Duration::from_millis(100);
 /// The files that are looked for, by their last names, which are the same through any mount.
 type Sought<'a> = BTreeMap<&'a OsStr, Vec<&'a PathBuf>>;
 
-/// Syncs all of the file system that holds `folder`, or returns false if the system cannot.
-pub(crate) fn sync_file_system(folder: &Path) -> io::Result<bool> {
-    rustix::fs::syncfs(File::open(folder)?)?;
-    Ok(true)
+/// Asks for all of the file system that holds `folder` to be synced. It proves nothing of any file.
+pub(crate) fn sync_file_system(folder: &Path) -> io::Result<()> {
+    Ok(rustix::fs::syncfs(File::open(folder)?)?)
 }
 
 /// False for a mount point, and for what `chattr` has fixed in its place.

@@ -197,6 +197,21 @@ fn an_install_that_was_copied_with_its_record_is_synced_before_it_is_called_read
 }
 
 #[test]
+fn many_files_are_saved_even_on_a_disk_that_ignores_a_sync_of_all_of_it() {
+    let new: Tree = (0..100).map(|number| (number.to_string(), file(number, 9))).collect();
+    let (mut player, image) = (Player::with(&Tree::new()), Arc::new(Mutex::new(Image::default())));
+    let synced = image.clone();
+    player.gate = Some(Box::new(move |change, path| {
+        synced.lock().unwrap().follow(change, path);
+        Ok(())
+    }));
+    player.update(&release(&new, &[])).unwrap();
+    for left in image.lock().unwrap().cuts(player.root()) {
+        Player::with(&left).assert_holds(&[&new]);
+    }
+}
+
+#[test]
 fn a_second_crash_while_resuming_does_no_harm() {
     let case = in_place(-9000);
     case.sweep(|player, changes| {

@@ -31,7 +31,7 @@ impl Image {
         match change {
             // A link is synced with its folder.
             Change::Sync if !path.is_symlink() => self.sync(path),
-            Change::SyncAll => self.sync_all(path),
+            // A sync of the whole file system counts for nothing, as on FUSE.
             _ => {}
         }
     }
