@@ -71,7 +71,12 @@ impl Rewrite {
 
     /// One that an earlier run began.
     pub(super) fn unfinished(disk: &Disk) -> Result<Option<Self>, Error> {
-        Ok(disk.recall(JOURNAL)?.filter(Self::is_harmless))
+        let rewrite = disk.recall(JOURNAL)?.filter(Self::is_harmless);
+        // That run may have died just after it deleted the journal, which must not come back.
+        if rewrite.is_none() && reading::is_folder(&disk.own(FOLDER))? {
+            disk.sync(&disk.own(FOLDER))?;
+        }
+        Ok(rewrite)
     }
 
     /// Whether it names only paths that a build could list, and writes only to the stage. Its

@@ -264,6 +264,11 @@ fn a_file_that_a_killed_run_set_aside_outlasts_a_power_cut_in_the_next() {
 }
 
 #[test]
+fn a_journal_that_a_killed_run_deleted_does_not_come_back_after_a_later_power_cut() {
+    Story::new(401_394, Scope { links: false, paks: true, late_losses: true }).tell().unwrap();
+}
+
+#[test]
 fn random_updates_lose_nothing_and_end_in_the_right_tree() {
     explore(Scope { links: false, paks: false, late_losses: false });
 }
