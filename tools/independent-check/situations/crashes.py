@@ -15,8 +15,8 @@ from histories.recorder.disks import Ext4
 from .bench import MIB, Launch, Run, expect, is_anywhere, lay, look, noise, rot, situation, until
 
 CALLS = "statx,openat,read,pread64,getdents64,readlink,write,pwrite64,ftruncate,fallocate,fsync,fdatasync,syncfs,rename,renameat2"
-CALLS += ",linkat,unlink,unlinkat,mkdir,rmdir,symlink,chmod,fchmod"
-CHANGES = re.compile("write|sync|rename|link$|linkat|dir$|truncate")
+CALLS += ",linkat,unlink,unlinkat,mkdir,mkdirat,rmdir,symlink,symlinkat,chmod,fchmod"
+CHANGES = re.compile("write|sync|rename|link$|linkat|dir$|dirat|truncate")
 TRIALS = 150
 PAK = noise(1, 400_000)
 OLD = {"data/pak": PAK, "data/map": b"map 1", "data/same": b"same", "gone/plain": b"a", "gone/edited": b"b", "kind": b"file"}

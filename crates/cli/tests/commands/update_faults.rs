@@ -218,36 +218,51 @@ fn a_game_in_another_users_folder_is_refused() {
     assert!(!launch.has("game/.patchswarm"));
 }
 
+/// Holds back an update's first such call on these paths of the game, until strace is killed.
+fn held_at(launch: &Launch, call: &str, paths: &[&str]) -> Process {
+    let game = launch.path("game").canonicalize().unwrap();
+    let paths: Vec<_> = paths.iter().map(|path| game.join(path)).collect();
+    let hold = format!("inject={call}:delay_enter=600000000");
+    let mut strace = vec!["strace", "-f", "-o", "trace", "-e", call, "-e", &hold];
+    strace.extend(paths.iter().flat_map(|path| ["-P", path.to_str().unwrap()]));
+    let (updater, since) = (under(&strace, &update(launch, "")), Instant::now());
+    let entered = format!("{call}(");
+    while !fs::read_to_string(launch.path("trace")).is_ok_and(|it| it.contains(&entered)) {
+        assert!(since.elapsed() < PATIENCE, "{call} never comes");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    updater
+}
+
+fn swap_for_a_link(launch: &Launch, folder: &str, target: &str) {
+    fs::rename(launch.path(folder), launch.path("away")).unwrap();
+    std::os::unix::fs::symlink(launch.path(target), launch.path(folder)).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "known issue: a rename follows a link that has just appeared")]
-fn a_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing() {
-    let is_kept = can_run("strace true") && {
+fn a_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_no_rename() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "");
+    let mut updater = held_at(&launch, "renameat2", &["data", "data/pak"]);
+    swap_for_a_link(&launch, "game/data", "v2/data");
+    updater.kill().end();
+    assert!(launch.has("v2/data/pak"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a note follows a link that has just appeared")]
+fn our_own_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing() {
+    let is_untouched = can_run("strace true") && {
         let launch = released("--open");
         let _origin = updates::origin(&launch, "");
-        let pak = launch.path("game/data/pak").canonicalize().unwrap();
-        // The rename is held back until strace is killed.
-        let hold = "inject=renameat2:delay_enter=600000000";
-        let strace = [
-            "strace",
-            "-f",
-            "-o",
-            "trace",
-            "-P",
-            pak.to_str().unwrap(),
-            "-e",
-            "renameat2",
-            "-e",
-            hold,
-        ];
-        let (mut updater, since) = (under(&strace, &update(&launch, "")), Instant::now());
-        while !fs::read_to_string(launch.path("trace")).is_ok_and(|it| it.contains("renameat2(")) {
-            assert!(since.elapsed() < PATIENCE, "the pak is never renamed");
-            std::thread::sleep(Duration::from_millis(20));
-        }
-        fs::rename(launch.path("game/data"), launch.path("away")).unwrap();
-        std::os::unix::fs::symlink("../v2/data", launch.path("game/data")).unwrap();
+        fs::create_dir(launch.path("outside")).unwrap();
+        let mut updater = held_at(&launch, "openat", &[".patchswarm/installed.new"]);
+        swap_for_a_link(&launch, "game/.patchswarm", "outside");
         updater.kill().end();
-        launch.has("v2/data/pak")
+        !launch.has("outside/installed.new")
     };
-    assert!(is_kept, "known issue: a rename follows a link that has just appeared");
+    assert!(is_untouched, "known issue: a note follows a link that has just appeared");
 }
