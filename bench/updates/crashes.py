@@ -23,7 +23,7 @@ from pathlib import Path
 from common import MIB, PROGRAM, hashes, manifest, origin, quietly, release, update_command
 
 SAVES = {"saves/slot-1": b"the player's own", "data/mod": b"this too"}
-CALLS = "write,pwrite64,ftruncate,fallocate,fsync,fdatasync,syncfs,rename,unlink,unlinkat,mkdir,rmdir,symlink,chmod"
+CALLS = "write,pwrite64,ftruncate,fallocate,fsync,fdatasync,syncfs,rename,renameat2,unlink,unlinkat,mkdir,mkdirat,rmdir,symlinkat,fchmod"
 
 
 def make_releases(work, pak_len, small_files, *options):
@@ -61,7 +61,9 @@ def judge(work, install, must_hold=None):
     for name, digest in found.items():
         assert any(version.get(name) == digest for version in versions), f"{name} is neither old nor new"
     assert must_hold is None or found == versions[must_hold], f"version {must_hold} was saved, and is not there"
-    assert not (install / ".patchswarm/set-aside").exists(), "one of the game's own files was not recognised"
+    # The game's old files wait in `unjudged` only until an update ends.
+    shelves = {it.name for it in install.glob(".patchswarm/set-aside/*")} - ({"unjudged"} if must_hold is None else set())
+    assert not shelves, "one of the game's own files was not recognised"
     for number, version in enumerate(versions):
         verify = subprocess.run([PROGRAM, "verify", manifest(work / f"to-{number}"), "--install", install], capture_output=True)
         assert verify.returncode != 0 or found == version, "half an update passes `verify`"
