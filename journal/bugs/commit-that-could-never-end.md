@@ -13,3 +13,5 @@ protected, and a trial link must succeed if the release needs one. Otherwise the
 `a_release_with_a_link_is_refused_whole_where_none_can_be_made` in `crates/update/src/install/tests/odd_disks.rs`.
 
 **Cost.** Such an install is refused with exit 5, and stays playable. It is not updated.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

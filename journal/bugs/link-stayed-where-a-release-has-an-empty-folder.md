@@ -11,3 +11,5 @@ Found as F5. Severity S1. Mended.
 **Test.** `the_old_versions_own_link_gives_way_to_an_empty_folder` in `crates/update/src/install/tests/outcomes.rs`, and the model test.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

@@ -11,3 +11,5 @@ Found as F15. Severity S2. Mended.
 **Test.** `a_rewrite_that_fails_to_open_its_download_is_still_finished_without_the_network` in `crates/cli/tests/commands/update_faults.rs`.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

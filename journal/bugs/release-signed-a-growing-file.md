@@ -11,3 +11,5 @@ Found as F9. Severity S1. Mended.
 **Test.** `a_build_that_is_still_being_copied_is_not_released` in `crates/update/src/install/tests/refusals.rs`.
 
 **Cost.** `release` reads the build once more.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

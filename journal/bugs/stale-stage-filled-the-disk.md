@@ -13,3 +13,5 @@ updated they are deleted only if nothing else fits, since one may be the only co
 `crates/update/src/install/tests/leftovers.rs`.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

@@ -14,3 +14,5 @@ nothing is deleted on their word.
 `mods_that_are_applied_during_the_download_and_keep_the_time_are_set_aside` in `crates/cli/tests/commands/updates_on_windows.rs`.
 
 **Cost.** An update that fetches anything reads the whole game twice. After a rewrite in place, the game cannot be played during the second reading.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

@@ -14,3 +14,5 @@ judged by every version's spelling. Before the record says ready, every listed p
 `a_file_that_stays_is_looked_at_once_more_before_the_game_is_called_ready` in `crates/update/src/install/tests/meddling.rs`.
 
 **Cost.** None. On such a disk, what is not replaced keeps its old spelling.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

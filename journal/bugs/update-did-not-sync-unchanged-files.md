@@ -6,14 +6,17 @@ Found as F3. Severity S1. Partly mended.
 
 **Cause.** A ready record was taken to prove that the files beside it were on the disk.
 
-**Fix.** Every run syncs every listed path, and the record, even if nothing changes. Paths on another file system than the root's are synced singly. On Windows
+**Fix.** Every run syncs every listed path, and the record, even if nothing changes. On Windows
 the read-only mark is lifted for the flush.
 
 **Test.** `an_install_that_was_copied_with_its_record_is_synced_before_it_is_called_ready` in `crates/update/src/install/tests/crashes.rs`, and
 `folders_and_unchanged_files_are_flushed` in `crates/cli/tests/commands/updates_on_windows.rs`.
 
-**Cost.** One `syncfs` on Linux. On Windows, one flush for each file of the game.
+**Cost.** One flush for each file of the game.
 
-**Still open.** Windows flushes only what is open for writing, so a file that does not change cannot be flushed while another program denies that, as a running
-game does. If it was copied there seconds ago, a power cut can still spoil it until the next `update`. Refusing would stop every update beside a running game.
-The expected failure is `an_unchanged_file_is_flushed_though_the_game_has_it_open`.
+**Independent check.** A real power cut after a copy loses nothing on ext4. On FUSE [it did](many-files-were-not-synced-on-fuse.md), which is mended. No mend was
+tried on Windows: flushing a volume needs an administrator, refusing would stop every update beside a running game, and whether an unbuffered read forces the
+bytes out cannot be shown under Wine.
+
+**Still open.** Windows cannot flush a file that an update leaves unchanged while a running game holds it. If that file was copied there seconds ago, a power cut
+can spoil it until the next `update`. The expected failure is `an_unchanged_file_is_flushed_though_the_game_has_it_open`.

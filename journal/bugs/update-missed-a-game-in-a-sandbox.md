@@ -13,3 +13,5 @@ asked about again after it has left its path. One that another user owns cannot 
 `a_pak_that_the_game_opens_at_the_last_moment_is_put_back_and_stays_playable` in `crates/update/src/install/tests/odd_disks.rs`.
 
 **Cost.** A pak that another user owns needs room for a copy.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

@@ -13,3 +13,5 @@ again. This is `update`'s half of the bug.
 **Test.** `what_an_earlier_run_staged_is_dropped_from_the_cache_before_it_is_hashed` in `crates/cli/tests/commands/update_faults.rs`.
 
 **Cost.** Every check reads from the disk, even if the game is cached.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

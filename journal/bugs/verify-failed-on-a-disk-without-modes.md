@@ -12,3 +12,5 @@ another.
 **Test.** `modes_are_not_compared_for_as_long_as_the_disk_has_none` in `crates/update/src/install/tests/odd_disks.rs`.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.

@@ -13,3 +13,6 @@ If that is refused, the pak goes back to its path, the record says ready again, 
 `a_pak_that_is_shortened_to_see_whether_it_is_mapped_is_whole_again_after_any_crash` in `crates/update/src/install/tests/crashes.rs`.
 
 **Cost.** A few more flushes for each pak that is rewritten in place.
+
+**Independent check.** By reading, a crash at any step of the trial is safe: the note is synced before the cut, the pak is at no listed path meanwhile, and the
+byte is put back before anything is judged. A real Windows may allow the cut if a game has mapped only the start of the pak, which was not tried.
