@@ -72,6 +72,8 @@ fn no_failed_look_at_a_folder_loses_a_mod_or_one_that_was_set_aside_earlier() {
     stage_everything(&launch);
     launch.write("game/data/pak", "a mod");
     copy(&launch, "game", "modded");
+    // Or each run would wait for word of a withdrawal.
+    let _origin = updates::origin(&launch, "");
     for path in ["data", ".patchswarm/set-aside/1"] {
         for nth in 1.. {
             copy(&launch, "modded", "game");
