@@ -14,3 +14,6 @@ Anything else is set aside and reported. The next run judges whatever a crash le
 `crates/update/src/install/tests/meddling.rs`.
 
 **Cost.** Each replaced file is read once more, while the game cannot be played. Its path is absent between two renames, as promise 1g allows.
+
+**Independent check.** Under Wine, what an editor saved while the rename waited for it was kept. On Linux, 968 system calls on the game's paths were each failed
+once, and the power was cut before 150 changes on a loop device. No byte was lost, and no exit of 0 was wrong.

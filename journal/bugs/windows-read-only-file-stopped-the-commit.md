@@ -14,3 +14,5 @@ deletion only if it has no other name.
 refused rename.
 
 **Cost.** None.
+
+**Independent check.** The case that first showed the bug was run again under Wine, and passed.
