@@ -11,3 +11,5 @@ Found as J9. Severity S2. Mended.
 **Test.** `a_case_planted_with_one_hop_does_not_swallow_the_true_one` and `a_ring_of_forwarders_does_not_keep_a_case_alive` in `crates/protocol/tests/rules/accusations.rs`.
 
 **Cost.** Protocol: one more byte in an `Inquiry`.
+
+**Independent check.** The code was read for variants of the attack, and none was found. No new case was run.

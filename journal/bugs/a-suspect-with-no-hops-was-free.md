@@ -11,3 +11,5 @@ Found as J8. Severity S2. Mended.
 **Test.** `repeating_a_suspect_with_no_hops_left_costs_the_link_too` in `crates/protocol/tests/rules/accusations.rs`.
 
 **Cost.** Protocol: an `Inquiry` carries `hops_left`, which is one more byte.
+
+**Independent check.** The code was read for variants of the attack, and none was found. No new case was run.

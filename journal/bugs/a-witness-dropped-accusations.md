@@ -14,3 +14,5 @@ soon as a proof comes, and not at the next tick.
 `crates/protocol/tests/rules/accusations.rs`.
 
 **Cost.** A peer's own accusations may hold 16 MiB of blocks. At blocks of 256 KiB that was 8 MiB.
+
+**Independent check.** The code was read for variants of the attack, and none was found. No new case was run.

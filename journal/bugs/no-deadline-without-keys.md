@@ -18,3 +18,7 @@ We did not use the existing `Inquiry`. It costs 1 KB for each block of 256 KiB w
 
 **Cost.** Protocol: two new messages, `Audit` and `Review`. None is sent while keys and pages come in time and nobody pollutes. Otherwise a source reads up to 512 MiB a second for them, and a player
 128 MiB. Anybody with a ticket can make them do so.
+
+**Independent check.** Reading found no way for an audit to pass a block or to frame a peer, with a rotten disk, a reused slot or a lying holder: the witness verifies each proof like a
+stranger's. But audits could [get an honest holder banned](audits-got-a-holder-banned.md), and [liars could stall them](liars-slow-an-audit.md). The checker's new clock is stricter than the old one. It still starts
+none for a witness whose only holder is a player, so only the tests of the rules time that.

@@ -18,5 +18,8 @@ number of tickets that it takes.
 
 **Cost.** None.
 
+**Independent check.** The argument was read, and holds for any cap. It does not show that a given number of polluters must escape. The ten of the first report meet its conditions, since their honest
+holder comes only after all of them, but their 80 MiB of blocks would fit under a larger cap than ours.
+
 **Still open.** A player that can reach no origin and nobody honest who has that part of the patch cannot tell a bad block from a good one, so the two key intervals run only from when it can. The expected
 failure is `so_is_one_with_no_holder_in_reach`.

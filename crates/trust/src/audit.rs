@@ -16,6 +16,9 @@ use crate::{Digest, Manifest, Print, Quote};
 /// The errors of several blocks cancel in one random mix with chance 1/255, so a blend has two.
 const ROWS: usize = 2;
 
+/// Room for the hashes from a chunk up to the largest generation.
+const QUOTE_PATH_MAX: usize = 512;
+
 /// The columns in a whole chunk of a payload.
 pub const CHUNK_COLUMNS: usize = CHUNK_LEN / COLUMN_LEN;
 
@@ -142,6 +145,27 @@ impl Audit {
             },
         }
     }
+}
+
+impl Review {
+    /// The most bytes that a true one has besides its own few: a print for each chunk of a block, or a
+    /// chunk of the patch with its path.
+    pub fn len_max(manifest: &Manifest) -> usize {
+        (prints_max(manifest) * size_of::<Print>()).max(CHUNK_LEN + QUOTE_PATH_MAX)
+    }
+
+    /// Whether a holder could have given it, to some audit of this patch.
+    pub fn is_possible(&self, manifest: &Manifest) -> bool {
+        match self {
+            Self::Agrees => true,
+            Self::Chunks(prints) => prints.len() <= prints_max(manifest),
+            Self::Column(quote) => quote.is_true(manifest),
+        }
+    }
+}
+
+fn prints_max(manifest: &Manifest) -> usize {
+    manifest.layout().block_len().div_ceil(CHUNK_LEN)
 }
 
 /// The first place in which two lists of prints differ.

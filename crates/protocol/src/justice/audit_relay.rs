@@ -13,7 +13,7 @@ use super::audits::Reviewer;
 use crate::context::Context;
 use crate::time::Allowance;
 use crate::wire::{AUDIT_HOPS, Message, REVIEWS_MAX};
-use crate::{Fault, LinkId, Role, Time};
+use crate::{LinkId, Role, Time};
 
 /// Audits that are passed on in a period: for each neighbour whatever the others do, for whoever comes
 /// first, and in all. The last keeps us within the budget of the holder that they all go to.
@@ -40,8 +40,8 @@ struct Passed {
     hops_left: u8,
     at: Time,
     askers: Vec<LinkId>,
-    /// Whom we sent it to, and how many answers each has given.
-    asked: BTreeMap<LinkId, usize>,
+    /// Whom we sent it to, and whether each has answered.
+    asked: BTreeMap<LinkId, bool>,
     /// The first answer of each that disagrees.
     reviews: Vec<(LinkId, Review)>,
 }
@@ -75,9 +75,11 @@ impl AuditRelay {
                 return;
             }
         }
-        if !self.passing.take(cx, link, (PASSED_MAX.0, PASSED_MAX.1))
-            || !self.passing_in_all.take(cx.now, PASSED_MAX.2, period(cx))
-        {
+        let share = (PASSED_MAX.0, PASSED_MAX.1);
+        // The audit that found something may have been the last of the share, and is no use alone.
+        let has_share = self.passing.take(cx, link, share)
+            || (audit.chunk().is_some() && self.passing.borrow(cx, link, share.0));
+        if !has_share || !self.passing_in_all.take(cx.now, PASSED_MAX.2, period(cx)) {
             return;
         }
         let mut reviewers = reviewers(cx);
@@ -99,32 +101,24 @@ impl AuditRelay {
         }
     }
 
-    /// Hands back an answer to an audit that we passed on, and says whether it was one.
-    pub(crate) fn reviewed(
-        &mut self,
-        cx: &mut Context,
-        link: LinkId,
-        id: AuditId,
-        review: Review,
-    ) -> bool {
-        let Some(passed) = self.passed.get_mut(&id) else { return false };
-        let Some(answers) = passed.asked.get_mut(&link) else { return false };
-        *answers += 1;
-        // Later than this, those who asked us may have forgotten it, and would charge us for it.
-        let is_wanted = cx.now - passed.at < cx.interval && passed.reviews.len() < REVIEWS_MAX;
-        let is_wanted = is_wanted && matches!(review, Review::Column(_)) == passed.is_narrowed;
-        match &review {
-            // We would be blamed for it.
-            Review::Column(quote) if !quote.is_true(&cx.manifest) => cx.blame(link, Fault::Forgery),
-            Review::Chunks(_) | Review::Column(_) if *answers == 1 && is_wanted => {
-                for &asker in passed.askers.iter().filter(|&&asker| asker != link) {
-                    self.handing_back.hand_back(cx, asker, id, &review);
-                }
-                passed.reviews.push((link, review));
+    /// Hands back an answer to an audit that we passed on. Its quote must be true, or we would be blamed.
+    pub(crate) fn reviewed(&mut self, cx: &mut Context, link: LinkId, id: AuditId, review: Review) {
+        let Some(passed) = self.passed.get_mut(&id) else { return };
+        let Some(has_answered) = passed.asked.get_mut(&link) else { return };
+        let is_first = !std::mem::replace(has_answered, true);
+        let fits = match review {
+            Review::Agrees => false,
+            Review::Chunks(_) => !passed.is_narrowed,
+            Review::Column(_) => passed.is_narrowed,
+        };
+        // Later than this, those who asked us may have forgotten it.
+        let is_in_time = cx.now - passed.at < cx.interval;
+        if is_first && fits && is_in_time && passed.reviews.len() < REVIEWS_MAX {
+            for &asker in passed.askers.iter().filter(|&&asker| asker != link) {
+                self.handing_back.hand_back(cx, asker, id, &review);
             }
-            _ => {}
+            passed.reviews.push((link, review));
         }
-        *answers <= REVIEWS_MAX
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -138,7 +132,8 @@ impl AuditRelay {
     }
 
     /// Two holders, and a neighbour that may know of others: a parent, or else anyone if we know
-    /// of no holder, and now and then in case they lie. Each time they are drawn afresh.
+    /// of no holder, and now and then in case they lie. Failing that, a holder that rank
+    /// alone would never choose. Each time they are drawn afresh.
     /// But an audit of one chunk goes where the answers that led to it came from.
     fn choose(
         &self,
@@ -148,6 +143,7 @@ impl AuditRelay {
         mut reviewers: Vec<Reviewer>,
     ) -> Vec<LinkId> {
         reviewers.shuffle(&mut cx.rng);
+        let by_lot = reviewers.clone();
         reviewers.sort_by_key(Reviewer::rank);
         if audit.chunk().is_some() {
             let alike = self.passed.values().filter(|it| it.generation == audit.generation);
@@ -161,7 +157,10 @@ impl AuditRelay {
         let has_source = holders.clone().any(|it| it.role != Role::Player);
         let parent = reviewers.iter().find(|it| !it.is_holder && it.is_parent && !has_source);
         let other = parent.or(reviewers.iter().find(|it| !it.is_holder && goes_further));
-        holders.chain(other).map(|it| it.link).collect()
+        let has_origin = holders.clone().any(|it| it.role == Role::Origin);
+        let is_outranked = |it: &&Reviewer| holders.clone().all(|chosen| chosen.rank() < it.rank());
+        let outranked = by_lot.iter().filter(|it| it.is_holder && !has_origin).find(is_outranked);
+        holders.chain(other.or(outranked)).map(|it| it.link).collect()
     }
 }
 
@@ -169,6 +168,11 @@ impl Shares {
     fn take(&mut self, cx: &Context, link: LinkId, (own, common): (u32, u32)) -> bool {
         self.own.entry(link).or_default().take(cx.now, own, period(cx))
             || self.common.take(cx.now, common, period(cx))
+    }
+
+    /// Takes one more than the link has left, which it then lacks for longer.
+    fn borrow(&mut self, cx: &Context, link: LinkId, own: u32) -> bool {
+        self.own.entry(link).or_default().spend(cx.now, period(cx) / own, period(cx))
     }
 
     fn hand_back(&mut self, cx: &mut Context, link: LinkId, id: AuditId, review: &Review) {

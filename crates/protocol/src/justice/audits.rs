@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use patchswarm_trust::{Audit, AuditId, Print, Review, first_difference};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use self::case::Case;
 pub(crate) use self::case::Reviewer;
@@ -19,7 +20,7 @@ use crate::context::Context;
 use crate::store::{Held, Recipe, Subject, Task};
 use crate::time::Allowance;
 use crate::wire::{AUDIT_HOPS, Message, REVIEWS_MAX};
-use crate::{Arrival, Fault, LinkId, Time};
+use crate::{Arrival, LinkId, Time};
 
 /// Audits beyond each subject's first two: so many in half an interval, and no more in half a second.
 const EXTRAS: u32 = 32;
@@ -28,8 +29,9 @@ const EXTRAS: u32 = 32;
 const PASSED_ON_COST: u32 = 3;
 
 /// Answers of one neighbour's that are narrowed down in an interval, unless it has brought a conviction.
-/// A liar can disagree with every audit.
-const LEADS_MAX: u32 = 4;
+/// A liar can disagree with every audit. An honest forwarder hands back its holders' lies along with the
+/// truth, so it is allowed the second number, which is more than it hands back.
+const LEADS_MAX: (u32, u32) = (4, 24);
 
 /// Audits that one neighbour is sent in an interval. That is a third of its budget for our messages.
 const PER_LINK: u32 = 96;
@@ -65,6 +67,7 @@ struct Sent {
     at: Time,
     /// How many more answers each may give.
     awaited: BTreeMap<LinkId, usize>,
+    forwarders: Vec<LinkId>,
 }
 
 /// What is due for one subject.
@@ -116,6 +119,8 @@ impl Audits {
             }
         }
         // If the allowances run short, no subject is asked about again ahead of another's first time.
+        // A forwarder may pass on only the first few, so no subject always comes last.
+        plans.shuffle(&mut cx.rng);
         plans.sort_by_key(|plan| (plan.to.is_empty(), self.cases[&plan.subject].asked_at()));
         plans.truncate(BLENDING_MAX.saturating_sub(self.blending));
         self.share_extras(cx, &mut plans);
@@ -143,12 +148,14 @@ impl Audits {
             cx.send(link, Message::Audit { audit: Box::new(audit.clone()), hops_left: AUDIT_HOPS });
         }
         let answers = |(link, is_holder)| (link, if is_holder { 1 } else { REVIEWS_MAX });
+        let forwarders = to.iter().filter(|it| !it.1).map(|it| it.0).collect();
         let awaited = to.into_iter().map(answers).collect();
         let covers = newest(blocks.iter().map(|it| &it.0));
-        self.sent.insert(audit.id(), Sent { subject, chunk, covers, prints, at: cx.now, awaited });
+        let sent = Sent { subject, chunk, covers, prints, at: cx.now, awaited, forwarders };
+        self.sent.insert(audit.id(), sent);
     }
 
-    /// Acts on an answer to an audit of ours, and says whether it was one.
+    /// Acts on an answer to an audit of ours, and says whether it was one. Its quote must be true.
     pub(crate) fn reviewed<'a>(
         &mut self,
         cx: &mut Context,
@@ -170,20 +177,16 @@ impl Audits {
             }
             (Review::Chunks(theirs), None) => {
                 let (subject, chunk) = (sent.subject, first_difference(&sent.prints, theirs));
+                let leads = if sent.forwarders.contains(&link) { LEADS_MAX.1 } else { LEADS_MAX.0 };
                 let mut blocks = waiting(generation);
                 blocks.retain(|it| signer.is_none_or(|signer| signer == it.header().signer()));
-                if chunk.is_some() && !blocks.is_empty() && self.may_narrow(cx, link) {
+                if chunk.is_some() && !blocks.is_empty() && self.may_narrow(cx, link, leads) {
                     self.blend(cx, (subject, chunk), blocks, vec![(link, false)]);
                 }
             }
             (Review::Column(quote), Some(_)) if quote.generation == generation => {
-                match quote.is_true(&cx.manifest) {
-                    true => {
-                        let blocks = waiting(generation).into_iter().cloned().collect();
-                        cx.work(Task::Refute { link, quote: quote.clone(), blocks });
-                    }
-                    false => cx.blame(link, Fault::Forgery),
-                }
+                let blocks = waiting(generation).into_iter().cloned().collect();
+                cx.work(Task::Refute { link, quote: quote.clone(), blocks });
             }
             _ => {}
         }
@@ -222,9 +225,9 @@ impl Audits {
         }
     }
 
-    fn may_narrow(&mut self, cx: &Context, link: LinkId) -> bool {
+    fn may_narrow(&mut self, cx: &Context, link: LinkId, leads: u32) -> bool {
         (self.helper == Some(link)
-            || self.leads.entry(link).or_default().take(cx.now, LEADS_MAX, cx.interval))
+            || self.leads.entry(link).or_default().take(cx.now, leads, cx.interval))
             && self.may_send(cx, link, cx.interval)
     }
 

@@ -53,10 +53,10 @@ struct Read {
     at: Time,
     /// `None` while it is being read, or if it has no answer.
     review: Option<Review>,
-    askers: Vec<Asker>,
+    /// Whose turn it is being read in. Others who ask wait in their queues, until the budget allows.
+    asker: Option<Asker>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 struct Asker {
     link: LinkId,
     /// It only passed the audit on, and has no use for an answer that agrees.
@@ -80,11 +80,11 @@ impl Reviews {
     /// There is no review if our copy has rotted, or the audit is of something that it lacks.
     pub(crate) fn reviewed(&mut self, cx: &mut Context, id: AuditId, review: Option<Review>) {
         self.reading -= 1;
-        if let Some((read, review)) = self.read.get_mut(&id).zip(review) {
-            for asker in std::mem::take(&mut read.askers) {
-                answer(cx, &mut self.budget, asker, id, &review);
+        if let Some(read) = self.read.get_mut(&id) {
+            if let Some((asker, review)) = read.asker.take().zip(review.as_ref()) {
+                answer(cx, &mut self.budget, asker, id, review);
             }
-            read.review = Some(review);
+            read.review = review;
         }
         self.advance(cx);
     }
@@ -107,20 +107,20 @@ impl Reviews {
     fn advance(&mut self, cx: &mut Context) {
         while self.reading < READING_MAX && self.budget.debt(cx.now) < cx.interval / 2 {
             self.waiting.retain(|_, queue| !queue.is_empty());
-            let next = self.waiting.iter_mut().min_by_key(|(link, _)| self.turns.get(link));
+            let is_being_read = |id| self.read.get(&id).is_some_and(|it| it.asker.is_some());
+            let ready = self.waiting.iter_mut().filter(|(_, queue)| !is_being_read(queue[0].id));
+            let next = ready.min_by_key(|(link, _)| self.turns.get(link));
             let Some((&link, queue)) = next else { return };
             let Waiting { id, audit, hops_left, .. } = queue.remove(0);
             let asker = Asker { link, is_forwarder: hops_left < AUDIT_HOPS };
             *self.turns.entry(link).or_default() += 1;
-            match self.read.get_mut(&id) {
+            match self.read.get(&id) {
                 Some(Read { review: Some(review), .. }) => {
                     answer(cx, &mut self.budget, asker, id, review)
                 }
-                Some(Read { askers, .. }) => {
-                    askers.extend((!askers.contains(&asker)).then_some(asker))
-                }
+                Some(_) => {}
                 None => {
-                    self.read.insert(id, Read { at: cx.now, review: None, askers: vec![asker] });
+                    self.read.insert(id, Read { at: cx.now, review: None, asker: Some(asker) });
                     self.budget.charge(cx.now, read_time(cx));
                     self.reading += 1;
                     cx.work(Task::Review { id, audit });

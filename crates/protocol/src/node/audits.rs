@@ -12,7 +12,7 @@ use crate::justice::{AuditRelay, Audits, Reviewer, Reviews};
 use crate::mesh::Mesh;
 use crate::store::{Held, Refuted};
 use crate::transfer::Download;
-use crate::{LinkId, Time};
+use crate::{Fault, LinkId, Time};
 
 /// As many as a seal goes to.
 const PARENTS_ASKED: usize = 2;
@@ -63,16 +63,17 @@ impl Node {
 
     pub(super) fn on_review(&mut self, link: LinkId, id: AuditId, review: Review) {
         let Self { cx, auditing, gate, inventory, .. } = self;
+        if !review.is_possible(&cx.manifest) {
+            return cx.blame(link, Fault::Forgery);
+        }
         let from = (link, self.routes.is_origin(link));
         let failed = self.evidence.accusations.unproven().map(|it| it.0);
         let waiting = |generation| {
             let held = gate.answerable(inventory).chain(failed);
             held.filter(|held| held.header().generation() == generation).collect()
         };
-        if auditing.ours.reviewed(cx, from, (id, &review), waiting)
-            || auditing.relay.reviewed(cx, link, id, review)
-        {
-            cx.message_cost = 0;
+        if !auditing.ours.reviewed(cx, from, (id, &review), waiting) {
+            auditing.relay.reviewed(cx, link, id, review);
         }
     }
 

@@ -82,8 +82,8 @@ impl Gate {
 
     /// A block that we asked for waits for its verdict, and requests wait for room. But only more blocks
     /// can finish the download, or clear good blocks that add nothing. So if spares have held it up for
-    /// an interval while a neighbour `has_offers`, some go. Every holder in reach has been asked about
-    /// them by then, so they are good unless none is honest. They go by lot, so that no signer can choose.
+    /// an interval while a neighbour `has_offers`, some go. The likeliest holders have been asked about
+    /// them by then, so they are good unless those all lie. They go by lot, so that no signer can choose.
     pub(crate) fn make_room(&mut self, cx: &mut Context, inventory: &Inventory, has_offers: bool) {
         while self.is_crowded(cx)
             && let Some(at) = self.spares.iter().rposition(|it| !it.asked)

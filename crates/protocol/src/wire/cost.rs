@@ -1,9 +1,9 @@
 //! What messages cost their senders, and what they entitle their receivers to send back.
 
-use patchswarm_trust::{LOG_PAGE_LEN, Manifest, PeerId};
+use patchswarm_trust::{LOG_PAGE_LEN, Manifest, PeerId, Review};
 
-use super::Message;
 use super::framing::{HEADER_MAX, PAGE_MAX};
+use super::{Message, REVIEWS_MAX};
 use crate::Role;
 
 /// What a message costs besides its own bytes: a packet's headers, and our time.
@@ -34,6 +34,8 @@ impl Message {
             Self::Survey(_) => crate::census::answers_max(Role::Seeder) * ANSWER_MAX,
             Self::GetLog(..) => LOG_PAGE_LEN as usize * size_of::<PeerId>() + 4 * MESSAGE_COST,
             Self::WrongChunk { .. } => HEADER_MAX,
+            // Anyone can have us pass on audits that earn long answers, and make those come late.
+            Self::Audit { .. } => REVIEWS_MAX * (2 * MESSAGE_COST + Review::len_max(manifest)),
             _ => 0,
         }
     }

@@ -10,21 +10,21 @@ use crate::pairs::{holder, pump};
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
-const INJECTOR: Name = 50;
+pub(crate) const INJECTOR: Name = 50;
 
 /// One generation, in blocks of four chunks.
-fn launch() -> Launch {
+pub(crate) fn launch() -> Launch {
     Launch::new(128 << 10, 4 << 10, false)
 }
 
-fn player(launch: &Launch) -> Rig {
+pub(crate) fn player(launch: &Launch) -> Rig {
     let mut rig = Rig::new(launch, Role::Player);
     rig.referee.guilty.insert(id(INJECTOR));
     rig
 }
 
 /// It has two good blocks of one signer, and a good and a bad one of the injector's.
-fn victim(launch: &Launch) -> Rig {
+pub(crate) fn victim(launch: &Launch) -> Rig {
     let mut rig = player(launch);
     for (name, last) in [(TAKER, Flaw::None), (INJECTOR, Flaw::Bit(2500))] {
         rig.link_holder(name);
@@ -34,20 +34,20 @@ fn victim(launch: &Launch) -> Rig {
     rig
 }
 
-fn audits(rig: &mut Rig, name: Name) -> Vec<Audit> {
+pub(crate) fn audits(rig: &mut Rig, name: Name) -> Vec<Audit> {
     rig.take(name, |message| match message {
         Message::Audit { audit, .. } => Some(Audit::clone(audit)),
         _ => None,
     })
 }
 
-fn answer(rig: &mut Rig, name: Name, audit: &Audit, review: Review) {
+pub(crate) fn answer(rig: &mut Rig, name: Name, audit: &Audit, review: Review) {
     rig.say(name, Message::Review { audit: audit.id(), review: Box::new(review) });
 }
 
 /// Each in the `row` knows the next as [`HONEST`]. Tenths of an interval until the first has expelled
 /// the injector, while `others` plays its other neighbours.
-fn tenths_to_expel(row: &mut [Rig], mut others: impl FnMut(&mut [Rig])) -> Option<u32> {
+pub(crate) fn tenths_to_expel(row: &mut [Rig], mut others: impl FnMut(&mut [Rig])) -> Option<u32> {
     (0..100).find(|_| {
         others(row);
         for at in (1..row.len()).cycle().take(row.len() * row.len() * 4) {
@@ -59,7 +59,7 @@ fn tenths_to_expel(row: &mut [Rig], mut others: impl FnMut(&mut [Rig])) -> Optio
     })
 }
 
-fn beside_a_holder(mut victim: Rig) -> [Rig; 2] {
+pub(crate) fn beside_a_holder(mut victim: Rig) -> [Rig; 2] {
     victim.link_holder(HONEST);
     let holder = holder(&victim.launch, INJECTOR..INJECTOR + 1);
     [victim, holder]
@@ -222,7 +222,7 @@ fn while_keys_come_no_block_is_audited() {
 }
 
 /// One that no true generation agrees with.
-fn false_audit(launch: &Launch, number: u64) -> Message {
+pub(crate) fn false_audit(launch: &Launch, number: u64) -> Message {
     let mut blend = Blend::new(&launch.manifest, 0, None).unwrap();
     blend.add(&Default::default(), &vec![1; blend.range().len()], [1, 1]);
     let audit = Box::new(blend.audit(number.to_le_bytes()).0);

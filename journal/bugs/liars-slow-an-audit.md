@@ -1,0 +1,27 @@
+# While no keys come, a few colluders could keep an audit from an honest holder
+
+Found as new. Severity S2. Partly mended.
+
+**How it showed.** In an independent check a witness had one honest forwarder between it and a holder. The polluter was still there after ten intervals in each of these cases.
+
+1. One colluder flooded the forwarder with audits, and the witness had two generations to audit.
+2. The forwarder had two silent seeders beside its honest holder, a player.
+3. It had one lying holder beside the honest one, and the witness had eight generations to audit.
+
+Also, six colluders that sent a player the same four audits made it overspend its budget, and so doubled the time to an expulsion.
+
+**Cause.** In turn: the audit that found something took the last of the witness's share, so the narrowing one was never passed on. A forwarder asked only the two holders of best rank. The witness
+followed up four disagreements of a neighbour's in an interval, and the lies came first. And a holder answered everyone who had asked during a read, whatever its budget.
+
+**Fix.** A narrowing audit may overdraw the share by one, and a witness audits its generations in a random order. A forwarder with nobody else to ask draws a third holder from those that are outranked.
+A witness follows up more disagreements than a forwarder hands back. Those who ask for an audit that is being read wait for their turns.
+
+**Test.** `crates/protocol/tests/rules/audits_under_attack.rs`.
+
+**Cost.** A forwarder may pass an audit to three holders and not two, and a lying forwarder can have 24 audits narrowed in an interval and not four.
+
+The budgets that keep audits cheap still slow them. A flooded forwarder took 5 intervals with eight generations, and twenty lying holders beside an honest player took 2.5. One lying seeder
+beside the witness, with the honest holder behind one of seventeen other neighbours, took 7.7. Larger budgets would shorten these, at the cost of more traffic in every outage. We did not try that.
+
+**Still open.** While no origin can be reached, neighbours that lie about a polluter's blocks or flood the way to an honest holder can keep it in the swarm for more than two key intervals, though its blocks
+are never passed on. The expected failure is `a_seeder_that_vouches_for_everything_does_not_delay_an_expulsion`.
