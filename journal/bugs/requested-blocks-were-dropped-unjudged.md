@@ -18,4 +18,4 @@ room to go on for a whole interval, beside a neighbour with blocks to offer. By 
 [Liars can delay an audit](liars-slow-an-audit.md) beyond the time for which a block is safe, so a bad one could be drawn though an honest holder is in reach. We did not reproduce that.
 
 **Still open.** If neither a key nor an honest holder is in reach, and polluters send more than fits in memory (48 MiB at blocks of 256 KiB), some of their blocks are dropped and they may go free.
-[No fix is possible](no-key-and-no-holder.md) with bounded memory. The expected failure is `so_are_any_number_when_the_holder_comes_later`.
+No fix is possible with bounded memory. The expected failure is `so_are_any_number_when_the_holder_comes_later`.
