@@ -79,6 +79,8 @@ enum Step {
     /// Delivers the newest few things that were kept, in order, and then the pages.
     Deliver(Who, u8),
     Pages(Who),
+    /// No key comes, and a holder answers the audit truly. Its second answer may be garbled.
+    Audited(Who, Option<(u8, u8)>),
 
     Wait(u8),
     Idle(u8),
@@ -162,6 +164,11 @@ impl Player {
                 rig.serve_pages(who.name());
             }
             Step::Pages(who) => rig.serve_pages(who.name()),
+            Step::Audited(who, garble) => {
+                relink_holder(rig, who.name());
+                rig.wait(INTERVAL * 3 / 2);
+                [None, garble].into_iter().for_each(|it| Words::Review(None).say(rig, who, 1, it));
+            }
             Step::Wait(steps) => rig.wait(INTERVAL / 64 * steps.into()),
             Step::Idle(steps) => rig.idle(INTERVAL / 16 * steps.into()),
             Step::Pause(steps) => rig.pause(INTERVAL / 64 * steps.into()),

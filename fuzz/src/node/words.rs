@@ -6,7 +6,7 @@ use patchswarm_protocol::Input;
 use patchswarm_protocol::wire::{
     Address, CloseReason, Contact, Hello, Lane, Message, Request, Status, Suspect, Tally,
 };
-use patchswarm_trust::{Blend, Review, Block, ChainId, Digest, PeerId};
+use patchswarm_trust::{Blend, Block, ChainId, Digest, PeerId, Review};
 
 use crate::rig::{Flaw, LOG, Name, ORIGIN, OWN_PEER, Rig, id, rng};
 
@@ -88,7 +88,7 @@ pub(super) enum Words {
     CollectProofs(Vec<Who>),
     /// Of one block, or of one chunk of it, with so many hops left.
     Audit(Who, Mix, Option<u8>, u8),
-    /// Of the last audit that the node sent: the true one, or else these prints.
+    /// Of the last audit that the node sent this neighbour: the true one, or else these prints.
     Review(Option<Vec<[u8; 4]>>),
 }
 
@@ -223,8 +223,8 @@ impl Words {
                 Message::Audit { audit: Box::new(blend.audit([0; 8]).0), hops_left }
             }
             Self::Review(prints) => {
-                let audit = rig.sent.iter().rev().find_map(|(_, sent)| match sent {
-                    Message::Audit { audit, .. } => Some(audit),
+                let audit = rig.sent.iter().rev().find_map(|(to, sent)| match sent {
+                    Message::Audit { audit, .. } if *to == who.name() => Some(audit),
                     _ => None,
                 })?;
                 let bytes = rig.launch.generation(audit.generation);
