@@ -22,3 +22,4 @@ We did not use the existing `Inquiry`. It costs 1 KB for each block of 256 KiB w
 **Independent check.** Reading found no way for an audit to pass a block or to frame a peer, with a rotten disk, a reused slot or a lying holder: the witness verifies each proof like a
 stranger's. But audits could [get an honest holder banned](audits-got-a-holder-banned.md), and [liars could stall them](liars-slow-an-audit.md). The checker's new clock is stricter than the old one. It still starts
 none for a witness whose only holder is a player, so only the tests of the rules time that.
+The fuzz targets `player` and `origin` found nothing in two minutes, but reached no quote. With a step added for a whole audit, `player` reached convictions, and found nothing in one more.
