@@ -165,6 +165,12 @@ impl Supplier {
         self.stalls + self.misses > 0 || (self.arrears > 0 && self.asked_at > self.linked_at)
     }
 
+    /// Whether the end of its link is a letdown. Its misses would otherwise never count. But honest
+    /// partial holders miss all the time, so those of one that has delivered are forgiven.
+    pub(super) fn leaves_us_short(&self) -> bool {
+        self.owed > 0 || (self.misses > 0 && self.delivered_ever == 0)
+    }
+
     pub(super) fn is_ready(&self, now: Time) -> bool {
         self.serving
             && now >= self.rest_until

@@ -53,6 +53,32 @@ fn colluders_cannot_pass_the_last_blocks_to_each_other_by_calling_again() {
 }
 
 #[test]
+fn misses_of_neighbours_that_have_delivered_start_no_turns() {
+    let (mut rig, partial_holders) = (player(1, true), 10..34);
+    for name in partial_holders.clone() {
+        rig.link(name);
+        rig.say(name, Message::Have(vec![(0, 31)]));
+        say_serving(&mut rig, name, true);
+        let mut owed = rig.requests(name);
+        let block = rig.mix(name, 0, Flaw::None);
+        rig.say(name, Message::Block(block));
+        owed[0].blocks -= 1;
+        while !owed.is_empty() {
+            for Request { generation, blocks, .. } in owed.into_iter().filter(|it| it.blocks > 0) {
+                rig.say(name, Message::Shortfall { generation, blocks });
+            }
+            owed = rig.requests(name);
+        }
+        say_serving(&mut rig, name, false);
+    }
+    partial_holders.for_each(|name| rig.hang_up(name));
+    let slow = Holder::link(&mut rig, ATTACKER, seconds(4), millis(80));
+    let mut holders = [slow, Holder::link(&mut rig, HONEST, millis(50), millis(80))];
+    let took = run(&mut rig, seconds(60), |rig| holders.iter_mut().for_each(|it| it.step(rig)));
+    assert!(took.is_some_and(|took| took < seconds(4)), "{took:?}");
+}
+
+#[test]
 fn colluders_cannot_sit_on_requests_for_ever_by_making_our_downlink_seem_full() {
     let mut rig = player(4, true);
     rig.give(Input::DownlinkFull);

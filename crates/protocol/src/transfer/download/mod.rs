@@ -78,8 +78,7 @@ impl Download {
 
     pub(crate) fn unlinked(&mut self, cx: &mut Context, link: LinkId, inventory: &mut Inventory) {
         self.forget_ranks(link);
-        // Its misses end with the link, and would otherwise never count.
-        if let Some(supplier) = self.suppliers.get(&link).filter(|it| it.owed() + it.misses > 0) {
+        if let Some(supplier) = self.suppliers.get(&link).filter(|it| it.leaves_us_short()) {
             self.let_down(link, supplier.owed());
         }
         let Some(supplier) = self.suppliers.remove(&link) else { return };
