@@ -20,6 +20,8 @@ It reports an `expelled` event for each. Up to 3% of a line goes to this while i
 `a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting`. A neighbour can still use up a holder's share by asking it for proofs, so that collectors depend on other holders.
 The events could fill a slow launcher's queue and crowd out `saved`, which now has places kept for it (`nor_can_unread_news_of_culprits`). A person is shown only the first three.
 
+**Run again.** With audits in place, both launches still break 4c.
+
 **Still open.** A player that is cut off from every holder of a polluter's proof, before it has collected that proof, lets the polluter in again 16 key intervals after it calls.
 Sending the proofs with the list of polluters would take 85 s for 12,500 of them on 3.75 Mbit/s, where 10 s are allowed. Expected failure:
 `a_partition_straight_after_the_log_entry_lets_no_culprit_back_in`.

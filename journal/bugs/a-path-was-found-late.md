@@ -17,5 +17,7 @@ living one alone for `2T`.
 **Independent check.** By reading, the new dials pay the same price for gossip as all others, and a culprit leaves the book when it is shut out. Any ticket can claim to be isolated,
 and so learn the addresses of a peer's former neighbours as well as its present ones. The expected failure is simulated, so load cannot change its result.
 
+**Run again.** With audits in place, 9 of the 19 launches still broke a promise, and none broke one that it had kept.
+
 **Still open.** Expulsion is late if the address that would bridge a cut is known only at second hand, or if the right one comes late among many that do not answer. We pass
 on no gossip, since a liar could then aim the whole swarm's dials at a third party. Expected failure: `every_path_that_honest_peers_could_find_is_found_in_time` in `lab/sim/tests/late_expulsions.rs`.

@@ -18,3 +18,6 @@ saw the delay jump, took that for a longer route, and reported no queue from the
 **Independent check.** The launch held on seeds 13, 14, 17 and 7131, run side by side, in 1.18 to 1.40 intervals. The receiver's clock runs on while the sender's stands still, so
 a freeze of 285 ms is now echoed as a queue; the test's case of that length leaves this time out. Measuring the gap on the sender's clock mended that, but then seeds 14 and 17 were late, at 2.15
 and 2.00 intervals. So that change was taken back: a late expulsion is worse than a sender that slows down for a while.
+
+**Run again.** With audits in place and a load of over 100 on 32 cores, the launch ran once on real processes for each of seeds 13, 14, 17, 18 and 7131. It held
+in 1.23, 1.11, 1.56, 1.50 and 1.50 intervals. Over eight simulated seeds the worst was 1.80, against 1.74 without audits and 1.40 before this round.

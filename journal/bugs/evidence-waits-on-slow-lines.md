@@ -21,5 +21,8 @@ is downloading. And pages cannot be put ahead of proofs without a fourth lane.
 **Independent check.** The fourth fix opened a hole. Anyone can claim a route, and one ticket that did drew 1,024 copies of one new proof in under half an interval. The claim now buys one copy of each:
 `claiming_a_route_buys_one_more_copy_of_a_new_proof_and_not_a_stream_of_them`.
 
+**Run again.** With audits in place, 24 of the 35 launches were still late. Eight of them broke a deadline that they had kept. In two, 3005030 and 7303048,
+players now also [miss the launch's deadline](returning-attackers-crowd-out-blocks.md).
+
 **Still open.** If many attackers turn within one short key interval, and all the evidence must cross a line of about 1 Mbit/s, expulsion can take over two intervals.
 Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.

@@ -14,5 +14,7 @@ relay sends each of them a whole copy. In the other, seed 908269, returning atta
 
 **Cost.** None.
 
+**Independent check.** With audits in place, all eight launches still miss the deadline.
+
 **Still open.** Players behind NATs that can reach no origin do not trade with each other, so they finish only as fast as the public peers in their
 reach can send each a copy. The expected failure is `players_behind_one_slow_relay_finish_by_the_deadline`.

@@ -23,3 +23,6 @@ We did not use the existing `Inquiry`. It costs 1 KB for each block of 256 KiB w
 stranger's. But audits could [get an honest holder banned](audits-got-a-holder-banned.md), and [liars could stall them](liars-slow-an-audit.md). The checker's new clock is stricter than the old one. It still starts
 none for a witness whose only holder is a player, so only the tests of the rules time that.
 The fuzz targets `player` and `origin` found nothing in two minutes, but reached no quote. With a step added for a whole audit, `player` reached convictions, and found nothing in one more.
+
+With attackers made honest, `steady` and `far-few` sent no audit, and 201 of 250,000 messages in `wide-area` were audits or reviews. Behind an origin so slow that
+pages are late, they were 0.3% of all bytes. Under [returning attackers](returning-attackers-crowd-out-blocks.md) they take more.

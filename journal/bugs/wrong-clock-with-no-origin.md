@@ -19,5 +19,8 @@ says that liars must not get it refused. A step forward tells it no more, since 
 wrong alike look like two right ones that a wrong origin refused. In each case the peer is served. So the launch that first showed the lapse
 (seed 7502499, with six more attacks in the draw) still breaks 5e: its eleven wrong players share one time.
 
+**Independent check.** Of the 36 stress launches in which a wrong clock had no path to an origin, 35 still break 5e. Of the 13 in which the refusal came late, 8 do.
+A ninth, 5107789, now refuses in time but takes 2.05 intervals over an expulsion.
+
 **Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
 No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.

@@ -59,3 +59,28 @@ fn a_newcomer_on_a_full_machine_learns_of_old_culprits_in_time() {
     );
     assert!(!is_late(&starved), "known issue: a newcomer without processor time was late");
 }
+
+const RETURNING_ATTACKERS: &str = r#"
+    name = "returning-attackers"
+    seed = 1
+    patch_mib = 1
+    key_interval_s = 0.5
+    max_skew_s = 0.5
+    deadline_s = 70
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 1, down_mbit = 10 },
+        { name = "home", role = "player", count = 12, up_mbit = 4, down_mbit = 20 },
+        { name = "vandal", role = "player", count = 6, up_mbit = 3, down_mbit = 7, attack = "rejoin" },
+    ]
+"#;
+
+#[test]
+#[should_panic(expected = "known issue: evidence crowded out blocks")]
+fn returning_attackers_leave_a_slow_origin_room_for_blocks() {
+    let all_save = |scenario: &str| {
+        let report = simulate(&scenario.parse().unwrap(), Options::default()).unwrap();
+        report.players_saved == report.players_scored
+    };
+    assert!(all_save(&RETURNING_ATTACKERS.replace(r#", attack = "rejoin""#, "")));
+    assert!(all_save(RETURNING_ATTACKERS), "known issue: evidence crowded out blocks");
+}
