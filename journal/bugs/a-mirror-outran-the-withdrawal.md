@@ -14,4 +14,4 @@ something.
 **Cost.** One more request to each mirror that is used. One that leaves it hanging holds up a save until 10 s after its first use.
 
 **Independent check.** The script that first showed it passes. A mirror's [error passed for an answer](a-mirrors-error-passed-for-no-withdrawal.md),
-which is now mended. A run with [nothing left to fetch](an-update-with-nothing-to-fetch-asked-nobody.md) asks no mirror.
+and a run with [nothing left to fetch](an-update-with-nothing-to-fetch-asked-nobody.md) asked no mirror. Both are now mended.
