@@ -12,3 +12,5 @@ Those blocks keep their room, and there is room for only 32 of that size.
 **Test.** `neighbours_that_pass_for_slow_do_not_take_the_room_for_all` in `crates/protocol/tests/rules/slow_senders.rs`.
 
 **Cost.** While older links owe that much, an honest sender that needs over 21 s for a block is banned for a while as stalled.
+
+**Independent check.** The limit let older sitters [strand a player whose only honest holder was slow](sitters-got-a-slow-holder-banned.md). It is now lifted while the room is not wanted.

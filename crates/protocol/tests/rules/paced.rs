@@ -57,6 +57,14 @@ impl Holder {
         say_serving(rig, self.name, true);
     }
 
+    /// Refuses all that it owes, even what had begun to leave.
+    pub(crate) fn give_up(&mut self, rig: &mut Rig) {
+        self.leaves_at = None;
+        for (generation, _) in self.owed.drain(..) {
+            rig.say(self.name, Message::Shortfall { generation, blocks: 1 });
+        }
+    }
+
     pub(crate) fn step(&mut self, rig: &mut Rig) {
         let now = rig.now.monotonic;
         if rig.link_to(self.name).is_none() && is_time_for(rig, INTERVAL) {

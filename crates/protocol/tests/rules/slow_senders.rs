@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use patchswarm_protocol::{Event, Fault};
 
-use crate::paced::{Holder, millis, player, player_with_block_cost, received, run, seconds};
+use crate::paced::{
+    Holder, is_time_for, millis, player, player_with_block_cost, received, run, seconds,
+};
 use crate::rig::Name;
 use crate::{ATTACKER, HONEST};
 
@@ -61,4 +63,24 @@ fn neighbours_that_pass_for_slow_do_not_take_the_room_for_all() {
         beside.iter().all(|took| took.is_some_and(|took| took < alone * 3)),
         "{alone:?}, {beside:?}"
     );
+}
+
+/// The sitters have the older links, and keep them by giving up their blocks before those are overdue.
+#[test]
+fn a_slow_holder_is_enough_behind_older_neighbours_that_pass_for_slow() {
+    let mut rig = player_with_block_cost(1, true, 1 << 20);
+    let sit = |name| Holder::link(&mut rig, name, seconds(10_000), millis(20));
+    let mut sitters = Vec::from_iter((10..30).map(sit));
+    let mut honest = Holder::link(&mut rig, HONEST, seconds(25), millis(80));
+    let took = run(&mut rig, seconds(25) * 40, |rig| {
+        for sitter in &mut sitters {
+            sitter.step(rig);
+            if is_time_for(rig, seconds(400)) {
+                sitter.give_up(rig);
+            }
+        }
+        honest.step(rig);
+    });
+    assert!(took.is_some(), "{} blocks came", received(&rig));
+    assert_eq!(rig.fault_of(HONEST), None);
 }
