@@ -17,7 +17,7 @@ if they come in bursts. At each start it verifies them all before it is on the n
 It reports an `expelled` event for each. Up to 3% of a line goes to this while it lasts, or 5% of the slowest. A player stops at 16,384 proofs.
 
 **Independent check.** One neighbour stopped a player from collecting at all, by repeating a proof that the player had. Only new proofs now use up the downlink's share:
-`a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting`. A neighbour can still use up a holder's share by asking it for proofs, so that collectors depend on other holders.
+`a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting`. A neighbour can still [use up a holder's share](one-neighbour-takes-the-share-for-collectors.md) by asking it for proofs, so that collectors depend on other holders.
 The events could fill a slow launcher's queue and crowd out `saved`, which now has places kept for it (`nor_can_unread_news_of_culprits`). A person is shown only the first three.
 
 **Run again.** With audits in place, both launches still break 4c.

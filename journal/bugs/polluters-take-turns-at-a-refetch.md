@@ -18,3 +18,4 @@ turn. Nobody overtakes a refetch. A slow holder gets twice as long for a block a
 
 **Independent check.** In twelve simulated launches, 40 to 50 attackers that drip bad blocks, shuffle requests or withhold them surrounded three players and a seeder, while the origin was
 dead or rotten. Every player saved, within 42 s, and no honest link was cut. In six of the eight with a dead origin an expulsion was [late](evidence-is-late-to-reach-a-holder.md), by up to half an interval.
+On the rig, callers with fresh tickets could still [push the honest holder out before its turn](callers-push-out-a-waiting-holder.md).

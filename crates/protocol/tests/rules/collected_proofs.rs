@@ -110,3 +110,26 @@ fn a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting() {
     }
     assert!(CULPRITS.into_iter().all(|culprit| rig.has_expelled(culprit)));
 }
+
+/// How many of the proofs a player collects in sixty intervals from its only holder.
+fn collected_beside(meddle: impl Fn(&mut Rig)) -> usize {
+    let (mut rig, mut holder) = (Rig::new(&Launch::of_generations(1), Role::Player), holder());
+    rig.referee.guilty.extend(CULPRITS.map(id));
+    assert!(rig.link(HONEST) && holder.link(ATTACKER));
+    for _ in 0..60 * 2 {
+        meddle(&mut holder);
+        holder.wait(INTERVAL / 2);
+        talk(&mut rig, &mut holder);
+        rig.wait(INTERVAL / 2);
+    }
+    CULPRITS.filter(|&culprit| rig.has_expelled(culprit)).count()
+}
+
+#[test]
+#[should_panic(expected = "known issue: one neighbour takes the share for collectors")]
+fn a_neighbour_that_keeps_asking_a_holder_for_proofs_does_not_stop_others_collecting() {
+    assert_eq!(collected_beside(|_| {}), CULPRITS.len());
+    let asks = Message::GetProofs(CULPRITS.take(2).map(id).collect());
+    let collected = collected_beside(|holder| holder.say(ATTACKER, asks.clone()));
+    assert!(collected > 0, "known issue: one neighbour takes the share for collectors");
+}

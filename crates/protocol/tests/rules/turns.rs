@@ -94,7 +94,15 @@ fn colluders_cannot_sit_on_requests_for_ever_by_making_our_downlink_seem_full() 
 
 /// With no keys, each polluter sends a whole generation of bad blocks, slowly enough to outlast
 /// the other's ban.
-fn refetch_among_polluters(mut rig: Rig, honest_block_time: Duration) -> Option<Duration> {
+fn refetch_among_polluters(rig: Rig, honest_block_time: Duration) -> Option<Duration> {
+    refetch_despite(rig, honest_block_time, |_| {})
+}
+
+fn refetch_despite(
+    mut rig: Rig,
+    honest_block_time: Duration,
+    mut meddle: impl FnMut(&mut Rig),
+) -> Option<Duration> {
     let mut polluters = COLLUDERS.map(|name| Holder::link(&mut rig, name, STEP, Duration::ZERO));
     let mut honest = Holder::link(&mut rig, HONEST, honest_block_time, millis(80));
     let start = rig.now.monotonic;
@@ -112,6 +120,7 @@ fn refetch_among_polluters(mut rig: Rig, honest_block_time: Duration) -> Option<
             polluter.step(&mut rig);
         }
         honest.step(&mut rig);
+        meddle(&mut rig);
     }
     assert!(COLLUDERS.iter().all(|&name| rig.has_expelled(name)));
     Some(rig.now.monotonic - start)
@@ -126,6 +135,27 @@ fn two_polluters_cannot_take_turns_at_a_failed_generation_for_ever() {
 #[test]
 fn a_holder_that_takes_many_intervals_for_a_block_still_gets_a_whole_turn() {
     assert!(refetch_among_polluters(player(1, false), seconds(7)).is_some());
+}
+
+/// Sixteen callers with fresh tickets come in each `period`, and take the places that are idlest.
+fn refetch_among_callers(period: Duration) -> Option<Duration> {
+    let (mut callers, mut was_pushed_out) = (100.., false);
+    let took = refetch_despite(player(1, false), millis(200), |rig| {
+        if is_time_for(rig, period) {
+            callers.by_ref().take(16).for_each(|name| _ = rig.link(name));
+            was_pushed_out |= rig.link_to(HONEST).is_none();
+            assert_eq!(rig.fault_of(HONEST), None);
+        }
+    });
+    assert!(took.is_some() || was_pushed_out);
+    took
+}
+
+#[test]
+#[should_panic(expected = "known issue: callers push out a holder that waits for its turn")]
+fn callers_cannot_push_out_a_holder_that_waits_for_its_turn() {
+    let finishes = [3, 4].into_iter().all(|it| refetch_among_callers(INTERVAL * it).is_some());
+    assert!(finishes, "known issue: callers push out a holder that waits for its turn");
 }
 
 #[test]
