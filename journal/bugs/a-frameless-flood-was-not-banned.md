@@ -13,3 +13,4 @@ Found as K19c. Severity S3. Mended.
 **Cost.** A flooder that comes through a relay is not banned. A router on a direct path can earn the two ends a ban from each other, but could as well cut that path.
 
 **Independent check.** A path that kept back a tenth of an honest sender's packets for 30 s, and then passed them all on, made the receiver find a flood. Any seeder that relays a link could so have had an honest player banned, and marked as an offender. Such links are no longer blamed.
+A second reading found that a relayed link never moves to a direct path, so a relay cannot save its packets for then. The ban that a router can cause ends within `16T`, and breaks no promise.

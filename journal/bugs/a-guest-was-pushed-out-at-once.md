@@ -13,3 +13,5 @@ Or those inside could hang up and call again, which made the honest guest the ol
 `crates/protocol/tests/rules/scarce_things.rs`.
 
 **Cost.** An invited caller may have to call again. Liars can still cut each of a guest's stays to that one interval.
+
+**Independent check.** Read only. No way was found for a caller to end a guest's first interval.

@@ -11,3 +11,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_alone` in `crates/net/tests/links/firewalls.rs`, and `a_client_keeps_its_account_when_the_newer_of_its_two_connections_ends` in `crates/net/src/nat/relay/ledger.rs`.
 
 **Cost.** A client reaches a relay's owner only at `/tunnel/relay`, which is what ours already asked for.
+
+**Independent check.** Read only. Both kinds of client share one ledger, so the split gains a hoarder no room. The hostile clients of the tests now all join as tunnels, and the other kind runs the same code.

@@ -13,3 +13,5 @@ It did the same when 32 answers came three intervals late, as they may from a fu
 `crates/protocol/tests/rules/audits_under_attack.rs`.
 
 **Cost.** A neighbour may spend on other messages the room that it does not use for answers. That is 5 KB for each audit at blocks of 256 KiB.
+
+**Independent check.** Read only. A forwarder refuses an impossible answer before it could hand it back, so it cannot be blamed for one. No other fault was found.

@@ -23,5 +23,7 @@ A witness follows up more disagreements than a forwarder hands back. Those who a
 The budgets that keep audits cheap still slow them. A flooded forwarder took 5 intervals with eight generations, and twenty lying holders beside an honest player took 2.5. One lying seeder
 beside the witness, with the honest holder behind one of seventeen other neighbours, took 7.7. Larger budgets would shorten these, at the cost of more traffic in every outage. We did not try that.
 
+**Independent check.** Read only. The mends change who is asked and how often, and not what convicts.
+
 **Still open.** While no origin can be reached, neighbours that lie about a polluter's blocks or flood the way to an honest holder can keep it in the swarm for more than two key intervals, though its blocks
 are never passed on. The expected failure is `a_seeder_that_vouches_for_everything_does_not_delay_an_expulsion`.

@@ -18,3 +18,4 @@ also takes only one place in a link's queue.
 **Independent check.** The three tests that first showed the bug pass. A variant broke the fix: while no holder was in reach, each hurried proof lost its place but stayed wanted,
 so after a partition of 20 intervals thousands stood ahead of a caller's. Now only 32 stay wanted, and the others wait for another turn:
 `requests_that_piled_up_during_a_partition_do_not_hold_up_a_callers_proof`.
+A second reading found no way for that to drop a proof that the player wants on its own account.
