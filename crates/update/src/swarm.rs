@@ -123,7 +123,11 @@ impl Supply for Swarm {
     fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
         if self.received == (0, 0) && !std::mem::replace(&mut self.has_asked, true) {
             self.options.manifest = runtime::ask_for_statements(&self.options)?;
-            runtime::remember_withdrawal(&self.options.state, &self.options.manifest);
+            if self.options.manifest.withdrawal().is_some() {
+                // A peer that is still serving holds the state folder.
+                self.end();
+                runtime::remember_withdrawal(&self.options.state, &self.options.manifest);
+            }
         }
         Ok(())
     }

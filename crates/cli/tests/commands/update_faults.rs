@@ -56,9 +56,13 @@ fn copy(launch: &Launch, from: &str, to: &str) {
 
 /// Stops an update at its first rename into the game, so that the next needs no network.
 fn stage_everything(launch: &Launch) {
+    fetch_everything(launch, "");
+}
+
+pub(crate) fn fetch_everything(launch: &Launch, options: &str) {
     let _origin = updates::origin(launch, "");
     let call = ("openat", ".patchswarm/installed.new", "error=EIO");
-    assert_eq!(failing(launch, call, ""), Some(1));
+    assert_eq!(failing(launch, call, options), Some(1));
 }
 
 #[test]

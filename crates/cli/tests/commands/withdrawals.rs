@@ -10,6 +10,7 @@ use patchswarm_trust::{Change, Statement};
 
 use crate::harness::{GENERATION, Launch, MIB, Process, free_port};
 use crate::statements::{AS_PUBLISHER, STATEMENT, announce};
+use crate::update_faults::{can_run, fetch_everything};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
 
@@ -200,4 +201,23 @@ fn an_update_that_needs_no_download_hears_of_it_from_a_mirror() {
     let url = scripted(move |_, caller| reply(caller, 200, &file));
     let line = format!("update {MANIFEST} --install v2 --mirror {url}");
     launch.start(&line).expect_failure(11, "crashes");
+}
+
+/// Its peer has the whole download, and holds the state folder while the update asks.
+#[test]
+fn an_update_that_would_have_lingered_remembers_what_it_was_told() {
+    if !can_run("strace true") {
+        return;
+    }
+    let (launch, in_place) = (updates::released("--open"), "--max-disk 5MiB");
+    fetch_everything(&launch, in_place);
+    let origin = updates::origin(&launch, "--no-http");
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+    fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
+
+    let line = format!("update {MANIFEST} --install game {in_place}");
+    launch.start(&format!("{line} --linger 1s")).expect_failure(11, "withdrawn");
+    drop(origin);
+    launch.start(&line).expect_failure(11, "withdrawn");
+    updates::assert_holds(&launch, "game", "v1");
 }

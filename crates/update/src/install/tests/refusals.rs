@@ -48,6 +48,15 @@ fn a_file_in_use_stops_the_commit_and_what_was_fetched_is_kept() {
 }
 
 #[test]
+fn a_stop_while_the_origins_are_being_asked_leaves_the_game_playable() {
+    for ((old, new), disk_max) in [(versions(), u64::MAX), (paks(200, 0), 150 * PIECE as u64)] {
+        let mut player = Player::with(&old);
+        (player.wishes.disk_max, player.stops_while_asking) = (disk_max, true);
+        assert!(matches!(player.refusal(&release(&new, &[&old])), Error::Stopped));
+    }
+}
+
+#[test]
 fn saves_in_a_folder_that_must_become_a_file_stop_the_update() {
     let (old, new) = versions();
     let mut player = Player::with(&old);
