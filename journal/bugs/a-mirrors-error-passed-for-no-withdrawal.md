@@ -12,3 +12,5 @@ withdrawn patch at once, though the guide gives a mirror 10 s.
 **Test.** `a_mirror_that_fails_at_first_to_give_the_withdrawal_is_asked_again` in `crates/cli/tests/commands/withdrawals.rs`.
 
 **Cost.** A mirror that always fails on that request holds up a save until 10 s after its first use. A quick one may be asked twice.
+
+**Independent check.** The fix was read, and its test run. Neither found a fault.

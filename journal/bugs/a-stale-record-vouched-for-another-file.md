@@ -12,3 +12,6 @@ Found as new. Severity S1. Mended.
 
 **Cost.** `file.json` changes. A partial that was copied or restored sets its unfinished generations aside. Windows gives a name's old time of creation to a
 file that takes that name within 15 seconds.
+
+**Independent check.** A killed download of a folder was resumed as it was, after it had been copied and edited, after other files had taken its place, and from an
+older program's record. Each ended right, the first set nothing aside, and every planted file was kept.

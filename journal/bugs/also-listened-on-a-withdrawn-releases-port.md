@@ -15,3 +15,5 @@ up on its old port, where the other release's players no longer look.
 its last step, in which only the mirror is left.
 
 **Cost.** None.
+
+**Independent check.** The fix was only read, and no fault was found.

@@ -11,3 +11,6 @@ Found as new. Severity S1. Mended.
 **Test.** `an_edit_that_lands_while_a_copy_is_being_synced_is_set_aside_too` in `crates/cli/tests/commands/get_faults.rs`.
 
 **Cost.** One more read of a slot for each generation.
+
+**Independent check.** The fix was read. Ten repairs were each killed at another sync and resumed, and every overwritten mark had been set aside. No edit was raced
+against a copy.

@@ -15,3 +15,7 @@ mirrors.
 
 **Cost.** Such an update waits 3 s if no origin answers, and up to 3 s more for mirrors. A check or repair of the installed release, and a commit that
 has begun, wait for nobody.
+
+**Independent check.** On real processes, such an update finished in under 4 s with the origin down or with no network at all, and in 6.4 s with a frozen origin
+and a mute mirror. A rewrite that had begun finished at once with no network. Two faults were found and mended:
+[a stop during the wait](a-stop-while-asking-began-a-rewrite.md), and [an answer that was not stored](a-lingering-update-forgot-a-withdrawal.md).

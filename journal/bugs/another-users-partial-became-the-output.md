@@ -13,3 +13,5 @@ took a rotten folder of another user away for a repair; after a kill, every run 
 `crates/runtime/src/patch/tests/intruders.rs`. They need root.
 
 **Cost.** Root no longer repairs an output that another user owns: that gives code 5. On Windows owners are not compared.
+
+**Independent check.** The fix was only read, and no fault was found.

@@ -13,6 +13,8 @@ Found as new. Severity S1. Partly mended.
 
 **Cost.** Two more calls for each folder on the way, whenever a file is opened for writing.
 
+**Independent check.** The fix was read. A hard link that was planted in a killed download was not written through. No new race was tried.
+
 **Still open.** Somebody who can write in the folder that `get` or a server is repairing, and swaps a folder for a link at the right instant, can have an empty
 file or folder made, a mode changed or a file set aside where the link leads; on Windows a write can be redirected too. So do not run as an administrator on a
 folder that others can write to. The expected failure is `a_folder_that_is_swapped_for_a_link_just_after_its_check_has_no_file_made`.

@@ -15,3 +15,6 @@ The tests' model of a power cut counts `syncfs` for nothing.
 
 **Cost.** One more `fsync` for each file on Linux. An update of 5,000 small files with nothing to change took about 1 s in place of 0.5 s, on a loop device in
 memory. A real disk may flush its cache for each, which was not measured.
+
+**Independent check.** The fix was read, and `get` and `update` of more than 64 files were run, but not on FUSE. No fault was found. The model now keeps less through a
+power cut, so it is stricter.

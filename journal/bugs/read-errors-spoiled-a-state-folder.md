@@ -13,3 +13,5 @@ With `identity.key` rotten and one failed read of the spare, the rotten key was 
 `crates/cli/tests/commands/get_faults.rs`.
 
 **Cost.** Such a journal stays until the user deletes it.
+
+**Independent check.** The fix was only read. A journal of culprits that cannot be read is kept too, but only journals of proofs are read again.

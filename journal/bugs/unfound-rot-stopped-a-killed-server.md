@@ -13,3 +13,5 @@ them, or it has not changed since they began, any other damage is rot. It is set
 
 **Cost.** A sync of the record every three seconds of writing. An edit in place within six seconds of the kill is set aside and repaired, and not refused. The
 older rule alone applies on FAT under Windows, on a file server with another clock, and after a `chmod` or a write that took over three seconds.
+
+**Independent check.** The fix was only read, and no fault was found.

@@ -12,3 +12,5 @@ installed the release from an origin that had not been told.
 **Test.** `an_install_remembers_one_that_lay_beside_its_manifest` in `crates/cli/tests/commands/withdrawals.rs`.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and its test run. Neither found a fault.

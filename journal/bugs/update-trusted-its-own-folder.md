@@ -18,6 +18,9 @@ checked again before each change. On Unix each change to a listed path, and each
 **Independent check.** The planted links of the first report do no harm. The check added the open folders, in `crates/update/src/platform/place.rs`. What is left
 needs the same of the peer's download and state, which are named by path throughout the runtime, and on Windows calls that the standard library lacks.
 
+**Checked again.** With the open folders, an ordinary user's update coped with read-only files, pipes, and a dropped folder that had become a link. A folder that
+may be entered but not read gives code 1, and can leave the update half done until its mode is changed. The test of the rename keeps the assertion that used to fail.
+
 **Still open.** Another user who can write to the game's folder, and swaps `.patchswarm` for a link at the right instant, can make `update` write its own working
 files elsewhere; on Windows that holds for any folder and any change. So do not update as an administrator a folder that others can write to. The expected failure is
 `our_own_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing`.

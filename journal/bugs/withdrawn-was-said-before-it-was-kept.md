@@ -11,3 +11,5 @@ Found as new. Severity S3. Mended.
 **Test.** `an_origin_that_has_said_withdrawn_has_it_on_the_disk` in `crates/cli/tests/commands/withdrawals.rs`.
 
 **Cost.** None.
+
+**Independent check.** The fix was read, and its test run. A failed write does not hold the event back. A stop waits for a write that is under way.
