@@ -23,6 +23,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
+| S2 | [With no keys, callers can push out the honest holder before its turn at a failed generation](callers-push-out-a-waiting-holder.md) | new | open |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16 | partly mended |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | partly mended |
 | S3 | [A right clock is refused until a wrong origin has come to doubt itself](a-newcomer-is-refused-for-a-moment.md) | new | open |
@@ -33,8 +34,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers that really download can take a third of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | open |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | open |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | partly mended |
+| S3 | [One neighbour can keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new | open |
 | S3 | [Players whose only source is one slow line miss the random launches' deadline](late-behind-a-thin-source.md) | thin-source | open |
 | S3 | [Surveys missed most of the swarm after their origin's clock was set back](surveys-after-a-clock-goes-back.md) | R3 | partly mended |
+| S3 | [What a player sends to a mirror does not count against `--up-mbit`](what-is-sent-to-a-mirror-is-not-counted.md) | new | open |
 
 ## Mended
 
@@ -74,6 +77,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`amend` undid an earlier amendment that it had failed to learn of](amend-built-on-a-stale-list.md) | O12 | mended |
 | S1 | [`get` and `update` said "saved" of a folder of many files that a FUSE disk had not synced](many-files-were-not-synced-on-fuse.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
+| S1 | [`update --linger` forgot a withdrawal that it had just been told of](a-lingering-update-forgot-a-withdrawal.md) | new | mended |
 | S1 | [`update` believed the times of files that it had hashed before the download](update-believed-times-after-the-download.md) | F12, W3 | mended |
 | S1 | [`update` forgot a withdrawal that it had found beside the manifest](update-forgot-a-withdrawal-from-a-file.md) | new | mended |
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
@@ -120,6 +124,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Hostile children could keep tag pages from a seeder's other children](children-keep-pages-from-each-other.md) | K6 | mended |
 | S2 | [Liars could push an isolated peer out of its place as soon as it had got one](a-guest-was-pushed-out-at-once.md) | new | mended |
 | S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
+| S2 | [Neighbours that passed for slow could have the only honest holder banned before each of its blocks](sitters-got-a-slow-holder-banned.md) | new | mended |
 | S2 | [Neighbours that passed for slow could hold all the room for requests for nine minutes](sitters-passed-for-slow.md) | new | mended |
 | S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
 | S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
@@ -155,9 +160,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
 | S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 | mended |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 | mended |
+| S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [An expelled key kept a connection to a relay that it already had](an-expelled-key-kept-its-relay.md) | K19g | mended |
 | S3 | [An install forgot its pin, and another publisher's game could wipe it](install-forgot-its-pin.md) | F20, O16 | mended |
 | S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 | mended |
+| S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
 | S3 | [Honest neighbours' departures made a player ask in turn, which slowed it beside a slow origin](honest-misses-started-turns.md) | new | mended |
 | S3 | [Idle liars could cut an honest player's share of a source to a thousandth of a liar's](idle-liars-set-the-median.md) | L8 | mended |

@@ -9,7 +9,8 @@ Found as R1, R2, H5. Severity S2. Open.
 a wait for a disk, a lock or the list of interfaces. So each got about 1% of a core. A third of the time passed in the first thread, most of it in loading the program and in tearing down the copy of the lab that it was forked from.
 
 **Fix.** None. At that share the handshakes alone would be late, and no single step takes more than a few of those milliseconds. Until it is on the network the process can neither call nor be called,
-so no culprit gains anything. The checker still counts that time.
+so no culprit gains anything. The checker still counts that time. At `e5abd6e`, alone on 32 cores, `kestrel-1k` held on seeds 81, 82 and 7104, in 1.14, 1.01 and 1.22 intervals.
+We changed nothing for it, and did not run the old build beside it, so that does not show it mended.
 
 **Test.** The expected failure below starves a newcomer in the simulator.
 

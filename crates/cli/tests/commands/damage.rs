@@ -192,3 +192,19 @@ fn damaged_state_files_are_dropped() {
     launch.get("out", "").expect_success();
     launch.assert_is_the_patch("out");
 }
+
+#[test]
+fn rot_is_repaired_unasked_though_the_save_could_not_be_noted_at_first() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player = launch.get("out", "--linger 1h");
+    player.expect("started");
+    std::fs::create_dir_all(launch.path("out.state/file.json.new/in-the-way")).unwrap();
+    let _origin = launch.origin();
+    player.expect("saved");
+    std::fs::remove_dir_all(launch.path("out.state/file.json.new")).unwrap();
+    player.terminate().expect_success();
+
+    launch.rot("out");
+    launch.get("out", "").expect_success();
+    launch.assert_is_the_patch("out");
+}

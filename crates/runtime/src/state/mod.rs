@@ -16,7 +16,7 @@ use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_protocol::Memo;
 use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Ticket};
@@ -70,6 +70,9 @@ pub(crate) struct State {
     /// Held while writing, since two writers of one file would share a draft.
     lock: Mutex<Lock>,
     ownership_unsynced: AtomicBool,
+    /// The record of a whole file that there was no room for. Held while any such record is written,
+    /// so that it cannot overtake a later one.
+    unwritten_ownership: Mutex<Option<Vec<u8>>>,
     /// Last, so that it is dropped after the lock.
     _watcher: Option<Sender<Infallible>>,
 }
@@ -90,6 +93,7 @@ impl State {
             manifest: manifest.clone(),
             lock,
             ownership_unsynced: false.into(),
+            unwritten_ownership: Mutex::default(),
             _watcher: None,
         })
     }
@@ -163,28 +167,44 @@ impl State {
     /// a power cut only after [`sync_ownership`](Self::sync_ownership). A full disk is no reason to
     /// stop either, so it only says whether it could write.
     pub(crate) fn note_ownership(&self, path: &Path, ownership: Ownership) -> bool {
+        let mut unwritten = self.unwritten_ownership();
+        *unwritten = None;
         if self.ownership_of(path).as_ref() == Some(&ownership) {
             return true;
         }
-        let written = self.record(path, ownership).and_then(|json| self.write(OWNERSHIP, &json));
+        let is_whole = matches!(ownership, Ownership::Left(_));
+        let written = self.record(path, ownership).and_then(|json| {
+            self.write(OWNERSHIP, &json).inspect_err(|_| *unwritten = is_whole.then_some(json))
+        });
         self.ownership_unsynced.fetch_or(written.is_ok(), Ordering::SeqCst);
         written.inspect_err(|error| tracing::warn!(%error, "a repair may need --repair")).is_ok()
     }
 
     /// The same, but it survives a power cut once this returns.
     pub(crate) fn keep_ownership(&self, path: &Path, ownership: Ownership) -> Result<(), Error> {
+        let mut unwritten = self.unwritten_ownership();
+        *unwritten = None;
         let json = self.record(path, ownership)?;
         let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
         files::write_durably(&self.folder.join(OWNERSHIP), &json, Readers::Anyone)
     }
 
+    /// Also tries again to write what could not be noted.
     pub(crate) fn sync_ownership(&self) -> Result<(), Error> {
+        if self.unwritten_ownership().take_if(|json| self.write(OWNERSHIP, json).is_ok()).is_some()
+        {
+            self.ownership_unsynced.store(true, Ordering::SeqCst);
+        }
         let path = self.folder.join(OWNERSHIP);
         if self.ownership_unsynced.swap(false, Ordering::SeqCst) {
             files::sync_file(&path)?;
             files::sync_folder_of(&path)?;
         }
         Ok(())
+    }
+
+    fn unwritten_ownership(&self) -> MutexGuard<'_, Option<Vec<u8>>> {
+        self.unwritten_ownership.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn record(&self, path: &Path, ownership: Ownership) -> Result<Vec<u8>, Error> {
