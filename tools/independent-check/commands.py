@@ -120,8 +120,13 @@ def getting(address):
         expect(holds("copy", data), "is left alone")
         exits([0], "but with --repair", f"get {me} --output copy --repair")
         expect(holds("copy", PATCH), "it is repaired")
+    identity = Path("me/identity.key").read_bytes()
     Path("me/identity.key").write_text("noise")
-    exits([4], "a damaged identity", f"get {me} --output x")
+    exits([0], "a damaged identity", f"get {me} --output copy")
+    expect(holds("me/identity.key", identity), "is restored from its spare")
+    for name in "identity.key", "identity-spare.key":
+        Path("me", name).write_text("noise")
+    exits([4], "a damaged identity with a damaged spare", f"get {me} --output x")
 
 
 def meddling():

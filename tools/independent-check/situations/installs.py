@@ -2,11 +2,22 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import time
+from contextlib import contextmanager
 from pathlib import Path
 
-from .bench import MIB, Launch, Run, address, expect, lay, look, must, noise, rot, situation, until
+from .bench import MIB, Launch, Run, address, expect, is_anywhere, lay, look, must, noise, rot, situation, until
+
+
+@contextmanager
+def standing_still(run):
+    run.process.send_signal(signal.SIGSTOP)
+    if run.process.returncode is None:
+        os.waitid(os.P_PID, run.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    yield
+    run.process.send_signal(signal.SIGCONT)
 
 
 def small_disk(name, mib):
@@ -97,10 +108,8 @@ def playing_during_an_update():
     run = v2.fetch(game, "--down-mbit 16 --max-disk 14MB")
     while run.process.poll() is None:
         most = max(most, used(disk))
-        try:
+        with standing_still(run):  # Or it may see a file open in this process, and rightly stop with 6.
             is_old = v1.is_at(game)
-        except OSError:
-            is_old = False
         if not is_old:
             was_playable &= bool(until(lambda: run.said("phase", phase="committing") or run.said("phase", phase="rewriting"), 1))
         time.sleep(0.02)
@@ -146,15 +155,32 @@ def planted_links():
 
 
 @situation
+def rot_after_a_save_on_a_full_disk():
+    launch, disk = Launch("patch", noise(1, 4 * MIB)), small_disk("disk", 16)
+    run = launch.fetch(disk / "out", "--down-mbit 8 --linger 10m")
+    assert run.until("progress"), run
+    subprocess.run(["cp", "/dev/zero", disk / "filler"], stderr=subprocess.DEVNULL)
+    assert run.until("saved"), run
+    (disk / "filler").unlink()
+    time.sleep(6)
+    run.process.terminate()
+    run.code()
+    rot(disk / "out")
+    again = launch.fetch(disk / "out")
+    expect("F3", again.code() == 0 and launch.is_at(disk / "out"), "it is repaired, if there was room again before the exit", again)
+
+
+@situation
 def an_edit_that_keeps_the_time():
     launch = Launch("patch", noise(1, MIB))
     out = launch.install("out")
     before, edited = out.stat(), b"my edit" + out.read_bytes()[7:]
     out.write_bytes(edited)
     os.utime(out, ns=(before.st_atime_ns, before.st_mtime_ns))
-    launch.fetch("out").code()
-    kept = [it for it in Path(".").rglob("*") if it.is_file() and it.read_bytes().startswith(edited[:4096])]
-    expect("1f", kept, "what was written is still there, or is set aside")
+    run = launch.fetch("out")
+    run.code()
+    expect("1f", is_anywhere(".", edited), "it is not lost")
+    expect("1f", out.read_bytes() == edited or run.said("set_aside"), "it is left alone, or the player is told where it went", run)
 
 
 @situation

@@ -50,6 +50,16 @@ def nothing_of_the_players_is_lost(h, node, look):
             )
 
 
+def dropped_mods_are_moved(h, node):
+    """A mod of a file that the new version drops may stay only if it came too late for the commit, which may be read a second late."""
+    commit = min([t for run in node.runs for t, event in run.said("phase") if event["phase"] in ("rewriting", "committing")], default=-inf)
+    dropped = h.world["old"].keys() - h.world["truth"].keys() if node.facts["has_old"] else ()
+    for edit in (it for it in node.edits if it["path"] in dropped and it["t"] < commit - 1):
+        for look in (it for it in node.looks if it["moment"] == "saved"):
+            has_gone = look["output"].get(edit["path"]) != edit["hash"]
+            h.check("U4", has_gone, node, look["t"], "a mod of a dropped file was not set aside", edit["path"])
+
+
 def output_is_right(h, node, look):
     t, found, wrong = look["t"], look["output"], wrong_paths(h, node, look["output"])
     run, saved_at = last_save(h, node, t)
@@ -110,6 +120,7 @@ def check(h):
             resumes(h, earlier, run)
         if h.is_update:
             fetches_only_changes(h, node)
+            dropped_mods_are_moved(h, node)
     for entry in h.of_kind("verify"):
         node = h.nodes[entry["node"]]
         code = 5 if wrong_paths(h, node, entry["output"]) else 0

@@ -10,18 +10,26 @@ STILL_S, FINISH_S = 15, 90
 def gains(h, run, end):
     """When it last had more than ever before. Blocks count before their check, but a mirror's bytes only up to twice the patch."""
     node, highs, last, moved, gained = run.node, [0, 0], [0, 0], run.first("started"), Steps(run.start)
+    may_fall = True
     for t, event in run.said("started", "progress"):
-        if event["event"] == "started":  # An update that has planned again starts another download.
-            highs, last = [0, 0], [0, 0]
+        if event["event"] == "started":
+            # An update that has planned again starts another download, but each new plan needs a change to the install.
+            plans = sum(at < t for at, _ in run.said("started"))
+            if plans <= sum(run.start < it["t"] < t for it in node.edits + node.rots):
+                highs, last = [0, 0], [0, 0]
             continue
         checked = event["verified_bytes"] + event["checked_bytes"]
         figures = [checked + event["unchecked_bytes"] + min(event["totals"]["mirror_bytes"], 2 * event["total_bytes"]), checked]
         if figures[0] > highs[0] or figures[1] > highs[1]:
             gained.set(t, t)
-        # It has not stalled while it makes up for blocks that it has had to discard.
+        # It has not stalled while it makes up for blocks that it has had to discard. It has if it only discards them again.
         if figures[0] > last[0] or figures[1] > last[1] or event["verified_bytes"] == event["total_bytes"]:
             moved = t
-        highs, last = list(map(max, highs, figures)), figures
+        is_new_high = figures[0] > highs[0] or figures[1] > highs[1]
+        may_fall = may_fall or is_new_high
+        if may_fall and (figures[0] < last[0] or figures[1] < last[1]):
+            last, may_fall = figures, is_new_high
+        highs, last = list(map(max, highs, figures)), list(map(max, last, figures))
         if t < end and t - moved > 10 and node.steady(t - 11, t) and not any(node.held.over(t - 11, t)):
             h.check("E3", event["stalled"], node, t, "it stood still for 10 s without a word")
     return gained

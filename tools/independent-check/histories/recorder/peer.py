@@ -66,8 +66,8 @@ class Peer:
     async def start(self, *more):
         self.saved, self.started, self.progress = False, False, None
         argv = self.place.inside([*self.argv, *more])
+        self.note("start", argv=argv)  # First, or a late recorder has the judge take this run's record for another's.
         self.process = await asyncio.create_subprocess_exec(*argv, stdin=PIPE, stdout=PIPE, stderr=PIPE, limit=1 << 22)
-        self.note("start", argv=argv)
         self.watcher = self.launch.spawn(self.watch())
 
     async def watch(self):
