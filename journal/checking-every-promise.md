@@ -46,7 +46,7 @@ The judge's first author corrected it six times while its runs went on. These ar
 It also asked too little in five other places, which are now judged. Any drop of a bad block was excused, whatever its reason. A suspension that
 lapsed excused that culprit for the whole history. A player that had saved did not count as a holder. A source could end on a full disk. Memory could be 600 MiB.
 
-The second reader's own judge was wrong in these ways, each shown by a trace, and nobody else has read these corrections:
+The second reader's own judge was wrong in these ways, each shown by a trace. A third reader's findings on them are [below](#a-third-reader):
 
 - A player that makes up for discarded blocks has not stalled, and an update that plans again starts from nothing again.
 - A player's own file at a path that the new version drops may stay there.
@@ -117,4 +117,62 @@ Eight situations also ran once on A at idle priority by mistake, where three sta
 | X1 | A failed listing left a dropped folder in place, with exit 0. | `failed-calls-in-an-update` |
 | E4 | An outage that ended during the probes was reported as `udp_blocked`. | seed 5100309 |
 
-The verdicts in the list are those of build D. A promise that an earlier build broke in a rare way says so, since a few runs cannot show that it is mended.
+## The check repeated
+
+Somebody else, who wrote none of the system either, repeated the check on build E: "docs: what the fixes cost, and CI keeps the known issues current", in the
+quick profile. Five histories ran at once on twelve cores, at raised priority, beside a full run of CI. The cores were 80 to 91% busy on average, often 100%,
+and the machine's load reached 218. No run was repeated. None lost a player's file, gave a wrong exit of 0, passed a bad block or expelled an honest peer.
+
+| seed | launch | times | broken | reported, but not the system's doing |
+| --- | --- | --- | --- | --- |
+| 5100400 | open release | 1.03, 1.55 | none | 4b and L8, by a late recorder |
+| 5100401 | folder | 1.20, 1.78 | none | |
+| 5100402 | file | 1.10, 1.10 | none | |
+| 5100403 | release | 2.38, 2.38 | 4a, 5f | |
+| 5100404 | open folder | 1.18, 1.90 | 5c, 5d, 5f | 2g and W2, by a late recorder; X3, see below |
+| 5100405 | file | 1.05, 1.38 | 5f | |
+| 5100406 | release | 1.18, 1.55 | 5f | |
+| 5100407 | folder | 0.95, 1.38 | 5f | |
+| 5100408 | open file | 1.20, 1.50 | 5c | |
+| 5100409 | release | 1.05, 1.13 | 5f, L7 | |
+| 5100413 | folder, with the mended recorder and judge | 0.93, 1.15 | none | X12 |
+| 5100415 | release, likewise | 0.98, 0.98 | none | X12 |
+
+The recorder noted a start only once the process was running, up to 2 s late, and the judge then gave that run's record to another run. With those starts put
+back, the four breaches go and no other changes. It now notes the start first. In the last two launches, two sources each died of SIGHUP in the second in which
+the shell that had started both launches ended.
+
+| promise | what happened | shown by |
+| --- | --- | --- |
+| F3, 5d | A player that saves on a full disk cannot write `file.json`, and does not try again when there is room. Later rot then gives exit 5. Nothing is lost. | seed 5100404; `rot-after-a-save-on-a-full-disk`, which is new |
+| 5f | Seeders, and players up to 40 s old, are refused for up to 0.5 s just after an origin's clock was wrong, as when all origins thaw together. Only newcomers were known to be. | six seeds |
+| L7 | Under `--up-mbit 0.5`, a player sent 0.6 to 0.74 Mbit/s for as long as it used a mirror. Its requests and acknowledgements seem not to be counted. | seed 5100409 |
+| 4a | Three players that were linked with every origin suspended a culprit over 2 s after the others. They took in blocks only about once a second, so they were probably short of processor time. That is not proved. | seed 5100403 |
+| X3 | The first `progress` after a restart had 2 MiB verified, where there had been 3. The next had 3, after only 0.24 MB had been received. So nothing was lost, but the judge still asks it of the first. | seed 5100404 |
+
+**The situations** all held but one, at 51 MB/s for 6b. `playing-during-an-update` read the game's files while the update ran, which saw one open and rightly
+stopped with 6. It now stops the update while it looks, and holds.
+
+**`repeat`.** Both checkers passed all five launches, and every alteration was caught. Of the commands, one expectation failed: a damaged `identity.key` is now restored
+from a spare. It now asks for the same key back, and for exit 4 when both copies are damaged, and holds. All 129 expectations of the files held.
+
+**The scripts that first showed the bugs.** Of 70, 69 found their bug mended. The other could not set up its write just before a rename, since the rename now names a
+folder that is held open. With its pattern changed to match, the edit was kept. Those for Windows and for liveness were not run, nor was a crowd.
+
+### A third reader
+
+| the second reader's correction | as strict as the promise? | now |
+| --- | --- | --- |
+| Making up for discarded blocks is no stall. | No. A player could fetch and discard for ever without a word. | One fall is allowed for each new high. |
+| An update that plans again starts from nothing. | No. It could plan again for ever. | Each new plan needs an edit or rot in that run. |
+| A player's file at a dropped path may stay. | No. U4 has a mod of a listed file set aside. | It may stay only if it came too late for the commit. |
+| A failed call may give 1, though the disk was full earlier. | Yes. A call must have been failing in the last 5 s. | Kept. |
+| An edit that keeps the time may be set aside in part. | No. Any copy of its first 4 KiB passed, unreported. | The whole file must be kept, and the player told. **That is still less than 1f's words**, since the edit leaves its place unasked. Lengths and times cannot tell it from rot, which F3 wants repaired. |
+| A linger is timed from the record. | Yes. The earlier time makes the upper limit stricter. | Kept. |
+
+The tighter judge found nothing more in the twelve histories, and caught all 24 alterations of 5100401. Nobody else has read these changes.
+
+**F2** says that a changed part is "not served". A lingering player now fetches a true copy of that part into memory, and serves that. The promise is about the part of
+the saved output, which is still neither written nor served, so it holds.
+
+The verdicts in the list are those of build E. A promise that an earlier build broke in a rare way says so, since a few runs cannot show that it is mended.
