@@ -144,7 +144,7 @@ the shell that had started both launches ended.
 
 | promise | what happened | shown by |
 | --- | --- | --- |
-| F3, 5d | A player that saves on a full disk cannot write `file.json`, and does not try again when there is room. Later rot then gives exit 5. Nothing is lost. | seed 5100404; `rot-after-a-save-on-a-full-disk`, which is new |
+| F3, 5d | A player that saves on a full disk cannot write `file.json`, and does not try again when there is room. Later rot then gives exit 5. Nothing is lost. It was [mended at once](bugs/a-save-on-a-full-disk-was-never-noted.md), and the situation then held, in the dev profile. | seed 5100404; `rot-after-a-save-on-a-full-disk`, which is new |
 | 5f | Seeders, and players up to 40 s old, are refused for up to 0.5 s just after an origin's clock was wrong, as when all origins thaw together. Only newcomers were known to be. | six seeds |
 | L7 | Under `--up-mbit 0.5`, a player sent 0.6 to 0.74 Mbit/s for as long as it used a mirror. Its requests and acknowledgements seem not to be counted. | seed 5100409 |
 | 4a | Three players that were linked with every origin suspended a culprit over 2 s after the others. They took in blocks only about once a second, so they were probably short of processor time. That is not proved. | seed 5100403 |
