@@ -177,6 +177,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Stalled handshakes from one address kept every other caller out](stalled-handshakes-took-every-place.md) | T12 | mended |
 | S3 | [Strangers filled an origin's register of players behind NATs](strangers-filled-the-register.md) | T11 | mended |
 | S3 | [Tests passed without running, and said nothing](silent-skips.md) | C8 | mended |
+| S3 | [The README and the tests had been narrowed around known failures](documents-and-tests-were-narrowed.md) | K18 | mended |
 | S3 | [The check before a release passed seeders that were empty or had a player's ticket](the-check-before-release-missed-bad-seeders.md) | O16 | mended |
 | S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
