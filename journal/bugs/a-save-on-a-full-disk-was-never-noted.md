@@ -12,3 +12,6 @@ with 5. Nothing was lost.
 **Test.** `rot_is_repaired_unasked_though_the_save_could_not_be_noted_at_first` in `crates/cli/tests/commands/damage.rs`.
 
 **Cost.** None.
+
+**Independent check.** With room made later, rot was repaired and an edit was kept. If the disk is still full at the exit, nothing can be noted, and later
+rot needs `--repair`, as it does without a state folder.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::harness::{Launch, MIB, PATIENCE, Process};
 use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::web::{reply, scripted};
 
 /// Whether this program runs here. If not, the test says that it is skipped.
 pub(crate) fn can_run(line: &str) -> bool {
@@ -271,4 +272,33 @@ fn our_own_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_noth
         !launch.has("outside/installed.new")
     };
     assert!(is_untouched, "known issue: a note follows a link that has just appeared");
+}
+
+#[test]
+fn a_game_that_is_started_during_a_pause_is_left_whole() {
+    if !can_run("strace true") {
+        return;
+    }
+    for options in ["", "--max-disk 5MiB"] {
+        let launch = released("--open");
+        fetch_everything(&launch, options);
+        let (input, mut orders) = std::io::pipe().unwrap();
+        // The update asks its mirror about a withdrawal just before it changes the game.
+        let pausing = orders.try_clone().unwrap();
+        let url = scripted(move |_, caller| {
+            writeln!(&pausing, r#"{{"command":"pause"}}"#).unwrap();
+            std::thread::sleep(PATIENCE);
+            reply(caller, 404, b"");
+        });
+        let mut command = update(&launch, &format!("{options} --mirror {url} --json --commands"));
+        command.stdin(input);
+        let mut player = Process::spawn(command);
+        player.expect("accepted");
+        std::thread::sleep(Duration::from_secs(5));
+
+        let _game = fs::File::open(launch.path("game/dropped")).unwrap();
+        writeln!(orders, r#"{{"command":"resume"}}"#).unwrap();
+        assert_eq!(player.end().0, Some(6), "{options}");
+        assert_holds(&launch, "game", "v1");
+    }
 }

@@ -193,9 +193,8 @@ impl<'a> Job<'a> {
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
             self.ask_about_withdrawal(supply)?;
-            self.check_unused(&self.changes(survey)?)?;
-            // Both may have taken seconds, and this is the last moment at which the game is playable.
-            self.pace.go_on()?;
+            // This is the last moment at which the game is playable.
+            self.pace.go_on_after(|| self.check_unused(&self.changes(survey)?))?;
             self.rewrite(&rewrite, survey)?;
         }
         Ok(())

@@ -85,6 +85,17 @@ impl Pace {
         if self.controls.is_stopped() { Err(Error::Stopped) } else { Ok(()) }
     }
 
+    /// The same, after a check that a pause would make stale: a player may pause in order to play.
+    pub(super) fn go_on_after(&self, check: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
+        loop {
+            self.go_on()?;
+            check()?;
+            if !self.controls.is_paused() && !self.controls.is_stopped() {
+                return Ok(());
+            }
+        }
+    }
+
     pub(super) fn start(&self, phase: Phase, total_bytes: u64) -> Meter<'_> {
         (self.tell)(Report::Phase { phase, done_bytes: 0, total_bytes });
         Meter { pace: self, phase, done: 0.into(), total_bytes, told_at: Instant::now().into() }
