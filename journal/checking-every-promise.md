@@ -178,3 +178,4 @@ the saved output, which is still neither written nor served, so it holds.
 The verdicts in the list are those of build E. A promise that an earlier build broke in a rare way says so, since a few runs cannot show that it is mended.
 
 At `0a99bfa`, histories 918501 and 918502 held in full, and so did every situation. In 918503 two right clocks were refused within 0.2 s of all three origins thawing (5f).
+After the fix for a game that is started during a pause, 927301 held, and 927304 broke 5f three times in the same way.

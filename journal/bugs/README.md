@@ -48,6 +48,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
+| S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 | mended |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 | mended |
 | S1 | [After a failed sync, the next `get` said "saved" of data that never reached the disk](get-said-saved-after-a-failed-sync.md) | F2 | mended |

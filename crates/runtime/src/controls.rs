@@ -18,6 +18,7 @@ type WantedProofs = Arc<Mutex<Vec<PeerId>>>;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Wishes {
     pub(crate) paused: bool,
+    pub(crate) pauses_ended: u64,
     pub(crate) uploading: bool,
     pub(crate) limits: Limits,
     pub(crate) manners: Manners,
@@ -38,6 +39,7 @@ impl Controls {
     pub fn new(limits: Limits, manners: Manners) -> Self {
         let wishes = Wishes {
             paused: false,
+            pauses_ended: 0,
             uploading: true,
             limits,
             manners,
@@ -55,7 +57,9 @@ impl Controls {
 
     /// Undoes [`pause`](Self::pause).
     pub fn resume(&self) {
-        self.0.send_modify(|wishes| wishes.paused = false);
+        self.0.send_modify(|wishes| {
+            wishes.pauses_ended += u64::from(std::mem::take(&mut wishes.paused))
+        });
     }
 
     /// Whether to serve blocks to others.
@@ -120,6 +124,11 @@ impl Controls {
     /// Whether [`pause`](Self::pause) is in force.
     pub fn is_paused(&self) -> bool {
         self.wishes().paused
+    }
+
+    /// How often a pause has been undone. What was learnt before this changed may be out of date.
+    pub fn pauses_ended(&self) -> u64 {
+        self.wishes().pauses_ended
     }
 
     /// Makes `other` wish what these do. A peer that has been stopped stays so.

@@ -20,7 +20,8 @@ pub(crate) struct Swarm {
     running: Option<Running>,
     /// What all peers so far have taken from the swarm, and from mirrors.
     pub(crate) received: (u64, u64),
-    has_asked: bool,
+    /// How many pauses had ended when we last heard from the swarm or a mirror, or asked them.
+    heard_after_pauses: Option<u64>,
 }
 
 struct Running {
@@ -33,7 +34,7 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        Self { options, lingers, pace, running: None, received: (0, 0), has_asked: false }
+        Self { options, lingers, pace, running: None, received: (0, 0), heard_after_pauses: None }
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -99,6 +100,9 @@ impl Supply for Swarm {
                 Ok(runtime::Report::Decoded { generation }) => news.decoded.push(generation),
                 Ok(runtime::Report::Saved { swarm_bytes, mirror_bytes }) => {
                     self.received = (self.received.0 + swarm_bytes, self.received.1 + mirror_bytes);
+                    if swarm_bytes + mirror_bytes > 0 {
+                        self.heard_after_pauses = Some(self.pace.controls.pauses_ended());
+                    }
                     news.is_saved = true;
                 }
                 Ok(_) => {}
@@ -121,7 +125,8 @@ impl Supply for Swarm {
     }
 
     fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
-        if self.received == (0, 0) && !std::mem::replace(&mut self.has_asked, true) {
+        let pauses = self.pace.controls.pauses_ended();
+        if self.heard_after_pauses.replace(pauses) != Some(pauses) {
             self.options.manifest = runtime::ask_for_statements(&self.options)?;
             if self.options.manifest.withdrawal().is_some() {
                 // A peer that is still serving holds the state folder.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Launch, MIB, PATIENCE, Process};
@@ -274,8 +275,9 @@ fn our_own_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_noth
     assert!(is_untouched, "known issue: a note follows a link that has just appeared");
 }
 
-#[test]
-fn a_game_that_is_started_during_a_pause_is_left_whole() {
+/// Pauses an update just before it changes the game, and resumes it after `meanwhile`, whose result
+/// is kept until the end. It must then end with `code`, and leave the game as it was.
+fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
     if !can_run("strace true") {
         return;
     }
@@ -283,12 +285,15 @@ fn a_game_that_is_started_during_a_pause_is_left_whole() {
         let launch = released("--open");
         fetch_everything(&launch, options);
         let (input, mut orders) = std::io::pipe().unwrap();
-        // The update asks its mirror about a withdrawal just before it changes the game.
-        let pausing = orders.try_clone().unwrap();
+        // That is when the update asks its mirror about a withdrawal.
+        let pausing = Mutex::new(orders.try_clone().ok());
+        let statement = launch.path(&format!("{MANIFEST}.statement"));
         let url = scripted(move |_, caller| {
-            writeln!(&pausing, r#"{{"command":"pause"}}"#).unwrap();
+            let Some(mut orders) = pausing.lock().unwrap().take() else {
+                return reply(caller, 200, &fs::read(&statement).unwrap_or_default());
+            };
+            writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
             std::thread::sleep(PATIENCE);
-            reply(caller, 404, b"");
         });
         let mut command = update(&launch, &format!("{options} --mirror {url} --json --commands"));
         command.stdin(input);
@@ -296,9 +301,23 @@ fn a_game_that_is_started_during_a_pause_is_left_whole() {
         player.expect("accepted");
         std::thread::sleep(Duration::from_secs(5));
 
-        let _game = fs::File::open(launch.path("game/dropped")).unwrap();
+        let _kept = meanwhile(&launch);
         writeln!(orders, r#"{{"command":"resume"}}"#).unwrap();
-        assert_eq!(player.end().0, Some(6), "{options}");
+        assert_eq!(player.end().0, Some(code), "{options}");
         assert_holds(&launch, "game", "v1");
     }
+}
+
+#[test]
+fn a_game_that_is_started_during_a_pause_is_left_whole() {
+    assert_a_pause_ends_with(6, |launch| fs::File::open(launch.path("game/dropped")).unwrap());
+}
+
+#[test]
+fn a_release_that_is_withdrawn_during_a_pause_is_not_installed() {
+    assert_a_pause_ends_with(11, |launch| {
+        let origin = updates::origin(launch, "--no-http");
+        launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+        origin
+    });
 }

@@ -117,7 +117,7 @@ impl<'a> Job<'a> {
             let is_complete = changes.placed.iter().all(is_staged);
             if is_complete {
                 self.ask_about_withdrawal(supply)?;
-                if self.commit(changes, &survey)? {
+                if self.commit(changes, &survey, supply)? {
                     break;
                 }
             }
@@ -169,6 +169,18 @@ impl<'a> Job<'a> {
         self.heed_withdrawal(supply)
     }
 
+    /// For the last moment at which the game is playable.
+    fn take_a_last_look(
+        &self,
+        changes: &changes::Changes,
+        supply: &mut dyn Supply,
+    ) -> Result<(), Error> {
+        self.pace.go_on_after(|| {
+            self.ask_about_withdrawal(supply)?;
+            self.check_unused(changes)
+        })
+    }
+
     fn carry_out(
         &mut self,
         Fitted { plan, schedule, download, disk_bytes }: Fitted,
@@ -192,9 +204,7 @@ impl<'a> Job<'a> {
                 return Ok(());
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
-            self.ask_about_withdrawal(supply)?;
-            // This is the last moment at which the game is playable.
-            self.pace.go_on_after(|| self.check_unused(&self.changes(survey)?))?;
+            self.take_a_last_look(&self.changes(survey)?, supply)?;
             self.rewrite(&rewrite, survey)?;
         }
         Ok(())

@@ -86,11 +86,16 @@ impl Pace {
     }
 
     /// The same, after a check that a pause would make stale: a player may pause in order to play.
-    pub(super) fn go_on_after(&self, check: impl Fn() -> Result<(), Error>) -> Result<(), Error> {
+    pub(super) fn go_on_after(
+        &self,
+        mut check: impl FnMut() -> Result<(), Error>,
+    ) -> Result<(), Error> {
         loop {
             self.go_on()?;
+            let pauses = self.controls.pauses_ended();
             check()?;
-            if !self.controls.is_paused() && !self.controls.is_stopped() {
+            let is_held = self.controls.is_paused() || self.controls.is_stopped();
+            if !is_held && self.controls.pauses_ended() == pauses {
                 return Ok(());
             }
         }

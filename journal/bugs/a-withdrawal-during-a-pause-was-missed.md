@@ -1,0 +1,14 @@
+# A release that was withdrawn while its update was paused was installed
+
+Found as new. Severity S1. Mended.
+
+**How it showed.** An independent check paused an update just before its commit, withdrew the release, and resumed. It was installed, with exit code
+0, or with 11 if the peer was still running.
+
+**Cause.** The update heeded a withdrawal before it waited out the pause, and asked at most once.
+
+**Fix.** Its last look before it changes the game comes after any pause, and it asks again if it has heard nothing since a pause ended.
+
+**Test.** `a_release_that_is_withdrawn_during_a_pause_is_not_installed` in `crates/cli/tests/commands/update_faults.rs`.
+
+**Cost.** After such a pause, an update with no origin in reach waits 3 s, and up to 3 s more for mirrors.
