@@ -179,3 +179,4 @@ The verdicts in the list are those of build E. A promise that an earlier build b
 
 At `0a99bfa`, histories 918501 and 918502 held in full, and so did every situation. In 918503 two right clocks were refused within 0.2 s of all three origins thawing (5f).
 After the fix for a game that is started during a pause, 927301 held, and 927304 broke 5f three times in the same way.
+At `5c57b61`, 936103 and 936107 held in full.

@@ -12,3 +12,6 @@ Found as new. Severity S1. Mended.
 **Test.** `a_release_that_is_withdrawn_during_a_pause_is_not_installed` in `crates/cli/tests/commands/update_faults.rs`.
 
 **Cost.** After such a pause, an update with no origin in reach waits 3 s, and up to 3 s more for mirrors.
+
+**Independent check.** The first cases held. But a download that ended during the pause counted as news from after it, and three of seven timings still
+installed the release. A download now counts from its start; `a_download_that_ended_during_a_pause_is_no_news_from_after_it` shows that.

@@ -26,6 +26,8 @@ pub(crate) struct Swarm {
 
 struct Running {
     selected: Selected,
+    /// How many pauses had ended when it started. It may finish during the next.
+    pauses_ended: u64,
     controls: Controls,
     /// The peer's reports that are for us and not for our owner.
     reports: Receiver<runtime::Report>,
@@ -54,6 +56,7 @@ impl Supply for Swarm {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
         let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
         let selected = Selected::new(payload, download.generations.clone());
+        let pauses_ended = self.pace.controls.pauses_ended();
         // We stop it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers { Duration::MAX } else { Duration::ZERO };
         let mut peer = Peer::start(runtime::Options {
@@ -89,7 +92,7 @@ impl Supply for Swarm {
         };
         let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);
         let thread = thread.map_err(runtime::Error::System)?;
-        self.running = Some(Running { selected, controls, reports, thread });
+        self.running = Some(Running { selected, pauses_ended, controls, reports, thread });
         Ok(())
     }
 
@@ -101,7 +104,7 @@ impl Supply for Swarm {
                 Ok(runtime::Report::Saved { swarm_bytes, mirror_bytes }) => {
                     self.received = (self.received.0 + swarm_bytes, self.received.1 + mirror_bytes);
                     if swarm_bytes + mirror_bytes > 0 {
-                        self.heard_after_pauses = Some(self.pace.controls.pauses_ended());
+                        self.heard_after_pauses = Some(running.pauses_ended);
                     }
                     news.is_saved = true;
                 }
@@ -140,5 +143,35 @@ impl Supply for Swarm {
     /// Whatever ended this peer will end the next too, if it matters.
     fn end(&mut self) {
         self.finish().ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::{Identity, Layout, Manifest, Terms};
+
+    use super::*;
+
+    #[test]
+    fn a_download_that_ended_during_a_pause_is_no_news_from_after_it() {
+        let key = Identity::from_bytes(&[1; 32]);
+        let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(key.id()));
+        let manifest = Manifest::publish(&[0][..], layout, terms, &key).unwrap();
+        let options = crate::Options::new(manifest, "unused".into()).peer;
+        let mut swarm = Swarm::new(options, false, Pace::unwatched());
+        let (peer, reports) = mpsc::channel();
+        swarm.running = Some(Running {
+            selected: Selected::new(NonZero::<u8>::MIN, vec![0]),
+            pauses_ended: 0,
+            controls: Controls::default(),
+            reports,
+            thread: thread::spawn(|| Ok(Ending::Saved)),
+        });
+
+        swarm.pace.controls.pause();
+        peer.send(runtime::Report::Saved { swarm_bytes: 1, mirror_bytes: 0 }).unwrap();
+        swarm.pace.controls.resume();
+        assert!(swarm.news(false).unwrap().is_saved);
+        assert_ne!(swarm.heard_after_pauses, Some(swarm.pace.controls.pauses_ended()));
     }
 }

@@ -70,7 +70,7 @@ pub(super) struct Meter<'a> {
 
 impl Pace {
     /// For work that nobody watches or stops.
-    pub(super) fn unwatched() -> Self {
+    pub(crate) fn unwatched() -> Self {
         Self {
             controls: Controls::new(Limits::default(), Manners::default()),
             tell: Arc::new(drop),
