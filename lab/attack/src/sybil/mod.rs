@@ -32,7 +32,7 @@ const GHOSTS: usize = 4096;
 pub struct SybilPlot {
     /// One for which [`AttackKind::has_many_tickets`] holds.
     pub kind: AttackKind,
-    /// It does nothing until then.
+    /// It calls nobody, and sends no bad block, until then.
     pub from: Time,
     /// Calls a second, over all its keys.
     pub per_s: Option<f64>,

@@ -38,6 +38,8 @@ impl Sybil {
     }
 
     pub(super) fn hear(&mut self, id: LinkId, message: &Message) {
+        // It may be called before its time, while the checker still counts it as honest.
+        let has_turned = self.now.monotonic >= self.plot.from;
         match (self.plot.kind, message) {
             (Hoard | HoardAll, Message::Hello(_)) => self.count("hoard: place asked for"),
             (Hoard | HoardAll, Message::Status(_)) => self.sip(id),
@@ -51,7 +53,7 @@ impl Sybil {
                 self.leave_after(id, Duration::ZERO);
             }
             // The victim's status shows that it has read our hello, which a block could overtake.
-            (Burn, Message::Status(_)) if self.links[&id].hang_up_at.is_none() => {
+            (Burn, Message::Status(_)) if has_turned && self.links[&id].hang_up_at.is_none() => {
                 self.burn(id);
                 self.leave_after(id, self.interval() * 4);
             }
