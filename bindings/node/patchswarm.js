@@ -65,21 +65,44 @@ function check(code) {
 
 /** C would read Infinity, NaN and fractions as 0, which means something else. */
 function count(name, value) {
-  if (typeof value === "bigint" && value >= 0) return value;
-  if (typeof value !== "number" || !(value >= 0)) throw new RangeError(`${name} cannot be ${value}`);
-  return Math.min(Math.ceil(value), Number.MAX_SAFE_INTEGER);
+  if (!["number", "bigint"].includes(typeof value) || !(value >= 0)) {
+    throw new RangeError(`${name} cannot be ${value}`);
+  }
+  return Math.min(Math.ceil(Number(value)), Number.MAX_SAFE_INTEGER);
 }
+
+/** C would take anything else for an address, and end the text at a zero. */
+function text(name, value) {
+  if (typeof value === "string" && !value.includes("\0") && !/\p{Surrogate}/u.test(value)) return value;
+  throw new TypeError(`${name} must be a well-formed string with no zero in it`);
+}
+
+function flag(name, value) {
+  if (typeof value === "boolean") return value;
+  throw new TypeError(`${name} must be true or false`);
+}
+
+const CONVERSIONS = {
+  "const char *": (name, value) => (value === null ? null : text(name, value)),
+  uint64_t: count,
+  bool: flag,
+};
 
 function checked(options) {
   // A misspelled or undefined `publisher` would otherwise leave the manifest unchecked.
-  const unknown = Object.keys(options).find((name) => !Object.hasOwn(OPTIONS, name));
-  if (unknown) throw new TypeError(`there is no option ${unknown}`);
-  if (options.publisher !== null && !(typeof options.publisher === "string" && options.publisher)) {
+  for (const name in options) {
+    if (!Object.hasOwn(OPTIONS, name)) throw new TypeError(`there is no option ${name}`);
+  }
+  // Each is read once, and by name, since it may be inherited or a getter.
+  const given = {};
+  for (const [name, type] of Object.entries(OPTIONS)) {
+    const value = options[name];
+    if (value !== undefined && type in CONVERSIONS) given[name] = CONVERSIONS[type](name, value);
+  }
+  if (given.publisher !== null && !given.publisher) {
     throw new TypeError("publisher must be the publisher's key, or null to trust any manifest");
   }
-  const given = Object.entries(options).filter(([, value]) => value !== undefined);
-  const convert = (name, value) => (OPTIONS[name] === "uint64_t" ? count(name, value) : value);
-  return Object.fromEntries(given.map(([name, value]) => [name, convert(name, value)]));
+  return given;
 }
 
 class Job {
@@ -112,8 +135,8 @@ class Job {
   resume = () => c.resume(this.#job);
   setLimits = (upBitsPerS, downBitsPerS) =>
     c.set_limits(this.#job, count("a limit", upBitsPerS), count("a limit", downBitsPerS));
-  setPlaying = (playing) => c.set_playing(this.#job, playing);
-  setUploading = (uploading) => c.set_uploading(this.#job, uploading);
+  setPlaying = (playing) => c.set_playing(this.#job, flag("playing", playing));
+  setUploading = (uploading) => c.set_uploading(this.#job, flag("uploading", uploading));
   setUploadBudget = (bytes) => c.set_upload_budget(this.#job, count("a budget", bytes));
   setGoal = (deadlineS, leastBitsPerS) =>
     c.set_goal(this.#job, count("a deadline", deadlineS), count("a rate", leastBitsPerS));
@@ -126,12 +149,12 @@ export const update = (options) => new Job(c.update, options);
 
 export function peerKey(state) {
   const key = Buffer.alloc(65);
-  check(c.peer_key(state, key));
+  check(c.peer_key(text("state", state), key));
   return key.toString("latin1", 0, 64);
 }
 
 export function installed(path) {
   const installed = {};
-  check(c.installed(path, installed));
+  check(c.installed(text("path", path), installed));
   return installed;
 }

@@ -1,6 +1,6 @@
 # One of the lab's attackers sent bad blocks while the checker counted it as honest
 
-Found as new. Severity S4. Mended.
+Found as new. Severity S3. Mended.
 
 **How it showed.** With every attack in the draw, about one stress launch in ninety broke 3a: a `burn` attacker was expelled before the time at which
 its plan has it turn.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 use std::fmt::Display;
 
-use patchswarm_runtime::Code;
+use patchswarm_runtime::{Code, without_password};
 
 use crate::bugs;
 
@@ -20,7 +20,7 @@ pub(crate) struct Failure {
 
 impl Failure {
     pub(crate) fn new(code: Code, message: impl Display) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: without_password(&message.to_string()) }
     }
 
     pub(crate) fn usage(message: impl Display) -> Self {

@@ -196,6 +196,7 @@ mod tests {
             // Taken for no key at all, it would let in anybody's manifest.
             (Options { publisher: c"".as_ptr(), ..fine() }, Code::Usage, "`publisher`"),
             (Options { mirrors: c"ftp://a".as_ptr(), ..fine() }, Code::Usage, "ftp://a"),
+            (Options { mirrors: c"ftp://me:pw@a".as_ptr(), ..fine() }, Code::Usage, "me:***@a"),
             (Options { ticket: c"12".as_ptr(), ..fine() }, Code::Credentials, "`ticket`"),
         ] {
             let refused = refusal(&options);

@@ -3,7 +3,7 @@
 use std::ffi::c_char;
 use std::fmt::Display;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -100,9 +100,9 @@ impl Request {
             let options = &*options;
             let mirrors = text::optional("mirrors", options.mirrors)?.unwrap_or_default();
             Ok(Self {
-                manifest: text::required("manifest", options.manifest)?.into(),
+                manifest: anchored(text::required("manifest", options.manifest)?)?,
                 publisher: parsed("publisher", options.publisher, Code::Usage)?,
-                path: text::required("path", options.path)?.into(),
+                path: anchored(text::required("path", options.path)?)?,
                 linger: Duration::from_secs(options.linger_s),
                 limits: limits(options.up_bits_per_s, options.down_bits_per_s),
                 manners: Manners {
@@ -113,7 +113,7 @@ impl Request {
                 disk_max: unless_zero(options.disk_max_bytes),
                 repair: options.repair,
                 allow_older: options.allow_older,
-                state: text::optional("state", options.state)?.map(PathBuf::from),
+                state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials)?,
                 listen: parsed("listen", options.listen, Code::Usage)?,
                 goal: goal(options.deadline_s, options.least_bits_per_s),
@@ -139,6 +139,15 @@ impl Request {
             ..defaults
         }
     }
+}
+
+/// The launcher may change its directory while the job runs. Nothing else about the path changes.
+fn anchored(text: String) -> Result<PathBuf, Failure> {
+    let path = Path::new(&text);
+    if path.is_absolute() || text.is_empty() || runtime::is_url(path) {
+        return Ok(path.into());
+    }
+    Ok(std::env::current_dir().map_err(runtime::Error::System)?.join(path))
 }
 
 pub(crate) fn unless_zero(number: u64) -> Option<u64> {
@@ -171,4 +180,26 @@ unsafe fn parsed<T: FromStr<Err: Display>>(
     // SAFETY: The caller promises that it is NULL or a string.
     let parsed = unsafe { text::optional(name, text) }?.map(|text| text.trim().parse());
     parsed.transpose().map_err(|reason| Failure::new(code, format!("`{name}`: {reason}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relative_paths_are_fixed_when_the_job_starts() {
+        let options = Options {
+            size: size_of::<Options>(),
+            manifest: c"https://a/manifest".as_ptr(),
+            path: c"patch".as_ptr(),
+            state: c"state".as_ptr(),
+            // SAFETY: Zero is every field's default.
+            ..unsafe { std::mem::zeroed() }
+        };
+        // SAFETY: The options are valid.
+        let request = unsafe { Request::read(&options) }.unwrap();
+        let here = std::env::current_dir().unwrap();
+        assert_eq!((request.path, request.state), (here.join("patch"), Some(here.join("state"))));
+        assert_eq!(request.manifest, Path::new("https://a/manifest"));
+    }
 }

@@ -24,7 +24,7 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches};
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Code, Controls};
+use patchswarm_runtime::{Code, Controls, without_password};
 
 pub use args::GetArgs;
 use args::OriginArgs;
@@ -36,13 +36,23 @@ impl Cli {
     /// Reads the command line and the environment, or says what is wrong with them and exits.
     pub fn read() -> Self {
         Self::try_read().unwrap_or_else(|error| {
+            // It quotes bad values, and the help quotes the variables.
+            let quoting = error.render().to_string();
+            let text = without_password(&quoting);
             if error.use_stderr() && environment::asks_for_json() {
-                let text = error.render().to_string();
                 let message = text.split("\n\n").next().unwrap_or_default();
                 screen::show_error_event(Code::Usage as u8, message.trim_start_matches("error: "));
                 outlet::drain();
             }
-            error.exit()
+            if text == quoting {
+                error.exit()
+            }
+            match error.use_stderr() {
+                true => outlet::REMARKS.send(text.trim_end()),
+                false => outlet::EVENTS.send(text.trim_end()),
+            }
+            outlet::drain();
+            std::process::exit(error.exit_code())
         })
     }
 

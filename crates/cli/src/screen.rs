@@ -260,13 +260,14 @@ pub(crate) fn answer(line: impl Display) -> Result<(), Failure> {
 }
 
 pub(crate) fn show_failure(failure: &Failure, voice: Voice) {
+    let reason = patchswarm_runtime::without_password(&failure.to_string());
     if voice.json {
-        show_error_event(failure.exit_code(), &failure.to_string());
+        show_error_event(failure.exit_code(), &reason);
     }
     if voice.log && tracing::enabled!(tracing::Level::ERROR) {
-        tracing::error!(code = failure.exit_code(), reason = %failure, "failed");
+        tracing::error!(code = failure.exit_code(), reason = %reason, "failed");
     } else {
-        REMARKS.send(&format!("error: {failure}"));
+        REMARKS.send(&format!("error: {reason}"));
     }
 }
 

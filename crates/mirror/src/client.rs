@@ -143,18 +143,6 @@ impl FetchError {
     }
 }
 
-/// The URL as it may be shown.
-pub fn without_password(url: &str) -> String {
-    let hidden = || {
-        let (scheme, rest) = url.split_once("://")?;
-        let authority = rest.split(['/', '?', '#']).next()?;
-        let (login, _) = authority.rsplit_once('@')?;
-        let (user, _) = login.split_once(':')?;
-        Some(format!("{scheme}://{user}:***{}", &rest[login.len()..]))
-    };
-    hidden().unwrap_or_else(|| url.into())
-}
-
 impl Body {
     async fn of(request: RequestBuilder) -> Result<Self, FetchError> {
         // A range of a compressed copy would be of no use.

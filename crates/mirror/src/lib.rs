@@ -11,11 +11,13 @@
 
 mod client;
 mod need;
+mod passwords;
 mod planner;
 mod ranges;
 mod throttle;
 
-pub use client::{Client, FetchError, LazyClient, without_password};
+pub use client::{Client, FetchError, LazyClient};
 pub use need::{Goal, Reason};
+pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};
 pub use throttle::Throttle;

@@ -74,7 +74,7 @@ pub use host::Host;
 pub use location::{is_url, load_manifest, load_manifest_unless_stopped, statement_location};
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::Selected;
-pub use patchswarm_mirror::{Goal, Reason as MirrorReason};
+pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use peer::Peer;

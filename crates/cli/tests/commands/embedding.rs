@@ -12,13 +12,24 @@ use tempfile::TempDir;
 use crate::harness::{BINARY, Launch, MIB, Process, ROOT};
 use crate::updates;
 
-/// Values that C would take for "no pin" or "no limit" are refused.
+/// Values that C would take for "no pin", "no limit" or an address are refused.
 const NODE_OPTIONS: &str = r#"
     import { throws } from "node:assert";
-    import { get } from "./patchswarm.js";
+    import { get, installed, peerKey } from "./patchswarm.js";
     const usual = { manifest: "absent", path: "absent" };
     for (const publisher of [undefined, ""]) throws(() => get({ ...usual, publisher }), TypeError);
     throws(() => get({ ...usual, publisher: null, up_bits_per_s: NaN }), RangeError);
+
+    // This is no key, which only C can tell.
+    class Pinned { manifest = "absent"; path = "absent"; get publisher() { return "12"; } }
+    throws(() => get(new Pinned()), /`publisher`/);
+    throws(() => get(Object.assign(Object.create({ publisher: "12" }), usual)), /`publisher`/);
+
+    for (const path of [5, Buffer.from("ab"), "a\0b", "a\ud800", ["a"]]) {
+        throws(() => get({ ...usual, publisher: null, path }), TypeError);
+        for (const call of [installed, peerKey]) throws(() => call(path), TypeError);
+    }
+    throws(() => get({ ...usual, publisher: null, repair: "false" }), TypeError);
 "#;
 
 /// An example launcher, built in an archive that `scripts/package` made.

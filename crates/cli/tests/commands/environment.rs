@@ -82,3 +82,30 @@ fn a_password_in_a_url_is_never_shown() {
         launch.get("out", "--mirror http://me:secret@127.0.0.1:1/a").expect("mirror_failed");
     assert!(!failure.to_string().contains("secret"), "{failure}");
 }
+
+#[test]
+fn nor_is_one_in_a_url_that_is_refused() {
+    let launch = Launch::new(1, "--open");
+    for line in [
+        "get htps://me:secret@127.0.0.1:1/manifest --output out",
+        "get https://me:a/secret@127.0.0.1:1/manifest --output out",
+        "get out/manifest --output out --mirror ftp://me:secret@a/b",
+    ] {
+        let (code, errors) = launch.start(line).end();
+        assert!(code != Some(0) && errors.contains("//me:***@"), "{errors}");
+        assert!(!errors.contains("secret"), "{errors}");
+    }
+}
+
+#[test]
+fn nor_does_the_help_show_one_from_a_variable() {
+    let launch = Launch::new(1, "--open");
+    let mut help = launch.command("get --help");
+    for name in ["PATCHSWARM_MANIFEST", "PATCHSWARM_MIRROR"] {
+        help.env(name, "https://me:secret@a/b");
+    }
+    let output = help.output().unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("--mirror"), "{output:?}");
+    assert!(!text.contains("me:secret"), "{text}");
+}

@@ -1,7 +1,7 @@
 //! The publisher to whom an install is pinned, and which releases may replace what it holds.
 //!
-//! The pin is kept from the start of the first pinned run, apart from the record, and twice. So
-//! neither a stopped download nor a rotten note lets another signer in.
+//! The pin is kept from when a pinned run first admits a release, apart from the record, and twice.
+//! So neither a stopped download nor a rotten note lets another signer in.
 
 use patchswarm_trust::PeerId;
 use serde::{Deserialize, Serialize};
