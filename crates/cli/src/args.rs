@@ -204,6 +204,7 @@ impl PeerArgs {
             part,
             selected: None,
             state: self.state.clone().unwrap_or(default_state),
+            root: None,
             listen: self.listen,
             host: None,
             ticket: self.ticket.as_deref().map(files::read_ticket).transpose()?,

@@ -1,13 +1,14 @@
 //! What a peer is started with.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket};
 
+use crate::files::Place;
 use crate::{Host, Selected};
 
 /// How to run a [`Peer`](crate::Peer).
@@ -23,6 +24,9 @@ pub struct Options {
     pub selected: Option<Selected>,
     /// The folder for its identity, proofs and progress. One peer at a time may use it.
     pub state: PathBuf,
+    /// A folder beneath which no link is followed, if the state folder or a player's output lies there.
+    /// Otherwise the way to each is the user's own choice.
+    pub root: Option<Place>,
     /// By default any free port or, for an origin, the port in the manifest.
     pub listen: Option<SocketAddr>,
     /// A port to share with the peers of other patches.
@@ -121,6 +125,7 @@ impl Options {
             part,
             selected: None,
             state,
+            root: None,
             listen: None,
             host: None,
             ticket: None,
@@ -137,6 +142,11 @@ impl Options {
             stop_on_signals: false,
             surveys: false,
         }
+    }
+
+    /// How the state folder or the output is reached.
+    pub fn place(&self, path: &Path) -> Place {
+        self.root.as_ref().map_or_else(|| path.into(), |root| root.find(path))
     }
 }
 

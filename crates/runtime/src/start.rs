@@ -90,7 +90,7 @@ fn open(
     {
         return Err(Error::ReservedName(output.clone()));
     }
-    let state = Arc::new(State::open(&options.state, manifest)?.watched_by(watcher));
+    let state = Arc::new(State::open(options.place(&options.state), manifest)?.watched_by(watcher));
     let options = &Options { manifest: state.amended_manifest()?, ..options.clone() };
     let manifest = &options.manifest;
     if let (Some(reason), Part::Player { .. }) = (manifest.withdrawal(), &options.part) {
@@ -174,7 +174,7 @@ fn open_patch(
         }
     };
     let Some((download, found)) = Download::open(
-        output,
+        options.place(output),
         options.selected.clone(),
         repair,
         manifest,

@@ -182,7 +182,7 @@ fn lock(install: &Path) -> Result<Lock, Error> {
         // The way to the game may lead through links. But whoever owns its folder could swap ours.
         files::create_own_folder(&install.canonicalize().to("read", install)?)?;
         files::create_own_folder(&own)?;
-        Lock::take(&own.join("lock"))
+        Lock::take(own.join("lock"))
     };
     let lock = take().map_err(|error| match &error {
         runtime::Error::File { reason, .. }

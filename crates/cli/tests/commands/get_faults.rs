@@ -19,7 +19,9 @@ const WORK: &[u8] = b"two hundred hours of play";
 fn faulty(launch: &Launch, call: &str, path: &str, fault: &str) -> Process {
     let whole = launch.path("").canonicalize().unwrap().join(path);
     let (whole, inject) = (whole.to_str().unwrap(), format!("inject={call}:{fault}"));
-    let strace = ["strace", "-f", "-o", "trace", "-P", whole, "-P", path, "-e", call];
+    // A call that goes through an open folder has only the last name.
+    let name = path.rsplit('/').next().unwrap();
+    let strace = ["strace", "-f", "-o", "trace", "-P", whole, "-P", path, "-P", name, "-e", call];
     under(&[&strace[..], &["-e", &inject]].concat(), &launch.command(GET))
 }
 
@@ -76,15 +78,14 @@ fn a_folder_that_is_swapped_for_a_link_just_after_its_check_has_no_file_overwrit
 }
 
 #[test]
-#[should_panic(expected = "known issue: a file is made through a link that has just appeared")]
 fn a_folder_that_is_swapped_for_a_link_just_after_its_check_has_no_file_made() {
-    let is_untouched = can_run("strace true") && {
-        let launch = folder_launch(1, "--open");
-        fs::create_dir(launch.path("papers")).unwrap();
-        swap_a_folder_for_a_link(&launch);
-        !launch.has("papers/game")
-    };
-    assert!(is_untouched, "known issue: a file is made through a link that has just appeared");
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = folder_launch(1, "--open");
+    fs::create_dir(launch.path("papers")).unwrap();
+    swap_a_folder_for_a_link(&launch);
+    assert!(!launch.has("papers/game"), "a file is made through a link that has just appeared");
 }
 
 #[test]

@@ -97,7 +97,7 @@ impl Driver {
         for culprit in self.keeper.proofs.take_synced() {
             self.inputs.push(Input::ProofSynced(culprit));
             if self.untold.remove(&culprit) {
-                let proof = self.keeper.proofs.evidence().path(&culprit);
+                let proof = self.keeper.proofs.evidence().path(&culprit).to_path_buf();
                 self.news.push(Report::Expelled { culprit, proof });
             }
         }

@@ -1,8 +1,9 @@
 //! Small files: manifests, keys and tickets, and writing them so that a crash leaves no half.
 
 mod own;
+mod place;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 use std::time::Duration;
@@ -11,10 +12,11 @@ use patchswarm_trust::{Identity, Manifest, Ticket};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
-pub use crate::platform::{Marks, is_executable, marks_at, open_to_sync, set_executable};
+pub use crate::platform::{Access, Kind, Marks, is_executable, marks_at, open_to_sync};
 use crate::{Error, platform};
 pub(crate) use own::ensure_own;
 pub use own::{Lock, create_own_folder, open_own, open_plain, read_own};
+pub use place::Place;
 
 /// More than the largest manifest. Someone who gives the patch itself in place of a small file
 /// gets an error, and not 40 GB read into memory.
@@ -69,32 +71,34 @@ pub fn read_small(path: &Path) -> Result<Vec<u8>, Error> {
 
 /// Puts `bytes` at `path`, in place of whatever was there. After a power cut the file is either
 /// the old one or the new one, and once this returns it is the new one.
-pub fn write_durably(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), Error> {
-    let draft = with_suffix(path, ".new");
-    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", path)?;
-    patiently(|| fs::rename(&draft, path)).to("write", path)?;
-    sync_folder_of(path)
+pub fn write_durably(place: impl Into<Place>, bytes: &[u8], readers: Readers) -> Result<(), Error> {
+    let place = place.into();
+    let draft = place.with_suffix(".new");
+    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", &place)?;
+    draft.replace(&place).to("write", &place)?;
+    sync_folder_of(&place)
 }
 
-/// Like [`write_durably`], but it fails if anything is at `path`.
-pub fn write_new(path: &Path, bytes: &[u8], readers: Readers) -> Result<(), Error> {
-    let draft = with_suffix(path, ".new");
-    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", path)?;
-    rename_new(&draft, path).inspect_err(|_| drop(fs::remove_file(&draft))).to("write", path)?;
-    sync_folder_of(path)
+/// Like [`write_durably`], but it fails if anything is there.
+pub fn write_new(place: impl Into<Place>, bytes: &[u8], readers: Readers) -> Result<(), Error> {
+    let place = place.into();
+    let draft = place.with_suffix(".new");
+    write_draft(&draft, bytes, readers).and_then(|file| file.sync_all()).to("write", &place)?;
+    draft.move_to(&place).inspect_err(|_| drop(draft.remove_file())).to("write", &place)?;
+    sync_folder_of(&place)
 }
 
 /// Like [`write_durably`] as far as a kill goes, but it never waits for the disk.
-pub(crate) fn write_whole(path: &Path, draft: &Path, bytes: &[u8]) -> Result<(), Error> {
-    write_draft(draft, bytes, Readers::Anyone).to("write", path)?;
-    patiently(|| fs::rename(draft, path)).to("write", path)
+pub(crate) fn write_whole(place: &Place, draft: &Place, bytes: &[u8]) -> Result<(), Error> {
+    write_draft(draft, bytes, Readers::Anyone).to("write", place)?;
+    draft.replace(place).to("write", place)
 }
 
 /// The same for a secret.
-pub(crate) fn write_secret_whole(path: &Path, bytes: &[u8]) -> Result<(), Error> {
-    let draft = with_suffix(path, ".new");
-    write_draft(&draft, bytes, Readers::OwnerOnly).to("write", path)?;
-    patiently(|| fs::rename(&draft, path)).to("write", path)
+pub(crate) fn write_secret_whole(place: &Place, bytes: &[u8]) -> Result<(), Error> {
+    let draft = place.with_suffix(".new");
+    write_draft(&draft, bytes, Readers::OwnerOnly).to("write", place)?;
+    draft.replace(place).to("write", place)
 }
 
 /// Opens, renames or deletes something, and tries again for a while if another program may have
@@ -123,21 +127,30 @@ pub fn begin_writing(file: &File, len: u64) {
 }
 
 /// To be called before a file that was given to [`begin_writing`] is put to use.
-pub fn finish_writing(path: &Path) {
+pub fn finish_writing(place: impl Into<Place>) {
+    let place = place.into();
     if cfg!(windows)
-        && let Ok(found) = path.symlink_metadata()
+        && let Ok(found) = place.symlink_metadata()
     {
-        platform::finish_writing(path, &found);
+        platform::finish_writing(&found, || place.open(Access::Write));
     }
 }
 
-/// Makes a folder and any missing parents, so that a power cut does not undo it.
-pub fn create_folder(path: &Path) -> Result<(), Error> {
-    if path.is_dir() {
+/// Makes a folder and any missing parents, so that a power cut does not undo it. Of a plain path,
+/// even the last name may be a link.
+pub fn create_folder(place: impl Into<Place>) -> Result<(), Error> {
+    let place = place.into();
+    let path = &*place;
+    let is_there = || match place.loose_folder() {
+        Some(_) => path.is_dir(),
+        None => place.kind().is_ok_and(|kind| kind == Kind::Folder),
+    };
+    if is_there() {
         return Ok(());
     }
-    create_folder(folder_of(path))?;
-    fs::create_dir_all(path).to("create the folder", path)?;
+    create_folder_for(&place)?;
+    let made = place.make_folder().or_else(|error| if is_there() { Ok(()) } else { Err(error) });
+    made.to("create the folder", path)?;
     match platform::sync_folder(folder_of(path)) {
         // Windows lets a user make a folder in `C:\`, but not open that to sync it. Syncing the new
         // folder writes out the same log.
@@ -147,9 +160,15 @@ pub fn create_folder(path: &Path) -> Result<(), Error> {
     .to("sync", folder_of(path))
 }
 
+/// The same for the folder that is to hold `place`.
+pub(crate) fn create_folder_for(place: &Place) -> Result<(), Error> {
+    let folder = place.guarded_folder().or_else(|| place.loose_folder().map(Place::from));
+    folder.filter(|folder| **folder != **place).map_or(Ok(()), create_folder)
+}
+
 /// Renames a file, a link or a folder, but fails with `AlreadyExists` if anything is at `to`.
 pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
-    patiently(|| platform::rename_new(from, to))
+    Place::from(from).move_to(&to.into())
 }
 
 /// Makes the next reads of a file come from the disk, except for what is yet to be written there.
@@ -175,9 +194,9 @@ pub fn sync_folder(path: &Path) -> io::Result<()> {
     patiently(|| platform::sync_folder(path))
 }
 
-pub(crate) fn sync_file(path: &Path) -> Result<(), Error> {
+pub(crate) fn sync_file(place: &Place) -> Result<(), Error> {
     // Windows syncs only what is open for writing.
-    open_plain(path, File::options().write(true)).and_then(|file| file.sync_all()).to("sync", path)
+    place.open(Access::Write).and_then(|file| file.sync_all()).to("sync", place)
 }
 
 /// Makes the creation or renaming of `path` survive a power cut.
@@ -189,19 +208,19 @@ pub(crate) fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-pub(crate) fn remove_if_present(path: &Path) -> io::Result<()> {
-    match patiently(|| fs::remove_file(path)) {
+pub(crate) fn remove_if_present(place: &Place) -> io::Result<()> {
+    match place.remove_file() {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,
     }
 }
 
-fn write_draft(draft: &Path, bytes: &[u8], readers: Readers) -> io::Result<File> {
+fn write_draft(draft: &Place, bytes: &[u8], readers: Readers) -> io::Result<File> {
     // A draft that a crash left may have other permissions, so it is never reused.
     remove_if_present(draft)?;
     let mut file = match readers {
-        Readers::Anyone => File::create_new(draft)?,
-        Readers::OwnerOnly => platform::create_private(draft)?,
+        Readers::Anyone => draft.open(Access::CreateNew)?,
+        Readers::OwnerOnly => draft.open(Access::CreatePrivate)?,
     };
     file.write_all(bytes)?;
     Ok(file)
@@ -209,6 +228,8 @@ fn write_draft(draft: &Path, bytes: &[u8], readers: Readers) -> io::Result<File>
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

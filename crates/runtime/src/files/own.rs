@@ -4,7 +4,9 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek};
 use std::path::Path;
 
-use super::{SMALL_FILE_MAX, create_folder, folder_of, if_present, patiently, remove_if_present};
+use super::{
+    Access, Kind, Place, SMALL_FILE_MAX, create_folder, if_present, patiently, remove_if_present,
+};
 use crate::error::FileContext;
 use crate::{Error, platform};
 
@@ -13,16 +15,17 @@ use crate::{Error, platform};
 pub struct Lock(File);
 
 impl Lock {
-    /// Locks the file at `path`, which is made if need be and never written to. `None` if somebody
+    /// Locks the file at `place`, which is made if need be and never written to. `None` if somebody
     /// else holds it.
-    pub fn take(path: &Path) -> Result<Option<Self>, Error> {
-        let file = open_plain(path, File::options().write(true).create(true).truncate(false));
-        Self::on(file.to("create", path)?).to("lock", path)
+    pub fn take(place: impl Into<Place>) -> Result<Option<Self>, Error> {
+        let place = place.into();
+        Self::on(place.open(Access::WriteOrCreate).to("create", &place)?).to("lock", &place)
     }
 
     /// Locks a folder that exists, and leaves no file in it. `None` if somebody else holds it.
     pub fn on_folder(path: &Path) -> Result<Option<Self>, Error> {
-        platform::lock_for(path, &path.join("folder")).and_then(Self::on).to("lock", path)
+        let instead = Place::from(path.join("folder.patchswarm-lock"));
+        instead.open_to_lock(path).and_then(Self::on).to("lock", path)
     }
 
     /// Locks what is open already. `None` if somebody else holds it.
@@ -43,7 +46,7 @@ impl Drop for Lock {
 }
 
 /// Opens a plain file, and refuses a link, a pipe or a device in its place. Links among the folders
-/// above it are followed, so check those with [`create_own_folder`].
+/// above it are followed, so change nothing through it: that takes a [`Place`].
 pub fn open_plain(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     let refusal = || io::Error::other("it is a link or something else that is not a plain file");
     let is_other = || path.symlink_metadata().is_ok_and(|found| !found.is_file());
@@ -61,31 +64,31 @@ pub fn open_plain(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
 
 /// Opens a file of ours to be read and written in place, made if need be and never truncated.
 /// One that has other names is first replaced by a copy, so that what they hold stays as it is.
-pub fn open_own(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    let mut file = open_plain(path, options.read(true).write(true).create(true).truncate(false))?;
+pub fn open_own(place: impl Into<Place>) -> io::Result<File> {
+    let place = place.into();
+    let mut file = place.open(Access::WriteOrCreate)?;
     if platform::marks_of(&file, &file.metadata()?)?.names <= 1 {
         return Ok(file);
     }
-    let draft = path.with_file_name(format!("patchswarm-{:016x}.new", rand::random::<u64>()));
+    let draft = place.with_name(format!("patchswarm-{:016x}.new", rand::random::<u64>()));
     // On Unix it gets the file's mode once it is whole. On Windows it takes its folder's list.
     let mut copy =
-        if cfg!(unix) { platform::create_private(&draft) } else { File::create_new(&draft) }?;
+        draft.open(if cfg!(unix) { Access::CreatePrivate } else { Access::CreateNew })?;
     let replace = || {
         io::copy(&mut file, &mut copy)?;
         copy.set_permissions(file.metadata()?.permissions())?;
         drop(file);
         copy.sync_all()?;
-        patiently(|| fs::rename(&draft, path))
+        draft.replace(&place)
     };
-    replace().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    replace().inspect_err(|_| drop(draft.remove_file()))?;
     copy.rewind()?;
     Ok(copy)
 }
 
 /// Reads a small file of ours. `None` only if there is none.
-pub fn read_own(path: &Path) -> io::Result<Option<Vec<u8>>> {
-    let Some(file) = if_present(open_plain(path, File::options().read(true)))? else {
+pub fn read_own(place: impl Into<Place>) -> io::Result<Option<Vec<u8>>> {
+    let Some(file) = if_present(place.into().open(Access::Read))? else {
         return Ok(None);
     };
     let mut bytes = Vec::new();
@@ -94,41 +97,37 @@ pub fn read_own(path: &Path) -> io::Result<Option<Vec<u8>>> {
 }
 
 /// Like [`create_folder`], but refuses a link in its place, and a folder of another user, who could
-/// swap what is in it at any moment.
-pub fn create_own_folder(path: &Path) -> Result<(), Error> {
-    // With a last `/`, even this look would follow a link.
-    let path = path.components().as_path();
-    if if_present(path.symlink_metadata()).to("read", path)?.is_none() {
-        create_folder(path)?;
+/// swap what is in it at any moment. Returns the very folder that it has judged, held open.
+pub fn create_own_folder(place: impl Into<Place>) -> Result<Place, Error> {
+    let place = place.into();
+    match if_present(place.kind()).to("read", &place)? {
+        None => create_folder(&place)?,
+        Some(Kind::Link) => return Err(Error::NotOurs(place.to_path_buf())),
+        Some(_) => {}
     }
-    let found = path.symlink_metadata().to("read", path)?;
-    if found.is_symlink() || (found.is_dir() && !is_ours(path, &found).to("write in", path)?) {
-        return Err(Error::NotOurs(path.into()));
-    }
-    match found.is_dir() {
-        true => Ok(()),
-        false => Err(ErrorKind::NotADirectory.into()).to("create the folder", path),
-    }
+    let held = place.hold().to("create the folder", &place)?;
+    let found = held.folder().and_then(|folder| folder.metadata()).to("read", &place)?;
+    ensure_own(&held, &found).map(|()| held)
 }
 
 /// Refuses a file or a folder of another user, who could change it after we have verified it.
-pub(crate) fn ensure_own(path: &Path, found: &fs::Metadata) -> Result<(), Error> {
-    let folder = if found.is_dir() { path } else { folder_of(path) };
-    match is_ours(folder, found).to("write in", folder)? {
+pub(crate) fn ensure_own(place: &Place, found: &fs::Metadata) -> Result<(), Error> {
+    let name = format!("owner.{:016x}", rand::random::<u64>());
+    let trial = if found.is_dir() { place.join(name) } else { place.with_name(name) };
+    match is_ours(&trial, found).to("write in", super::folder_of(&trial))? {
         true => Ok(()),
-        false => Err(Error::NotOurs(path.into())),
+        false => Err(Error::NotOurs(place.to_path_buf())),
     }
 }
 
-fn is_ours(folder: &Path, found: &fs::Metadata) -> io::Result<bool> {
+fn is_ours(trial: &Place, found: &fs::Metadata) -> io::Result<bool> {
     let Some(stranger) = platform::other_owner(found) else { return Ok(true) };
     // Disks such as exFAT show one owner for everything, even for what we have just made.
-    let trial = folder.join(format!("owner.{:016x}", rand::random::<u64>()));
-    let made = match File::create_new(&trial) {
+    let made = match trial.open(Access::CreateNew) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(false),
         made => made?.metadata(),
     };
-    remove_if_present(&trial)?;
+    remove_if_present(trial)?;
     Ok(platform::other_owner(&made?) == Some(stranger))
 }
 
@@ -159,11 +158,11 @@ mod tests {
         fs::write(path("file"), "the victim's").unwrap();
         for (target, link) in [("file", "link"), ("absent", "dangling"), (".", "to-folder")] {
             std::os::unix::fs::symlink(target, path(link)).unwrap();
-            assert!(Lock::take(&path(link)).is_err() && open_own(&path(link)).is_err());
-            assert!(read_own(&path(link)).is_err());
-            assert!(matches!(create_own_folder(&path(link).join("")), Err(Error::NotOurs(_))));
+            assert!(Lock::take(path(link)).is_err() && open_own(path(link)).is_err());
+            assert!(read_own(path(link)).is_err());
+            assert!(matches!(create_own_folder(path(link).join("")), Err(Error::NotOurs(_))));
         }
-        assert!(read_own(&path("absent")).unwrap().is_none());
+        assert!(read_own(path("absent")).unwrap().is_none());
     }
 
     #[test]

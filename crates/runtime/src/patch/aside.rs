@@ -2,7 +2,6 @@
 //! deleted or replaced.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -11,8 +10,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_protocol::store::Disk;
 
-use crate::files::{self, FileContext};
-use crate::{Error, platform};
+use crate::Error;
+use crate::files::{self, Access, FileContext, Place};
 
 /// A file up to this length is copied whole, so that its owner can use it as it is. Of a longer one
 /// only the parts that are overwritten are. The unit tests' small files are of both kinds.
@@ -20,19 +19,19 @@ const WHOLE_MAX: u64 = if cfg!(test) { 4096 } else { 32 << 20 };
 
 /// `PATH.set-aside`, with a numbered shelf for each run that needed one.
 pub(crate) struct Aside {
-    folder: PathBuf,
+    folder: Place,
     /// For a server that may write to its file but not beside it.
-    spare_folder: Option<PathBuf>,
+    spare_folder: Option<Place>,
     promised: AtomicU64,
     shelves: Mutex<Shelves>,
 }
 
 #[derive(Default)]
 struct Shelves {
-    current: Option<PathBuf>,
+    current: Option<Place>,
     untold: Vec<PathBuf>,
     /// Where each file is that was copied whole, by its name.
-    wholes: BTreeMap<PathBuf, PathBuf>,
+    wholes: BTreeMap<PathBuf, Place>,
 }
 
 /// Where one file lies in a patch.
@@ -42,8 +41,8 @@ pub(super) struct Span<'a> {
 }
 
 impl Aside {
-    pub(super) fn beside(path: &Path, spare_folder: Option<PathBuf>) -> Self {
-        let folder = files::with_suffix(path, ".set-aside");
+    pub(super) fn beside(place: &Place, spare_folder: Option<Place>) -> Self {
+        let folder = place.with_suffix(".set-aside");
         Self { folder, spare_folder, promised: 0.into(), shelves: Mutex::default() }
     }
 
@@ -58,8 +57,8 @@ impl Aside {
     }
 
     /// Moves a file, a link or a whole folder, which goes under `name`.
-    pub(super) fn take(&self, path: &Path, name: &Path) -> Result<(), Error> {
-        let (place, ()) = self.put(name, |place| files::rename_new(path, place))?;
+    pub(super) fn take(&self, path: &Place, name: &Path) -> Result<(), Error> {
+        let (place, ()) = self.put(name, |place| path.move_to(place))?;
         // The new name first, so that no power cut finds it with neither.
         files::sync_folder_of(&place)?;
         files::sync_folder_of(path)
@@ -95,13 +94,13 @@ impl Aside {
         name: &Path,
         offset: u64,
         mut bytes: impl Read,
-    ) -> Result<PathBuf, Error> {
+    ) -> Result<Place, Error> {
         let name = match offset {
             0 => name.to_owned(),
             _ => Path::new(&format!("from-byte-{offset}")).join(name),
         };
         // They may have been for fewer eyes than a new file is.
-        let (place, mut file) = self.put(&name, platform::create_private)?;
+        let (place, mut file) = self.put(&name, |place| place.open(Access::CreatePrivate))?;
         let copied = io::copy(&mut bytes, &mut file).and_then(|_| file.sync_all());
         // The original is still whole, and half a copy for each try would fill the disk.
         copied.inspect_err(|_| drop(files::remove_if_present(&place))).to("write", &place)?;
@@ -118,9 +117,9 @@ impl Aside {
     fn put<T>(
         &self,
         name: &Path,
-        make: impl Fn(&Path) -> io::Result<T>,
-    ) -> Result<(PathBuf, T), Error> {
-        let is_free = |shelf: &PathBuf| -> io::Result<bool> {
+        make: impl Fn(&Place) -> io::Result<T>,
+    ) -> Result<(Place, T), Error> {
+        let is_free = |shelf: &Place| -> io::Result<bool> {
             // A link that was set aside must not lead us on.
             for step in name.ancestors().skip(1) {
                 let found = files::if_present(shelf.join(step).symlink_metadata())?;
@@ -136,19 +135,19 @@ impl Aside {
             _ => self.begin_shelf()?,
         };
         let place = shelf.join(name);
-        files::create_folder(files::folder_of(&place))?;
+        files::create_folder_for(&place)?;
         let made = make(&place).to("set something aside as", &place)?;
         Ok((place, made))
     }
 
-    fn begin_shelf(&self) -> Result<PathBuf, Error> {
+    fn begin_shelf(&self) -> Result<Place, Error> {
         let shelf =
             new_shelf(&self.folder).or_else(|error| match (&error, &self.spare_folder) {
                 (Error::File { reason, .. }, Some(spare)) if is_refusal(reason) => new_shelf(spare),
                 _ => Err(error),
             })?;
         let mut shelves = self.shelves();
-        shelves.untold.push(shelf.clone());
+        shelves.untold.push(shelf.to_path_buf());
         Ok(shelves.current.insert(shelf).clone())
     }
 
@@ -171,20 +170,20 @@ pub(super) fn is_blank(bytes: &[u8]) -> bool {
     bytes.iter().all(|&byte| byte == 0)
 }
 
-fn holds(copy: &Path, offset: u64, bytes: &[u8]) -> io::Result<bool> {
-    let (mut file, mut held) = (File::open(copy)?, vec![0; bytes.len()]);
+fn holds(copy: &Place, offset: u64, bytes: &[u8]) -> io::Result<bool> {
+    let (mut file, mut held) = (copy.open(Access::Read)?, vec![0; bytes.len()]);
     file.seek(SeekFrom::Start(offset))?;
     file.read_exact(&mut held).map(|()| held == bytes)
 }
 
-fn new_shelf(folder: &Path) -> Result<PathBuf, Error> {
+fn new_shelf(folder: &Place) -> Result<Place, Error> {
     files::create_own_folder(folder)?;
     // A killed run may have made it and not synced that.
     files::sync_folder_of(folder)?;
     let mut number = 1;
     loop {
         let shelf = folder.join(number.to_string());
-        match std::fs::create_dir(&shelf) {
+        match shelf.make_folder() {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => number += 1,
             made => {
                 made.to("create the folder", &shelf)?;

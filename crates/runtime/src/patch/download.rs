@@ -19,7 +19,7 @@ use super::scan::GiveUp;
 use super::storage::Version;
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
-use crate::files::{self, FileContext};
+use crate::files::{self, FileContext, Place};
 use crate::state::{Ownership, State};
 
 /// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the
@@ -67,7 +67,7 @@ pub(crate) struct Verified(u64);
 impl Download {
     /// `None` if it gave up.
     pub(crate) fn open(
-        output: &Path,
+        output: impl Into<Place>,
         selected: Option<Selected>,
         repair: bool,
         manifest: &Manifest,
@@ -75,16 +75,18 @@ impl Download {
         state: &Arc<State>,
         give_up: GiveUp,
     ) -> Result<Option<(Self, Found)>, Error> {
-        files::create_folder(files::folder_of(output))?;
-        let (names, layout) = (Names::new(output), manifest.layout());
-        let aside = Arc::new(Aside::beside(output, None));
-        let in_place = exists(&names.output)?;
+        let output = output.into();
+        files::create_folder_for(&output)?;
+        let names = Names::new(output.pinned().to("find the folder of", &output)?);
+        let (aside, layout) = (Arc::new(Aside::beside(&names.output, None)), manifest.layout());
+        let found = files::if_present(output.symlink_metadata()).to("read", &output)?;
+        let (in_place, is_linked) = (found.is_some(), found.is_some_and(|it| it.is_symlink()));
         let past = if in_place { Past::Output } else { names.past(state)? };
         if past == Past::None {
             names.unmark();
         }
         let file = match in_place {
-            true => open::output(&names.output, manifest, &aside)?,
+            true => open::output(&names.output, is_linked, manifest, &aside)?,
             false => open::partial(&names, manifest, past, &aside)?,
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
@@ -104,7 +106,7 @@ impl Download {
         };
 
         let found = match in_place {
-            true => download.examine_output(give_up)?,
+            true => download.examine_output(is_linked, give_up)?,
             false => Some(download.examine_partial(past)?),
         };
         let Some(found) = found else { return Ok(None) };
@@ -183,7 +185,7 @@ impl Download {
         match *stage {
             Stage::Partial => Ok(()),
             Stage::Renamed => self.take_back(&mut stage),
-            Stage::HandedOver => Err(Error::OutputChanged(self.names.output.clone())),
+            Stage::HandedOver => Err(Error::OutputChanged(self.names.output.to_path_buf())),
         }
     }
 
@@ -201,7 +203,7 @@ impl Download {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
         let finish = || {
             // Where this is refused, the change time is left to go by.
-            file.finish_writing(&self.names.partial, SystemTime::now() - BACKDATING).ok();
+            file.finish_writing(SystemTime::now() - BACKDATING).ok();
             file.version()
         };
         // A folder has had its shape from the start, and each look at all its files takes a while.

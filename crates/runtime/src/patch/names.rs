@@ -1,19 +1,18 @@
 //! The names that a download goes by, and what can be proved of whatever is at `OUTPUT.partial`.
 
-use std::fs::File;
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use crate::Error;
-use crate::files::{self, FileContext};
+use crate::files::{self, Access, FileContext, Place};
 use crate::state::{Fingerprint, Ownership, State};
 
 pub(super) struct Names {
-    pub(super) output: PathBuf,
-    pub(super) partial: PathBuf,
+    pub(super) output: Place,
+    pub(super) partial: Place,
     /// An empty file that is there while `partial` is something that was once the output. It is not
     /// in the state folder, which may be lost, and it holds for every patch.
-    mark: PathBuf,
+    mark: Place,
 }
 
 /// Where `OUTPUT.partial` comes from.
@@ -30,11 +29,11 @@ pub(super) enum Past {
 }
 
 impl Names {
-    pub(super) fn new(output: &Path) -> Self {
+    pub(super) fn new(output: Place) -> Self {
         Self {
-            output: output.components().collect(),
-            partial: files::with_suffix(output, ".partial"),
-            mark: files::with_suffix(output, ".repairing"),
+            partial: output.with_suffix(".partial"),
+            mark: output.with_suffix(".repairing"),
+            output,
         }
     }
 
@@ -62,7 +61,7 @@ impl Names {
 
     /// To be called before the output is renamed to `partial`.
     pub(super) fn mark(&self) -> Result<(), Error> {
-        match File::create_new(&self.mark) {
+        match self.mark.open(Access::CreateNew) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             made => made.and_then(|file| file.sync_all()).to("create", &self.mark)?,
         }

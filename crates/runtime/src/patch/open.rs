@@ -1,6 +1,5 @@
 //! Opens the patch as what the manifest says it is: a file or a folder.
 
-use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,8 +11,8 @@ use super::file::PatchFile;
 use super::folder::PatchFolder;
 use super::names::{Names, Past, exists};
 use super::storage::Storage;
-use crate::files::{self, FileContext, Lock};
-use crate::{Error, platform};
+use crate::Error;
+use crate::files::{self, Access, FileContext, Lock, Place};
 
 type Opened = Result<Arc<dyn Storage>, Error>;
 
@@ -23,7 +22,7 @@ pub(super) fn source(path: &Path, manifest: &Manifest, repair: bool, aside: &Arc
     let Some(listing) = manifest.listing() else {
         if create {
             files::create_folder(files::folder_of(path))?;
-            File::create_new(path).to("create", path)?;
+            Place::from(path).open(Access::CreateNew).to("create", path)?;
             files::sync_folder_of(path)?;
         }
         return Ok(Arc::new(PatchFile::read_only(path, None)?));
@@ -31,21 +30,33 @@ pub(super) fn source(path: &Path, manifest: &Manifest, repair: bool, aside: &Arc
     if create {
         files::create_folder(path)?;
     }
-    Ok(Arc::new(PatchFolder::read_only(path, listing, None, aside)?))
+    let root = Place::root(path).to("read", path)?;
+    Ok(Arc::new(PatchFolder::read_only(root, listing, None, aside)?))
 }
 
-/// An output that exists, locked and read-only.
-pub(super) fn output(output: &Path, manifest: &Manifest, aside: &Arc<Aside>) -> Opened {
+/// An output that exists, locked and read-only. Unless it `is_linked`, no link is followed to it.
+pub(super) fn output(
+    output: &Place,
+    is_linked: bool,
+    manifest: &Manifest,
+    aside: &Arc<Aside>,
+) -> Opened {
     let found = files::if_present(output.metadata()).to("read", output)?;
     let lock = || locked(output, output).map(Some);
     match (manifest.listing(), found) {
-        (None, Some(found)) if found.is_file() => {
+        (None, Some(found)) if found.is_file() && is_linked => {
             Ok(Arc::new(PatchFile::read_only(output, lock()?)?))
         }
-        (Some(listing), Some(found)) if found.is_dir() => {
-            Ok(Arc::new(PatchFolder::read_only(output, listing, lock()?, aside)?))
+        (None, Some(found)) if found.is_file() => {
+            let (lock, reader) = (lock()?, output.open(Access::Read).to("read", output)?);
+            Ok(Arc::new(PatchFile::reading(reader, output.clone(), lock)))
         }
-        _ => Err(Error::OutputTaken(output.into())),
+        (Some(listing), Some(found)) if found.is_dir() => {
+            let (lock, root) =
+                (lock()?, if is_linked { Place::root(output) } else { output.hold() });
+            Ok(Arc::new(PatchFolder::read_only(root.to("read", output)?, listing, lock, aside)?))
+        }
+        _ => Err(Error::OutputTaken(output.to_path_buf())),
     }
 }
 
@@ -60,7 +71,7 @@ pub(super) fn partial(
     let Names { output, partial, .. } = names;
     let lock = || match locked(partial, output)? {
         // Another download may have renamed its copy to the output since we looked.
-        _ if exists(output)? => Err(Error::OutputInUse(output.clone())),
+        _ if exists(output)? => Err(Error::OutputInUse(output.to_path_buf())),
         lock => Ok(Some(lock)),
     };
     let found = files::if_present(partial.symlink_metadata()).to("read", partial)?;
@@ -68,10 +79,10 @@ pub(super) fn partial(
     match &found {
         // Writing through a link would overwrite somebody's files.
         Some(found) if !(if is_folder { found.is_dir() } else { found.is_file() }) => {
-            return Err(Error::OutputTaken(partial.clone()));
+            return Err(Error::OutputTaken(partial.to_path_buf()));
         }
         // Another download has made it since we looked.
-        Some(_) if past == Past::None => return Err(Error::OutputInUse(output.clone())),
+        Some(_) if past == Past::None => return Err(Error::OutputInUse(output.to_path_buf())),
         _ => {}
     }
     let Some(listing) = manifest.listing() else {
@@ -79,12 +90,12 @@ pub(super) fn partial(
         files::ensure_own(partial, &file.metadata().to("read", partial)?)?;
         return Ok(Arc::new(PatchFile::writable(file, partial, lock()?)?));
     };
-    match found {
-        // Its owner could put a link in a folder's place just after we had looked.
-        Some(_) => files::create_own_folder(partial)?,
-        None => fs::create_dir_all(partial).to("create", partial)?,
+    if found.is_none() {
+        // Its name is synced with the output's. Whatever goes wrong here is met again at once.
+        partial.make_folder().ok();
     }
-    let folder = PatchFolder::read_only(partial, listing, lock()?, aside)?;
+    let folder =
+        PatchFolder::read_only(files::create_own_folder(partial)?, listing, lock()?, aside)?;
     folder.allow_writes(partial)?;
     if matches!(past, Past::Unknown | Past::Download { is_this_patch: false }) {
         folder.set_strays_aside()?;
@@ -92,13 +103,17 @@ pub(super) fn partial(
     Ok(Arc::new(folder))
 }
 
-fn locked(path: &Path, output: &Path) -> Result<Lock, Error> {
-    let lock = platform::lock_for(path, output).and_then(Lock::on).to("lock", path)?;
-    lock.ok_or_else(|| Error::OutputInUse(output.into()))
+fn locked(path: &Path, output: &Place) -> Result<Lock, Error> {
+    let lock = output
+        .with_suffix(".patchswarm-lock")
+        .open_to_lock(path)
+        .and_then(Lock::on)
+        .to("lock", path)?;
+    lock.ok_or_else(|| Error::OutputInUse(output.to_path_buf()))
 }
 
 /// A download can do without its labels, so this is no reason to stop it.
-pub(super) fn labels(path: &Path) -> Option<Arc<dyn Disk>> {
+pub(super) fn labels(path: &Place) -> Option<Arc<dyn Disk>> {
     let file = files::open_own(path).to("open", path);
     let file = file.and_then(|file| PatchFile::writable(file, path, None));
     let file =

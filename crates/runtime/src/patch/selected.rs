@@ -17,6 +17,7 @@ use patchswarm_trust::Layout;
 use super::aside::Aside;
 use super::storage::{Storage, Version};
 use crate::Error;
+use crate::files::Place;
 
 /// The generations that a player fetches in place of the whole patch. Its owner may read each one
 /// as soon as [`Report::Decoded`](crate::Report::Decoded) has named it.
@@ -144,11 +145,11 @@ impl Storage for Spread {
         self.file.ensure_at(path)
     }
 
-    fn rename(&self, from: &Path, to: &Path) -> Result<(), Error> {
+    fn rename(&self, from: &Place, to: &Place) -> Result<(), Error> {
         self.file.rename(from, to)
     }
 
-    fn delete(&self, path: &Path) -> Result<(), Error> {
+    fn delete(&self, path: &Place) -> Result<(), Error> {
         self.file.delete(path)
     }
 
@@ -167,8 +168,8 @@ impl Storage for Spread {
         self.file.trim(len - self.left_out)
     }
 
-    fn finish_writing(&self, path: &Path, time: SystemTime) -> io::Result<()> {
-        self.file.finish_writing(path, time)
+    fn finish_writing(&self, time: SystemTime) -> io::Result<()> {
+        self.file.finish_writing(time)
     }
 
     fn hand_over(&self) {

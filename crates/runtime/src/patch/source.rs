@@ -14,7 +14,7 @@ use super::scan::GiveUp;
 use super::storage::ranges_of;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
-use crate::files::FileContext;
+use crate::files::{FileContext, Place};
 use crate::state::{Claim, Ownership, State};
 
 pub(crate) struct Source {
@@ -41,9 +41,9 @@ impl Source {
         give_up: GiveUp,
     ) -> Result<Option<(Self, Stored)>, Error> {
         // So that nothing is set aside inside a folder that was given as `.`.
-        let named = match path.file_name() {
+        let named: Place = match path.file_name() {
             Some(_) => path.into(),
-            None => path.canonicalize().to("read", path)?,
+            None => path.canonicalize().to("read", path)?.into(),
         };
         let aside = Arc::new(Aside::beside(&named, Some(state.spare_aside())));
         let file = open::source(path, manifest, repair, &aside)?;

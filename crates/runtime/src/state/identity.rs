@@ -1,11 +1,9 @@
 //! A peer's secret key, which is kept twice since nobody could give it back.
 
-use std::path::Path;
-
 use patchswarm_trust::Identity;
 
 use crate::Error;
-use crate::files::{self, FileContext, Readers};
+use crate::files::{self, FileContext, Place, Readers};
 use crate::platform::is_unreadable;
 
 pub(super) const IDENTITY: &str = "identity.key";
@@ -17,12 +15,12 @@ const SPARE: &str = "identity-spare.key";
 const ROTTEN_BYTES_MAX: usize = 16;
 
 /// `None` if there is none, as when it was deleted in order to become a new peer.
-pub(super) fn read(folder: &Path) -> Result<Option<Identity>, Error> {
+pub(super) fn read(folder: &Place) -> Result<Option<Identity>, Error> {
     let path = folder.join(IDENTITY);
     let first = match files::persistently(|| files::read_own(&path)) {
         Ok(None) => return Ok(None),
         Ok(Some(bytes)) => Identity::from_text(&String::from_utf8_lossy(&bytes))
-            .map_err(|_| Error::IdentityDamaged(path)),
+            .map_err(|_| Error::IdentityDamaged(path.to_path_buf())),
         Err(error) => Err(error).to("read", &path),
     };
     match (first, read_spare(folder)) {
@@ -37,18 +35,18 @@ pub(super) fn read(folder: &Path) -> Result<Option<Identity>, Error> {
 }
 
 /// Only for whoever holds the folder's lock.
-pub(super) fn read_or_make(folder: &Path) -> Result<Identity, Error> {
+pub(super) fn read_or_make(folder: &Place) -> Result<Identity, Error> {
     read(folder)?.map_or_else(|| make(folder), Ok)
 }
 
 /// Like [`read_or_make`], and leaves both copies sound. If both are damaged and any key
 /// `will_do`, it makes a new one.
-pub(super) fn restore(folder: &Path, will_do: bool) -> Result<Identity, Error> {
+pub(super) fn restore(folder: &Place, will_do: bool) -> Result<Identity, Error> {
     let identity = match read_or_make(folder) {
         Err(Error::IdentityDamaged(path)) if will_do => {
             tracing::warn!(path = %path.display(), "the identity is damaged; becoming a new peer");
             let kept = format!("identity-damaged-{:08x}.key", rand::random::<u32>());
-            files::rename_new(&path, &folder.join(kept)).to("rename", &path)?;
+            folder.join(IDENTITY).move_to(&folder.join(kept)).to("rename", &path)?;
             make(folder)?
         }
         result => result?,
@@ -72,18 +70,18 @@ pub(super) fn restore(folder: &Path, will_do: bool) -> Result<Identity, Error> {
 }
 
 /// Puts this identity in place of any that the folder has.
-pub(super) fn replace(folder: &Path, identity: &Identity) -> Result<(), Error> {
+pub(super) fn replace(folder: &Place, identity: &Identity) -> Result<(), Error> {
     let spare = folder.join(SPARE);
     files::remove_if_present(&spare).to("delete", &spare)?;
-    files::write_durably(&folder.join(IDENTITY), identity.to_text().as_bytes(), Readers::OwnerOnly)
+    files::write_durably(folder.join(IDENTITY), identity.to_text().as_bytes(), Readers::OwnerOnly)
 }
 
-fn make(folder: &Path) -> Result<Identity, Error> {
+fn make(folder: &Place) -> Result<Identity, Error> {
     let identity = Identity::generate(&mut rand::rng());
     replace(folder, &identity).map(|()| identity)
 }
 
-fn read_spare(folder: &Path) -> Result<Option<Identity>, Error> {
+fn read_spare(folder: &Place) -> Result<Option<Identity>, Error> {
     let path = folder.join(SPARE);
     let bytes = files::persistently(|| files::read_own(&path)).to("read", &path)?;
     let bytes = bytes.unwrap_or_default();
@@ -106,7 +104,7 @@ mod tests {
     #[test]
     fn rot_in_either_copy_leaves_the_peer_who_it_was() {
         let folder = tempfile::tempdir().unwrap();
-        let peer = || restore(folder.path(), true).unwrap().id();
+        let peer = || restore(&Place::named_folder(folder.path()), true).unwrap().id();
         let first = peer();
         let another_digit: fn(&mut [u8]) = |text| text[40] = b'0' + u8::from(text[40] == b'0');
         for damage in [another_digit, |text| text.fill(0)] {
@@ -122,22 +120,25 @@ mod tests {
     #[test]
     fn with_both_copies_lost_only_an_open_launch_goes_on() {
         let folder = tempfile::tempdir().unwrap();
-        let first = restore(folder.path(), false).unwrap().id();
+        let first = restore(&Place::named_folder(folder.path()), false).unwrap().id();
         for name in [IDENTITY, SPARE] {
             fs::write(folder.path().join(name), [0; 64]).unwrap();
         }
-        assert!(matches!(restore(folder.path(), false), Err(Error::IdentityDamaged(_))));
-        assert_ne!(restore(folder.path(), true).unwrap().id(), first);
+        assert!(matches!(
+            restore(&Place::named_folder(folder.path()), false),
+            Err(Error::IdentityDamaged(_))
+        ));
+        assert_ne!(restore(&Place::named_folder(folder.path()), true).unwrap().id(), first);
     }
 
     #[test]
     fn a_key_that_was_replaced_or_deleted_does_not_come_back() {
         let folder = tempfile::tempdir().unwrap();
         let (path, other) = (folder.path().join(IDENTITY), Identity::from_bytes(&[7; 32]));
-        restore(folder.path(), false).unwrap();
+        restore(&Place::named_folder(folder.path()), false).unwrap();
         fs::write(&path, other.to_text()).unwrap();
-        assert_eq!(restore(folder.path(), false).unwrap().id(), other.id());
+        assert_eq!(restore(&Place::named_folder(folder.path()), false).unwrap().id(), other.id());
         fs::remove_file(path).unwrap();
-        assert_ne!(restore(folder.path(), false).unwrap().id(), other.id());
+        assert_ne!(restore(&Place::named_folder(folder.path()), false).unwrap().id(), other.id());
     }
 }

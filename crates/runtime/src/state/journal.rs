@@ -3,14 +3,13 @@
 use std::fs::File;
 use std::io::Read;
 use std::marker::PhantomData;
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use patchswarm_trust::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::files::{self, FileContext, Readers};
+use crate::files::{self, FileContext, Place, Readers};
 use crate::{Error, platform};
 
 /// Each entry follows its length, and so many bytes of its hash.
@@ -20,7 +19,7 @@ const UNREAD: &str = ".unread-";
 
 #[derive(Clone)]
 pub(crate) struct Journal<T> {
-    path: PathBuf,
+    path: Place,
     file: Arc<Mutex<Tail>>,
     entries: PhantomData<T>,
 }
@@ -35,8 +34,8 @@ struct Tail {
 impl<T: Serialize + DeserializeOwned> Journal<T> {
     /// Returns the entries up to the first that is damaged, and cuts the file off there. One that
     /// cannot be read to its end may be the only copy of the rest, and is kept under another name.
-    pub(super) fn open(path: PathBuf) -> Result<(Self, Vec<T>), Error> {
-        let mut bytes = Vec::new();
+    pub(super) fn open(path: impl Into<Place>) -> Result<(Self, Vec<T>), Error> {
+        let (path, mut bytes) = (path.into(), Vec::new());
         let mut file = files::open_own(&path).to("open", &path)?;
         let is_read = match files::persistently(|| file.read_to_end(&mut bytes)) {
             Err(error) if !platform::is_unreadable(&error) => return Err(error).to("read", &path),
@@ -45,8 +44,8 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
         let (entries, sound) = entries_in(&bytes);
         if !is_read {
             drop(file);
-            let kept = files::with_suffix(&path, &format!("{UNREAD}{:08x}", rand::random::<u32>()));
-            files::rename_new(&path, &kept).to("rename", &path)?;
+            let kept = path.with_suffix(&format!("{UNREAD}{:08x}", rand::random::<u32>()));
+            path.move_to(&kept).to("rename", &path)?;
             files::write_durably(&path, sound, Readers::Anyone)?;
             file = files::open_own(&path).to("open", &path)?;
         }
@@ -63,7 +62,8 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
         let prefix = format!("{}{UNREAD}", self.path.file_name().unwrap_or_default().display());
         let found = std::fs::read_dir(files::folder_of(&self.path)).into_iter().flatten().flatten();
         let kept = found.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
-        let read = kept.filter_map(|it| files::read_own(&it.path()).ok()?);
+        let read =
+            kept.filter_map(|it| files::read_own(self.path.with_name(it.file_name())).ok()?);
         read.flat_map(|bytes| entries_in(&bytes).0).collect()
     }
 
@@ -134,7 +134,7 @@ mod tests {
         let open = || Journal::<u64>::open(folder.path().join("journal")).unwrap();
         let (journal, _) = open();
         journal.append(&[1]).unwrap();
-        let mut file = File::options().append(true).open(&journal.path).unwrap();
+        let mut file = File::options().append(true).open(&*journal.path).unwrap();
         std::io::Write::write_all(&mut file, &[1, 0, 0]).unwrap();
         journal.append(&[2]).unwrap();
         assert_eq!(open().1, [1, 2]);
@@ -149,12 +149,12 @@ mod tests {
         for damage in damages {
             let (journal, _) = open();
             journal.append(&[1, 2]).unwrap();
-            let mut bytes = std::fs::read(&journal.path).unwrap();
+            let mut bytes = std::fs::read(&*journal.path).unwrap();
             damage(&mut bytes);
-            std::fs::write(&journal.path, bytes).unwrap();
+            std::fs::write(&*journal.path, bytes).unwrap();
             open().0.append(&[3]).unwrap();
             assert_eq!(open().1, [1, 3]);
-            std::fs::remove_file(&journal.path).unwrap();
+            std::fs::remove_file(&*journal.path).unwrap();
         }
     }
 }

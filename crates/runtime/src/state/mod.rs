@@ -12,7 +12,6 @@ mod resume;
 mod statements;
 
 use std::convert::Infallible;
-use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
@@ -23,7 +22,7 @@ use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Ticket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, FileContext, Lock, Readers};
+use crate::files::{self, FileContext, Lock, Place, Readers};
 use crate::{Error, platform};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
@@ -42,30 +41,31 @@ const RESUME_SYNCED: &str = "resume-synced.json";
 /// The key of the peer that uses this state folder, made now if there is none yet.
 pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
     // An identity never changes, so it may be read while its peer runs.
-    if let Some(identity) = identity::read(state)? {
+    if let Some(identity) = identity::read(&Place::named_folder(state))? {
         return Ok(identity.id());
     }
-    let _lock = lock(state)?;
-    Ok(identity::read_or_make(state)?.id())
+    let (_lock, state) = lock(state.into())?;
+    Ok(identity::read_or_make(&state)?.id())
 }
 
 /// Gives the state folder `to` the identity of `from`, as peers that share a [`Host`](crate::Host)
 /// must have.
 pub fn share_identity(from: &Path, to: &Path) -> Result<(), Error> {
     peer_key(from)?;
-    let _lock = lock(to)?;
+    let (_lock, to) = lock(to.into())?;
     let missing = || Error::IdentityDamaged(from.join(identity::IDENTITY));
-    identity::replace(to, &identity::read(from)?.ok_or_else(missing)?)
+    identity::replace(&to, &identity::read(&Place::named_folder(from))?.ok_or_else(missing)?)
 }
 
 /// The culprit and the file of each proof that a state folder holds for this patch, unverified.
 pub fn proofs(state: &Path, manifest: &Manifest) -> Result<Vec<(PeerId, PathBuf)>, Error> {
-    Evidence::at(state, manifest).files()
+    let files = Evidence::at(&Place::named_folder(state), manifest).files()?;
+    Ok(files.into_iter().map(|(culprit, place)| (culprit, place.to_path_buf())).collect())
 }
 
 /// A state folder that no other peer can open meanwhile.
 pub(crate) struct State {
-    folder: PathBuf,
+    folder: Place,
     manifest: Manifest,
     /// Held while writing, since two writers of one file would share a draft.
     lock: Mutex<Lock>,
@@ -86,12 +86,12 @@ struct Labelled<T> {
 }
 
 impl State {
-    pub(crate) fn open(folder: &Path, manifest: &Manifest) -> Result<Self, Error> {
-        let lock = Mutex::new(lock(folder)?);
+    pub(crate) fn open(folder: impl Into<Place>, manifest: &Manifest) -> Result<Self, Error> {
+        let (lock, folder) = lock(folder.into())?;
         Ok(Self {
-            folder: folder.into(),
+            folder,
             manifest: manifest.clone(),
-            lock,
+            lock: Mutex::new(lock),
             ownership_unsynced: false.into(),
             unwritten_ownership: Mutex::default(),
             _watcher: None,
@@ -117,7 +117,7 @@ impl State {
     }
 
     pub(crate) fn ticket(&self, peer: &PeerId) -> Option<Ticket> {
-        let bytes = files::persistently(|| files::read_own(&self.folder.join(TICKET))).ok()??;
+        let bytes = files::persistently(|| files::read_own(self.folder.join(TICKET))).ok()??;
         let ticket: Ticket = String::from_utf8_lossy(&bytes).parse().ok()?;
         ticket.verify(&self.manifest, peer).is_ok().then_some(ticket)
     }
@@ -127,12 +127,12 @@ impl State {
     }
 
     /// Where a download notes which block is in each slot.
-    pub(crate) fn labels(&self) -> PathBuf {
+    pub(crate) fn labels(&self) -> Place {
         self.folder.join(LABELS)
     }
 
     /// Where a server sets things aside if it may not write beside its file.
-    pub(crate) fn spare_aside(&self) -> PathBuf {
+    pub(crate) fn spare_aside(&self) -> Place {
         self.folder.join("set-aside")
     }
 
@@ -147,7 +147,7 @@ impl State {
 
     /// What is read instead then, or the player would go to the back of every queue.
     pub(crate) fn keep_spare_resume(&self, resume: &Resume) -> Result<(), Error> {
-        files::write_durably(&self.folder.join(RESUME_SYNCED), &self.json(resume), Readers::Anyone)
+        files::write_durably(self.folder.join(RESUME_SYNCED), &self.json(resume), Readers::Anyone)
     }
 
     /// `None` unless `path` is known to be this patch: we downloaded to it, or saw it match.
@@ -186,7 +186,7 @@ impl State {
         *unwritten = None;
         let json = self.record(path, ownership)?;
         let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
-        files::write_durably(&self.folder.join(OWNERSHIP), &json, Readers::Anyone)
+        files::write_durably(self.folder.join(OWNERSHIP), &json, Readers::Anyone)
     }
 
     /// Also tries again to write what could not be noted.
@@ -217,7 +217,7 @@ impl State {
     }
 
     fn read_labelled<T: DeserializeOwned>(&self, name: &str) -> Option<Labelled<T>> {
-        let bytes = files::persistently(|| files::read_own(&self.folder.join(name))).ok()??;
+        let bytes = files::persistently(|| files::read_own(self.folder.join(name))).ok()??;
         serde_json::from_slice(&bytes).ok()
     }
 
@@ -228,22 +228,25 @@ impl State {
     fn write(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         let path = self.folder.join(name);
         let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
-        files::write_whole(&path, &files::with_suffix(&path, ".new"), bytes)
+        files::write_whole(&path, &path.with_suffix(".new"), bytes)
     }
 }
 
-fn lock(folder: &Path) -> Result<Lock, Error> {
+/// Also returns the folder, held open.
+fn lock(folder: Place) -> Result<(Lock, Place), Error> {
     // The user may have made it a link, as systemd does. A stranger's link is refused, and on Windows,
     // where we cannot tell whose it is, any link.
-    let is_own = |link: &Metadata| cfg!(unix) && platform::other_owner(link).is_none();
-    let found = folder.components().as_path().symlink_metadata();
-    match files::if_present(found).to("read", folder)? {
-        Some(link) if link.is_symlink() && is_own(&link) => {
-            files::create_own_folder(&folder.canonicalize().to("read", folder)?)?;
-        }
-        _ => files::create_own_folder(folder)?,
+    let mut real = folder.clone();
+    if let Some(around) = folder.loose_folder()
+        && let Some(Some(target)) =
+            files::if_present(platform::own_link(&folder)).to("read", &folder)?
+    {
+        real = around.join(target).canonicalize().to("read", &folder)?.into();
     }
-    Lock::take(&folder.join("lock"))?.ok_or_else(|| Error::StateInUse(folder.into()))
+    let mut held = files::create_own_folder(real)?;
+    held.moved_to(&folder);
+    let lock = Lock::take(held.join("lock"))?;
+    Ok((lock.ok_or_else(|| Error::StateInUse(folder.to_path_buf()))?, held))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use serde::de::IgnoredAny;
 
 use super::{Labelled, lock};
 use crate::Error;
-use crate::files::{self, FileContext};
+use crate::files::{self, FileContext, Place};
 
 /// Moves whatever the state folder `from` holds about this patch to `to`: its statements, its
 /// culprits and their proofs. After a crash, the same call moves the rest.
@@ -16,23 +16,23 @@ pub fn move_records(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), E
     if !from.try_exists().to("read", from)? {
         return Ok(());
     }
-    let _locks = (lock(from)?, lock(to)?);
-    move_files(from, to, manifest.id())?;
+    let ((_lock, from), (_other_lock, to)) = (lock(from.into())?, lock(to.into())?);
+    move_files(&from, &to, manifest.id())?;
     move_files(&from.join("evidence"), &to.join("evidence"), manifest.id())
 }
 
-fn move_files(from: &Path, to: &Path, patch: PatchId) -> Result<(), Error> {
+fn move_files(from: &Place, to: &Place, patch: PatchId) -> Result<(), Error> {
     if !from.try_exists().to("read", from)? {
         return Ok(());
     }
     let mut last = None;
-    for entry in fs::read_dir(from).to("list", from)? {
+    for entry in fs::read_dir(&**from).to("list", from)? {
         let name = entry.to("list", from)?.file_name();
         let (old, new) = (from.join(&name), to.join(&name));
         // A file that is about the same patch in both is left in both.
         if is_about(&old, patch)? && !is_about(&new, patch)? {
             files::create_folder(to)?;
-            files::patiently(|| fs::rename(&old, &new)).to("move", &old)?;
+            old.replace(&new).to("move", &old)?;
             last = Some((old, new));
         }
     }

@@ -73,8 +73,8 @@ async fn a_flood_that_was_declared_survives_the_loss_of_its_files() {
     let (mut proofs, culprits) = origin_with(300, &folder);
     proofs.finish().await.unwrap();
     // None of these files was synced, so a power cut may leave it empty, or take it.
-    std::fs::write(proofs.evidence.path(&culprits[0]), "").unwrap();
-    std::fs::remove_file(proofs.evidence.path(&culprits[1])).unwrap();
+    std::fs::write(&*proofs.evidence.path(&culprits[0]), "").unwrap();
+    std::fs::remove_file(&*proofs.evidence.path(&culprits[1])).unwrap();
     proofs.evidence.recover().unwrap();
     assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
 }
@@ -113,7 +113,7 @@ async fn a_proof_that_cannot_be_read_is_not_deleted_but_a_rotten_one_is() {
     let folder = TempDir::new().unwrap();
     let (mut proofs, culprits) = origin_with(2, &folder);
     proofs.finish().await.unwrap();
-    let [unreadable, rotten] = [0, 1].map(|it| proofs.evidence.path(&culprits[it]));
+    let [unreadable, rotten] = [0, 1].map(|it| proofs.evidence.path(&culprits[it]).to_path_buf());
     std::fs::write(&rotten, "rot").unwrap();
     // Of the ways to fail a read, this one needs no privilege and stops root too.
     #[cfg(unix)]

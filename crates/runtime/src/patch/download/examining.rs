@@ -23,8 +23,12 @@ impl Download {
     }
 
     /// An output that does not match is taken back if it seems only to have rotted, or if we are to
-    /// repair it.
-    pub(super) fn examine_output(&self, give_up: GiveUp) -> Result<Option<Found>, Error> {
+    /// repair it. That is never done to one that `is_linked`, which was opened through a link.
+    pub(super) fn examine_output(
+        &self,
+        is_linked: bool,
+        give_up: GiveUp,
+    ) -> Result<Option<Found>, Error> {
         let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
         let ownership = self.state.ownership_of(output);
         let is_as_saved =
@@ -56,13 +60,13 @@ impl Download {
         let is_rot = is_as_saved(&version);
         match ownership {
             _ if self.repair || is_rot => {}
-            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(output.clone())),
-            _ => return Err(Error::OutputTaken(output.clone())),
+            Some(Ownership::Left(_)) => return Err(Error::OutputChanged(output.to_path_buf())),
+            _ => return Err(Error::OutputTaken(output.to_path_buf())),
         }
         // The player keeps what they have unless the repair can be done.
         let found = output.symlink_metadata().to("read", output)?;
-        if found.is_symlink() {
-            return Err(Error::Linked(output.clone()));
+        if is_linked || found.is_symlink() {
+            return Err(Error::Linked(output.to_path_buf()));
         }
         files::ensure_own(output, &found)?;
         let ranges = ranges_of(layout, &damaged);

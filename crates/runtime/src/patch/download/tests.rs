@@ -35,17 +35,9 @@ impl Bench {
     }
 
     fn open(&self, state: &str) -> Result<(Download, Found), Error> {
-        let state = Arc::new(State::open(&self.path(state), &self.manifest)?);
-        Download::open(
-            &self.path("out"),
-            None,
-            false,
-            &self.manifest,
-            &self.identity,
-            &state,
-            NEVER,
-        )
-        .map(Option::unwrap)
+        let state = Arc::new(State::open(self.path(state), &self.manifest)?);
+        Download::open(self.path("out"), None, false, &self.manifest, &self.identity, &state, NEVER)
+            .map(Option::unwrap)
     }
 
     fn downloaded(&self) -> Download {

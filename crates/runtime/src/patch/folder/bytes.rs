@@ -9,9 +9,10 @@ use std::sync::{Arc, PoisonError};
 
 use patchswarm_protocol::store::Disk;
 
-use super::{PatchFolder, shape};
+use super::PatchFolder;
+use crate::files::{self, Access, Place};
 use crate::patch::file::read_or_zeros;
-use crate::{Error, files, platform};
+use crate::platform;
 
 /// The part of a range that lies in one file.
 pub(super) struct Piece {
@@ -40,7 +41,7 @@ impl PatchFolder {
         (size.saturating_sub(offset).min(len as u64) as usize, offset.saturating_sub(size) as usize)
     }
 
-    pub(super) fn file(&self, root: &Path, index: usize, writable: bool) -> io::Result<Arc<File>> {
+    pub(super) fn file(&self, root: &Place, index: usize, writable: bool) -> io::Result<Arc<File>> {
         if let Some(file) = self.open_files().get(index, writable) {
             return Ok(file);
         }
@@ -51,58 +52,58 @@ impl PatchFolder {
     }
 
     /// The entry's folders must be right already. Its file is made if need be.
-    pub(super) fn open_to_write(&self, root: &Path, index: usize) -> io::Result<File> {
-        let path = shape::place(root, &self.listing.entries()[index]);
-        let file = files::open_own(&path)?;
-        match self.holds(root, index, &file)? {
-            true => Ok(file),
-            false => Err(io::Error::other(Error::Moved(path))),
-        }
-    }
-
-    /// A link may have taken the place of one of its folders since we last looked.
-    fn holds(&self, root: &Path, index: usize, file: &File) -> io::Result<bool> {
-        let root = (self.root_handle.as_file(), root);
-        platform::lies_in(file, root, &self.listing.entries()[index].path)
+    pub(super) fn open_to_write(&self, root: &Place, index: usize) -> io::Result<File> {
+        files::open_own(root.join(&self.listing.entries()[index].path))
     }
 
     /// A few calls to the system, and more only if the entry is not what it should be.
-    fn open_file(&self, root: &Path, index: usize, writable: bool) -> io::Result<File> {
+    fn open_file(&self, root: &Place, index: usize, writable: bool) -> io::Result<File> {
         let entry = &self.listing.entries()[index];
-        let (path, mut options) = (shape::place(root, entry), File::options());
-        platform::follow_no_link(options.read(true).write(writable));
-        if (!writable || self.shaped.load(Ordering::SeqCst))
-            && let Ok(file) = options.open(&path)
-            && let found = file.metadata()?
-            && found.is_file()
-            && (!writable || platform::marks_of(&file, &found)?.names <= 1)
-            && (!writable || self.holds(root, index, &file)?)
+        let place = root.join(&entry.path);
+        if !writable {
+            return self.open_to_read(&place);
+        }
+        if self.shaped.load(Ordering::SeqCst) {
+            match place.open(Access::Write) {
+                Ok(file) if platform::marks_of(&file, &file.metadata()?)?.names <= 1 => {
+                    return Ok(file);
+                }
+                Err(error) if platform::may_be_held_open(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        // From the root down, so that a link put in a folder's place is replaced.
+        let folders = entry.path.match_indices('/').map(|(end, _)| &entry.path[..end]);
+        for step in folders.filter_map(|folder| self.listing.find(folder)) {
+            self.mend(root, step, false)?;
+        }
+        // One that is too long is cut only by a save, which first copies it aside.
+        let found = files::if_present(place.symlink_metadata())?;
+        if !found.is_some_and(|found| found.is_file() && found.len() > entry.size()) {
+            self.mend(root, index, false)?;
+        }
+        let _alone = self.mending.lock().unwrap_or_else(PoisonError::into_inner);
+        // It may be replaced by a copy, which changes its folder.
+        self.parent(index).into_iter().for_each(|parent| self.written(parent));
+        self.open_to_write(root, index)
+    }
+
+    /// By its path, which is quicker. What is read is hashed before it counts.
+    fn open_to_read(&self, path: &Path) -> io::Result<File> {
+        let mut options = File::options();
+        platform::follow_no_link(options.read(true));
+        if let Ok(file) = options.open(path)
+            && file.metadata()?.is_file()
         {
             return Ok(file);
-        }
-        if writable {
-            // From the root down, so that a link put in a folder's place is replaced, not followed.
-            let folders = entry.path.match_indices('/').map(|(end, _)| &entry.path[..end]);
-            for step in folders.filter_map(|folder| self.listing.find(folder)) {
-                self.mend(root, step, false)?;
-            }
-            // One that is too long is cut only by a save, which first copies it aside.
-            let found = files::if_present(path.symlink_metadata())?;
-            if !found.is_some_and(|found| found.is_file() && found.len() > entry.size()) {
-                self.mend(root, index, false)?;
-            }
-            let _alone = self.mending.lock().unwrap_or_else(PoisonError::into_inner);
-            // It may be replaced by a copy, which changes its folder.
-            self.parent(index).into_iter().for_each(|parent| self.written(parent));
-            return self.open_to_write(root, index);
         }
         if !path.symlink_metadata()?.is_file() {
             return Err(io::ErrorKind::NotFound.into());
         }
         match self.handed_over.load(Ordering::SeqCst) {
             // Nobody waits for the game to let go of its own files.
-            true => options.open(&path),
-            false => files::patiently(|| options.open(&path)),
+            true => options.open(path),
+            false => files::patiently(|| options.open(path)),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::{File, Metadata};
 use std::path::{Path, PathBuf};
 
-use patchswarm_trust::EntryKind;
+use patchswarm_trust::{Entry, EntryKind};
 
 use super::bytes::Piece;
 use super::{PatchFolder, shape};
@@ -20,7 +20,7 @@ impl PatchFolder {
     ) -> Result<(), Error> {
         let mut is_folder = vec![false; self.ends.len()];
         for (index, entry) in self.listing.entries().iter().enumerate() {
-            let path = shape::place(root, entry);
+            let path = path_of(root, entry);
             let found = match self.parent(index).is_none_or(|parent| is_folder[parent]) {
                 true => files::if_present(path.symlink_metadata()).to("read", &path)?,
                 false => None,
@@ -87,6 +87,13 @@ impl PatchFolder {
     }
 
     pub(super) fn name_of(&self, index: usize) -> PathBuf {
-        shape::place(Path::new(""), &self.listing.entries()[index])
+        path_of(Path::new(""), &self.listing.entries()[index])
     }
+}
+
+/// For looking only. Name by name, since Windows' long paths do not take `/`.
+fn path_of(root: &Path, entry: &Entry) -> PathBuf {
+    let mut path = root.to_owned();
+    path.extend(entry.path.split('/'));
+    path
 }

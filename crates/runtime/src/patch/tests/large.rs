@@ -8,7 +8,7 @@ use crate::state::Ownership;
 fn killed_with_rot_unfound() -> (Home, Published) {
     let (home, patch) = (Home::new(), Published::file(noise(SMALL_MAX as usize + 4096)));
     fs::write(home.path(GAME), &patch.bytes).unwrap();
-    let state = Arc::new(State::open(&home.path("state"), &patch.manifest).unwrap());
+    let state = Arc::new(State::open(home.path("state"), &patch.manifest).unwrap());
     let opened = Source::open(&home.path(GAME), false, &patch.manifest, &identity(), &state, NEVER);
     let (source, _) = opened.unwrap().unwrap();
     assert!(source.confirm(NEVER).unwrap());
@@ -32,7 +32,7 @@ fn an_edit_after_the_kill_is_left_alone() {
     for shift in [-60, 60] {
         let (home, patch) = killed_with_rot_unfound();
         home.edit(GAME, 9000, b"a newer build", false);
-        let state = State::open(&home.path("state"), &patch.manifest).unwrap();
+        let state = State::open(home.path("state"), &patch.manifest).unwrap();
         let Some(Ownership::Repairing(mut claim)) = state.ownership_of(&home.path(GAME)) else {
             panic!("no repair is on record");
         };

@@ -107,8 +107,8 @@ impl Home {
     }
 
     fn open(&self, patch: &Published, repair: bool) -> Result<(Download, Found), Error> {
-        let state = Arc::new(State::open(&self.path("state"), &patch.manifest)?);
-        Download::open(&self.path(GAME), None, repair, &patch.manifest, &identity(), &state, NEVER)
+        let state = Arc::new(State::open(self.path("state"), &patch.manifest)?);
+        Download::open(self.path(GAME), None, repair, &patch.manifest, &identity(), &state, NEVER)
             .map(Option::unwrap)
     }
 
@@ -135,7 +135,7 @@ impl Home {
     }
 
     fn seed(&self, patch: &Published, repair: bool, fate: Fate) -> Result<Ended, Error> {
-        let state = Arc::new(State::open(&self.path("state"), &patch.manifest)?);
+        let state = Arc::new(State::open(self.path("state"), &patch.manifest)?);
         let opened =
             Source::open(&self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER);
         let (source, stored) = opened?.unwrap();

@@ -178,7 +178,7 @@ fn a_seeder_keeps_an_edit_that_lands_between_two_of_its_writes() {
 #[test]
 fn a_seeder_with_no_copy_makes_the_folder_for_it() {
     let (home, patch) = (Home::new(), Published::file(noise(99)));
-    let state = Arc::new(State::open(&home.path("state"), &patch.manifest).unwrap());
+    let state = Arc::new(State::open(home.path("state"), &patch.manifest).unwrap());
     let path = home.path("public/payloads");
     Source::open(&path, true, &patch.manifest, &identity(), &state, NEVER).unwrap();
 }
@@ -194,7 +194,7 @@ fn no_link_in_a_state_folder_is_written_through() {
             fs::create_dir(home.path("state")).unwrap();
             fs::write(home.path("thesis"), WORK).unwrap();
             link(home.path("thesis"), home.path("state").join(name)).unwrap();
-            if let Ok(state) = State::open(&home.path("state"), &patch.manifest) {
+            if let Ok(state) = State::open(home.path("state"), &patch.manifest) {
                 drop((state.identity(), state.memos()));
                 super::super::open::labels(&state.labels()).map(|labels| labels.write(0, b"label"));
             }
@@ -249,6 +249,6 @@ fn a_file_that_cannot_be_finished_does_not_leave_the_later_ones_undone() {
     let (download, _) = home.open(&game(), false).unwrap();
     fs::remove_file(home.path("game.partial/a.ini")).unwrap();
     let time = std::time::UNIX_EPOCH + Duration::from_secs(1 << 30);
-    assert!(download.patch.file.finish_writing(&home.path("game.partial"), time).is_err());
+    assert!(download.patch.file.finish_writing(time).is_err());
     assert_eq!(home.path("game.partial/data/pak").metadata().unwrap().modified().unwrap(), time);
 }
