@@ -76,7 +76,7 @@ pub(crate) struct Request {
     pub(crate) disk_max: Option<u64>,
     pub(crate) repair: bool,
     pub(crate) allow_older: bool,
-    state: Option<PathBuf>,
+    pub(crate) state: Option<PathBuf>,
     ticket: Option<Ticket>,
     listen: Option<SocketAddr>,
     goal: Goal,

@@ -11,14 +11,17 @@ use crate::options::Request;
 pub(crate) type Work = fn(Request, &Owner) -> Result<(), Failure>;
 
 pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
-    let manifest = runtime::load_manifest_unless_stopped(
-        &request.manifest,
-        request.publisher,
-        &owner.controls(),
-    )?;
+    let (state, early) = (files::with_suffix(&request.path, ".state"), owner.controls());
+    let loaded =
+        runtime::load_manifest_unless_stopped(&request.manifest, request.publisher, &early);
+    let manifest = loaded.map_err(|error| match error {
+        runtime::Error::Stopped if early.is_cancelled() => {
+            runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state))
+        }
+        error => error,
+    })?;
     let Request { linger, repair, .. } = request;
     let part = Part::Player { output: request.path.clone(), linger, repair };
-    let state = files::with_suffix(&request.path, ".state");
     let mut peer = Peer::start(request.over(runtime::Options::new(manifest, part, state)))?;
     let controls = peer.controls().clone();
     owner.steer_by(&controls);

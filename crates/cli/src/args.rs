@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
-    Controls, Error, Goal, Limits, Manifest, Manners, Options, Part, files,
+    Controls, Error, Goal, Limits, Manifest, Manners, Options, Part, cancel_download, files,
     load_manifest_unless_stopped, peer_key,
 };
 use patchswarm_trust::PeerId;
@@ -174,7 +174,13 @@ impl GetArgs {
     pub(crate) fn steered_options(&self, controls: &Controls) -> Result<Options, Error> {
         let part =
             Part::Player { output: self.output.clone(), linger: self.linger, repair: self.repair };
-        self.peer.options(part, &self.output, ".state", controls)
+        self.peer.options(part, &self.output, ".state", controls).map_err(|error| match error {
+            Error::Stopped if controls.is_cancelled() => {
+                let beside = files::with_suffix(&self.output, ".state");
+                cancel_download(&self.output, self.peer.state.as_ref().unwrap_or(&beside))
+            }
+            error => error,
+        })
     }
 }
 

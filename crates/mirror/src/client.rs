@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_trust::{Generation, Manifest};
-use reqwest::header::{ACCEPT_ENCODING, RANGE};
-use reqwest::{RequestBuilder, Response, StatusCode, Url};
+use reqwest::header::{ACCEPT_ENCODING, CONNECTION, RANGE};
+use reqwest::{RequestBuilder, Response, StatusCode, Url, Version};
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::sync::OnceCell;
@@ -102,9 +102,17 @@ impl Client {
         bytes: &mut Vec<u8>,
         throttle: &Throttle,
     ) -> Result<(), FetchError> {
-        let request =
-            self.0.get(url).header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-        let mut body = Body::of(request).await?;
+        let wanted = format!("bytes={}-{}", range.start, range.end - 1);
+        throttle.uplink.request(url.as_str()).await;
+        let body = Body::of(self.0.get(url.clone()).header(RANGE, wanted)).await;
+        let answered_at = body.as_ref().map_or(&url, |body| body.response.url());
+        if *answered_at != url {
+            throttle.uplink.request(answered_at.as_str()).await;
+        }
+        if !body.as_ref().is_ok_and(|body| body.keeps_connection(range.end - range.start)) {
+            throttle.uplink.connection(answered_at.as_str()).await;
+        }
+        let mut body = body?;
         let is_range = body.response.status() == StatusCode::PARTIAL_CONTENT;
         if !is_range && range.start > 0 {
             return Err(FetchError::IgnoresRanges);
@@ -154,6 +162,14 @@ impl Body {
             }
             status => Err(FetchError::Status(status)),
         }
+    }
+
+    /// Whether its connection can serve another request once `len` bytes are read.
+    fn keeps_connection(&self, len: u64) -> bool {
+        let said = self.response.headers().get(CONNECTION).map(|it| it.as_bytes());
+        self.response.version() == Version::HTTP_11
+            && !said.is_some_and(|said| said.eq_ignore_ascii_case(b"close"))
+            && self.response.content_length().is_none_or(|whole| whole <= len)
     }
 
     /// Appends what comes next, as far as `len_max`, and says how much came. Zero is the end.

@@ -8,6 +8,7 @@
 //! | [`Planner`] | whether a mirror is needed, for which generations, and which mirror | nothing |
 //! | [`Client`] | the requests, through a proxy if one is set | the network |
 //! | [`Throttle`] | keeps mirrors and swarm together under the user's limit | the clock |
+//! | [`Uplink`] | does the same for requests and acknowledgements | the clock |
 
 mod client;
 mod need;
@@ -15,9 +16,11 @@ mod passwords;
 mod planner;
 mod ranges;
 mod throttle;
+mod uplink;
 
 pub use client::{Client, FetchError, LazyClient};
 pub use need::{Goal, Reason};
 pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};
 pub use throttle::Throttle;
+pub use uplink::Uplink;

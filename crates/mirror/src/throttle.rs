@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 
 use patchswarm_pacing::Bucket;
 
+use crate::Uplink;
+
 /// A pause that is not used is saved up for this long, which covers a coarse timer.
 const BURST: Duration = Duration::from_millis(50);
 
@@ -16,7 +18,11 @@ const HEADER_SHARE: f64 = 0.045;
 
 /// Counts the bytes from mirrors, and says when to read more.
 #[derive(Debug)]
-pub struct Throttle(Mutex<Account>);
+pub struct Throttle {
+    account: Mutex<Account>,
+    /// Reading makes us send, so it waits for this too.
+    pub uplink: Uplink,
+}
 
 #[derive(Debug)]
 struct Account {
@@ -40,14 +46,15 @@ struct Turn {
 impl Default for Throttle {
     fn default() -> Self {
         let bucket = Bucket::new(Instant::now());
-        Self(Mutex::new(Account {
+        let account = Mutex::new(Account {
             bits_per_s: None,
             bucket,
             swarm_alone: bucket,
             swarm_cost: Duration::ZERO,
             mirror_bytes: 0,
             swarm_bytes: 0,
-        }))
+        });
+        Self { account, uplink: Uplink::default() }
     }
 }
 
@@ -81,6 +88,7 @@ impl Throttle {
     /// Counts bytes from a mirror, and waits until more may be read.
     pub(crate) async fn pass(&self, bytes: usize) {
         let turn = self.account().take_turn(bytes as u64);
+        self.uplink.acknowledge(bytes).await;
         // In steps, so that a limit that is lifted meanwhile ends the wait.
         loop {
             let wait = self.account().wait_for(turn);
@@ -92,7 +100,7 @@ impl Throttle {
     }
 
     fn account(&self) -> MutexGuard<'_, Account> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.account.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -153,6 +153,13 @@ impl Budget {
         self.prepaid += bytes;
     }
 
+    /// Takes bytes that the meter will never count.
+    pub(crate) fn count_sent_elsewhere(&mut self, bytes: usize) {
+        let owed = self.bucket.debt(self.now);
+        self.charge(bytes);
+        self.bucket.forgive_beyond(self.now, owed.max(UNPACED_DEBT_MAX_AT_LIMIT));
+    }
+
     fn charge(&mut self, bytes: usize) {
         // A rate above the uplink's speed is meant for a moment, and must not be saved up.
         let share = (self.estimator.speed() / self.rate).min(1.0);
@@ -213,6 +220,25 @@ mod tests {
         uplink.pay(uplink.chunk_size());
         let [control, evidence, bulk] = Lane::ALL.map(|lane| uplink.wait(lane, now));
         assert!(control.is_zero() && evidence <= CHUNK_TIME && bulk > 4 * CHUNK_TIME);
+    }
+
+    #[test]
+    fn what_is_sent_elsewhere_is_taken_from_bulk_and_never_blocks_control() {
+        let mut now = Instant::now();
+        let (mut uplink, mut bulk) = (Budget::new(now), 0);
+        uplink.set_limit(Some(480_000), now);
+        for step in 0..1_000 {
+            now += Duration::from_millis(10);
+            uplink.advance(0, 0, now);
+            uplink.count_sent_elsewhere(if step % 5 == 0 { 1_500 } else { 0 });
+            if uplink.wait(Lane::Bulk, now).is_zero() {
+                uplink.pay(1_200);
+                uplink.advance(1_200, 0, now);
+                bulk += 1_200;
+            }
+            assert_eq!(uplink.wait(Lane::Control, now), Duration::ZERO);
+        }
+        assert!((290_000..305_000).contains(&bulk), "{bulk}");
     }
 
     #[test]

@@ -313,6 +313,12 @@ impl Pacer {
         self.budget.is_swamped()
     }
 
+    /// At once, or an idle pacer would later pay for all of them together.
+    pub(crate) fn count_sent_elsewhere(&mut self, bytes: usize, now: Instant) {
+        self.advance_budget(now);
+        self.budget.count_sent_elsewhere(bytes);
+    }
+
     fn advance_budget(&mut self, now: Instant) {
         self.budget.advance(self.shared.meter.take(), std::mem::take(&mut self.lost), now);
     }

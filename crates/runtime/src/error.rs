@@ -30,6 +30,13 @@ pub enum Error {
     Fetch { url: String, reason: patchswarm_mirror::FetchError },
     #[error("stopped while the manifest was being fetched, and nothing was changed")]
     Stopped,
+    #[error("cancelled before the patch was saved, and no unfinished download is left")]
+    Cancelled,
+    #[error(
+        "cancelled before the manifest had come, and without it {0} is not known to hold only the \
+         download; it is kept, so delete it yourself if nothing in it is yours"
+    )]
+    CancelledButKept(PathBuf),
     #[error("{path}: {reason}")]
     Statement { path: PathBuf, reason: StatementError },
     #[error(
@@ -176,7 +183,7 @@ impl Error {
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
             Self::Statement { .. } | Self::NoAddress => Code::Manifest,
-            Self::Stopped => Code::Stopped,
+            Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,
             Self::Withdrawn(_) => Code::Withdrawn,
             Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
         }

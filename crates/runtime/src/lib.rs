@@ -73,7 +73,7 @@ pub use error::Error;
 pub use host::Host;
 pub use location::{is_url, load_manifest, load_manifest_unless_stopped, statement_location};
 pub use options::{Limits, Manners, Options, Part};
-pub use patch::Selected;
+pub use patch::{Selected, cancel_download};
 pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};

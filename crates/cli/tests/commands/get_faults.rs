@@ -102,6 +102,48 @@ fn rot_is_repaired_on_a_disk_with_room_for_the_damaged_part_but_not_for_the_file
     under(&unshare, &launch.command(&GET.replace(" out ", " disk/out "))).expect_success();
 }
 
+/// The state folder has a disk of its own, which is full from before the download until after the exit.
+#[test]
+fn rot_is_repaired_unasked_though_the_disk_was_still_full_when_the_download_ended() {
+    if !can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        return;
+    }
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    fs::create_dir(launch.path("disk")).unwrap();
+    let script = "mount -t tmpfs -o size=1m none disk && \"$@\" && rm out && ! cp patch disk/filler && \
+        \"$@\" && rm disk/filler && touch -r out time && echo rot | dd of=out conv=notrunc && \
+        touch -r time out && \"$@\"";
+    let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+    under(&unshare, &launch.command(&format!("{GET} --state disk/state"))).expect_success();
+    launch.assert_is_the_patch("out");
+}
+
+/// Its copy, its state and what it sets aside share a disk, which is full until the file `go` appears.
+#[test]
+fn a_seeder_that_starts_with_rot_on_a_full_disk_serves_on_and_repairs_once_there_is_room() {
+    if !can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        return;
+    }
+    let launch = Launch::new(2 * MIB, "--open");
+    let _origin = launch.origin();
+    fs::create_dir(launch.path("disk")).unwrap();
+    let script = "mount -t tmpfs -o size=9m none disk && \
+        \"$0\" get pub/patch.manifest --output disk/out --listen 127.0.0.1:0 >&2 && \
+        touch -r disk/out time && echo rot | dd of=disk/out conv=notrunc && touch -r time disk/out && \
+        ! cp /dev/zero disk/filler && { (timeout 120 sh -c 'until [ -e go ]; do sleep 0.1; done'; \
+        rm disk/filler) >/dev/null 2>&1 & } && exec \"$0\" \"$@\"";
+    let seed =
+        "seed pub/patch.manifest disk/out --state disk/out.state --json --listen 127.0.0.1:0";
+    let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script];
+    let mut seeder = under(&unshare, &launch.command(seed));
+    while seeder.expect("progress")["totals"]["received_bytes"].as_u64() < Some(16 << 10) {}
+    (0..3).for_each(|_| _ = seeder.expect("progress"));
+    launch.write("go", "");
+    seeder.expect("matched");
+    seeder.terminate().expect_success();
+}
+
 #[test]
 fn one_failed_read_of_the_spare_key_does_not_let_a_rotten_one_replace_it() {
     if !can_run("strace true") {
@@ -136,6 +178,27 @@ fn a_journal_of_proofs_that_one_run_cannot_read_is_there_for_the_next() {
     faulty(&launch, "read", &journal, "error=EIO").expect_success();
     launch.get("out", &ticket).expect_success();
     assert!(launch.has(&path.replace("pub/origin-0.key.state", "out.state")));
+}
+
+#[test]
+fn a_journal_of_culprits_that_one_run_cannot_read_is_there_for_the_next() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(MIB, "--open");
+    let (_, path) = convict(&launch);
+    let origin = launch.origin();
+    let mut player = launch.get("out", "--linger 1h");
+    player.expect("saved");
+    while player.expect("progress")["expelled"] != 1 {}
+    player.terminate().expect_success();
+    drop(origin);
+
+    let journal = format!("out.state/culprits.{}", path.rsplit('.').nth(1).unwrap());
+    faulty(&launch, "read", &journal, "error=EIO").expect_success();
+    // Only the journal knows of the culprit now.
+    fs::remove_dir_all(launch.path("out.state/evidence")).unwrap();
+    assert_eq!(launch.get("out", "--linger 1h").expect("progress")["expelled"], 1);
 }
 
 /// After a failed write-back the cache holds bytes that the disk does not.

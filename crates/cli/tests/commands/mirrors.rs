@@ -223,13 +223,12 @@ fn a_manifest_comes_from_the_web_only_over_https_or_with_its_publisher_pinned() 
     saved(&launch, &mut get(nginx.https("pub/patch.manifest"), "--state other"), "out");
 }
 
-/// A request has over 100 bytes, so at the limit these would take 25 s.
+/// With its packets' headers a request has over 160 bytes, so at the limit a hundred take 4 s.
 #[test]
-#[should_panic(expected = "known issue: what is sent to a mirror is not counted")]
 fn requests_to_a_mirror_keep_to_the_limit_on_what_is_sent() {
     let launch = Launch::new(0, "--open");
     std::fs::create_dir(launch.path("small")).unwrap();
-    (0..1000).for_each(|name| launch.write(&format!("small/{name}"), "x"));
+    (0..110).for_each(|name| launch.write(&format!("small/{name}"), "x"));
     launch.publish("small", "many", "--open");
     let (asked, times) = std::sync::mpsc::channel();
     let url = scripted(move |path, caller| {
@@ -240,8 +239,8 @@ fn requests_to_a_mirror_keep_to_the_limit_on_what_is_sent() {
     });
     let line = format!("get many/patch.manifest --output out --mirror {url}/small --up-mbit 0.032");
     let _player = launch.start(&line);
-    let times = Vec::from_iter((0..1000).map(|_| times.recv_timeout(PATIENCE).unwrap()));
-    // The quickest tenth, so that a busy machine is not taken for the limit.
-    let least = times.windows(100).map(|tenth| tenth[99] - tenth[0]).min().unwrap();
-    assert!(least.as_secs() >= 2, "known issue: what is sent to a mirror is not counted");
+    let times = Vec::from_iter((0..110).map(|_| times.recv_timeout(PATIENCE).unwrap()));
+    // The quickest hundred, so that a busy machine is not taken for the limit.
+    let least = times.windows(100).map(|span| span[99] - span[0]).min().unwrap();
+    assert!(least.as_secs() >= 4, "what is sent to a mirror is not counted");
 }

@@ -115,3 +115,33 @@ fn the_fetch_of_a_manifest_can_be_stopped() {
         }
     }
 }
+
+#[test]
+fn a_cancel_before_the_manifest_has_come_deletes_only_what_is_known_to_be_a_download() {
+    let (file, folder) = (Launch::new(MIB, "--open"), crate::folders::folder_launch(1, "--open"));
+    let (asked, was_asked) = mpsc::channel();
+    let url = scripted(move |_, _| {
+        asked.send(()).ok();
+        thread::sleep(PATIENCE);
+    });
+    let cancel = |launch: &Launch, state: &str, advice: &str| {
+        let pin = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap().publisher();
+        let line =
+            format!("get {url}/m --output out --state {state} --publisher {pin} --json --commands");
+        let ((input, mut orders), mut command) = (io::pipe().unwrap(), launch.command(&line));
+        command.stdin(input);
+        let mut player = Process::spawn(command);
+        was_asked.recv_timeout(PATIENCE).unwrap();
+        writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+        player.expect_failure(9, advice);
+        launch.has("out.partial")
+    };
+    for launch in [&file, &folder] {
+        let mut player = launch.get("out", "");
+        player.expect("started");
+        player.terminate().end();
+        assert!(cancel(launch, "lost", "it is kept"));
+    }
+    assert!(cancel(&folder, "out.state", "it is kept"));
+    assert!(!cancel(&file, "out.state", "no unfinished download is left"));
+}

@@ -67,6 +67,7 @@ impl Driver {
         let playing =
             manners.playing.then(|| self.links.network().downlink_ceiling().unwrap_or(guess));
         self.mirrors.throttle.set_limit(limits.down.into_iter().chain(playing).min());
+        self.mirrors.throttle.uplink.set_limit(limits.up);
     }
 
     fn has_reached_budget(&self) -> bool {

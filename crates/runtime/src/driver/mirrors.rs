@@ -68,6 +68,7 @@ impl Mirrors {
             news: Vec::new(),
         };
         mirrors.throttle.set_limit(options.limits.down);
+        mirrors.throttle.uplink.set_limit(options.limits.up);
         mirrors.set_urls(&options.manifest.terms().mirrors);
         mirrors.planner.set_goal(now, options.goal, wanted_bytes);
         mirrors
@@ -85,7 +86,7 @@ impl Mirrors {
             return;
         }
         self.enquire_at = now + self.manifest.terms().key_interval * 3 / 4;
-        self.urls.iter().for_each(|url| self.enquiries.ask(url, &self.client));
+        self.urls.clone().iter().for_each(|url| self.enquire(url));
     }
 
     pub(super) fn stop(&mut self) {
@@ -115,6 +116,9 @@ impl Mirrors {
 
     /// To be called at every turn. The node wakes often enough for that.
     pub(super) fn advance(&mut self, now: Time, node: &Node, turned_away: bool, links: &Links) {
+        if let sent @ 1.. = self.throttle.uplink.take_sent() {
+            links.network().count_sent_elsewhere(sent);
+        }
         if self.planner.is_unused() || now < self.plan_at {
             return;
         }
@@ -134,11 +138,12 @@ impl Mirrors {
         }
     }
 
-    /// Waits for a fetch to end, or else for an enquiry. Safe to cancel.
+    /// Waits for a fetch to end, or else for anything that needs a turn. Safe to cancel.
     pub(super) async fn fetched(&mut self) -> Option<Fetched> {
         loop {
             let ended = tokio::select! {
                 () = self.enquiries.answered() => return None,
+                () = self.throttle.uplink.has_sent() => return None,
                 Some(ended) = self.tasks.join_next_with_id() => ended,
             };
             match ended {
@@ -174,13 +179,18 @@ impl Mirrors {
         result.ok().map(Input::Import)
     }
 
+    fn enquire(&mut self, url: &str) {
+        self.throttle.uplink.count_request(url);
+        self.enquiries.ask(url, &self.client);
+    }
+
     fn start(&mut self, fetch: Fetch) {
         if let Some(reason) = self.planner.reason().filter(|it| !self.told_reasons.contains(it)) {
             self.told_reasons.push(reason);
             self.news.push(Report::MirrorUsed { reason });
         }
         if !self.enquiries.has_asked(&fetch.url) {
-            self.enquiries.ask(&fetch.url, &self.client);
+            self.enquire(&fetch.url);
         }
         let (client, manifest) = (self.client.clone(), self.manifest.clone());
         let (throttle, key) = (self.throttle.clone(), fetch.clone());

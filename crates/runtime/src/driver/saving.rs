@@ -138,6 +138,9 @@ impl Saving {
 
     pub(super) fn give_up(&mut self) {
         (self.save, self.first_check) = (None, None);
+        if let Custody::Source(source) = &self.custody {
+            source.stop_waiting();
+        }
     }
 
     /// To be called once no job runs any more.

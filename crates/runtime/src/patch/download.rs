@@ -86,7 +86,7 @@ impl Download {
             names.unmark();
         }
         let file = match in_place {
-            true => open::output(&names.output, is_linked, manifest, &aside)?,
+            true => open::output(&names, is_linked, manifest, &aside)?,
             false => open::partial(&names, manifest, past, &aside)?,
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, layout));

@@ -8,12 +8,15 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use patchswarm_protocol::store::Disk;
 use patchswarm_trust::Manifest;
 
 use super::careful::Careful;
+use super::scan::GiveUp;
 use super::storage::{Storage, generation_at};
 use crate::Error;
 use crate::files::FileContext;
@@ -22,6 +25,9 @@ use crate::state::{Claim, Ownership, Spell, State};
 /// A file up to this size is hashed before it is served or repaired, in about a second at most. The
 /// unit tests' files are of both kinds.
 pub(super) const SMALL_MAX: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
+
+/// A change that the disk has refused is tried again after ten of these. Each may end the wait.
+const PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Guard {
     file: Arc<dyn Storage>,
@@ -35,6 +41,15 @@ pub(super) struct Guard {
     repair: Mutex<Repair>,
     /// Found since the last write.
     damaged: Mutex<BTreeSet<u32>>,
+    is_closing: AtomicBool,
+    has_warned: AtomicBool,
+}
+
+/// Why a change was not begun.
+pub(super) enum Refusal {
+    /// The state folder has not taken the claim.
+    Unclaimed(Error),
+    Other(Error),
 }
 
 #[derive(Default)]
@@ -66,7 +81,19 @@ impl Guard {
         state: Arc<State>,
     ) -> Self {
         let (manifest, (repair, damaged)) = (manifest.clone(), Default::default());
-        Self { file, careful, manifest, path, forced, state, repair, damaged }
+        let (is_closing, has_warned) = Default::default();
+        Self {
+            file,
+            careful,
+            manifest,
+            path,
+            forced,
+            state,
+            repair,
+            damaged,
+            is_closing,
+            has_warned,
+        }
     }
 
     /// Whether the file once matched, and nobody but us has written to it since. It never waits for
@@ -80,15 +107,47 @@ impl Guard {
 
     /// These generations are claimed before the next write.
     pub(super) fn note_damage(&self, generations: impl IntoIterator<Item = u32>) {
-        self.damaged.lock().unwrap_or_else(PoisonError::into_inner).extend(generations);
+        self.damaged().extend(generations);
+    }
+
+    /// Like [`change`](Self::change), but it waits for room, and for a state folder that is failing.
+    /// The server goes on with what is sound meanwhile.
+    pub(super) fn change_patiently(
+        &self,
+        give_up: GiveUp,
+        write: impl Fn() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        loop {
+            let error = match self.change(&write) {
+                Ok(Err(error @ Error::DiskFull { .. })) | Err(Refusal::Unclaimed(error)) => error,
+                Ok(written) => return written,
+                Err(Refusal::Other(error)) => return Err(error),
+            };
+            if !self.has_warned.swap(true, Ordering::SeqCst) {
+                tracing::warn!(%error, "the repair waits, and is tried again each second");
+            }
+            // So that an edit during the wait is noticed.
+            self.rest()?;
+            for _ in 0..10 {
+                if give_up() || self.is_closing.load(Ordering::SeqCst) {
+                    return Err(error);
+                }
+                std::thread::sleep(PAUSE);
+            }
+        }
+    }
+
+    /// From now on no change waits.
+    pub(super) fn stop_waiting(&self) {
+        self.is_closing.store(true, Ordering::SeqCst);
     }
 
     /// Runs `write`, unless that could overwrite somebody's work.
-    pub(super) fn change<T>(&self, write: impl FnOnce() -> T) -> Result<T, Error> {
+    pub(super) fn change<T>(&self, write: impl FnOnce() -> T) -> Result<T, Refusal> {
         let mut repair = self.repair();
         let is_idle = repair.activity == Activity::Idle;
         if is_idle && !self.forced && !self.is_as_we_left_it()? {
-            return Err(Error::Mismatch(self.path.clone()));
+            return Err(Error::Mismatch(self.path.clone()).into());
         }
         let mut claimed = repair.claimed.clone();
         // What the user asked for holds for this run only, and so gives the next no claim.
@@ -96,7 +155,7 @@ impl Guard {
             if is_idle && claimed.is_empty() {
                 claimed.extend(self.damage_if_small().to("read", &self.path)?);
             }
-            claimed.append(&mut self.damaged.lock().unwrap_or_else(PoisonError::into_inner));
+            claimed.extend(self.damaged().iter());
         }
         let mut spell = repair.spell;
         let is_running_out = spell.is_some_and(|spell| !spell.is_young());
@@ -106,8 +165,11 @@ impl Guard {
             spell = may_hide_rot.then(|| Spell::from_now(version.fingerprint));
             let claim = Claim { files: version.files, generations: claimed.clone(), spell };
             // Synced, or after a power cut our own writes would look like an edit.
-            self.state.keep_ownership(&self.path, Ownership::Repairing(claim))?;
+            self.state
+                .keep_ownership(&self.path, Ownership::Repairing(claim))
+                .map_err(Refusal::Unclaimed)?;
         }
+        self.damaged().retain(|it| !claimed.contains(it) && !self.forced);
         *repair = Repair { activity: Activity::Writing, claimed, spell };
         Ok(write())
     }
@@ -170,8 +232,18 @@ impl Guard {
         Ok(damaged)
     }
 
+    fn damaged(&self) -> MutexGuard<'_, BTreeSet<u32>> {
+        self.damaged.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn repair(&self) -> MutexGuard<'_, Repair> {
         self.repair.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Self {
+        Self::Other(error)
     }
 }
 
@@ -182,7 +254,8 @@ impl Disk for Guard {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.note_damage([generation_at(self.manifest.layout(), offset)]);
-        self.change(|| self.careful.write(offset, bytes)).map_err(io::Error::other)?
+        let write = || self.careful.write(offset, bytes).to("read or write", &self.path);
+        self.change_patiently(&|| false, write).map_err(io::Error::other)
     }
 
     fn fetch(&self, offset: u64, len: usize) -> usize {

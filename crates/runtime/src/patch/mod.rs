@@ -25,6 +25,7 @@ use patchswarm_trust::{Identity, Layout, Manifest};
 
 pub(crate) use aside::Aside;
 pub(crate) use download::{Download, Found, Verified};
+pub use names::cancel_download;
 pub(crate) use scan::GiveUp;
 pub use selected::Selected;
 pub(crate) use source::Source;

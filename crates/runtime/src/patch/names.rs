@@ -4,8 +4,8 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use crate::Error;
-use crate::files::{self, Access, FileContext, Place};
-use crate::state::{Fingerprint, Ownership, State};
+use crate::files::{self, Access, FileContext, Kind, Lock, Place};
+use crate::state::{Fingerprint, Ownership, State, ownership_in};
 
 pub(super) struct Names {
     pub(super) output: Place,
@@ -26,6 +26,24 @@ pub(super) enum Past {
     Output,
     /// The state folder does not know it.
     Unknown,
+}
+
+/// For a download that is cancelled before it has its manifest. Deletes `OUTPUT.partial` if the state
+/// folder proves that it is ours, and returns the error with which the download ends.
+pub fn cancel_download(output: &Path, state: &Path) -> Error {
+    let names = Names::new(output.into());
+    let discard = || -> Result<bool, Error> {
+        if !exists(&names.partial)? || !exists(state)? {
+            return names.discard_file(None);
+        }
+        let (_lock, record) = ownership_in(state, output)?;
+        names.discard_file(record)
+    };
+    match discard() {
+        Ok(true) => Error::Cancelled,
+        Ok(false) => Error::CancelledButKept(names.partial.to_path_buf()),
+        Err(error) => error,
+    }
 }
 
 impl Names {
@@ -51,6 +69,28 @@ impl Names {
             Some((Ownership::Downloading(_), _)) | None => Past::Unknown,
             Some(_) => Past::Output,
         })
+    }
+
+    /// Deletes a partial that `record` shows to be a download of ours, and says whether none is left.
+    /// A folder stays, since only its manifest tells our files from the player's.
+    pub(super) fn discard_file(&self, record: Option<Ownership>) -> Result<bool, Error> {
+        if !exists(&self.partial)? {
+            return Ok(true);
+        }
+        let Some(_lock) = self.lock(&self.partial)? else { return Ok(false) };
+        let is_ours = self.partial.kind().to("read", &self.partial)? == Kind::File
+            && !exists(&self.mark)?
+            && record == Some(self.as_download()?);
+        if is_ours {
+            files::remove_if_present(&self.partial).to("delete", &self.partial)?;
+        }
+        Ok(is_ours)
+    }
+
+    /// Locks what is at `path`, which is the output or will become it. `None` if that is in use.
+    pub(super) fn lock(&self, path: &Path) -> Result<Option<Lock>, Error> {
+        let instead = self.output.with_suffix(".patchswarm-lock");
+        instead.open_to_lock(path).and_then(Lock::on).to("lock", path)
     }
 
     /// The record that vouches for what is at `partial` now, and for nothing that takes its place.

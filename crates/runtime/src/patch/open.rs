@@ -36,13 +36,14 @@ pub(super) fn source(path: &Path, manifest: &Manifest, repair: bool, aside: &Arc
 
 /// An output that exists, locked and read-only. Unless it `is_linked`, no link is followed to it.
 pub(super) fn output(
-    output: &Place,
+    names: &Names,
     is_linked: bool,
     manifest: &Manifest,
     aside: &Arc<Aside>,
 ) -> Opened {
+    let output = &names.output;
     let found = files::if_present(output.metadata()).to("read", output)?;
-    let lock = || locked(output, output).map(Some);
+    let lock = || locked(output, names).map(Some);
     match (manifest.listing(), found) {
         (None, Some(found)) if found.is_file() && is_linked => {
             Ok(Arc::new(PatchFile::read_only(output, lock()?)?))
@@ -69,7 +70,7 @@ pub(super) fn partial(
     aside: &Arc<Aside>,
 ) -> Opened {
     let Names { output, partial, .. } = names;
-    let lock = || match locked(partial, output)? {
+    let lock = || match locked(partial, names)? {
         // Another download may have renamed its copy to the output since we looked.
         _ if exists(output)? => Err(Error::OutputInUse(output.to_path_buf())),
         lock => Ok(Some(lock)),
@@ -103,13 +104,8 @@ pub(super) fn partial(
     Ok(Arc::new(folder))
 }
 
-fn locked(path: &Path, output: &Place) -> Result<Lock, Error> {
-    let lock = output
-        .with_suffix(".patchswarm-lock")
-        .open_to_lock(path)
-        .and_then(Lock::on)
-        .to("lock", path)?;
-    lock.ok_or_else(|| Error::OutputInUse(output.to_path_buf()))
+fn locked(path: &Path, names: &Names) -> Result<Lock, Error> {
+    names.lock(path)?.ok_or_else(|| Error::OutputInUse(names.output.to_path_buf()))
 }
 
 /// A download can do without its labels, so this is no reason to stop it.

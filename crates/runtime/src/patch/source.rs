@@ -9,7 +9,7 @@ use patchswarm_trust::{Identity, Manifest};
 
 use super::aside::Aside;
 use super::careful::Careful;
-use super::guard::{Guard, SMALL_MAX};
+use super::guard::{Guard, Refusal, SMALL_MAX};
 use super::scan::GiveUp;
 use super::storage::ranges_of;
 use super::{Attempt, Patch, open, working_len};
@@ -110,7 +110,12 @@ impl Source {
         }
         self.allow_repair(None)?;
         self.careful.keep_tails()?;
-        self.guard.change(|| file.reserve(expected))??;
+        match self.guard.change(|| file.reserve(expected)) {
+            Ok(reserved) => reserved?,
+            // The first write claims it, and waits until it can.
+            Err(Refusal::Unclaimed(_)) => {}
+            Err(Refusal::Other(error)) => return Err(error),
+        }
         self.guard.rest()?;
         Ok(Some(Stored::Unknown))
     }
@@ -150,6 +155,11 @@ impl Source {
         self.guard.tick()
     }
 
+    /// To be called before anything waits for the jobs to end.
+    pub(crate) fn stop_waiting(&self) {
+        self.guard.stop_waiting();
+    }
+
     /// To be called once no job runs any more.
     pub(crate) fn close(&self) -> Result<(), Error> {
         self.guard.rest()
@@ -160,7 +170,8 @@ impl Source {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
         let truncating = self.truncating.lock().unwrap_or_else(PoisonError::into_inner);
         if !give_up() && !file.version()?.fits(size) {
-            self.guard.change(|| self.careful.keep_tails().and_then(|()| file.trim(size)))??;
+            let trim = || self.careful.keep_tails().and_then(|()| file.trim(size));
+            self.guard.change_patiently(give_up, trim)?;
         }
         drop(truncating);
         self.guard.rest()?;

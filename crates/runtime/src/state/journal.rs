@@ -1,5 +1,6 @@
 //! A file that entries are only ever added to. A crash may tear the last one, which is then dropped.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::marker::PhantomData;
@@ -33,9 +34,11 @@ struct Tail {
 
 impl<T: Serialize + DeserializeOwned> Journal<T> {
     /// Returns the entries up to the first that is damaged, and cuts the file off there. One that
-    /// cannot be read to its end may be the only copy of the rest, and is kept under another name.
+    /// cannot be read to its end may be the only copy of the rest. It is kept under another name and
+    /// tried at each start, so an entry may come twice, but never before one that it followed.
     pub(super) fn open(path: impl Into<Place>) -> Result<(Self, Vec<T>), Error> {
         let (path, mut bytes) = (path.into(), Vec::new());
+        let unread = once_unread(&path)?;
         let mut file = files::open_own(&path).to("open", &path)?;
         let is_read = match files::persistently(|| file.read_to_end(&mut bytes)) {
             Err(error) if !platform::is_unreadable(&error) => return Err(error).to("read", &path),
@@ -44,7 +47,8 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
         let (entries, sound) = entries_in(&bytes);
         if !is_read {
             drop(file);
-            let kept = path.with_suffix(&format!("{UNREAD}{:08x}", rand::random::<u32>()));
+            let number = unread.keys().next_back().map_or(0, |last| last.saturating_add(1));
+            let kept = path.with_suffix(&format!("{UNREAD}{number:08x}"));
             path.move_to(&kept).to("rename", &path)?;
             files::write_durably(&path, sound, Readers::Anyone)?;
             file = files::open_own(&path).to("open", &path)?;
@@ -54,17 +58,9 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
             file.set_len(len).to("write", &path)?;
         }
         let file = Arc::new(Mutex::new(Tail { file, len, synced_len: len }));
+        let earlier = unread.values().filter_map(|kept| files::read_own(kept).ok()?);
+        let entries = earlier.flat_map(|bytes| entries_in(&bytes).0).chain(entries).collect();
         Ok((Self { path, file, entries: PhantomData }, entries))
-    }
-
-    /// The entries of the files that once could not be read, if they can be now.
-    pub(super) fn once_unread(&self) -> Vec<T> {
-        let prefix = format!("{}{UNREAD}", self.path.file_name().unwrap_or_default().display());
-        let found = std::fs::read_dir(files::folder_of(&self.path)).into_iter().flatten().flatten();
-        let kept = found.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
-        let read =
-            kept.filter_map(|it| files::read_own(self.path.with_name(it.file_name())).ok()?);
-        read.flat_map(|bytes| entries_in(&bytes).0).collect()
     }
 
     /// From here on the entries survive a kill, and after [`sync`](Self::sync) a power cut. After an
@@ -106,6 +102,19 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
     }
 }
 
+/// The files of this journal that once could not be read, by their rising numbers.
+fn once_unread(journal: &Place) -> Result<BTreeMap<u64, Place>, Error> {
+    let prefix = format!("{}{UNREAD}", journal.file_name().unwrap_or_default().display());
+    let (folder, mut unread) = (files::folder_of(journal), BTreeMap::new());
+    for child in std::fs::read_dir(folder).to("list", folder)? {
+        let name = child.to("list", folder)?.file_name();
+        let digits = name.to_str().and_then(|name| name.strip_prefix(&prefix));
+        let number = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok());
+        unread.extend(number.map(|number| (number, journal.with_name(&name))));
+    }
+    Ok(unread)
+}
+
 /// Those up to the first that is damaged, and the bytes that they take.
 fn entries_in<T: DeserializeOwned>(bytes: &[u8]) -> (Vec<T>, &[u8]) {
     let (mut entries, mut rest) = (Vec::new(), bytes);
@@ -138,6 +147,20 @@ mod tests {
         std::io::Write::write_all(&mut file, &[1, 0, 0]).unwrap();
         journal.append(&[2]).unwrap();
         assert_eq!(open().1, [1, 2]);
+    }
+
+    #[test]
+    fn files_that_once_could_not_be_read_come_back_in_their_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Journal::<u64>::open(folder.path().join("journal")).unwrap();
+        for number in 0..20 {
+            let (journal, _) = open();
+            journal.append(&[number]).unwrap();
+            let kept = journal.path.with_suffix(&format!("{UNREAD}{number:08x}"));
+            journal.path.move_to(&kept).unwrap();
+        }
+        open().0.append(&[20]).unwrap();
+        assert_eq!(open().1, Vec::from_iter(0..=20));
     }
 
     #[test]

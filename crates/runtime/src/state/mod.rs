@@ -7,15 +7,16 @@ mod evidence;
 mod identity;
 mod journal;
 mod moving;
+mod noting;
 mod ownership;
 mod resume;
 mod statements;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::Sender;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, PoisonError};
 
 use patchswarm_protocol::Memo;
 use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Ticket};
@@ -27,13 +28,12 @@ use crate::{Error, platform};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 pub use moving::move_records;
-use ownership::KeptOwnership;
+pub(crate) use noting::ownership_in;
 pub(crate) use ownership::{Claim, Fingerprint, Ownership, Spell};
 pub(crate) use resume::Resume;
 pub use statements::{amended_manifest, remember_withdrawal};
 
 const TICKET: &str = "ticket";
-const OWNERSHIP: &str = "file.json";
 const LABELS: &str = "labels";
 const RESUME: &str = "resume.json";
 const RESUME_SYNCED: &str = "resume-synced.json";
@@ -88,6 +88,7 @@ struct Labelled<T> {
 impl State {
     pub(crate) fn open(folder: impl Into<Place>, manifest: &Manifest) -> Result<Self, Error> {
         let (lock, folder) = lock(folder.into())?;
+        noting::reserve_room(&folder);
         Ok(Self {
             folder,
             manifest: manifest.clone(),
@@ -150,75 +151,9 @@ impl State {
         files::write_durably(self.folder.join(RESUME_SYNCED), &self.json(resume), Readers::Anyone)
     }
 
-    /// `None` unless `path` is known to be this patch: we downloaded to it, or saw it match.
-    pub(crate) fn ownership_of(&self, path: &Path) -> Option<Ownership> {
-        let (ownership, is_this_patch) = self.ownership_for_any_patch(path)?;
-        is_this_patch.then_some(ownership)
-    }
-
-    /// Also says whether that patch is this one. A record that cannot be read gives no right to anything.
-    pub(crate) fn ownership_for_any_patch(&self, path: &Path) -> Option<(Ownership, bool)> {
-        let Labelled::<KeptOwnership> { patch, content } = self.read_labelled(OWNERSHIP)?;
-        let is_for_path = content.path == ownership::resolve(path).ok()?;
-        is_for_path.then_some((content.ownership, patch == self.manifest.id()))
-    }
-
-    /// A sync on a busy disk can take seconds, which the start should not wait for. So this survives
-    /// a power cut only after [`sync_ownership`](Self::sync_ownership). A full disk is no reason to
-    /// stop either, so it only says whether it could write.
-    pub(crate) fn note_ownership(&self, path: &Path, ownership: Ownership) -> bool {
-        let mut unwritten = self.unwritten_ownership();
-        *unwritten = None;
-        if self.ownership_of(path).as_ref() == Some(&ownership) {
-            return true;
-        }
-        let is_whole = matches!(ownership, Ownership::Left(_));
-        let written = self.record(path, ownership).and_then(|json| {
-            self.write(OWNERSHIP, &json).inspect_err(|_| *unwritten = is_whole.then_some(json))
-        });
-        self.ownership_unsynced.fetch_or(written.is_ok(), Ordering::SeqCst);
-        written.inspect_err(|error| tracing::warn!(%error, "a repair may need --repair")).is_ok()
-    }
-
-    /// The same, but it survives a power cut once this returns.
-    pub(crate) fn keep_ownership(&self, path: &Path, ownership: Ownership) -> Result<(), Error> {
-        let mut unwritten = self.unwritten_ownership();
-        *unwritten = None;
-        let json = self.record(path, ownership)?;
-        let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
-        files::write_durably(self.folder.join(OWNERSHIP), &json, Readers::Anyone)
-    }
-
-    /// Also tries again to write what could not be noted.
-    pub(crate) fn sync_ownership(&self) -> Result<(), Error> {
-        if self.unwritten_ownership().take_if(|json| self.write(OWNERSHIP, json).is_ok()).is_some()
-        {
-            self.ownership_unsynced.store(true, Ordering::SeqCst);
-        }
-        let path = self.folder.join(OWNERSHIP);
-        if self.ownership_unsynced.swap(false, Ordering::SeqCst) {
-            files::sync_file(&path)?;
-            files::sync_folder_of(&path)?;
-        }
-        Ok(())
-    }
-
-    fn unwritten_ownership(&self) -> MutexGuard<'_, Option<Vec<u8>>> {
-        self.unwritten_ownership.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    fn record(&self, path: &Path, ownership: Ownership) -> Result<Vec<u8>, Error> {
-        Ok(self.json(&KeptOwnership { path: ownership::resolve(path)?, ownership }))
-    }
-
     fn read_json<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        let labelled = self.read_labelled(name)?;
+        let labelled = read_labelled(&self.folder, name)?;
         (labelled.patch == self.manifest.id()).then_some(labelled.content)
-    }
-
-    fn read_labelled<T: DeserializeOwned>(&self, name: &str) -> Option<Labelled<T>> {
-        let bytes = files::persistently(|| files::read_own(self.folder.join(name))).ok()??;
-        serde_json::from_slice(&bytes).ok()
     }
 
     fn json(&self, content: &impl Serialize) -> Vec<u8> {
@@ -230,6 +165,11 @@ impl State {
         let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
         files::write_whole(&path, &path.with_suffix(".new"), bytes)
     }
+}
+
+fn read_labelled<T: DeserializeOwned>(folder: &Place, name: &str) -> Option<Labelled<T>> {
+    let bytes = files::persistently(|| files::read_own(folder.join(name))).ok()??;
+    serde_json::from_slice(&bytes).ok()
 }
 
 /// Also returns the folder, held open.
