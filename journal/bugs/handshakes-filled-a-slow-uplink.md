@@ -10,4 +10,4 @@ Found as K19d. Severity S3. Mended.
 
 **Test.** `ceaseless_callers_get_a_quarter_of_a_busy_uplink_and_a_newcomer_its_turn` in `crates/net/src/callers.rs`.
 
-**Cost.** A busy player on a slow line takes new callers more slowly. Origins and seeders are not limited in this way.
+**Cost.** A busy player on a slow line takes new callers more slowly. Sources have [a wider limit](a-redialler-stopped-a-slow-source.md).

@@ -3,25 +3,13 @@
 //! Only an address that has answered a Retry is charged, or a forger could keep another's out. All
 //! the others count as one, and are asked for that proof as soon as anything is scarce.
 
-use std::{
-    net::IpAddr,
-    num::NonZero,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{net::IpAddr, num::NonZero, sync::Arc, time::Instant};
 
 use iroh::{RelayUrl, TransportAddr};
 use lru::LruCache;
-use patchswarm_pacing::Bucket;
+use patchswarm_pacing::{Bucket, HandshakePrice};
 
 use crate::nat;
-
-/// While blocks wait, callers get one part in so many of the uplink.
-const UPLINK_PARTS: u32 = 4;
-/// The handshakes that they may save up. Beyond half of these, the uplink is scarce.
-const SAVED: u32 = 16;
-/// One address then gets one part in so many of the callers' part.
-const ADDRESS_PARTS: u32 = 4;
 
 pub(crate) struct Callers {
     unproven: Share,
@@ -40,8 +28,8 @@ pub(crate) type Share = Arc<()>;
 pub(crate) struct Room {
     /// The places that callers may still take.
     pub(crate) places: usize,
-    /// How long the uplink takes over a handshake, if blocks must wait meanwhile.
-    pub(crate) uplink_time: Option<Duration>,
+    /// What a handshake costs the uplink, if blocks must wait meanwhile.
+    pub(crate) price: Option<HandshakePrice>,
 }
 
 pub(crate) enum Verdict {
@@ -74,29 +62,19 @@ impl Callers {
         room: Room,
         now: Instant,
     ) -> Verdict {
-        let cost = room.uplink_time.unwrap_or_default() * UPLINK_PARTS;
-        let debt = room.uplink_time.map_or(Duration::ZERO, |_| self.uplink.debt(now));
-        let is_scarce = debt > cost * SAVED / 2;
-        let share = match proven {
-            None if is_scarce || held(&self.unproven) >= self.unproven_max.min(room.places) => {
+        let is_scarce = room.price.is_some_and(|price| price.is_scarce(&self.uplink, now));
+        let Some(remote) = proven else {
+            if is_scarce || held(&self.unproven) >= self.unproven_max.min(room.places) {
                 return Verdict::AskForProof;
             }
-            None => &self.unproven,
-            Some(remote) => {
-                let fresh = || (Share::default(), Bucket::new(now));
-                let (share, turns) = self.proven.get_or_insert_mut(Source::of(remote), fresh);
-                let must_wait = debt > cost * SAVED || (is_scarce && !turns.debt(now).is_zero());
-                if must_wait || held(share) >= room.places {
-                    return Verdict::Ignore;
-                }
-                if is_scarce {
-                    turns.charge(now, cost * ADDRESS_PARTS);
-                }
-                share
-            }
+            room.price.inspect(|price| price.charge(&mut self.uplink, now));
+            return Verdict::Answer(self.unproven.clone());
         };
-        self.uplink.charge(now, cost);
-        Verdict::Answer(share.clone())
+        let fresh = || (Share::default(), Bucket::new(now));
+        let (share, turns) = self.proven.get_or_insert_mut(Source::of(remote), fresh);
+        let has_room = held(share) < room.places
+            && room.price.is_none_or(|price| price.take(&mut self.uplink, turns, now));
+        if has_room { Verdict::Answer(share.clone()) } else { Verdict::Ignore }
     }
 }
 
@@ -115,6 +93,8 @@ fn held(share: &Share) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// A caller that answers a Retry, if it gets one.
@@ -130,7 +110,7 @@ mod tests {
     fn stalled_handshakes_from_a_few_addresses_leave_places_for_others() {
         for (free, strangers) in [(63, 1), (63, 8), (4, 1)] {
             let (mut callers, mut stalled) = (Callers::new(72, Instant::now()), Vec::new());
-            let room = |taken: usize| Room { places: free - taken, uplink_time: None };
+            let room = |taken: usize| Room { places: free - taken, price: None };
             for host in (0..strangers).cycle().take(1_000) {
                 stalled.extend(call(&mut callers, host, room(stalled.len()), Instant::now()));
             }
@@ -138,10 +118,10 @@ mod tests {
         }
     }
 
-    #[test]
-    fn ceaseless_callers_get_a_quarter_of_a_busy_uplink_and_a_newcomer_its_turn() {
+    /// The part of a minute that one ceaseless caller takes of a busy uplink. Newcomers must get in.
+    fn part_taken_by_one_caller(is_source: bool) -> f64 {
         let (handshake, mut now) = (Duration::from_millis(43), Instant::now());
-        let room = Room { places: 63, uplink_time: Some(handshake) };
+        let room = Room { places: 63, price: Some(HandshakePrice::new(handshake, is_source)) };
         let (mut callers, mut answered) = (Callers::new(72, now), 0);
         for tick in 1..=3_000 {
             now += Duration::from_millis(20);
@@ -150,6 +130,17 @@ mod tests {
                 assert!(call(&mut callers, (tick / 100 + 1) as u8, room, now).is_some());
             }
         }
-        assert!(handshake * answered < Duration::from_secs(60) / 4, "{answered}");
+        (handshake * answered).div_duration_f64(Duration::from_secs(60))
+    }
+
+    #[test]
+    fn ceaseless_callers_get_a_quarter_of_a_busy_uplink_and_a_newcomer_its_turn() {
+        assert!(part_taken_by_one_caller(false) < 0.25);
+    }
+
+    /// The uplink is scarce only on and off, and meanwhile the caller has all that there is.
+    #[test]
+    fn ceaseless_callers_get_about_half_of_a_busy_source_and_a_newcomer_its_turn() {
+        assert!(part_taken_by_one_caller(true) < 0.55);
     }
 }

@@ -18,6 +18,7 @@ mod baseline;
 mod bucket;
 mod downlink;
 mod governor;
+mod handshakes;
 #[cfg(test)]
 mod rival;
 mod scheduler;
@@ -27,6 +28,7 @@ mod window;
 pub use baseline::Baseline;
 pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
+pub use handshakes::{HandshakePrice, Reading};
 pub use scheduler::{Lane, Scheduler, Sent};
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};
 pub use window::Window;

@@ -1,9 +1,11 @@
 //! How links begin and end.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
-use patchswarm_protocol::{Input, LinkId};
-use patchswarm_scenario::{Nat, PeerIndex};
+use patchswarm_pacing::HandshakePrice;
+use patchswarm_protocol::{Input, LinkId, Time};
+use patchswarm_scenario::{Nat, PeerIndex, Role};
 use patchswarm_trust::PeerId;
 
 use super::link::{Link, State};
@@ -25,6 +27,8 @@ const DIAL_TURN_BYTES: usize = 24_000;
 const DIAL_WAIT_MAX: Nanos = SECOND;
 /// A handshake that the uplink has had no room for in this long is given up.
 const HANDSHAKE_WAIT_MAX: Nanos = SECOND;
+/// QUIC repeats a call that is ignored after this long.
+const CALL_AGAIN: Nanos = SECOND;
 /// A link that has heard nothing for this long is closed.
 pub(super) const IDLE_MAX: Nanos = 15 * SECOND;
 const SHUN_FOR: Nanos = 60 * SECOND;
@@ -138,6 +142,12 @@ impl Net {
         if !self.holds_key(&call.callee) || (self.shuns(from, now) && call.relay.is_none()) {
             return;
         }
+        if !self.has_uplink_for_caller(from, now) {
+            if now + CALL_AGAIN - sent < HANDSHAKE_MAX {
+                self.agenda.add(now + CALL_AGAIN, Due::CalledAgain(from, Box::new(call), sent));
+            }
+            return;
+        }
         let answering = self.links.values().filter(|link| link.state == State::Answering).count();
         let waiting = self.handshakes.iter().filter(|(_, it)| matches!(it, Handshake::Answer(..)));
         if answering + waiting.count() < self.map.unproven_max(self.host) {
@@ -147,6 +157,18 @@ impl Net {
             let round_trip = self.uplink.line.queue(now) + 2 * self.map.path(self.host, from).delay;
             self.agenda.add(now + round_trip, Due::Proven(from, Box::new(call)));
         }
+    }
+
+    fn has_uplink_for_caller(&mut self, from: PeerIndex, now: Nanos) -> bool {
+        let is_player = self.map.plan.peers[self.host].role == Role::Player;
+        if is_player || self.uplink.scheduler.ready_links() == 0 {
+            return true;
+        }
+        let time = Duration::from_nanos(self.uplink.line.time_for(ANSWER_LEN));
+        let (all, by_address) = &mut self.callers;
+        let address = by_address.entry(self.map.address(from).ip()).or_default();
+        let now = Time::from_start(Duration::from_nanos(now));
+        HandshakePrice::new(time, true).take(all, address, now)
     }
 
     pub(super) fn proven(&mut self, from: PeerIndex, call: Call, now: Nanos) {

@@ -20,7 +20,8 @@ mod uplink;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use patchswarm_protocol::{Input, LinkId};
+use patchswarm_pacing::Bucket;
+use patchswarm_protocol::{Input, LinkId, Time};
 use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::PeerId;
 use rand_chacha::ChaCha8Rng;
@@ -47,6 +48,8 @@ pub(crate) struct Net {
     handshakes: VecDeque<(Nanos, connect::Handshake)>,
     /// Until when calls from these addresses are ignored.
     shunned: std::collections::BTreeMap<std::net::SocketAddr, Nanos>,
+    /// What callers' handshakes have taken of the uplink: in all, and from each address.
+    callers: (Bucket<Time>, BTreeMap<std::net::IpAddr, Bucket<Time>>),
     home_relay: Option<u8>,
     meetings: meeting::Meetings,
     relaying: relay::Relaying,
@@ -93,6 +96,8 @@ enum Due {
     StartHandshakes,
     /// A caller has shown that it is still there.
     Proven(PeerIndex, Box<packet::Call>),
+    /// A call that was first sent at this time, and ignored, comes again.
+    CalledAgain(PeerIndex, Box<packet::Call>, Nanos),
     HandshakeTimeout(LinkId),
     /// A link has had long enough to flush, or to take a block.
     Abandon(LinkId),
@@ -123,6 +128,7 @@ impl Net {
             dial_turns: Vec::new(),
             handshakes: VecDeque::new(),
             shunned: Default::default(),
+            callers: Default::default(),
             home_relay: None,
             meetings: meeting::Meetings::new(peer.up_mbit),
             relaying: Default::default(),
@@ -175,6 +181,7 @@ impl Net {
             Due::DialFailure(peer) => self.inputs.push_back(Input::DialFailed(peer)),
             Due::StartDials => self.start_dials(now),
             Due::StartHandshakes => self.start_handshakes(now),
+            Due::CalledAgain(from, call, sent) => self.called(from, *call, sent, now),
             Due::Proven(from, call) => self.proven(from, *call, now),
             Due::DialTurnOver(link) => self.end_dial_turn(link, now),
             Due::HandshakeTimeout(link) => self.time_out_handshake(link),

@@ -1,0 +1,62 @@
+//! The part of an uplink that callers' handshakes may take while blocks wait for it.
+//!
+//! Handshakes go ahead of all blocks, and a caller's key is known only afterwards. So without a
+//! limit, anyone who calls often enough would stop a slow peer from serving at all.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use crate::Bucket;
+
+/// Callers get one part in so many of a player's uplink, and of a source's, whose work they are.
+const UPLINK_PARTS: (u32, u32) = (4, 2);
+/// The handshakes that they may save up. Beyond half of these, the uplink is scarce.
+const SAVED: u32 = 16;
+/// At a source they may save up at least this long, so that a passing crowd is not held back.
+/// Blocks must flow again well before their takers give up on them.
+const SAVED_AT_SOURCE: Duration = Duration::from_secs(2);
+/// One address then gets one part in so many of the callers' part.
+const ADDRESS_PARTS: u32 = 4;
+
+/// What one handshake costs, and how much of that callers may owe.
+#[derive(Clone, Copy)]
+pub struct HandshakePrice {
+    cost: Duration,
+    debt_max: Duration,
+}
+
+impl HandshakePrice {
+    /// For an uplink that takes this `time` over a handshake.
+    pub fn new(time: Duration, is_source: bool) -> Self {
+        let cost = time * if is_source { UPLINK_PARTS.1 } else { UPLINK_PARTS.0 };
+        let least = if is_source { SAVED_AT_SOURCE } else { Duration::ZERO };
+        Self { cost, debt_max: (cost * SAVED).max(least) }
+    }
+
+    /// Whether `all` callers together have taken so much that each address must now be known.
+    pub fn is_scarce<T: Reading>(self, all: &Bucket<T>, now: T) -> bool {
+        all.debt(now) > self.debt_max / 2
+    }
+
+    /// Charges for a caller whose address is not known.
+    pub fn charge<T: Reading>(self, all: &mut Bucket<T>, now: T) {
+        all.charge(now, self.cost);
+    }
+
+    /// Charges for a caller from this `address`, unless it must wait.
+    pub fn take<T: Reading>(self, all: &mut Bucket<T>, address: &mut Bucket<T>, now: T) -> bool {
+        if self.is_scarce(all, now) {
+            if all.debt(now) > self.debt_max || !address.debt(now).is_zero() {
+                return false;
+            }
+            address.charge(now, self.cost * ADDRESS_PARTS);
+        }
+        self.charge(all, now);
+        true
+    }
+}
+
+/// A clock's reading, as [`Bucket`] needs it.
+pub trait Reading: Copy + Ord + Add<Duration, Output = Self> + Sub<Output = Duration> {}
+
+impl<T: Copy + Ord + Add<Duration, Output = T> + Sub<Output = Duration>> Reading for T {}
