@@ -1,18 +1,19 @@
-# With no keys, callers can push out the honest holder before its turn at a failed generation
+# Callers could push out the honest holder before its turn, again and again
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **How it showed.** In an independent check on the rig, two polluters spoiled a generation, the only honest holder had dialled the player, and sixteen callers with fresh tickets came
-every three intervals. The player had not finished after 1,200 intervals. Of eighteen rhythms and numbers of callers, two did that, and with the others it finished within 90.
+every three intervals. The player had not finished after 1,200 intervals.
 
-**Cause.** A holder that [waits for its turn](polluters-take-turns-at-a-refetch.md) is not closed as idle, but its place counts as idle and may go to a caller. When it gets in again,
-it is last in the turns.
+**Cause.** A holder that [waits for its turn](polluters-take-turns-at-a-refetch.md) is not closed as idle, but its place counts as idle and may go to a caller. When it got in again,
+it was last in the turns.
 
-**Fix.** None yet. Anyone can claim to hold the generation, so sparing all who wait would let attackers keep every place.
+**Fix.** Anyone can claim to be a holder, so sparing all who wait would let attackers keep every place. One is spared instead, while the download has decoded nothing for four intervals.
+Each key has a number, which it keeps when we push it out or turn it away. The lowest is let in, and is safe until it has had its turn or stops offering what is missing. It then goes to the back,
+as does a key that hangs up. Nobody can get ahead of an honest holder that keeps calling, and those ahead of it only get fewer.
 
-**Test.** `callers_cannot_push_out_a_holder_that_waits_for_its_turn` in `crates/protocol/tests/rules/turns.rs`.
+**Test.** `callers_cannot_push_out_a_holder_that_waits_for_its_turn` in `crates/protocol/tests/rules/turns.rs`, and `crates/protocol/tests/rules/waiting_holders.rs`, where the callers
+claim to be holders too and come first. In twenty such crowds, with and without keys, the player finished within 191 intervals of the holder's first call.
 
-**Cost.** None.
-
-**Still open.** While no origin can be reached, polluters and a steady stream of callers with fresh tickets can keep a player from finishing, if its only honest holder is one that dialled it.
-The expected failure is `callers_cannot_push_out_a_holder_that_waits_for_its_turn`.
+**Cost.** Up to 16,384 remembered keys while a download is held up. The wait is bounded, but each attacker's key that called before the honest holder may have the safe place once.
+A holder is forgotten if 16,384 other keys are turned away between two of its calls.

@@ -120,7 +120,7 @@ def convict(manifest, data):
     require(signed_by(signer, block, signature), "the block is not the signer's")
     true = field.combine(field.vector(coefficients), field.vector(file[0].ljust(1024, b"\0")).reshape(32, 32))
     require(payload[0][32 * (column % 32) :][:32] != true.tobytes(), "the column is right")
-    require(issuer == manifest.admission or manifest.open and issuer in manifest.origins, "unknown issuer")
+    require(issuer == manifest.admission or manifest.open and issuer in (*manifest.origins, signer), "unknown issuer")
     require(seeder in (b"\0", b"\1"), "neither seeder nor player")
     require(signed_by(issuer, b"patchswarm ticket\n" + manifest.patch + signer + seeder, ticket), "false ticket")
     require(signer not in manifest.origins, "origins are never culprits")

@@ -38,17 +38,25 @@ impl Ticket {
         }
     }
 
-    /// Accepts a ticket from the admission key or, if the patch is open, from any origin.
+    /// Accepts a ticket from the admission key or, if the patch is open, from any origin or from
+    /// the peer itself.
     pub fn verify(&self, manifest: &Manifest, peer: &PeerId) -> Result<(), VerifyError> {
         let terms = manifest.terms();
+        let is_origin = manifest.origin_index(&self.issuer).is_some();
         let may_issue = self.issuer == terms.admission
-            || (terms.open && manifest.origin_index(&self.issuer).is_some());
+            || (terms.open && (is_origin || self.is_self_made(peer)));
         if !may_issue {
             return Err(VerifyError::TicketIssuer);
         }
         self.issuer
             .verify(&message(manifest, peer, self.seeder), &self.signature)
             .map_err(|_| VerifyError::TicketSignature)
+    }
+
+    /// Whether `peer` signed it for itself. It could then choose the signature, so that must not
+    /// give it a rank.
+    pub fn is_self_made(&self, peer: &PeerId) -> bool {
+        self.issuer == *peer
     }
 
     /// Whether `peer` can be accused under this ticket. An origin never can.
@@ -89,7 +97,7 @@ mod tests {
     use crate::fixture::{ADMISSION, ORIGINS, PUBLISHER, Patch, STRANGER, UPLOADER, identity};
 
     #[test]
-    fn origins_admit_only_to_an_open_patch() {
+    fn origins_and_the_peer_itself_admit_only_to_an_open_patch() {
         let closed = Patch::typical();
         let peer = identity(UPLOADER).id();
         for (patch, open) in [(&closed, false), (&closed.twin(), true)] {
@@ -99,7 +107,8 @@ mod tests {
             };
             assert!(admits(ADMISSION));
             assert_eq!(ORIGINS.map(admits), [open; 2]);
-            assert_eq!([PUBLISHER, UPLOADER].map(admits), [false; 2]);
+            assert_eq!(admits(UPLOADER), open);
+            assert_eq!([PUBLISHER, STRANGER].map(admits), [false; 2]);
         }
     }
 

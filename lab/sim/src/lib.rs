@@ -39,6 +39,8 @@ pub struct Options {
     pub chain_len: u32,
     /// Whether origins hand out tickets.
     pub open: bool,
+    /// Whether even the peers that lose every origin come to an open patch without a ticket.
+    pub ticketless: bool,
     /// Whether every message is encoded and decoded, and some jobs stall.
     pub stress: bool,
     /// Whether hosts run on several threads. The outcome is the same.
@@ -60,6 +62,7 @@ impl Default for Options {
             block_len: 64,
             chain_len: CHAIN_LEN_MAX,
             open: false,
+            ticketless: false,
             stress: false,
             parallel: true,
             real_signatures: false,

@@ -96,7 +96,6 @@ fn neighbours_that_send_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: only an origin gives tickets")]
 fn a_newcomer_to_an_open_patch_finishes_from_a_seeder_while_no_origin_is_in_reach() {
     let launch = Launch::new(MIB, "--open");
     let mut seeder = launch.seed("patch", &launch.admit("seeder"));
@@ -104,5 +103,5 @@ fn a_newcomer_to_an_open_patch_finishes_from_a_seeder_while_no_origin_is_in_reac
     while newcomer.count("saved") + newcomer.count("stalled") == 0 {
         newcomer.expect("progress");
     }
-    assert!(launch.has("out"), "known issue: only an origin gives tickets");
+    assert!(launch.has("out"), "the newcomer got nothing from the seeder");
 }

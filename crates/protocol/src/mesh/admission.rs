@@ -108,11 +108,18 @@ impl Mesh {
         // Or attackers who introduce each other as seeders would get those dials as well.
         let misnamed = role == Role::Player && self.book.get(&peer).is_some_and(|it| it.seeder);
         self.update(id, |link| {
-            link.priority = ticket
-                .as_ref()
-                .filter(|_| cx.is_source())
-                .map(|it| Priority::of(it, &cx.id))
-                .unwrap_or_default();
+            link.priority =
+                ticket
+                    .as_ref()
+                    .filter(|_| cx.is_source())
+                    .map(|it| {
+                        if it.is_self_made(&peer) {
+                            Priority::LAST
+                        } else {
+                            Priority::of(it, &cx.id)
+                        }
+                    })
+                    .unwrap_or_default();
             link.ticket = ticket.map(Arc::new);
             link.chosen &= !misnamed;
             (link.isolated, link.payload) = (hello.isolated, hello.payload);
@@ -123,7 +130,8 @@ impl Mesh {
         }
 
         let Link { address, dialled, .. } = self.links[&id];
-        self.links.get_mut(&id)?.idle = cx.conduct.idle(cx.now, &peer);
+        let link = self.links.get_mut(&id)?;
+        (link.idle, link.number) = (cx.conduct.idle(cx.now, &peer), self.line.number_for(&peer));
         let room = self.find_place(cx, id, role);
         if role != Role::Origin {
             // A hoarder that is turned away again is not worth a kilobyte.
@@ -139,6 +147,9 @@ impl Mesh {
         }
         self.links.get_mut(&id)?.role = Some(role);
         self.strangers.remove(&id);
+        if self.is_first_in_line(id) {
+            self.line.spared = Some(id);
+        }
         let want = self.dialler.linked(cx, &peer);
         self.update(id, |link| {
             link.is_near = want == Some(Want::Near);
@@ -157,9 +168,18 @@ impl Mesh {
     }
 
     pub(crate) fn ticket(&mut self, cx: &mut Context, ticket: Ticket) {
-        if self.ticket.is_none() && ticket.verify(&cx.manifest, &cx.id).is_ok() {
+        let is_wanted = self.ticket.as_ref().is_none_or(|ours| ours.is_self_made(&cx.id));
+        if is_wanted && !ticket.is_self_made(&cx.id) && ticket.verify(&cx.manifest, &cx.id).is_ok()
+        {
             cx.outputs.push_back(Output::KeepTicket(ticket.clone()));
             self.ticket = Some(ticket);
+        }
+    }
+
+    /// A newcomer to an open patch that no origin answers admits itself, until one does.
+    pub(super) fn make_own_ticket(&mut self, cx: &Context) {
+        if self.ticket.is_none() && cx.manifest.terms().open && self.is_isolated(cx) {
+            self.ticket = Some(Ticket::issue(&cx.manifest, &cx.id, &cx.identity));
         }
     }
 
@@ -198,7 +218,7 @@ impl Mesh {
 }
 
 /// The peer's role and ticket, if it may come in. An origin of an open patch hands a ticket to
-/// whoever comes without.
+/// whoever comes without, or with one of its own making.
 fn credentials(
     cx: &mut Context,
     id: LinkId,
@@ -209,9 +229,10 @@ fn credentials(
         return Some((Role::Origin, None));
     }
     let open = cx.manifest.terms().open;
-    let ticket = match &hello.ticket {
+    let issues = cx.role == Role::Origin && open;
+    let ticket = match hello.ticket.as_ref().filter(|it| !(issues && it.is_self_made(peer))) {
         Some(ticket) => ticket.verify(&cx.manifest, peer).ok().map(|()| ticket.clone())?,
-        None if cx.role == Role::Origin && open => {
+        None if issues => {
             let ticket = Ticket::issue(&cx.manifest, peer, &cx.identity);
             cx.send(id, Message::Ticket(ticket.clone()));
             ticket

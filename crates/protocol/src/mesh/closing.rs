@@ -11,7 +11,7 @@ use crate::wire::CloseReason;
 use crate::{Event, Fault, LinkId, Output, Role};
 
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
-const SLACK: Duration = Duration::from_secs(2);
+pub(super) const SLACK: Duration = Duration::from_secs(2);
 
 impl Mesh {
     pub(crate) fn goodbye(&mut self, cx: &mut Context, id: LinkId, why: CloseReason) {
@@ -80,6 +80,9 @@ impl Mesh {
     }
 
     pub(crate) fn close(&mut self, cx: &mut Context, id: LinkId, why: CloseReason) {
+        if let Some(link) = self.links.get(&id).filter(|_| why == CloseReason::Full) {
+            self.line.keep_number(link.peer, link.number);
+        }
         turn_away(cx, id, why);
         self.forget(cx, id, None);
     }
@@ -89,6 +92,7 @@ impl Mesh {
         self.by_peer.remove(&(link.peer, id));
         self.strangers.remove(&id);
         self.guests.remove(&id);
+        self.line.spared.take_if(|spared| *spared == id);
         if link.dialled && link.role.is_none() {
             self.dialler.ended(&link.peer);
         }

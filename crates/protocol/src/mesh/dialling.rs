@@ -173,6 +173,7 @@ impl Mesh {
             self.dialler.pending.insert(origin, (None, cx.now));
             cx.outputs.push_back(Output::DialOrigin(index));
         }
+        self.make_own_ticket(cx);
         if self.ticket.is_none() && cx.role != Role::Origin {
             return;
         }

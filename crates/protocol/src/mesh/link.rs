@@ -42,6 +42,8 @@ pub(super) struct Link {
     pub(super) idle: Duration,
     /// The same for every link, except at a source.
     pub(super) priority: Priority,
+    /// Its place in [the line](super::line). The lowest is first.
+    pub(super) number: u64,
     pub(super) heard_at: Time,
     /// When it last gave us a block or a stamp, and when it last took a block.
     pub(super) gave_at: Time,
@@ -81,6 +83,7 @@ impl Link {
             opened_at: now,
             idle: Duration::ZERO,
             priority: Priority::default(),
+            number: u64::MAX,
             heard_at: now,
             gave_at: now,
             took_at: now,

@@ -8,6 +8,7 @@ mod directory;
 mod gossip;
 mod history;
 mod introductions;
+mod line;
 mod link;
 mod nearness;
 mod origins;
@@ -23,6 +24,7 @@ use self::book::Book;
 use self::dialling::Dialler;
 pub(crate) use self::dialling::Needs;
 use self::directory::Directory;
+use self::line::Line;
 use self::link::Link;
 use self::origins::Origins;
 use self::places::GuestQueue;
@@ -47,6 +49,7 @@ pub(crate) struct Mesh {
     dialler: Dialler,
     origins: Origins,
     queue: GuestQueue,
+    line: Line,
     ticket: Option<Ticket>,
     /// How we are reached, if we are behind a NAT.
     home: Option<Home>,
@@ -95,6 +98,7 @@ impl Mesh {
             dialler: Dialler::new(),
             origins: Origins::new(cx.now),
             queue: GuestQueue::default(),
+            line: Line::new(),
             ticket: settings.ticket.clone(),
             home: None,
             departed: Vec::new(),

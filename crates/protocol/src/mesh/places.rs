@@ -42,6 +42,9 @@ const IDLE_GRACE: Duration = Duration::from_secs(2);
 pub(super) struct Priority(u64);
 
 impl Priority {
+    /// That of a ticket which its holder signed.
+    pub(super) const LAST: Self = Self(u64::MAX);
+
     /// An origin works this out for thousands of seeders at each call, so it is only SplitMix64.
     pub(super) fn of(ticket: &Ticket, source: &PeerId) -> Self {
         let first = |bytes: &[u8]| u64::from_le_bytes(std::array::from_fn(|at| bytes[at]));
@@ -79,7 +82,11 @@ impl Mesh {
         }
         let mut leaver = self.who_gives_way(cx, new, role);
         if leaver.is_none() && wants_guest_place {
-            let may_go = self.guests.iter().copied().filter(|id| !self.queue.is_new(cx, *id));
+            let may_go = self
+                .guests
+                .iter()
+                .copied()
+                .filter(|&id| !self.queue.is_new(cx, id) && self.line.spared != Some(id));
             let oldest = may_go.min_by_key(|id| self.links[id].opened_at);
             if self.queue.has_turn(cx, self.links[&new].peer, oldest.is_some()) {
                 self.queue.let_in(cx, new);
@@ -94,8 +101,11 @@ impl Mesh {
     /// surround us.
     fn who_gives_way(&mut self, cx: &Context, new: LinkId, role: Role) -> Option<LinkId> {
         let caller = &self.links[&new];
+        let is_first = self.is_first_in_line(new);
+        let spared = self.line.spared.filter(|_| !is_first && role != Role::Origin);
         let may_go = |id, link: &Link| match link.role {
             _ if link.chosen || self.guests.contains(id) => false,
+            _ if spared == Some(*id) => false,
             Some(Role::Player) => true,
             // An origin's links are the top of every route, so it keeps most of them for seeders.
             Some(Role::Seeder) => cx.role != Role::Origin,
@@ -110,7 +120,7 @@ impl Mesh {
         let is_promoted = cx.role == Role::Origin
             && role == Role::Seeder
             && seeders() < cx.role.links_max() * 3 / 4;
-        let is_entitled = caller.chosen || role == Role::Origin || is_promoted;
+        let is_entitled = caller.chosen || role == Role::Origin || is_promoted || is_first;
         if is_entitled || *idle > caller.idle * 2 + IDLE_GRACE {
             return Some(idlest);
         }

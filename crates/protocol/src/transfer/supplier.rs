@@ -65,6 +65,9 @@ pub(super) struct Supplier {
     delivered_ever: u32,
     /// Times that we have given up on it since it last sent a block.
     pub(super) stalls: u32,
+    /// Since its last block that added something, it has refused a request, sent a useless block,
+    /// or let a turn at a refetch pass.
+    pub(super) has_refused: bool,
     /// Grows with every useless block and unfounded refusal, and wears off with good blocks.
     pub(super) demerits: u32,
     /// How many blocks it must deliver to make up for those that it took on and did not.
@@ -114,6 +117,7 @@ impl Supplier {
             delivered: Recent::default(),
             delivered_ever: 0,
             stalls: 0,
+            has_refused: false,
             demerits: 0,
             arrears: 0,
             refetches: 0,
@@ -147,6 +151,11 @@ impl Supplier {
     /// How many blocks it should deliver in `span`, and no more than it ever has.
     pub(super) fn blocks_in(&self, span: Duration) -> u32 {
         (span.div_duration_f64(self.gap) as u32).min(self.delivered_ever)
+    }
+
+    /// The blocks that it has delivered on this link, less its arrears.
+    pub(super) fn merit(&self) -> u32 {
+        self.delivered_ever.saturating_sub(self.arrears)
     }
 
     /// How long it should take over what it owes, and so many blocks `more`.

@@ -4,7 +4,10 @@ use patchswarm_protocol::wire::{Address, Contact, Hello, Message, Suspect};
 use patchswarm_protocol::{Fault, Role};
 use patchswarm_trust::{Proof, Ticket};
 
-use crate::rig::{BLOCK_LEN, Flaw, GENERATION_LEN, Launch, Name, ORIGIN, Rig, id, identity};
+use crate::rig::{
+    BLOCK_LEN, Flaw, GENERATION_LEN, INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, OWN_PEER, Rig, id,
+    identity,
+};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 const THROWAWAY: Name = 50;
@@ -63,6 +66,84 @@ fn an_origin_of_an_open_patch_convicts_on_the_ticket_that_it_issued() {
     let block = rig.mix(ATTACKER, 0, Flaw::Bit(0));
     rig.say(ATTACKER, Message::Block(block));
     assert!(rig.proofs[&id(ATTACKER)].clone().verify(&rig.launch.manifest).is_ok());
+}
+
+fn self_made(launch: &Launch, name: Name) -> Ticket {
+    Ticket::issue(&launch.manifest, &id(name), &identity(name))
+}
+
+impl Rig {
+    /// Calls with a ticket that it signed itself. Says whether the node keeps the link.
+    fn link_self_made(&mut self, name: Name) -> bool {
+        self.connect(name, false);
+        self.say(name, Message::Hello(self.hello(Some(self_made(&self.launch, name)), false)));
+        self.link_to(name).is_some()
+    }
+
+    /// Has this neighbour call, and returns the ticket that the node shows it.
+    fn ticket_shown_to(&mut self, name: Name) -> Option<Ticket> {
+        self.link(name);
+        let shown = self.take(name, |message| match message {
+            Message::Hello(hello) => hello.ticket.clone(),
+            _ => None,
+        });
+        shown.into_iter().next()
+    }
+}
+
+#[test]
+fn a_self_made_ticket_admits_only_to_an_open_patch() {
+    for (launch, is_open) in [(Launch::of_generations(1), false), (open_launch(), true)] {
+        for role in [Role::Origin, Role::Seeder, Role::Player] {
+            assert_eq!(Rig::new(&launch, role).link_self_made(HONEST), is_open);
+        }
+    }
+}
+
+#[test]
+fn a_polluter_with_a_self_made_ticket_is_convicted_for_anyone_to_see() {
+    let mut rig = Rig::new(&open_launch(), Role::Seeder);
+    rig.link_self_made(ATTACKER);
+    let block = rig.mix(ATTACKER, 0, Flaw::Bit(0));
+    rig.say(ATTACKER, Message::Block(block));
+    let proof = rig.proofs[&id(ATTACKER)].clone();
+    assert!(proof.ticket.is_self_made(&id(ATTACKER)));
+
+    let mut other = Rig::new(&rig.launch, Role::Player);
+    other.referee.guilty = rig.referee.guilty.clone();
+    other.link(HONEST);
+    other.say(HONEST, Message::Proof(Box::new(proof)));
+    assert!(other.has_expelled(ATTACKER) && !other.link_self_made(ATTACKER));
+}
+
+#[test]
+fn self_made_tickets_outrank_nobody_at_a_full_seeder() {
+    let mut rig = Rig::new(&open_launch(), Role::Seeder);
+    let players = 1000..1000 + Role::Seeder.links_max() as Name;
+    players.clone().for_each(|name| _ = rig.link(name));
+    CROWD.for_each(|name| _ = rig.link_self_made(name));
+    // Now and then any caller gets a place.
+    assert!(players.filter(|&name| rig.link_to(name).is_none()).count() <= 1);
+}
+
+#[test]
+fn a_newcomer_shows_a_self_made_ticket_only_until_an_origin_gives_it_one() {
+    let launch = open_launch();
+    let mut origin = Rig::new(&launch, Role::Origin);
+    origin.link_self_made(OWN_PEER);
+    let given = origin.take(OWN_PEER, |message| match message {
+        Message::Ticket(ticket) => Some(ticket.clone()),
+        _ => None,
+    });
+
+    let mut rig = Rig::new(&launch, Role::Player);
+    rig.settings.ticket = None;
+    rig.restart();
+    rig.wait(INTERVAL);
+    assert_eq!(rig.ticket_shown_to(HONEST), Some(self_made(&launch, OWN_PEER)));
+    rig.link(OWN_ORIGIN);
+    rig.say(OWN_ORIGIN, Message::Ticket(given[0].clone()));
+    assert_eq!(rig.ticket_shown_to(TAKER).as_ref(), Some(&given[0]));
 }
 
 #[test]

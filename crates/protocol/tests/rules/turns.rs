@@ -152,10 +152,9 @@ fn refetch_among_callers(period: Duration) -> Option<Duration> {
 }
 
 #[test]
-#[should_panic(expected = "known issue: callers push out a holder that waits for its turn")]
 fn callers_cannot_push_out_a_holder_that_waits_for_its_turn() {
     let finishes = [3, 4].into_iter().all(|it| refetch_among_callers(INTERVAL * it).is_some());
-    assert!(finishes, "known issue: callers push out a holder that waits for its turn");
+    assert!(finishes, "callers push out a holder that waits for its turn");
 }
 
 #[test]
@@ -211,11 +210,14 @@ fn neighbours_that_sit_on_requests_do_not_take_the_room_for_all() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: fresh tickets take the room for requests")]
+fn many_fresh_tickets_or_a_larger_bait_take_no_more_of_the_room() {
+    let alone = download_beside_hogs(0, 0, true).unwrap();
+    let beside = [(16, 8), (2, 128)].map(|(count, bait)| download_beside_hogs(count, bait, true));
+    assert!(beside.iter().all(|took| took.is_some_and(|took| took < alone)), "{beside:?}");
+}
+
+#[test]
 fn fresh_tickets_that_sit_on_requests_do_not_take_the_room_for_all() {
     let [alone, beside] = [0, 3].map(|count| download_beside_hogs(count, 64, true).unwrap());
-    assert!(
-        beside < alone * 2,
-        "known issue: fresh tickets take the room for requests: {alone:?}, {beside:?}"
-    );
+    assert!(beside < alone * 2, "fresh tickets take the room for requests: {alone:?}, {beside:?}");
 }

@@ -132,8 +132,8 @@ impl Host {
         for given in contacts.iter().filter_map(|contact| launch.map.host_of(&contact.peer)) {
             self.witness(Event::Contact { given });
         }
-        // Only an origin can give a newcomer to an open patch its ticket.
-        let brings_ticket = !launch.options.open || launch.plan.loses_all_origins(self.index);
+        let brings_ticket = !launch.options.open
+            || (!launch.options.ticketless && launch.plan.loses_all_origins(self.index));
         let seeder = role == Role::Seeder;
         let ticket = (role != Role::Origin && brings_ticket).then(|| {
             Ticket::issue_as(&launch.manifest, &self.identity.id(), &launch.admission, seeder)

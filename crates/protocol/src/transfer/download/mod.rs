@@ -8,6 +8,7 @@ mod outlook;
 mod overdue;
 mod relays;
 mod requests;
+mod reserve;
 mod turns;
 
 use std::collections::BTreeMap;
@@ -232,6 +233,7 @@ impl Download {
         self.demerit(cx, link, USELESS);
         self.look_again();
         self.let_down(link, 1);
+        self.update(link, |supplier| supplier.has_refused = true);
     }
 
     pub(crate) fn fell_short(
@@ -248,6 +250,7 @@ impl Download {
                 return cx.blame(link, Fault::Garbage);
             };
             left -= request.left;
+            supplier.has_refused |= !request.cancelled;
             let is_miss = request.recoded && supplier.serving;
             // A neighbour that has stopped serving says so first, and then refuses what stands.
             if !request.cancelled && supplier.serving {

@@ -47,12 +47,17 @@ impl Download {
     }
 
     pub(super) fn may_ask(&self, cx: &Context, supplier: &Supplier) -> bool {
+        supplier.is_ready(cx.now) && self.has_use_for(cx, supplier)
+    }
+
+    /// Whether we would ask it once it is ready.
+    pub(super) fn has_use_for(&self, cx: &Context, supplier: &Supplier) -> bool {
         // An origin has no keys to check blocks with, so it mends itself from origins, as long as
         // they bring a generation in each interval. It cannot tag what it waits for.
         let is_trusted = cx.role != Role::Origin
             || supplier.role == Role::Origin
             || cx.now - self.gained_at > cx.interval
             || !self.has_origin();
-        is_trusted && supplier.is_ready(cx.now) && (!supplier.relayed || self.needs_relays(cx))
+        is_trusted && (!supplier.relayed || self.needs_relays(cx))
     }
 }

@@ -25,7 +25,14 @@ const DOUBLINGS_MAX: u32 = 10;
 /// Idle links that are kept because a slow block may be on its way.
 const SLOW_LINKS_KEPT: usize = 2;
 
+/// A download that has decoded nothing for so many intervals may be kept from its only honest holder.
+const HELD_UP_INTERVALS: u32 = 4;
+
 impl Download {
+    pub(crate) fn is_held_up(&self, cx: &Context) -> bool {
+        cx.now - self.gained_at > cx.interval * HELD_UP_INTERVALS
+    }
+
     pub(super) fn is_by_turns(&self) -> bool {
         self.letdowns > LETDOWNS.0
     }
@@ -41,7 +48,9 @@ impl Download {
     /// A block that was asked for has added something.
     pub(crate) fn useful(&mut self, link: LinkId) {
         self.letdowns = self.letdowns.saturating_sub(1);
-        self.update(link, |supplier| supplier.arrears = supplier.arrears.saturating_sub(1));
+        self.update(link, |supplier| {
+            (supplier.arrears, supplier.has_refused) = (supplier.arrears.saturating_sub(1), false);
+        });
     }
 
     /// Chooses the one sender of a generation that has failed the hash.
@@ -54,6 +63,9 @@ impl Download {
             }
             if self.suppliers.values().any(|it| keeps_turn(cx, it, generation, turn)) {
                 return;
+            }
+            for sender in self.suppliers.values_mut().filter(|it| turn.sender == Some(it.peer)) {
+                sender.has_refused |= !sender.is_cancelled();
             }
             *turn = Turn { sender: None, moved_at: cx.now };
         }
@@ -69,6 +81,26 @@ impl Download {
                 (it.refetched_at, it.refetches, it.dry) = (cx.now, it.refetches + 1, false);
             });
         }
+    }
+
+    /// Whether this neighbour's turn is still to come, or is going well. Nobody can keep that up
+    /// without being asked, and then bringing the download on. One stall may be a slow block, and a
+    /// slow holder may need several turns at a refetch.
+    pub(crate) fn has_turn_coming(
+        &self,
+        cx: &Context,
+        link: LinkId,
+        gate: &Gate,
+        inventory: &Inventory,
+    ) -> bool {
+        let Some(supplier) = self.suppliers.get(&link) else { return false };
+        let holds = |generation: &u32| supplier.rank(*generation) == FULL;
+        let is_holder = || match gate.reserved() {
+            Some(generation) => holds(&generation) && supplier.refetches <= DOUBLINGS_MAX + 1,
+            None => supplier.whole || inventory.open.keys().any(holds),
+        };
+        let is_willing = supplier.serving && !supplier.has_refused && supplier.stalls <= 1;
+        is_willing && self.has_use_for(cx, supplier) && is_holder()
     }
 
     /// Whether an idle link is worth keeping all the same: it would lose its place in the turns, or
