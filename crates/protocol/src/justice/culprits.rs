@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use patchswarm_trust::{Conviction, LogPart, PeerId};
+use patchswarm_trust::{Conviction, LogPart, PeerId, Proof};
 use serde::{Deserialize, Serialize};
 
+use super::surplus::Surplus;
 use crate::context::Context;
 use crate::wire::Tally;
 use crate::{Event, Output, Time};
@@ -33,8 +34,9 @@ pub(crate) struct Culprits {
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
     lapses_at: BTreeMap<PeerId, Time>,
     reprieved: BTreeSet<PeerId>,
-    /// Of all that are proven or listed.
+    /// Of all that are proven or listed, but for the surplus.
     tally: Tally,
+    surplus: Surplus,
 }
 
 impl Culprits {
@@ -46,7 +48,7 @@ impl Culprits {
         memos: &[Memo],
     ) -> Self {
         let mut culprits = Self::default();
-        for &culprit in proven {
+        for &culprit in proven.iter().take(Surplus::begins_after(&cx.manifest)) {
             culprits.count(culprit);
             culprits.proven.insert(culprit);
         }
@@ -72,7 +74,12 @@ impl Culprits {
     }
 
     pub(crate) fn is_proven(&self, peer: &PeerId) -> bool {
-        self.proven.contains(peer)
+        self.proven.contains(peer) || self.surplus_proof(peer).is_some()
+    }
+
+    /// The driver has every proof but these.
+    pub(crate) fn surplus_proof(&self, peer: &PeerId) -> Option<&Proof> {
+        self.surplus.proof(peer)
     }
 
     pub(crate) fn is_listed(&self, peer: &PeerId) -> bool {
@@ -88,7 +95,7 @@ impl Culprits {
     }
 
     pub(crate) fn count_shut_out(&self) -> u32 {
-        self.tally.count - self.reprieved.len() as u32
+        self.tally.count - self.reprieved.len() as u32 + self.surplus.len() as u32
     }
 
     pub(crate) fn count_proven(&self) -> usize {
@@ -107,6 +114,14 @@ impl Culprits {
     /// The only way to expel for good: it takes a verified proof. Says whether the proof is new.
     pub(crate) fn convict(&mut self, cx: &mut Context, conviction: Conviction) -> bool {
         let culprit = conviction.culprit();
+        let is_counted = self.is_known(&culprit) && self.surplus_proof(&culprit).is_none();
+        if !is_counted && self.tally.count as usize >= Surplus::begins_after(&cx.manifest) {
+            let is_new = self.surplus.add(conviction);
+            if is_new {
+                cx.report(Event::Verified { culprit });
+            }
+            return is_new;
+        }
         self.count(culprit);
         if !self.proven.insert(culprit) {
             return false;
@@ -164,6 +179,7 @@ impl Culprits {
 
     /// Adds a peer to the tally unless it is known already, and says whether it did.
     fn count(&mut self, peer: PeerId) -> bool {
+        self.surplus.remove(&peer);
         let is_new = !self.is_known(&peer);
         if is_new {
             self.tally.count += 1;

@@ -19,6 +19,7 @@ mod log_writer;
 mod logs;
 mod proofs;
 mod reviews;
+mod surplus;
 
 pub(crate) use accusations::Accusations;
 pub(crate) use audit_relay::AuditRelay;

@@ -268,6 +268,11 @@ impl Machine for Node {
 
     fn poll(&mut self) -> Option<Output> {
         let output = self.cx.outputs.pop_front()?;
+        if let Output::SendProof(link, culprit) | Output::SendUrgentProof(link, culprit) = &output
+            && let Some(proof) = self.evidence.culprits.surplus_proof(culprit)
+        {
+            return Some(Output::Send(*link, Message::Proof(Box::new(proof.clone()))));
+        }
         if let Output::Send(link, message) = &output
             && let bytes @ 1.. = message.answer_len(&self.cx.manifest)
             && let Some(neighbour) = self.mesh.neighbour(*link)

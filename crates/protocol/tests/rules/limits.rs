@@ -1,17 +1,19 @@
 //! Rule 10: room is reserved before a request, each neighbour has a share, every open generation
 //! can finish, and whatever a stranger can fill has a limit.
 
-use patchswarm_protocol::wire::{LIST_MAX, Message};
+use patchswarm_protocol::wire::{LIST_MAX, Message, Tally};
 use patchswarm_protocol::{Event, Fault, Node, Role};
 use patchswarm_trust::{Digest, PeerId};
 
-use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig};
+use crate::rig::{BLOCK_LEN, Flaw, INTERVAL, Launch, Name, Rig, id};
 use crate::{ATTACKER, HONEST, ORIGIN, keyed_player};
 
 /// The limits that the specification declares. With blocks of 1 MiB, the first is a count too.
 const REQUESTED_MIB_MAX: usize = 32;
 const OPEN_GENERATIONS_MAX: usize = 256;
 const SPARES_MAX: usize = 96;
+const OPEN_KEPT_MAX: u32 = 65_536;
+const SURPLUS_MAX: u32 = 1_024;
 
 fn player_of_large_blocks() -> Rig {
     Rig::with_block_cost(&Launch::of_generations(20), Role::Player, 1 << 20)
@@ -155,12 +157,70 @@ fn strangers_cannot_add_links_without_end() {
 
 /// There a key costs nothing. A node holds what it is started with as it holds those that it catches.
 #[test]
-#[should_panic(expected = "known issue: an open patch's culprits fill the memory")]
 fn an_open_patch_keeps_only_so_many_culprits_in_memory() {
     const CULPRITS: u32 = 200_000;
     let mut rig = Rig::new(&Launch::new(32 * BLOCK_LEN, BLOCK_LEN, true), Role::Player);
     let names = (0..CULPRITS).map(|number| PeerId(Digest::of(&number.to_le_bytes()).0));
     rig.settings.convicted = names.collect();
     let held = Node::new(rig.settings.clone(), rig.now).progress().expelled;
-    assert!(held < CULPRITS, "known issue: an open patch's culprits fill the memory");
+    assert!(held < CULPRITS, "an open patch's culprits fill the memory");
+}
+
+/// A player that already knows of as many culprits as it keeps for good on an open patch.
+fn player_with_many_culprits(is_open: bool) -> Rig {
+    let mut rig = Rig::new(&Launch::new(32 * BLOCK_LEN, BLOCK_LEN, is_open), Role::Player);
+    let names = (0..OPEN_KEPT_MAX).map(|number| PeerId(Digest::of(&number.to_le_bytes()).0));
+    rig.settings.convicted = names.collect();
+    rig.node = Node::new(rig.settings.clone(), rig.now);
+    [ORIGIN, HONEST, ATTACKER].into_iter().for_each(|name| _ = rig.link(name));
+    rig
+}
+
+fn burn(rig: &mut Rig, name: Name) {
+    let block = rig.mix(name, 0, Flaw::Bit(0));
+    let proof = rig.launch.proof(name, &block, 0).unwrap();
+    rig.say(ATTACKER, Message::Proof(Box::new(proof)));
+}
+
+fn last_tally(rig: &mut Rig) -> Tally {
+    rig.wait(INTERVAL * 2);
+    let tally = |it: &Message| if let Message::Status(it) = it { Some(it.convicted) } else { None };
+    rig.take(HONEST, tally).pop().unwrap()
+}
+
+#[test]
+fn later_culprits_of_an_open_patch_take_each_others_places_and_leave_the_tally_alone() {
+    let mut rig = player_with_many_culprits(true);
+    let before = last_tally(&mut rig);
+    (100..=2_000).for_each(|name| burn(&mut rig, name));
+    assert_eq!(rig.node.progress().expelled, OPEN_KEPT_MAX + SURPLUS_MAX);
+    assert!(rig.proofs.is_empty() && !rig.link(2_000));
+    assert_eq!(last_tally(&mut rig), before);
+    let spreads = |message: &Message| match message {
+        Message::HaveProofs(names) => names.contains(&id(2_000)),
+        _ => matches!(message, Message::Proof(_) | Message::UrgentProof(_)),
+    };
+    assert!(!rig.sent.iter().any(|(_, message)| spreads(message)));
+
+    rig.say(HONEST, Message::GetProofs(vec![id(2_000)]));
+    let accused =
+        |it: &Message| if let Message::Proof(it) = it { Some(it.accused()) } else { None };
+    assert_eq!(rig.take(HONEST, accused), [id(2_000)]);
+}
+
+#[test]
+fn a_later_culprit_that_a_log_lists_is_counted_once_and_kept_for_good() {
+    let mut rig = player_with_many_culprits(true);
+    burn(&mut rig, 100);
+    rig.list(ORIGIN, [100]);
+    (100..=2_000).for_each(|name| burn(&mut rig, name));
+    assert_eq!(last_tally(&mut rig).count, OPEN_KEPT_MAX + 1);
+    assert!(rig.proofs.contains_key(&id(100)) && !rig.link(100));
+}
+
+#[test]
+fn a_patch_with_tickets_keeps_every_culprit() {
+    let mut rig = player_with_many_culprits(false);
+    burn(&mut rig, 100);
+    assert!(rig.proofs.contains_key(&id(100)));
 }

@@ -32,6 +32,7 @@ impl Driver {
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
                     self.links.ban_from_relay(conviction.culprit());
+                    self.untold.insert(conviction.culprit());
                     self.keeper.proofs.keep(conviction.into());
                 }
                 Output::Remember(memo) => self.keeper.memos.remember(memo),
@@ -106,10 +107,6 @@ impl Driver {
     fn note(&mut self, event: Event) -> Result<(), Error> {
         self.totals.count(&event);
         let report = match event {
-            Event::Verified { culprit } => {
-                self.untold.insert(culprit);
-                None
-            }
             Event::Suspended { ref culprits } => {
                 self.keeper
                     .memos
