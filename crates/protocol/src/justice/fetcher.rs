@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use super::pool::Pool;
 use crate::context::Context;
 use crate::{LinkId, Time};
 
@@ -28,6 +29,7 @@ pub(super) struct Fetcher<K> {
     ready: BTreeSet<LinkId>,
     flights: BTreeMap<K, Flight>,
     timers: BTreeSet<(Time, K)>,
+    pool: Pool,
 }
 
 struct Supplier<K> {
@@ -57,8 +59,8 @@ struct Flight {
 
 impl<K> Default for Fetcher<K> {
     fn default() -> Self {
-        let (links, ready, flights, timers) = Default::default();
-        Self { links, ready, flights, timers }
+        let (links, ready, flights, timers, pool) = Default::default();
+        Self { links, ready, flights, timers, pool }
     }
 }
 
@@ -77,11 +79,12 @@ impl<K: Copy + Ord> Fetcher<K> {
 
     /// This neighbour may be asked for `key`. Says whether its queue had room.
     pub(super) fn offer(&mut self, link: LinkId, key: K, is_urgent: bool) -> bool {
+        let mut admits = |len| len < QUEUE_MAX && self.pool.admits(len);
         match self.links.get_mut(&link) {
-            Some(it) if is_urgent && it.first.len() < QUEUE_MAX => {
+            Some(it) if is_urgent && admits(it.first.len()) => {
                 it.first.extend(it.is_first.insert(key).then_some(key))
             }
-            Some(it) if !is_urgent && it.later.len() < QUEUE_MAX => it.later.push(key),
+            Some(it) if !is_urgent && admits(it.later.len()) => it.later.push(key),
             _ => return false,
         }
         self.ready.insert(link);
@@ -165,6 +168,7 @@ impl<K: Copy + Ord> Fetcher<K> {
 
     /// Returns what silent neighbours owed.
     pub(super) fn forget_silent(&mut self, cx: &Context) -> Vec<(LinkId, K)> {
+        self.pool.recount(self.links.values_mut().map(Supplier::trim));
         let mut unanswered = Vec::new();
         for (&link, supplier) in self.links.iter_mut().filter(|(_, it)| !it.owed.is_empty()) {
             if cx.now - supplier.moved_at > cx.interval * SILENCE_INTERVALS {
@@ -254,6 +258,13 @@ impl<K: Copy + Ord> Fetcher<K> {
 }
 
 impl<K: Ord> Supplier<K> {
+    /// Gives back the room of queues that have drained, and returns how much they hold.
+    fn trim(&mut self) -> usize {
+        self.first.shrink_to(2 * self.first.len());
+        self.later.shrink_to(2 * self.later.len());
+        self.first.len() + self.later.len()
+    }
+
     fn next(&mut self, cx: &mut Context) -> Option<K> {
         self.first.pop_front().inspect(|key| _ = self.is_first.remove(key)).or_else(|| {
             let len = self.later.len();

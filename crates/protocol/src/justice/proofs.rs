@@ -19,6 +19,7 @@ use self::collecting::Collection;
 use self::errands::Errands;
 use super::Culprits;
 use super::fetcher::Fetcher;
+use super::pool::Pool;
 use crate::context::Context;
 use crate::freshness::Routes;
 use crate::time::Allowance;
@@ -86,6 +87,8 @@ pub(crate) struct Proofs {
     copies: BTreeMap<PeerId, Allowance>,
     /// Requests beyond [`COPIES`], oldest first. Once offered again, they are in `waits_for`.
     put_off: VecDeque<(Time, LinkId, PeerId)>,
+    /// For those, and for every neighbour's `waits_for`.
+    waiting: Pool,
     has_news: bool,
     pace: Pace,
 }
@@ -168,9 +171,9 @@ impl Proofs {
         for &name in names {
             if !culprits.is_proven(&name) {
                 lacked.extend(culprits.is_listed(&name).then_some(name));
-                neighbour
-                    .waits_for
-                    .extend((neighbour.waits_for.len() < WAITING_MAX.1).then_some(name));
+                let len = neighbour.waits_for.len();
+                let has_room = len < WAITING_MAX.1 && self.waiting.admits(len);
+                neighbour.waits_for.extend(has_room.then_some(name));
                 continue;
             }
             self.collection.uplink.charge(cx);
@@ -184,7 +187,8 @@ impl Proofs {
                 && (!may_lead_up || !neighbour.is_owed_a_copy(name, culprits))
                 && !self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
             {
-                self.put_off.push_back((cx.now, link, name));
+                let has_room = self.waiting.admits(self.put_off.len());
+                self.put_off.extend(has_room.then_some((cx.now, link, name)));
                 put_off.push(name);
             } else if !neighbour.is_source
                 && self.pace.urgent.take(cx.now, URGENT_PER_INTERVAL, cx.interval)
@@ -254,6 +258,8 @@ impl Proofs {
             self.has_news |= neighbour.waits_for.insert(name);
             neighbour.news.push(name);
         }
+        let waiting = self.links.values().map(|it| it.waits_for.len());
+        self.waiting.recount(waiting.chain([self.put_off.len()]));
         let grew_at = logs_grew_at.unwrap_or_default();
         let wait = (patience, interval / 2);
         let waited = self.held_back.partition_point(|it| has_waited(it.0, grew_at, wait));

@@ -100,6 +100,9 @@ impl Node {
         payload: Bytes,
         judgement: Judgement,
     ) {
+        if let Source::Suspect(Some(accuser), _) = source {
+            self.evidence.docket.judged(accuser, header.signer());
+        }
         let verdict = match judgement {
             Judgement::Good => Some(Verdict::Redundant),
             Judgement::Guilty(conviction) => {
