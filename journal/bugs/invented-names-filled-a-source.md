@@ -1,0 +1,14 @@
+# Neighbours that invented culprits could take a source past its stated memory
+
+Found as new. Severity S2. Mended.
+
+**How it showed.** By reading, and then in the rules' rig, where 180 neighbours that kept to their budgets made a seeder hold BEFORE.
+
+**Cause.** Each link's queues of offered proofs, awaited proofs and log pages had a limit of 16,384, and nothing limited their sum. A seeder has up to 256 links
+for each core. One `LogLengths` of 15 bytes filled the last of those queues.
+
+**Fix.** The queues of each kind share 524,288 places, and beyond that each link has 256. A queue that has drained gives its memory back.
+
+**Test.** `invented_culprits_and_logs_on_every_link_share_one_limit` in `crates/protocol/tests/rules/memory.rs`.
+
+**Cost.** While 32 or more links keep their queues full, an honest neighbour can have only 256 names waiting in each of its own.

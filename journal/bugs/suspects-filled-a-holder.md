@@ -1,0 +1,15 @@
+# Whoever had many tickets could fill a holder's memory with suspects
+
+Found as new. Severity S2. Mended.
+
+**How it showed.** By reading, and then in the rules' rig: every one of 200 suspects from one neighbour waited for the workers, with its block.
+
+**Cause.** A true suspect costs its sender nothing, and a holder reads a whole generation to judge each. Nothing limited those that waited, and on an open
+patch each can be against a new key.
+
+**Fix.** They take 32 MiB at most, and one link has no more places than are left. A suspect that finds none is not acknowledged, so an honest accuser pauses,
+and goes on to its other neighbours or begins again.
+
+**Test.** `suspects_that_come_faster_than_they_are_judged_wait_only_in_so_much_memory` in `crates/protocol/tests/rules/memory.rs`.
+
+**Cost.** While a holder is that far behind, an accuser may have to send its block again.
