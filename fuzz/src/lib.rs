@@ -9,6 +9,7 @@ pub mod release;
 #[path = "../../crates/protocol/tests/rules/rig/mod.rs"]
 #[allow(dead_code, reason = "the rules' tests use the rest")]
 mod rig;
+pub mod sockets;
 pub mod state;
 pub mod text;
 

@@ -8,6 +8,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** Patch 19 ends the connection instead.
 
-**Test.** None, since it takes eight million packets in one handshake, and we give a handshake 3 s.
+**Test.** `a_connection_that_drains_with_no_reason_only_ends` in `crates/net/tests/links/quic/drained.rs`. It lowers the limit from eight million packets to one.
 
 **Cost.** None.

@@ -1,11 +1,17 @@
 //! The origin's dashboard.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::evidence::convict;
 use crate::harness::{Launch, MIB, Process};
 use crate::http::Site;
+use crate::mutation::mutate;
 
 /// An origin that has expelled one peer, and has counted a player that has finished.
 fn small_launch() -> (Launch, String, Site, [Process; 2]) {
@@ -41,6 +47,31 @@ fn it_hands_out_proofs_and_no_other_file() {
         assert_eq!(site.code(path), 404, "{path}");
     }
     assert_eq!(site.request("DELETE", &path).0, 405);
+}
+
+#[test]
+fn no_mutated_request_ends_an_origin() {
+    let (_launch, culprit, site, [mut origin, _player]) = small_launch();
+    let proof = format!("/proofs/{culprit}.proof");
+    let paths = ["/", "/health", "/metrics", "/api/launch", "/api/expulsions?page=0&key=a", &proof];
+    let endings = [
+        "\r\n",
+        "Content-Length: 1\r\nExpect: 100-continue\r\n\r\na",
+        "Transfer-Encoding: chunked\r\n\r\n1;a\r\na\r\n0\r\nA: b\r\n\r\n",
+    ];
+    let requests = paths.map(|path| {
+        endings.map(|ending| format!("GET {path} HTTP/1.1\r\nHost: [::1]:80\r\n{ending}"))
+    });
+    let mut rng = StdRng::seed_from_u64(1);
+    for request in requests.as_flattened().iter().cycle().take(1_000) {
+        let mut stream = TcpStream::connect(&site.address).unwrap();
+        stream.write_all(&mutate(&mut rng, request.as_bytes())).ok();
+        // The server drops a whole request whose caller hangs up, so it is given a moment first.
+        stream.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
+        stream.read_to_end(&mut Vec::new()).ok();
+    }
+    assert_eq!(site.code("/metrics"), 200);
+    origin.terminate().expect_success();
 }
 
 #[test]

@@ -141,6 +141,11 @@ impl Internet {
         inside(&self.edge(number), || TcpListener::bind((ip(number), port)).unwrap())
     }
 
+    /// Runs `work` there.
+    pub(crate) fn within_edge<T: Send>(&self, number: u8, work: impl FnOnce() -> T + Send) -> T {
+        inside(&self.edge(number), work)
+    }
+
     /// Runs `work` behind a host's router. Any thread that it starts is there too.
     pub(crate) fn at_home(&self, number: u8, work: impl FnOnce() + Send) {
         inside(&format!("{}-home{number}", self.prefix), work);

@@ -1,6 +1,8 @@
 //! What any device on the home's network may answer to a search for the router.
 
 #[cfg(target_os = "linux")]
+mod mutated;
+#[cfg(target_os = "linux")]
 mod pcp;
 
 use std::{

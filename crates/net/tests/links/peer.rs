@@ -10,7 +10,7 @@ use bytes::Bytes;
 use patchswarm_net::{Address, Config, Event, Events, Lane, Network};
 
 /// Far longer than anything should take: only a hang reaches it.
-const PATIENCE: Duration = Duration::from_secs(40);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(40);
 
 pub(crate) const FRAME_MAX: [usize; 3] = [4 << 10, 300 << 10, 300 << 10];
 

@@ -2,14 +2,19 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use patchswarm_net::Found;
+use futures_util::future::join_all;
+use patchswarm_net::{Address, Config, Found};
+use rand::{SeedableRng, rngs::StdRng};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, UdpSocket},
     time::{Instant, sleep},
 };
 
-use crate::peer::{Peer, config};
+use crate::{
+    mutation::mutate,
+    peer::{Peer, config, panics},
+};
 
 /// Answers one request, after a delay.
 async fn answer(listener: TcpListener, delay: Duration, headers: &str) {
@@ -49,4 +54,26 @@ async fn udp_is_blamed_neither_for_a_cut_that_has_healed_nor_for_a_busy_origin()
     let busy = "Retry-After: 3\r\n";
     let found = tokio::join!(probe(60_000, 0, ""), probe(2_400, 1_000, ""), probe(60_000, 0, busy));
     assert_eq!(found, (Found::TcpOnly, Found::Origin, Found::Origin));
+}
+
+/// A probe asks an address whose relay it is, and so does a dial once UDP is in doubt.
+#[tokio::test]
+async fn no_mutated_answer_about_a_relays_owner_causes_a_panic() {
+    let (before, listener) = (panics(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (at, mut rng) = (listener.local_addr().unwrap(), StdRng::seed_from_u64(1));
+    let player = Peer::start(Config { relays: vec![at.to_string()], links_max: 256, ..config(1) });
+    let (player, owner) = (player.await.network, iroh::SecretKey::from_bytes(&[2; 32]).public());
+    let answer = format!("HTTP/1.1 200 OK\r\nRetry-After: 3\r\nConnection: close\r\n\r\n{owner}");
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            stream.read_buf(&mut Vec::with_capacity(256)).await.ok();
+            stream.write_all(&mutate(&mut rng, answer.as_bytes())).await.ok();
+        }
+    });
+    while !player.doubts_udp() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    (0..60).for_each(|_| player.dial(*owner.as_bytes(), Address { direct: Some(at), home: None }));
+    join_all((0..60).map(|_| player.probe(*owner.as_bytes(), at))).await;
+    assert_eq!(panics(), before);
 }

@@ -8,21 +8,24 @@ use std::{
 use patchswarm_net::Config;
 use tokio::{task::spawn_blocking, time::timeout};
 
-use super::caller::Caller;
+use super::{
+    at,
+    caller::{Caller, SLOW},
+};
 use crate::{
     heap::Gauge,
-    peer::{Peer, config},
+    peer::{PATIENCE, Peer, config},
 };
 
 #[tokio::test]
 async fn a_caller_cannot_have_us_probe_addresses_of_its_choice() {
     let victim = Peer::start(config(1)).await;
-    let address = victim.network.local_addr();
+    let (target, address) = (at(&victim), victim.network.local_addr());
     let attack = move || {
         let strangers: Vec<_> = (0..32).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
         let named: Vec<_> = strangers.iter().map(|it| it.local_addr().unwrap()).collect();
-        let mut caller = Caller::dial(address, &[]);
-        caller.open_paths();
+        let mut caller = Caller::dial(&target, &[]);
+        caller.open_paths(PATIENCE);
         (0..10).for_each(|_| caller.reach_out(&named));
         // Other tests' packets may still be coming to a port that one of them has just left.
         let is_probed = |stranger: &&UdpSocket| {
@@ -41,21 +44,20 @@ async fn stalled_handshakes_from_one_address_do_not_keep_other_callers_out() {
     let mut victim = Peer::start(config(1)).await;
     victim.network.assume_uplink(1_000_000_000);
     let mut honest = Peer::start(Config { listen: ([127, 0, 0, 2], 0).into(), ..config(2) }).await;
-    let address = victim.network.local_addr();
-    spawn_blocking(move || (0..60).for_each(|_| Caller::stall(address))).await.unwrap();
+    let target = at(&victim);
+    spawn_blocking(move || (0..60).for_each(|_| Caller::stall(&target))).await.unwrap();
     honest.link(&mut victim).await;
 }
 
-/// Each has a new key, and asks for a long goodbye.
+/// Each has a new key, and asks for a long goodbye: a closed connection would wait out three
+/// delays of its acknowledgements.
 #[tokio::test]
 async fn callers_that_have_hung_up_hold_no_memory() {
-    /// Acknowledgements after 10 to 16 s, which a closed connection would wait out three times.
-    const SLOW: &[u8] = b"\x0b\x02\x7e\x80\xc0\0\0\0\xff\x04\xde\x1b\x04\x80\x98\x96\x80";
     let mut victim = Peer::start(Config { links_max: 72, ..config(1) }).await;
     victim.network.assume_uplink(1_000_000_000);
-    let (address, gauge) = (victim.network.local_addr(), Gauge::new());
-    let visit = move || (0..50).filter(|_| Caller::visit(address, SLOW)).count();
-    let callers = futures_util::future::join_all((0..8).map(|_| spawn_blocking(visit)));
+    let (target, gauge) = (at(&victim), Gauge::new());
+    let visit = move || (0..50).filter(|_| Caller::visit(&target, SLOW)).count();
+    let callers = futures_util::future::join_all((0..8).map(|_| spawn_blocking(visit.clone())));
     let mut take_events = async || while victim.events.recv().await.is_some() {};
     let visits: usize = tokio::select! {
         visits = callers => visits.into_iter().map(Result::unwrap).sum(),

@@ -2,12 +2,12 @@
 
 use std::{
     io::{Read, Write},
-    net::{Shutdown, TcpListener, TcpStream, UdpSocket},
+    net::{Shutdown, TcpListener, UdpSocket},
 };
 
 use futures_util::StreamExt;
 use iroh::PublicKey;
-use patchswarm_net::Config;
+use patchswarm_net::{Config, Lane};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::task::spawn_blocking;
 
@@ -18,7 +18,8 @@ use super::{
 use crate::{
     heap::Gauge,
     mutation::mutate,
-    peer::{Peer, config, panics},
+    peer::{Peer, config, panics, pattern},
+    planted::{await_panic, plant, survive},
 };
 
 /// Has iroh's client read all that `spoil` makes of a proper answer, so many times.
@@ -73,30 +74,46 @@ async fn no_mutated_answer_or_message_makes_a_relays_client_panic() {
     serve(2_000, spoil).await;
 }
 
-/// Plays the player's introducer, and offers it a call through our relay.
-fn lure(signals: &UdpSocket, relay: &TcpListener) -> TcpStream {
-    let mut request = [0; 256];
-    let (_, player) = signals.recv_from(&mut request).unwrap();
-    let (token, caller) = (&request[2..10], secret(0).public());
-    let (nonce_and_way, seen) = ([2; 9], [0, 192, 0, 2, 1, 1]);
-    let offer = [&[0x0b, 2], token, &nonce_and_way, caller.as_bytes(), &seen, &[0; 48]].concat();
-    signals.send_to(&offer, player).unwrap();
-    let (mut client, _) = relay.accept().unwrap();
-    let answer = raw::answer(&mut client).into_bytes();
-    client.write_all(&[answer, frame(false, &[&[CONFIRMS]])].concat()).unwrap();
-    client
+/// A player whose only origin is a relay of ours, with that one's sockets.
+async fn player() -> (Peer, UdpSocket, TcpListener) {
+    let (signals, relay) = raw::sockets();
+    let relays = vec![relay.local_addr().unwrap().to_string()];
+    (Peer::start(Config { relays, ..config(1) }).await, signals, relay)
+}
+
+/// The first strikes while the client dials, and the second once it is connected.
+#[test]
+fn a_panic_in_a_relays_client_costs_only_that_connection() {
+    survive("relay", async {
+        let (mut player, signals, relay) = player().await;
+        let mut bystander = Peer::start(config(2)).await;
+        let (link, _) = player.link(&mut bystander).await;
+        let probe = raw::relayed_probe(player.network.id());
+        let attack = move || {
+            plant("server_handshake: started");
+            raw::lure(&signals);
+            let _first = raw::welcome(&relay);
+            await_panic();
+            plant("received msg");
+            let mut second = raw::welcome(&relay);
+            second.write_all(&probe).unwrap();
+            await_panic();
+            let mut third = raw::welcome(&relay);
+            third.write_all(&probe).unwrap();
+            while !read_frame(&mut third).unwrap().ends_with(&raw::ECHO) {}
+        };
+        spawn_blocking(attack).await.unwrap();
+        player.network.send(link, Lane::Control, pattern(10));
+        assert_eq!(bystander.frame().await, (Lane::Control, pattern(10)));
+    });
 }
 
 #[tokio::test]
 async fn a_relay_that_names_ever_new_senders_cannot_fill_its_client() {
-    let (relay, signals) = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap())
-        .find_map(|tcp| UdpSocket::bind(tcp.local_addr().unwrap()).ok().map(|udp| (tcp, udp)))
-        .unwrap();
-    let relays = vec![relay.local_addr().unwrap().to_string()];
-    let (_player, gauge) = (Peer::start(Config { relays, ..config(1) }).await, Gauge::new());
+    let ((_player, signals, relay), gauge) = (player().await, Gauge::new());
     let attack = move || {
-        let mut client = lure(&signals, &relay);
-        client.set_nodelay(true).unwrap();
+        raw::lure(&signals);
+        let mut client = raw::welcome(&relay);
         let mut keys = std::iter::repeat_with(rand::random::<[u8; 32]>)
             .filter(|key| PublicKey::from_bytes(key).is_ok());
         for _ in 0..1_000 {

@@ -2,7 +2,7 @@
 
 use std::{
     io::{Read, Write},
-    net::{SocketAddr, TcpStream},
+    net::{SocketAddr, TcpListener, TcpStream, UdpSocket},
     time::Duration,
 };
 
@@ -16,6 +16,9 @@ pub(super) const TO_RELAY: u8 = 4;
 pub(super) const FROM_RELAY: u8 = 6;
 pub(super) const PING: u8 = 9;
 pub(super) const PONG: u8 = 10;
+
+/// The signal that answers a [`probe`].
+pub(super) const ECHO: [u8; 10] = *b"\x0b\x05a nonce.";
 
 /// For a tunnel, so that the client can reach the relay's owner as well as others like itself.
 pub(super) fn request(relay: SocketAddr) -> String {
@@ -35,6 +38,42 @@ pub(super) fn answer(client: &mut TcpStream) -> String {
          Sec-WebSocket-Protocol: iroh-relay-v3\r\nSec-WebSocket-Accept: {}\r\n\r\n",
         BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, keyed.as_bytes()).as_ref())
     )
+}
+
+/// A relay's two sockets, on one port.
+pub(super) fn sockets() -> (UdpSocket, TcpListener) {
+    std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap())
+        .find_map(|tcp| Some((UdpSocket::bind(tcp.local_addr().unwrap()).ok()?, tcp)))
+        .unwrap()
+}
+
+/// Plays the player's introducer, and offers it a call through our relay.
+pub(super) fn lure(signals: &UdpSocket) {
+    let mut request = [0; 256];
+    let (_, player) = signals.recv_from(&mut request).unwrap();
+    let (token, caller) = (&request[2..10], secret(0).public());
+    let (nonce_and_way, seen) = ([2; 9], [0, 192, 0, 2, 1, 1]);
+    let offer = [&[0x0b, 2], token, &nonce_and_way, caller.as_bytes(), &seen, &[0; 48]].concat();
+    signals.send_to(&offer, player).unwrap();
+}
+
+/// Seats the next client, and asks for no proof of its key.
+pub(super) fn welcome(relay: &TcpListener) -> TcpStream {
+    let (mut client, _) = relay.accept().unwrap();
+    client.set_nodelay(true).unwrap();
+    let answer = answer(&mut client).into_bytes();
+    client.write_all(&[answer, frame(false, &[&[CONFIRMS]])].concat()).unwrap();
+    client
+}
+
+/// The signal that a peer with this key answers with an [`ECHO`].
+pub(super) fn probe(key: [u8; 32]) -> Vec<u8> {
+    [&[0x0b, 4], &ECHO[2..], &key[..8]].concat()
+}
+
+/// The same, as a relay hands it on.
+pub(super) fn relayed_probe(key: [u8; 32]) -> Vec<u8> {
+    frame(false, &[&[FROM_RELAY], secret(0).public().as_bytes(), &[0], &probe(key)])
 }
 
 fn read_head(stream: &mut TcpStream) -> Option<String> {

@@ -1,0 +1,117 @@
+//! The signals by which peers meet, sent to an origin with a true cookie and to a player with its token.
+//!
+//! An input is a list of signals, each after its kind and its length.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::time::Duration;
+
+use patchswarm_net::Network;
+
+use super::raw::{self, ECHO, secret};
+use super::{origin, player};
+
+/// The rest of a request, after its token and cookie.
+const REQUEST: u8 = 0;
+/// A reach, which we sign and register under a key that the first byte chooses.
+const REGISTRATION: u8 = 1;
+/// The signal's number, and its fields after the token.
+const INTRODUCTION: u8 = 2;
+/// All of it, to both.
+const BARE: u8 = 3;
+
+/// So many fit in a socket's buffer.
+const SIGNALS_MAX: usize = 32;
+const TOKEN: [u8; 8] = [7; 8];
+
+static ORIGIN: LazyLock<Network> = LazyLock::new(origin);
+
+/// With the socket of its origin, which we play, and its token there.
+static PLAYER: LazyLock<(Network, UdpSocket, [u8; 8])> = LazyLock::new(|| {
+    let (socket, mut request) = (raw::sockets().0, [0; 256]);
+    let player = player(socket.local_addr().unwrap().to_string());
+    socket.recv(&mut request).unwrap();
+    (player, socket, *request[2..].first_chunk().unwrap())
+});
+
+pub fn run(mut input: &[u8]) {
+    let (stranger, cookie) = stranger();
+    let (player, _, token) = &*PLAYER;
+    let send = |to: &Network, parts: &[&[u8]]| {
+        stranger.send_to(&[&[0x0b], &parts.concat()[..]].concat(), to.local_addr()).unwrap();
+    };
+    for _ in 0..SIGNALS_MAX {
+        let [kind, len, rest @ ..] = input else { break };
+        let body;
+        (body, input) = rest.split_at(rest.len().min((*len).into()));
+        match (*kind, body) {
+            (REQUEST, _) => send(&ORIGIN, &[&[0], &TOKEN, &cookie, body, &[0; 30]]),
+            (REGISTRATION, [name, reach @ ..]) => {
+                let key = secret((*name).into());
+                let signed = [b"patchswarm registration\0", &TOKEN[..], &cookie, reach].concat();
+                let (public, signature) = (key.public(), key.sign(&signed).to_bytes());
+                send(&ORIGIN, &[&[0], &TOKEN, &cookie, &[1], public.as_bytes(), reach, &signature]);
+            }
+            (INTRODUCTION, [number, fields @ ..]) => {
+                send(player, &[&[*number], token, fields, &[0; 40]]);
+            }
+            (BARE, _) => [&*ORIGIN, player].into_iter().for_each(|to| send(to, &[body])),
+            _ => {}
+        }
+    }
+    [&*ORIGIN, player].into_iter().for_each(await_echo);
+}
+
+/// Each has another address, since an origin rations what one may ask. Also returns its cookie.
+fn stranger() -> (UdpSocket, [u8; 8]) {
+    static COUNT: AtomicU16 = AtomicU16::new(0);
+    let [high, low] = COUNT.fetch_add(1, Relaxed).to_be_bytes();
+    let socket = UdpSocket::bind(SocketAddr::from(([127, 1, high % 16, low], 0))).unwrap();
+    let look = [&[0x0b, 0][..], &[0; 46]].concat();
+    let sighting = ask(&socket, &ORIGIN, &look, |answer| answer.starts_with(&[0x0b, 1]));
+    (socket, *sighting[10..].first_chunk().unwrap())
+}
+
+/// Signals are read in order.
+fn await_echo(victim: &Network) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    ask(&socket, victim, &raw::probe(victim.id()), |answer| answer == ECHO);
+}
+
+/// Asks until it is answered. The fuzzer's own limit on time ends that.
+fn ask(socket: &UdpSocket, to: &Network, signal: &[u8], is_answer: fn(&[u8]) -> bool) -> Vec<u8> {
+    let mut answer = [0; 256];
+    socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    loop {
+        socket.send_to(signal, to.local_addr()).unwrap();
+        if let Some(len) = socket.recv(&mut answer).ok().filter(|&len| is_answer(&answer[..len])) {
+            return answer[..len].into();
+        }
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let signal =
+        |kind, parts: &[&[u8]]| [vec![kind, parts.concat().len() as u8], parts.concat()].concat();
+    let (nonce, key, seen) = (&[2; 8][..], secret(0).public(), &[0, 127, 0, 0, 9, 80][..]);
+    let ipv6 = [&[1, 0, 0, 1, 0x20][..], &[1; 16]].concat();
+    let reaches = [&[1, 0, 0, 0][..], &[2, 0, 0, 0], &[2, 1, 80, 1, 10, 0, 0, 1, 80, 0], &ipv6];
+    let mut seeds = vec![signal(BARE, &[&ECHO[1..]])];
+    for (way, reach) in (0..).zip(reaches) {
+        let call = [&[2], nonce, &[9; 32], key.as_bytes(), reach, &[way, 1]];
+        let meeting = [
+            signal(REGISTRATION, &[&[0], reach]),
+            signal(REQUEST, &call),
+            signal(REQUEST, &[&[3], nonce, &[1]]),
+        ];
+        let permit = [nonce, &[way], key.as_bytes(), seen, reach].concat();
+        let introductions = [
+            signal(INTRODUCTION, &[&[1], nonce, seen, &[1, 2]]),
+            signal(INTRODUCTION, &[&[2], &permit]),
+            signal(INTRODUCTION, &[&[3], &permit]),
+        ];
+        seeds.extend([meeting.concat(), introductions.concat()]);
+    }
+    seeds
+}
