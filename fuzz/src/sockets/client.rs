@@ -12,7 +12,7 @@ use patchswarm_net::Network;
 use tokio::runtime::Runtime;
 
 use super::raw::{self, CONFIRMS, FROM_RELAY, PING, PONG, frame, read_frame, secret};
-use super::{initials, player, say};
+use super::{initials, player, runtime, say};
 use crate::tagged;
 
 const ANSWER: u8 = 0;
@@ -27,8 +27,7 @@ static PLAYER: LazyLock<(Network, TcpListener)> = LazyLock::new(|| {
     (player, relay)
 });
 
-static BARE: LazyLock<(Runtime, TcpListener)> =
-    LazyLock::new(|| (patchswarm_net::runtime().unwrap(), raw::sockets().1));
+static BARE: LazyLock<(Runtime, TcpListener)> = LazyLock::new(|| (runtime(), raw::sockets().1));
 
 pub fn run(input: &[u8]) {
     match input {
@@ -43,13 +42,11 @@ pub fn run(input: &[u8]) {
 fn to_bare_client(reply: impl FnOnce(String) -> Vec<u8> + Send) {
     let (runtime, relay) = &*BARE;
     let url: RelayUrl = format!("http://{}", relay.local_addr().unwrap()).parse().unwrap();
-    let tls = rustls::ClientConfig::builder_with_provider(
-        rustls::crypto::ring::default_provider().into(),
-    )
-    .with_safe_default_protocol_versions()
-    .unwrap()
-    .with_root_certificates(rustls::RootCertStore::empty())
-    .with_no_client_auth();
+    let tls = rustls::ClientConfig::builder_with_provider(iroh::tls::default_provider())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
     thread::scope(|scope| {
         scope.spawn(|| {
             let (mut client, _) = relay.accept().unwrap();

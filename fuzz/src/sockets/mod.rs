@@ -15,6 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::{fs, thread};
 
 use patchswarm_net::{Config, Network, RelayService};
+use tokio::runtime::{Builder, Runtime};
 
 fn origin() -> Network {
     let service =
@@ -48,8 +49,13 @@ fn start(serve_relay: Option<RelayService>, relays: Vec<String>) -> Network {
         started.send(network).unwrap();
         while events.recv().await.is_some() {}
     };
-    thread::spawn(|| patchswarm_net::runtime().unwrap().block_on(serve));
+    thread::spawn(|| runtime().block_on(serve));
     network.recv().unwrap()
+}
+
+/// The transport's own naps between packets, which would allow only a few inputs a second.
+fn runtime() -> Runtime {
+    Builder::new_current_thread().enable_all().build().unwrap()
 }
 
 /// Returns once the other end has dealt with these bytes and hung up.
