@@ -69,3 +69,8 @@ The tests still fail then, since they count panics.
 a heap that grows, so the fuzzer still treats every panic as a finding. It now also plants panics of its own in the keys,
 and checks what `noq` assumes of a connection that ends. It then ran for 100 minutes on two shared cores, about seven million inputs, and found nothing.
 Its coverage was still growing.
+
+## Every attack at once
+
+Later reviews found aborts and ways to fill a peer around QUIC as well: in the relay, in port mapping and in the protocol. Each was mended and tested alone.
+[The siege](../docs/testing.md#the-siege) runs them together against real processes.
