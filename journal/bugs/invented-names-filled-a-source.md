@@ -2,7 +2,7 @@
 
 Found as new. Severity S2. Mended.
 
-**How it showed.** By reading, and then in the rules' rig, where 180 neighbours that kept to their budgets made a seeder hold BEFORE.
+**How it showed.** By reading. The test has 180 neighbours do it to a seeder, within their budgets.
 
 **Cause.** Each link's queues of offered proofs, awaited proofs and log pages had a limit of 16,384, and nothing limited their sum. A seeder has up to 256 links
 for each core. One `LogLengths` of 15 bytes filled the last of those queues.
