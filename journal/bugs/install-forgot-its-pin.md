@@ -14,3 +14,6 @@ are always compared.
 **Test.** All of `crates/update/src/install/tests/pins.rs`.
 
 **Cost.** Two more files in a pinned install's `.patchswarm`. A publisher who changes its key must keep its `--product`.
+
+**Independent check.** Notes that were emptied, exchanged, partly deleted or replaced by folders let no other signer in. Two publishers who both leave out `--product` count as one
+publisher with a new key, so there `--publisher` with the second key, or no pin at all, still replaces the game.

@@ -12,3 +12,6 @@ Found as F22. Severity S3. Mended.
 `crates/update/src/install/tests/outcomes.rs`.
 
 **Cost.** None.
+
+**Independent check.** Exit 5 came again when the guess was wrong: if the old version's files were all modded, or the game had made folders that the new one lists. Now,
+with no record, an empty folder that any version lists is no obstacle. `an_unrecorded_versions_empty_folder_is_no_obstacle_though_its_files_are_modded` shows it.

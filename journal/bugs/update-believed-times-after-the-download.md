@@ -15,4 +15,4 @@ nothing is deleted on their word.
 
 **Cost.** An update that fetches anything reads the whole game twice. After a rewrite in place, the game cannot be played during the second reading.
 
-**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault.
+**Independent check.** The fix was read, and the case that first showed the bug was run again on real processes, on Linux. Neither found a fault. Under Wine, mods that kept the time, of a pak that was to be rewritten in place and of a dropped file, were both kept.

@@ -13,3 +13,5 @@ file is waited for, and after 10 s gives exit 6.
 in `crates/cli/tests/commands/updates_on_windows.rs`.
 
 **Cost.** None.
+
+**Independent check.** Under Wine, shells in nested folders and in three of the updater's own left the game one version or the other, and the next run finished.

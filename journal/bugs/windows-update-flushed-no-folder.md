@@ -11,3 +11,5 @@ Found as W6. Severity S1. Mended.
 **Test.** `folders_and_unchanged_files_are_flushed` in `crates/cli/tests/commands/updates_on_windows.rs`.
 
 **Cost.** A flush for each folder.
+
+**Independent check.** Under Wine, an update that dropped, added and set aside files flushed each of the game's folders that it changed, and each on the way to what it set aside.

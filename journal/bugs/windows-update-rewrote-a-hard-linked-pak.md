@@ -11,3 +11,5 @@ Found as W2, K19a. Severity S1. Mended.
 **Test.** `a_pak_with_a_hard_linked_backup_is_not_rewritten_in_place` in `crates/cli/tests/commands/updates_on_windows.rs`.
 
 **Cost.** Such a pak needs room for a copy, as on Linux.
+
+**Independent check.** Under Wine, a link that was made during the download and one inside the install both kept the old bytes.

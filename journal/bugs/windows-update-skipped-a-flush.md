@@ -11,3 +11,5 @@ Found as W1. Severity S1. Mended.
 **Test.** `the_flush_of_our_own_file_is_never_skipped_for_a_scanner` in `crates/cli/tests/commands/updates_on_windows.rs`.
 
 **Cost.** None.
+
+**Independent check.** Under Wine, a staged file that another program held gave exit 6 with the game still the old version, and the next run finished.

@@ -71,10 +71,19 @@ impl<'a> Job<'a> {
                 )
             });
             let (fate, is_folder) = (self.fate(path, survey)?, matches!(found, Found::Folder));
-            if was_installed || (fate == Fate::Delete && !is_folder) {
+            let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
+            let is_in_the_way = way.any(|folder| changes.vacated.contains(folder));
+            // With no record the version is a guess, and a wrong one must not make an obstacle.
+            let lists_it =
+                |build: &&Build| survey.entry_at(path, build).is_some_and(|it| found.is(it));
+            let is_any_versions =
+                || self.record.is_none() && self.known_builds().iter().any(lists_it);
+            if was_installed
+                || (fate == Fate::Delete && !is_folder)
+                || (is_in_the_way && is_any_versions())
+            {
                 changes.cleared.insert(path, fate);
-                let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
-                if !is_folder || way.any(|folder| changes.vacated.contains(folder)) {
+                if !is_folder || is_in_the_way {
                     changes.vacated.insert(path);
                 }
             }
