@@ -9,6 +9,6 @@ replaced with exit code 0, or a rewrite in place began and left the game unplaya
 
 **Fix.** The look is made after any pause, and made again if a pause comes meanwhile.
 
-**Test.** `a_game_that_is_started_during_a_pause_is_left_whole` in `crates/cli/tests/commands/update_faults.rs`.
+**Test.** `a_game_that_is_started_during_a_pause_is_left_whole` in `crates/cli/tests/commands/update_last_look.rs`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ asking. It then took the pak from its place, began to rewrite it, and exited wit
 
 **Test.** `a_stop_while_the_origins_are_being_asked_leaves_the_game_playable` in `crates/update/src/install/tests/refusals.rs`.
 
-**Cost.** None. The stop still takes effect only once the asking is over, which can take about 6 s.
+**Cost.** None. That the stop waited for the asking to end [is mended too](the-asking-ignored-a-stop-and-its-address.md).

@@ -7,11 +7,11 @@ Found as new. Severity S1. Mended.
 
 **Cause.** The update heeded a withdrawal before it waited out the pause, and asked at most once.
 
-**Fix.** Its last look before it changes the game comes after any pause, and it asks again if it has heard nothing since a pause ended.
+**Fix.** Its last look before it changes the game comes after any pause, and asks again.
 
-**Test.** `a_release_that_is_withdrawn_during_a_pause_is_not_installed` in `crates/cli/tests/commands/update_faults.rs`.
+**Test.** `a_release_that_is_withdrawn_during_a_pause_is_not_installed` in `crates/cli/tests/commands/update_last_look.rs`.
 
 **Cost.** After such a pause, an update with no origin in reach waits 3 s, and up to 3 s more for mirrors.
 
 **Independent check.** The first cases held. But a download that ended during the pause counted as news from after it, and three of seven timings still
-installed the release. A download now counts from its start; `a_download_that_ended_during_a_pause_is_no_news_from_after_it` shows that.
+installed the release. No download [stands in for asking](a-withdrawal-after-the-download-was-missed.md) any more.

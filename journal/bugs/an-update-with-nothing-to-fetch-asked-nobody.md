@@ -8,7 +8,7 @@ with exit code 0, from a copy of the manifest that had no statement beside it.
 **Cause.** Statements come over links and from mirrors, and an update that needs no download starts no peer.
 
 **Fix.** Before it changes the game to another release, an update that has received nothing in this run asks the origins and, if none answers, the
-mirrors.
+mirrors. By now [every such update does](a-withdrawal-after-the-download-was-missed.md).
 
 **Test.** `an_update_that_needs_no_download_hears_of_it_from_the_origin` and `an_update_that_needs_no_download_hears_of_it_from_a_mirror` in
 `crates/cli/tests/commands/withdrawals.rs`.

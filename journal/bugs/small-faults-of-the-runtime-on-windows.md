@@ -11,8 +11,8 @@ length; (e) one held file left all later ones sparse.
 file is finished whatever became of the others.
 
 **Test.** (a) `only_its_owner_may_read_a_secret_key` in `crates/cli/tests/commands/windows.rs`. (e)
-`a_file_that_cannot_be_finished_does_not_leave_the_later_ones_undone` in `crates/runtime/src/patch/tests/repairs.rs`. Wine cannot show the other two, and they
-have not run on Windows.
+`a_file_that_cannot_be_finished_does_not_leave_the_later_ones_undone` in `crates/runtime/src/patch/tests/repairs.rs`. (b)
+`a_folder_is_made_in_one_that_cannot_be_opened_to_be_synced` in `crates/runtime/src/files/mod.rs`, on Linux. Wine cannot show (b) or (d), and they have not run on Windows.
 
 **Cost.** None.
 

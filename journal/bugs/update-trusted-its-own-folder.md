@@ -1,26 +1,24 @@
 # A planted `.patchswarm` made `update` write to any file outside the install
 
-Found as F7, O1. Severity S1. Partly mended.
+Found as F7, O1. Severity S1. Mended.
 
-**How it showed.** A planted journal wrote its bytes to `../anywhere`. Links at `lock` and `installed.new` destroyed the files behind them.
+**How it showed.** A planted journal wrote its bytes to `../anywhere`. Links at `lock` and `installed.new` destroyed the files behind them. After the first fix,
+a link that took the place of `.patchswarm` just after its check still redirected the updater's own files, and on Windows that held for any folder and any change.
 
-**Cause.** The journal's checksum has no key, and its paths and numbers were not checked. Files were opened through links, and the lock was truncated.
+**Cause.** The journal's checksum has no key, and its paths and numbers were not checked. Files were named by their paths, which are followed anew at each call.
 
-**Fix.** A journal is ignored unless it names only paths that a build could list, writes only to the stage, and keeps within bounds. No file is opened through a
-link, and one with a second name is copied before it is written. A link or a stranger's folder in the place of one of ours is refused, and the way to a path is
-checked again before each change. On Unix each change to a listed path, and each deletion, then goes through a folder that is held open.
+**Fix.** A journal is ignored unless it names only paths that a build could list, writes only to the stage, and keeps within bounds. A file with a second name is
+copied before it is written. The game's folder and `.patchswarm` are opened once, refused if they are a stranger's, and held. Every change, the peer's to its
+download and state too, is then to one name in a folder that was reached from one of those with no link followed (`crates/runtime/src/files/place.rs`). On
+Windows that takes `NtCreateFile`, and renaming and deleting by handle. A link can be made there only by its path, so meanwhile an open file pins the folders.
 
-**Test.** All of `crates/update/src/install/tests/planted.rs`, which plants three kinds of link at every path that an update uses, and
-`a_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_no_rename` in `crates/cli/tests/commands/update_faults.rs`.
+**Test.** All of `crates/update/src/install/tests/planted.rs`, and all of `crates/cli/tests/commands/update_links.rs`: folders are swapped just after their check
+and during the download, and a trace of two whole updates shows no change that is made by a path. Under Wine,
+`our_own_folder_that_is_swapped_during_the_download_redirects_nothing` in `crates/cli/tests/commands/updates_on_windows.rs`. Wine has no junctions, so it shows
+only that held folders are used. That Windows refuses a junction on the way rests on `OBJ_DONT_REPARSE`, and has not been run.
 
-**Cost.** A `.patchswarm` that is a link now gives exit 5, and so does a game's folder that another user owns. So root no longer updates a user's install.
+**Cost.** A `.patchswarm` that is a link gives exit 5, and so does a game's folder that another user owns, [on Windows too](windows-compared-no-owners.md). So an
+administrator no longer updates a user's install. Each change opens the folders on its way.
 
-**Independent check.** The planted links of the first report do no harm. The check added the open folders, in `crates/update/src/platform/place.rs`. What is left
-needs the same of the peer's download and state, which are named by path throughout the runtime, and on Windows calls that the standard library lacks.
-
-**Checked again.** With the open folders, an ordinary user's update coped with read-only files, pipes, and a dropped folder that had become a link. A folder that
-may be entered but not read gives code 1, and can leave the update half done until its mode is changed. The test of the rename keeps the assertion that used to fail.
-
-**Still open.** Another user who can write to the game's folder, and swaps `.patchswarm` for a link at the right instant, can make `update` write its own working
-files elsewhere; on Windows that holds for any folder and any change. So do not update as an administrator a folder that others can write to. The expected failure is
-`our_own_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing`.
+**Independent check.** Of the first fix: the planted links of the first report do no harm, and an ordinary user's update coped with read-only files, pipes, and a
+dropped folder that had become a link.

@@ -11,7 +11,8 @@ met a byte-range lock counted as damage; (g) a release could list `.patchſwarm`
 for and then gives exit 6. (g) Names are folded as the listing folds them.
 
 **Test.** `only_a_lasting_error_of_the_disk_is_damage` in `crates/update/src/install/reading.rs`, and
-`nothing_is_listed_beneath_a_link_or_in_the_updaters_folder` in `crates/update/src/format/build.rs`. Wine has no access lists, sparse files or enforced locks,
-so (c), (d) and (f) have not been shown there.
+`nothing_is_listed_beneath_a_link_or_in_the_updaters_folder` in `crates/update/src/format/build.rs`. (d) has
+`the_holes_in_an_earlier_download_do_not_count_as_room` in `crates/update/src/install/tests/refusals.rs`, on Linux. Wine has no access lists, sparse files or enforced
+locks, so (c), (d) and (f) have not been shown there.
 
 **Cost.** None.

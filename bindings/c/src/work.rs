@@ -36,8 +36,11 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
 
 pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure> {
     let Request { manifest, publisher, path, .. } = &request;
-    let manifest =
-        update::load_manifest_unless_stopped(manifest, *publisher, path, &owner.controls())?;
+    let early = owner.controls();
+    let manifest = match update::load_manifest_unless_stopped(manifest, *publisher, path, &early) {
+        Err(update::Error::Stopped) => return Err(stopped(&early)),
+        loaded => loaded?,
+    };
     request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let defaults = update::Options::new(manifest, request.path.clone());
     let Request { linger, allow_older, disk_max, .. } = request;

@@ -62,8 +62,13 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     runtime::reuse_freed_blocks();
     let steering = Steering::start(&args.peer)?;
     let PeerArgs { manifest, publisher, .. } = &args.peer;
+    let told = |error| match error {
+        Error::Stopped if steering.controls().is_cancelled() => Failure::Cancelled,
+        error => error.into(),
+    };
     let manifest =
-        load_manifest_unless_stopped(manifest, *publisher, install, &steering.controls())?;
+        load_manifest_unless_stopped(manifest, *publisher, install, &steering.controls())
+            .map_err(told)?;
     let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
     let mut peer = args.peer.options_for(manifest, part, Options::default_state(install))?;
     let monitor = args.peer.http.start(&mut peer)?;
@@ -84,11 +89,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         monitor.iter().zip(&for_monitor).for_each(|(monitor, report)| monitor.observe(report));
         show(&mut screen, &report, &args.install);
     }
-    let controls = updater.controls().clone();
-    match updater.wait() {
-        Err(Error::Stopped) if controls.is_cancelled() => return Err(Failure::Cancelled),
-        ended => ended?,
-    }
+    updater.wait().map_err(told)?;
     screen.show_end();
     Ok(())
 }

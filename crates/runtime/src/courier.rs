@@ -1,18 +1,19 @@
 //! Statements for those who run no peer: fetching the one in force, and handing over a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use patchswarm_mirror::LazyClient;
 use patchswarm_net::{self as net, Event, Events, Network};
 use patchswarm_protocol::wire::{Lane, Message};
-use patchswarm_trust::{Manifest, Origin, PeerId};
+use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::driver::{base_config, joined, look_up};
 use crate::location::enquire;
-use crate::{Error, Options, amended_manifest};
+use crate::{Controls, Error, Options, amended_manifest};
 
 /// Time for two dials, since an origin in a crowd may ignore one.
 const EXCHANGE_MAX: Duration = Duration::from_secs(7);
@@ -22,6 +23,9 @@ const ASKING_MAX: Duration = Duration::from_secs(3);
 
 /// So that a peer that refuses us at once is not called in a loop.
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
+
+/// So that a mirror that fails is asked about six times.
+const MIRROR_PAUSE: Duration = Duration::from_millis(500);
 
 /// What came of [`exchange_statements`].
 #[derive(Clone, Debug)]
@@ -37,17 +41,25 @@ pub struct Exchange {
 /// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for a few seconds at most; not for asynchronous code.
 pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exchange, Error> {
-    block_on(Exchange::with(manifest, peers, peers.len(), EXCHANGE_MAX))?
+    block_on(Exchange::with(manifest, None, peers, peers.len(), EXCHANGE_MAX))?
 }
 
 /// The manifest under the latest statement that an origin has or, if none answers, a mirror. For a
-/// player that has all it needs, and so starts no peer. Blocks likewise.
-pub fn ask_for_statements(options: &Options) -> Result<Manifest, Error> {
+/// player that is about to act on what it has. Blocks likewise, or until `controls` are stopped.
+pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
     let manifest = amended_manifest(&options.state, &options.manifest)?;
-    block_on(async {
-        match Exchange::with(&manifest, &manifest.terms().origins, 1, ASKING_MAX).await {
+    // On any port, since a peer of ours may be serving on the one that is named.
+    let from = options.listen.map(|listen| SocketAddr::new(listen.ip(), 0));
+    let ask = async {
+        match Exchange::with(&manifest, from, &manifest.terms().origins, 1, ASKING_MAX).await {
             Ok(exchange) if !exchange.answered.is_empty() => exchange.manifest,
             _ => ask_mirrors(&manifest, &options.mirrors).await,
+        }
+    };
+    block_on(async {
+        tokio::select! {
+            amended = ask => amended,
+            () = controls.stopped() => manifest.clone(),
         }
     })
 }
@@ -55,14 +67,23 @@ pub fn ask_for_statements(options: &Options) -> Result<Manifest, Error> {
 async fn ask_mirrors(manifest: &Manifest, own_mirrors: &[String]) -> Manifest {
     let (client, mut answers) = (LazyClient::default(), JoinSet::new());
     for mirror in [&manifest.terms().mirrors, own_mirrors].concat() {
-        let client = client.clone();
-        answers.spawn(async move { timeout(ASKING_MAX, enquire(&mirror, &client)).await.ok()? });
+        answers.spawn(timeout(ASKING_MAX, ask_until_answered(mirror, client.clone())));
     }
     let mut manifest = manifest.clone();
     while let Some(answer) = answers.join_next().await {
         manifest = manifest.amended_by_any(&joined(answer).unwrap_or_default());
     }
     manifest
+}
+
+/// An error does not say that there is no statement.
+async fn ask_until_answered(mirror: String, client: LazyClient) -> Vec<Statement> {
+    loop {
+        match enquire(&mirror, &client).await {
+            Some(statements) => return statements,
+            None => sleep(MIRROR_PAUSE).await,
+        }
+    }
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> Result<T, Error> {
@@ -78,11 +99,14 @@ impl Exchange {
     /// Ends once `enough` of the peers have done their part, or the time is up.
     async fn with(
         manifest: &Manifest,
+        from: Option<SocketAddr>,
         peers: &[Origin],
         enough: usize,
         time: Duration,
     ) -> Result<Self, Error> {
-        let (network, events) = Network::bind(base_config(manifest, rand::random())).await?;
+        let mut config = base_config(manifest, rand::random());
+        config.listen = from.unwrap_or(config.listen);
+        let (network, events) = Network::bind(config).await?;
         let (answered, informed) = (BTreeSet::new(), BTreeSet::new());
         let mut exchange = Self { manifest: manifest.clone(), answered, informed };
         timeout(time, exchange.run(&network, events, peers, enough)).await.ok();

@@ -64,6 +64,10 @@ pub enum Error {
     #[error("{0} is read-only; make it writable, and update again")]
     ReadOnly(PathBuf),
     #[error(
+        "the folder {0} may not be read, and so cannot be synced; allow that, and update again"
+    )]
+    Unreadable(PathBuf),
+    #[error(
         "{0} belongs to another user, who could redirect what is written there; update as that user"
     )]
     OtherOwner(PathBuf),
@@ -101,7 +105,7 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Self::Runtime(error) => error.code(),
-            Self::BuildChanged(_) | Self::ReadOnly(_) => Code::System,
+            Self::BuildChanged(_) | Self::ReadOnly(_) | Self::Unreadable(_) => Code::System,
             Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
             Self::NotARelease
             | Self::Format(_)

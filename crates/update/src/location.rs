@@ -4,8 +4,8 @@ use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, Controls, Manifest, PeerId};
 
-use crate::Error;
 use crate::install::pinned_publisher;
+use crate::{Error, updater};
 
 /// Like [`runtime::load_manifest`], for the game in `install`.
 ///
@@ -18,7 +18,8 @@ pub fn load_manifest(
     load_manifest_unless_stopped(location, pinned, install, &Controls::default())
 }
 
-/// The same, but a fetch from the web ends once `controls` are stopped.
+/// The same, but a fetch from the web ends once `controls` are stopped. If they are cancelled, what
+/// earlier runs have fetched is deleted, and the error is [`Error::Stopped`].
 pub fn load_manifest_unless_stopped(
     location: &Path,
     pinned: Option<PeerId>,
@@ -28,6 +29,9 @@ pub fn load_manifest_unless_stopped(
     let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
     let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
     loaded.map_err(|error| match error {
+        runtime::Error::Stopped if controls.is_cancelled() => {
+            updater::cancel(install).err().unwrap_or(Error::Stopped)
+        }
         runtime::Error::WrongPublisher { signer, pinned: recorded } if pinned.is_none() => {
             Error::OtherPublisher { signer, pinned: recorded }
         }

@@ -4,6 +4,7 @@ use std::io;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -20,14 +21,12 @@ pub(crate) struct Swarm {
     running: Option<Running>,
     /// What all peers so far have taken from the swarm, and from mirrors.
     pub(crate) received: (u64, u64),
-    /// How many pauses had ended when we last heard from the swarm or a mirror, or asked them.
-    heard_after_pauses: Option<u64>,
+    /// The reason that one of them was given. On a full disk, the state folder does not have it.
+    withdrawn: Arc<OnceLock<String>>,
 }
 
 struct Running {
     selected: Selected,
-    /// How many pauses had ended when it started. It may finish during the next.
-    pauses_ended: u64,
     controls: Controls,
     /// The peer's reports that are for us and not for our owner.
     reports: Receiver<runtime::Report>,
@@ -36,7 +35,7 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        Self { options, lingers, pace, running: None, received: (0, 0), heard_after_pauses: None }
+        Self { options, lingers, pace, running: None, received: (0, 0), withdrawn: Arc::default() }
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -56,7 +55,6 @@ impl Supply for Swarm {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
         let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
         let selected = Selected::new(payload, download.generations.clone());
-        let pauses_ended = self.pace.controls.pauses_ended();
         // We stop it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers { Duration::MAX } else { Duration::ZERO };
         let mut peer = Peer::start(runtime::Options {
@@ -66,7 +64,7 @@ impl Supply for Swarm {
             ..self.options.clone()
         })?;
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
-        let (ours, reports) = mpsc::channel();
+        let ((ours, reports), withdrawn) = (mpsc::channel(), self.withdrawn.clone());
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
             let owner = &pace.controls;
@@ -79,6 +77,9 @@ impl Supply for Swarm {
             thread::scope(|scope| {
                 scope.spawn(steer);
                 while let Some(report) = peer.next_report() {
+                    if let runtime::Report::Withdrawn { reason } = &report {
+                        withdrawn.get_or_init(|| reason.clone());
+                    }
                     match report {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
                             ours.send(report).ok();
@@ -92,7 +93,7 @@ impl Supply for Swarm {
         };
         let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);
         let thread = thread.map_err(runtime::Error::System)?;
-        self.running = Some(Running { selected, pauses_ended, controls, reports, thread });
+        self.running = Some(Running { selected, controls, reports, thread });
         Ok(())
     }
 
@@ -103,9 +104,6 @@ impl Supply for Swarm {
                 Ok(runtime::Report::Decoded { generation }) => news.decoded.push(generation),
                 Ok(runtime::Report::Saved { swarm_bytes, mirror_bytes }) => {
                     self.received = (self.received.0 + swarm_bytes, self.received.1 + mirror_bytes);
-                    if swarm_bytes + mirror_bytes > 0 {
-                        self.heard_after_pauses = Some(running.pauses_ended);
-                    }
                     news.is_saved = true;
                 }
                 Ok(_) => {}
@@ -124,18 +122,19 @@ impl Supply for Swarm {
 
     fn withdrawal(&self) -> Result<Option<String>, Error> {
         let manifest = runtime::amended_manifest(&self.options.state, &self.options.manifest)?;
-        Ok(manifest.withdrawal().map(String::from))
+        Ok(manifest.withdrawal().map(String::from).or_else(|| self.withdrawn.get().cloned()))
     }
 
+    /// Always, since a download proves nothing of the time after it, nor that its senders would tell.
     fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
-        let pauses = self.pace.controls.pauses_ended();
-        if self.heard_after_pauses.replace(pauses) != Some(pauses) {
-            self.options.manifest = runtime::ask_for_statements(&self.options)?;
-            if self.options.manifest.withdrawal().is_some() {
-                // A peer that is still serving holds the state folder.
-                self.end();
-                runtime::remember_withdrawal(&self.options.state, &self.options.manifest);
-            }
+        self.options.manifest = runtime::ask_for_statements(&self.options, &self.pace.controls)?;
+        if self.options.manifest.withdrawal().is_some() {
+            // A peer that is still serving holds the state folder.
+            self.end();
+            runtime::remember_withdrawal(
+                self.options.place(&self.options.state),
+                &self.options.manifest,
+            );
         }
         Ok(())
     }
@@ -143,35 +142,5 @@ impl Supply for Swarm {
     /// Whatever ended this peer will end the next too, if it matters.
     fn end(&mut self) {
         self.finish().ok();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use patchswarm_trust::{Identity, Layout, Manifest, Terms};
-
-    use super::*;
-
-    #[test]
-    fn a_download_that_ended_during_a_pause_is_no_news_from_after_it() {
-        let key = Identity::from_bytes(&[1; 32]);
-        let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(key.id()));
-        let manifest = Manifest::publish(&[0][..], layout, terms, &key).unwrap();
-        let options = crate::Options::new(manifest, "unused".into()).peer;
-        let mut swarm = Swarm::new(options, false, Pace::unwatched());
-        let (peer, reports) = mpsc::channel();
-        swarm.running = Some(Running {
-            selected: Selected::new(NonZero::<u8>::MIN, vec![0]),
-            pauses_ended: 0,
-            controls: Controls::default(),
-            reports,
-            thread: thread::spawn(|| Ok(Ending::Saved)),
-        });
-
-        swarm.pace.controls.pause();
-        peer.send(runtime::Report::Saved { swarm_bytes: 1, mirror_bytes: 0 }).unwrap();
-        swarm.pace.controls.resume();
-        assert!(swarm.news(false).unwrap().is_saved);
-        assert_ne!(swarm.heard_after_pauses, Some(swarm.pace.controls.pauses_ended()));
     }
 }

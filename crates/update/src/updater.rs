@@ -127,13 +127,13 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
     }
     let release = Release::new(peer.manifest.clone())?;
-    let _lock = lock(install)?;
-    runtime::remember_withdrawal(&peer.state, &peer.manifest);
-    let disk = Disk::new(install)?;
+    let (_lock, disk) = lock(install)?;
+    let peer = kept_within(&disk, install, peer);
+    runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
     let wishes = Wishes { is_pinned, allow_older: *allow_older, disk_max };
     let mut job = Job::new(&disk, &release, wishes, pace)?;
-    let mut swarm = Swarm::new(peer.clone(), !linger.is_zero(), pace.clone());
+    let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
 
     let updated = job.run(&mut swarm).map_err(Error::told_as_in_use);
     let mut served = Ok(());
@@ -175,14 +175,31 @@ fn serve(
     Ok(())
 }
 
-fn lock(install: &Path) -> Result<Lock, Error> {
+/// For an update that is cancelled before it has its manifest.
+pub(crate) fn cancel(install: &Path) -> Result<(), Error> {
     let own = install.join(OWN_FOLDER);
+    if files::if_present(own.symlink_metadata()).to("read", &own)?.is_none() {
+        return Ok(());
+    }
+    let (_lock, disk) = lock(install)?;
+    crate::install::cancel(&disk)
+}
+
+/// The peer reaches what it has in the updater's folder as the updater does.
+fn kept_within(disk: &Disk, install: &Path, peer: &runtime::Options) -> runtime::Options {
+    let own = disk.own("");
+    let state = peer.state.strip_prefix(install.join(OWN_FOLDER));
+    let state = state.map_or_else(|_| peer.state.clone(), |name| own.join(name));
+    runtime::Options { state, root: Some(disk.place(&own)), ..peer.clone() }
+}
+
+fn lock(install: &Path) -> Result<(Lock, Disk), Error> {
     let take = || {
         files::create_folder(install)?;
         // The way to the game may lead through links. But whoever owns its folder could swap ours.
-        files::create_own_folder(&install.canonicalize().to("read", install)?)?;
-        files::create_own_folder(&own)?;
-        Lock::take(own.join("lock"))
+        let root = files::create_own_folder(install.canonicalize().to("read", install)?)?;
+        let own = files::create_own_folder(root.join(OWN_FOLDER))?;
+        Ok(Lock::take(own.join("lock"))?.map(|lock| (lock, Disk::of(own, root))))
     };
     let lock = take().map_err(|error| match &error {
         runtime::Error::File { reason, .. }
@@ -191,7 +208,9 @@ fn lock(install: &Path) -> Result<Lock, Error> {
         {
             Error::ReadOnly(install.into())
         }
-        runtime::Error::NotOurs(path) if *path != own => Error::OtherOwner(install.into()),
+        runtime::Error::NotOurs(path) if !path.ends_with(OWN_FOLDER) => {
+            Error::OtherOwner(install.into())
+        }
         _ => error.into(),
     })?;
     lock.ok_or_else(|| Error::InstallInUse(install.into()))

@@ -3,12 +3,10 @@
 use std::fs;
 use std::io::Write;
 use std::process::Command;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Launch, MIB, PATIENCE, Process};
 use crate::updates::{self, MANIFEST, assert_holds, released};
-use crate::web::{reply, scripted};
 
 /// Whether this program runs here. If not, the test says that it is skipped.
 pub(crate) fn can_run(line: &str) -> bool {
@@ -35,22 +33,31 @@ pub(crate) fn under(program: &[&str], command: &Command) -> Process {
     Process::spawn(outer)
 }
 
-fn update(launch: &Launch, options: &str) -> Command {
+pub(crate) fn update(launch: &Launch, options: &str) -> Command {
     launch.command(&format!("update {MANIFEST} --install game --listen 127.0.0.1:0 {options}"))
+}
+
+/// Starts an update under strace, which does `what` to this call on these paths of the game.
+fn meddled(launch: &Launch, (call, paths, what): (&str, &[&str], &str), options: &str) -> Process {
+    let game = launch.path("game").canonicalize().unwrap();
+    let paths: Vec<_> = paths.iter().map(|path| game.join(path)).collect();
+    let inject = format!("inject={call}:{what}");
+    let mut strace = vec!["strace", "-f", "-o", "trace", "-e", call, "-e", &inject];
+    // A call that starts from an open folder gives only the last name.
+    let names = paths.iter().flat_map(|path| [path.as_os_str(), path.file_name().unwrap()]);
+    strace.extend(names.flat_map(|name| ["-P", name.to_str().unwrap()]));
+    under(&strace, &update(launch, options))
 }
 
 /// Runs an update in which this call on this path of the game meets a fault. Returns its exit code,
 /// or `None` if the call never came.
 fn failing(launch: &Launch, (call, path, fault): (&str, &str, &str), options: &str) -> Option<i32> {
-    let path = launch.path("game").canonicalize().unwrap().join(path);
-    let (path, inject) = (path.to_str().unwrap(), format!("inject={call}:{fault}"));
-    let strace = ["strace", "-f", "-o", "trace", "-P", path, "-e", call, "-e", &inject];
-    let (code, _) = under(&strace, &update(launch, options)).end();
+    let (code, _) = meddled(launch, (call, &[path], fault), options).end();
     let trace = String::from_utf8(launch.read("trace")).unwrap();
     trace.contains("INJECTED").then_some(code.unwrap_or(-1))
 }
 
-fn copy(launch: &Launch, from: &str, to: &str) {
+pub(crate) fn copy(launch: &Launch, from: &str, to: &str) {
     _ = fs::remove_dir_all(launch.path(to));
     let copied = Command::new("cp").arg("-a").args([launch.path(from), launch.path(to)]).status();
     assert!(copied.unwrap().success());
@@ -227,97 +234,13 @@ fn a_game_in_another_users_folder_is_refused() {
 }
 
 /// Holds back an update's first such call on these paths of the game, until strace is killed.
-fn held_at(launch: &Launch, call: &str, paths: &[&str]) -> Process {
-    let game = launch.path("game").canonicalize().unwrap();
-    let paths: Vec<_> = paths.iter().map(|path| game.join(path)).collect();
-    let hold = format!("inject={call}:delay_enter=600000000");
-    let mut strace = vec!["strace", "-f", "-o", "trace", "-e", call, "-e", &hold];
-    strace.extend(paths.iter().flat_map(|path| ["-P", path.to_str().unwrap()]));
-    let (updater, since) = (under(&strace, &update(launch, "")), Instant::now());
+pub(crate) fn held_at(launch: &Launch, call: &str, paths: &[&str], options: &str) -> Process {
+    let updater = meddled(launch, (call, paths, "delay_enter=600000000"), options);
+    let since = Instant::now();
     let entered = format!("{call}(");
     while !fs::read_to_string(launch.path("trace")).is_ok_and(|it| it.contains(&entered)) {
         assert!(since.elapsed() < PATIENCE, "{call} never comes");
         std::thread::sleep(Duration::from_millis(20));
     }
     updater
-}
-
-fn swap_for_a_link(launch: &Launch, folder: &str, target: &str) {
-    fs::rename(launch.path(folder), launch.path("away")).unwrap();
-    std::os::unix::fs::symlink(launch.path(target), launch.path(folder)).unwrap();
-}
-
-#[test]
-fn a_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_no_rename() {
-    if !can_run("strace true") {
-        return;
-    }
-    let launch = released("--open");
-    let _origin = updates::origin(&launch, "");
-    let mut updater = held_at(&launch, "renameat2", &["data", "data/pak"]);
-    swap_for_a_link(&launch, "game/data", "v2/data");
-    updater.kill().end();
-    assert!(launch.has("v2/data/pak"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a note follows a link that has just appeared")]
-fn our_own_folder_that_is_swapped_for_a_link_just_after_its_check_redirects_nothing() {
-    let is_untouched = can_run("strace true") && {
-        let launch = released("--open");
-        let _origin = updates::origin(&launch, "");
-        fs::create_dir(launch.path("outside")).unwrap();
-        let mut updater = held_at(&launch, "openat", &[".patchswarm/installed.new"]);
-        swap_for_a_link(&launch, "game/.patchswarm", "outside");
-        updater.kill().end();
-        !launch.has("outside/installed.new")
-    };
-    assert!(is_untouched, "known issue: a note follows a link that has just appeared");
-}
-
-/// Pauses an update just before it changes the game, and resumes it after `meanwhile`, whose result
-/// is kept until the end. It must then end with `code`, and leave the game as it was.
-fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
-    if !can_run("strace true") {
-        return;
-    }
-    for options in ["", "--max-disk 5MiB"] {
-        let launch = released("--open");
-        fetch_everything(&launch, options);
-        let (input, mut orders) = std::io::pipe().unwrap();
-        // That is when the update asks its mirror about a withdrawal.
-        let pausing = Mutex::new(orders.try_clone().ok());
-        let statement = launch.path(&format!("{MANIFEST}.statement"));
-        let url = scripted(move |_, caller| {
-            let Some(mut orders) = pausing.lock().unwrap().take() else {
-                return reply(caller, 200, &fs::read(&statement).unwrap_or_default());
-            };
-            writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
-            std::thread::sleep(PATIENCE);
-        });
-        let mut command = update(&launch, &format!("{options} --mirror {url} --json --commands"));
-        command.stdin(input);
-        let mut player = Process::spawn(command);
-        player.expect("accepted");
-        std::thread::sleep(Duration::from_secs(5));
-
-        let _kept = meanwhile(&launch);
-        writeln!(orders, r#"{{"command":"resume"}}"#).unwrap();
-        assert_eq!(player.end().0, Some(code), "{options}");
-        assert_holds(&launch, "game", "v1");
-    }
-}
-
-#[test]
-fn a_game_that_is_started_during_a_pause_is_left_whole() {
-    assert_a_pause_ends_with(6, |launch| fs::File::open(launch.path("game/dropped")).unwrap());
-}
-
-#[test]
-fn a_release_that_is_withdrawn_during_a_pause_is_not_installed() {
-    assert_a_pause_ends_with(11, |launch| {
-        let origin = updates::origin(launch, "--no-http");
-        launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
-        origin
-    });
 }

@@ -1,6 +1,7 @@
 //! `release`, `update` and `verify`, over a real swarm.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::process::{Command, Stdio};
 
@@ -184,7 +185,7 @@ fn a_launcher_sees_each_phase_and_can_cancel() {
     command.stdin(Stdio::from(orders));
     let mut cancelled = Process::spawn(command);
     cancelled.expect_verified(MIB);
-    std::io::Write::write_all(&mut say, b"{\"command\":\"cancel\"}\n").unwrap();
+    say.write_all(b"{\"command\":\"cancel\"}\n").unwrap();
     cancelled.expect_failure(9, "deleted the unfinished download");
     assert!(!launch.has("fresh/.patchswarm/download") && !launch.has("fresh/.patchswarm/stage"));
 }
@@ -226,4 +227,27 @@ fn a_static_web_server_alone_brings_the_manifest_and_only_the_delta() {
     assert_holds(&launch, "game", "v2");
     // The install remembers the pin.
     launch.succeed(&line.replace("update", "verify"));
+}
+
+#[test]
+fn a_cancel_while_the_manifest_is_being_fetched_deletes_what_earlier_runs_left() {
+    let launch = released("--open");
+    let left = ["download", "stage"].map(|name| format!("game/.patchswarm/{name}"));
+    for folder in &left {
+        fs::create_dir_all(launch.path(folder)).unwrap();
+        launch.write(&format!("{folder}/part"), "fetched");
+    }
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}/release.manifest", mute.local_addr().unwrap());
+    for install in ["game", "absent"] {
+        let (input, mut orders) = std::io::pipe().unwrap();
+        let mut command =
+            launch.command(&format!("update {url} --install {install} --json --commands"));
+        command.stdin(input);
+        let mut player = Process::spawn(command);
+        writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+        player.expect_failure(9, "deleted");
+    }
+    assert!(!left.iter().any(|folder| launch.has(folder)) && !launch.has("absent"));
+    assert_holds(&launch, "game", "v1");
 }

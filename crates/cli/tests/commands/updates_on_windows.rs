@@ -1,12 +1,14 @@
 //! `update` under Wine, beside other programs. `scripts/test-emulated` runs these.
 
 use std::fs::{self, File};
+use std::io::{Write, stderr};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::time::UNIX_EPOCH;
 
 use crate::harness::{Launch, Process, ROOT};
-use crate::update_faults::{TIGHT, can_run, in_place_release, under};
+use crate::update_faults::{TIGHT, can_run, copy, in_place_release, under};
+use crate::update_links::assert_a_swap_redirects_nothing;
 use crate::updates::{self, MANIFEST, assert_holds};
 use crate::windows::{BUILT, hold_open, released_without_links, start};
 
@@ -152,13 +154,60 @@ fn folders_and_unchanged_files_are_flushed() {
 
 #[test]
 #[ignore = "needs scripts/test-emulated"]
-#[should_panic(expected = "known issue: an unchanged file that the game holds is not flushed")]
-fn an_unchanged_file_is_flushed_though_the_game_has_it_open() {
+fn an_unchanged_file_that_the_game_has_open_and_that_we_have_never_flushed_is_in_use() {
+    for options in ["", TIGHT] {
+        let launch = in_place_release();
+        for build in ["v1", "v2", "game"] {
+            launch.write(&format!("{build}/same"), "same");
+        }
+        fs::remove_dir_all(launch.path("pub2")).unwrap();
+        updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+        let _origin = updates::origin(&launch, "");
+        let game = hold_open(&launch, "game/same");
+        update(&launch, options).expect_failure(6, "same is in use");
+        assert_holds(&launch, "game", "v1");
+
+        drop(game);
+        assert!(!can_run("strace true") || flushes(&launch).contains("/game/same>"));
+    }
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_game_that_we_have_flushed_may_run_during_an_update_but_a_copy_of_it_may_not() {
     let launch = release_of(&["a.exe", "same"], &["a.exe", "same"]);
     let _origin = updates::origin(&launch, "");
+    update(&launch, "").expect_success();
+    for path in ["game/a.exe", "game/same"] {
+        let _game = hold_open(&launch, path);
+        update(&launch, "").expect_success();
+    }
+
+    fs::rename(launch.path("game"), launch.path("first")).unwrap();
+    copy(&launch, "first", "game");
     let _game = hold_open(&launch, "game/same");
-    let is_flushed = can_run("strace true") && flushes(&launch).contains("/game/same>");
-    assert!(is_flushed, "known issue: an unchanged file that the game holds is not flushed");
+    update(&launch, "").expect_failure(6, "same is in use");
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn our_own_folder_that_is_swapped_during_the_download_redirects_nothing() {
+    let launch = released_without_links();
+    assert_a_swap_redirects_nothing(&launch, update(&launch, ""));
+}
+
+#[test]
+#[ignore = "needs scripts/test-emulated"]
+fn a_folder_of_another_user_is_refused() {
+    for folder in ["game", "game/.patchswarm"] {
+        let launch = release_of(&["a.exe"], &["a.exe"]);
+        fs::create_dir_all(launch.path(folder)).unwrap();
+        if std::os::unix::fs::chown(launch.path(folder), Some(54321), None).is_err() {
+            return writeln!(stderr(), "SKIPPED: only root can give a folder away").unwrap();
+        }
+        update(&launch, "").expect_failure(5, "another user");
+        assert!(!launch.has("game/.patchswarm/lock"));
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use patchswarm_trust::{Identity, Manifest, Ticket};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
-pub use crate::platform::{Access, Kind, Marks, is_executable, marks_at, open_to_sync};
+pub use crate::platform::{Access, Kind, Marks, is_executable, marks_at, version_of};
 use crate::{Error, platform};
 pub(crate) use own::ensure_own;
 pub use own::{Lock, create_own_folder, open_own, open_plain, read_own};
@@ -166,11 +166,6 @@ pub(crate) fn create_folder_for(place: &Place) -> Result<(), Error> {
     folder.filter(|folder| **folder != **place).map_or(Ok(()), create_folder)
 }
 
-/// Renames a file, a link or a folder, but fails with `AlreadyExists` if anything is at `to`.
-pub fn rename_new(from: &Path, to: &Path) -> io::Result<()> {
-    Place::from(from).move_to(&to.into())
-}
-
 /// Makes the next reads of a file come from the disk, except for what is yet to be written there.
 ///
 /// The system reports a failed write-back once, and then keeps the lost bytes in its cache as if
@@ -232,6 +227,25 @@ mod tests {
 
     use super::*;
 
+    /// As an ordinary user's is in `C:\`.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_folder_is_made_in_one_that_cannot_be_opened_to_be_synced() {
+        use std::os::unix::fs::PermissionsExt;
+
+        use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+        // Root heeds no mode, so this thread gives up that power.
+        let mut powers = capabilities(None).unwrap();
+        powers.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+        set_capabilities(None, powers).unwrap();
+        let drive = tempfile::tempdir().unwrap();
+        let set_mode = |mode| fs::set_permissions(&drive, fs::Permissions::from_mode(mode));
+        set_mode(0o311).unwrap();
+        assert!(sync_folder(drive.path()).is_err());
+        create_folder(drive.path().join("games/one")).unwrap();
+        set_mode(0o700).unwrap();
+    }
+
     #[test]
     fn a_rename_replaces_neither_a_file_nor_an_empty_folder() {
         let folder = tempfile::tempdir().unwrap();
@@ -239,10 +253,10 @@ mod tests {
         ["a", "b"].into_iter().for_each(|name| fs::write(path(name), name).unwrap());
         ["c", "d"].into_iter().for_each(|name| fs::create_dir(path(name)).unwrap());
         for (from, to) in [("a", "b"), ("c", "d")] {
-            let refused = rename_new(&path(from), &path(to)).unwrap_err();
+            let refused = Place::from(path(from)).move_to(&path(to).into()).unwrap_err();
             assert_eq!(refused.kind(), ErrorKind::AlreadyExists);
         }
-        rename_new(&path("a"), &path("e")).unwrap();
+        Place::from(path("a")).move_to(&path("e").into()).unwrap();
         assert_eq!([fs::read(path("b")).unwrap(), fs::read(path("e")).unwrap()], [b"b", b"a"]);
     }
 }

@@ -1,6 +1,6 @@
 //! Our own files and folders. Others may have put anything there, so nothing is reached through a link.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Read, Seek};
 use std::path::Path;
 
@@ -106,33 +106,34 @@ pub fn create_own_folder(place: impl Into<Place>) -> Result<Place, Error> {
         Some(_) => {}
     }
     let held = place.hold().to("create the folder", &place)?;
-    let found = held.folder().and_then(|folder| folder.metadata()).to("read", &place)?;
-    ensure_own(&held, &found).map(|()| held)
+    ensure_own(&held, &*held.folder().to("read", &place)?).map(|()| held)
 }
 
 /// Refuses a file or a folder of another user, who could change it after we have verified it.
-pub(crate) fn ensure_own(place: &Place, found: &fs::Metadata) -> Result<(), Error> {
+pub(crate) fn ensure_own(place: &Place, file: &File) -> Result<(), Error> {
+    let found = file.metadata().to("read", place)?;
     let name = format!("owner.{:016x}", rand::random::<u64>());
     let trial = if found.is_dir() { place.join(name) } else { place.with_name(name) };
-    match is_ours(&trial, found).to("write in", super::folder_of(&trial))? {
+    match is_ours(&trial, file).to("write in", super::folder_of(&trial))? {
         true => Ok(()),
         false => Err(Error::NotOurs(place.to_path_buf())),
     }
 }
 
-fn is_ours(trial: &Place, found: &fs::Metadata) -> io::Result<bool> {
-    let Some(stranger) = platform::other_owner(found) else { return Ok(true) };
+fn is_ours(trial: &Place, file: &File) -> io::Result<bool> {
+    let Some(stranger) = platform::stranger(file)? else { return Ok(true) };
     // Disks such as exFAT show one owner for everything, even for what we have just made.
     let made = match trial.open(Access::CreateNew) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(false),
-        made => made?.metadata(),
+        made => platform::stranger(&made?),
     };
     remove_if_present(trial)?;
-    Ok(platform::other_owner(&made?) == Some(stranger))
+    Ok(made? == Some(stranger))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::io::Write;
 
     use super::*;

@@ -127,6 +127,11 @@ impl Place {
         }
     }
 
+    /// The same, but it does not wait for another program to let go of it.
+    pub fn open_at_once(&self, access: Access) -> io::Result<File> {
+        self.name()?.open(access)
+    }
+
     /// What to lock for the file or folder at `locked`. Where that cannot be itself, it is a file here.
     pub(crate) fn open_to_lock(&self, locked: &Path) -> io::Result<File> {
         self.name()?.open_to_lock(locked)

@@ -88,7 +88,7 @@ pub(super) fn partial(
     }
     let Some(listing) = manifest.listing() else {
         let file = files::open_own(partial).to("create", partial)?;
-        files::ensure_own(partial, &file.metadata().to("read", partial)?)?;
+        files::ensure_own(partial, &file)?;
         return Ok(Arc::new(PatchFile::writable(file, partial, lock()?)?));
     };
     if found.is_none() {

@@ -45,7 +45,7 @@ pub(crate) trait Supply {
     /// The publisher's reason, if the release is known to have been withdrawn.
     fn withdrawal(&self) -> Result<Option<String>, Error>;
 
-    /// Makes sure that a withdrawal would be known, even if nothing has had to be fetched.
+    /// Makes sure that a withdrawal up to this moment would be known.
     fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
         Ok(())
     }
@@ -181,6 +181,8 @@ impl Download {
 
     /// The same, from the saved file. If that has gone, the step fails its hash.
     pub(super) fn read_saved(&self, disk: &Disk, step: &Step) -> Result<Vec<u8>, Error> {
-        self.read(disk, step, |offset, bytes| reading::read_from(&Self::file(disk), offset, bytes))
+        self.read(disk, step, |offset, bytes| {
+            reading::read_from(&disk.place(&Self::file(disk)), offset, bytes)
+        })
     }
 }

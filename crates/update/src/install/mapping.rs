@@ -19,7 +19,7 @@ type LastByte = (String, u64, u8);
 pub(super) fn is_mapped(disk: &Disk, path: &str, len: u64) -> Result<bool, Error> {
     let (pak, mut byte) = (disk.unjudged(path), [0]);
     let Some(offset) = len.checked_sub(1) else { return Ok(false) };
-    reading::read_from(&pak, offset, &mut byte).to("read", &pak)?;
+    reading::read_from(&disk.place(&pak), offset, &mut byte).to("read", &pak)?;
     disk.keep::<LastByte>(NOTE, &(path.into(), offset, byte[0]))?;
     match disk.open(&pak, offset).map(drop) {
         Err(error) if error.is_held() => disk.forget(NOTE).map(|()| true),

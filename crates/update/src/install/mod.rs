@@ -9,6 +9,7 @@ mod changes;
 mod commit;
 mod disk;
 mod download;
+mod flushes;
 mod found;
 mod mapping;
 mod obstacles;
@@ -107,7 +108,8 @@ impl<'a> Job<'a> {
         self.heed_withdrawal(supply)?;
         self.fetch_ahead(supply)?;
 
-        for plans in 0.. {
+        let mut plans = 0;
+        loop {
             let mut survey = self.survey()?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;
@@ -116,14 +118,18 @@ impl<'a> Job<'a> {
             };
             let is_complete = changes.placed.iter().all(is_staged);
             if is_complete {
-                self.ask_about_withdrawal(supply)?;
+                self.heed_withdrawal(supply)?;
                 if self.commit(changes, &survey, supply)? {
                     break;
+                }
+                if survey.is_stale(self.pace) {
+                    continue;
                 }
             }
             if plans == PLANS_MAX {
                 return Err(Error::NeverMatches);
             }
+            plans += 1;
             if !is_complete {
                 self.carry_out(self.make_room(&mut survey)?, &survey, supply)?;
             }
@@ -139,13 +145,8 @@ impl<'a> Job<'a> {
         Ok(Download::begun(self.disk, self.release.manifest())?.filter(|_| is_there))
     }
 
-    /// Deletes the download and the stage, unless the game needs them to be whole again.
     pub(crate) fn clear_away(&self) -> Result<(), Error> {
-        if self.record.as_ref().is_none_or(|record| record.installed.ready) {
-            Download::discard(self.disk)?;
-            self.disk.remove_own(&self.disk.stage())?;
-        }
-        Ok(())
+        clear_away(self.disk, self.record.as_ref())
     }
 
     /// A withdrawn release is not installed, even if all of it is here. But once the game has begun
@@ -169,14 +170,16 @@ impl<'a> Job<'a> {
         self.heed_withdrawal(supply)
     }
 
-    /// For the last moment at which the game is playable.
+    /// For the last moment at which the game is playable. The download may have taken days.
     fn take_a_last_look(
         &self,
         changes: &changes::Changes,
+        survey: &Survey,
         supply: &mut dyn Supply,
     ) -> Result<(), Error> {
         self.pace.go_on_after(|| {
             self.ask_about_withdrawal(supply)?;
+            self.check_way(changes, survey)?;
             self.check_unused(changes)
         })
     }
@@ -204,7 +207,8 @@ impl<'a> Job<'a> {
                 return Ok(());
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
-            self.take_a_last_look(&self.changes(survey)?, supply)?;
+            self.sync_staying(survey)?.keep([]);
+            self.take_a_last_look(&self.changes(survey)?, survey, supply)?;
             self.rewrite(&rewrite, survey)?;
         }
         Ok(())
@@ -220,10 +224,10 @@ impl<'a> Job<'a> {
             self.judge_taken()?;
         }
         // The paks are back in their places, so the game is as playable as it was.
-        if is_refused && rewrite.may_begin(disk)? {
+        if (is_refused || matches!(finished, Ok(false))) && rewrite.is_undone(disk)? {
             self.set_record(before)?;
         }
-        finished
+        finished.map(drop)
     }
 
     /// What was staged for another release may have every piece right, and yet be too long.
@@ -248,4 +252,18 @@ impl<'a> Job<'a> {
         let older = index.payloads.iter().skip(1).map(|payload| &payload.from);
         recorded.chain(older).chain([&index.build]).collect()
     }
+}
+
+/// [`Job::clear_away`], for whoever has no release.
+pub(crate) fn cancel(disk: &Disk) -> Result<(), Error> {
+    clear_away(disk, Record::read(disk)?.as_ref())
+}
+
+/// Deletes the download and the stage, unless the game needs them to be whole again.
+fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<(), Error> {
+    if record.is_none_or(|record| record.installed.ready) {
+        Download::discard(disk)?;
+        disk.remove_own(&disk.stage())?;
+    }
+    Ok(())
 }

@@ -1,12 +1,14 @@
 //! Finds out what would stop a commit halfway, before anything is fetched or changed.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::FileContext;
 
 use super::Job;
 use super::changes::{Changes, Fate};
+use super::disk::{SET_ASIDE, UNJUDGED};
 use super::found::Found;
 use super::reading::{children, is_folder, is_present, metadata};
 use super::survey::Survey;
@@ -36,18 +38,7 @@ impl Job<'_> {
                 return Err(Error::InTheWay(disk.listed(&entry.path)));
             }
         }
-        let parent = |path| disk.listed(path).parent().map(Path::to_path_buf);
-        for folder in changes.paths().filter_map(parent).collect::<BTreeSet<_>>() {
-            if !is_folder(&folder)? {
-                continue;
-            }
-            if !platform::can_write_in(&folder).to("read", &folder)? {
-                return Err(Error::ReadOnly(folder));
-            }
-            if !platform::are_on_one_mount(&disk.own(""), &folder).to("read", &folder)? {
-                return Err(Error::OtherDisk(folder));
-            }
-        }
+        self.check_folders(changes)?;
         for path in changes.vacated.iter().map(|path| disk.listed(path)) {
             if !platform::can_move(&path).to("read", &path)? {
                 return Err(Error::Immovable(path));
@@ -57,6 +48,29 @@ impl Job<'_> {
             Some(link) if !self.can_link()? => Err(Error::NoLinks(disk.listed(&link.path))),
             _ => Ok(()),
         }
+    }
+
+    /// Each folder in which a name changes must take the change, and then a sync.
+    fn check_folders(&self, changes: &Changes) -> Result<(), Error> {
+        let disk = self.disk;
+        let parent = |path| disk.listed(path).parent().map(Path::to_path_buf);
+        let ours = [disk.own(SET_ASIDE), disk.own(UNJUDGED), disk.stage()];
+        let ours = ours.into_iter().filter(|_| !changes.is_empty());
+        check_readable(disk.root())?;
+        for folder in changes.paths().filter_map(parent).chain(ours).collect::<BTreeSet<_>>() {
+            if !is_folder(&folder)? {
+                continue;
+            }
+            check_readable(&folder)?;
+            if !platform::can_write_in(&folder).to("read", &folder)? {
+                return Err(Error::ReadOnly(folder));
+            }
+            let (own, place) = (disk.place(&disk.own("")), disk.place(&folder));
+            if !platform::are_on_one_mount(&own, &place).to("read", &folder)? {
+                return Err(Error::OtherDisk(folder));
+            }
+        }
+        Ok(())
     }
 
     /// To be asked once the disk is known to have modes.
@@ -146,5 +160,15 @@ impl Job<'_> {
             held += children(&self.disk.listed(folder))?.len();
         }
         Ok(held <= cleared.len())
+    }
+}
+
+/// A folder that may only be entered can be changed, but not opened to be synced.
+fn check_readable(folder: &Path) -> Result<(), Error> {
+    match folder.read_dir() {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+            Err(Error::Unreadable(folder.into()))
+        }
+        opened => Ok(opened.map(drop).to("read", folder)?),
     }
 }

@@ -5,7 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::{self, FileContext, if_present, patiently};
+use patchswarm_runtime::files::{self, Access, FileContext, Kind, Place, if_present, patiently};
 
 use crate::{Error, platform};
 
@@ -48,6 +48,14 @@ pub(super) fn open(path: &Path) -> io::Result<Option<File>> {
     }
 }
 
+/// The same, through no link. For bytes that may be written somewhere before any hash is checked.
+pub(super) fn open_at(place: &Place) -> io::Result<Option<File>> {
+    match place.open(Access::Read) {
+        Err(_) if place.kind().is_ok_and(|kind| kind != Kind::File) => Ok(None),
+        opened => if_present(opened),
+    }
+}
+
 /// Returns false for a bad sector. That, like what lies past the file's end, leaves the buffer
 /// unfilled, and the caller checks a hash.
 pub(super) fn read_at(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
@@ -55,8 +63,8 @@ pub(super) fn read_at(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result
 }
 
 /// The same, and a file that has gone leaves the buffer unfilled too.
-pub(super) fn read_from(path: &Path, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-    open(path)?.iter().try_for_each(|file| read_at(file, offset, buffer).map(drop))
+pub(super) fn read_from(place: &Place, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    open_at(place)?.iter().try_for_each(|file| read_at(file, offset, buffer).map(drop))
 }
 
 /// `None` if the disk cannot give the bytes back. One such error alone may be a passing one.

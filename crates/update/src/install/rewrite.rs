@@ -107,6 +107,15 @@ impl Rewrite {
         self.paths().try_fold(true, |so_far, path| Ok(so_far && self.is_unchanged(disk, path)?))
     }
 
+    /// Whether none of the files has left its path for the stage.
+    pub(super) fn is_undone(&self, disk: &Disk) -> Result<bool, Error> {
+        self.paths().try_fold(true, |so_far, path| {
+            Ok(so_far
+                && reading::is_present(&disk.listed(path))?
+                && !reading::is_present(&disk.staged(path))?)
+        })
+    }
+
     pub(super) fn begin(&self, disk: &Disk) -> Result<(), Error> {
         disk.remove_own(&disk.own(FOLDER))?;
         disk.make_own_folder(&disk.own(FOLDER))?;
@@ -119,13 +128,13 @@ impl Rewrite {
     }
 
     /// A step that comes out wrong, since something has rotted, is left out. The next survey finds
-    /// its pieces missing.
-    pub(super) fn finish(&self, disk: &Disk, pace: &Pace) -> Result<(), Error> {
+    /// its pieces missing. Returns false if it was given up before it overwrote anything.
+    pub(super) fn finish(&self, disk: &Disk, pace: &Pace) -> Result<bool, Error> {
         let stashed: Option<usize> = disk.recall(POSITION)?;
         // The run that wrote the position may have died before it synced the name.
         disk.sync_way_to(&disk.own(FOLDER))?;
         if stashed.is_none() && !self.take_files(disk)? {
-            return Ok(());
+            return Ok(false);
         }
         let Schedule { block_len, ref batches, .. } = self.schedule;
         let path = disk.own(STASH);
@@ -163,7 +172,7 @@ impl Rewrite {
         }
         drop(old);
         drop(stash);
-        drop_journal(disk)
+        drop_journal(disk).map(|()| true)
     }
 
     /// Moves the files to the stage. If one of them is no longer the one that the plan was made

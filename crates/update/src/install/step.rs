@@ -127,7 +127,8 @@ impl<'a> Files<'a> {
     pub(super) fn read(&mut self, span: Span, buffer: &mut [u8]) -> Result<(), Error> {
         if self.reading.as_ref().is_none_or(|(open, _)| *open != span.file) {
             let path = self.path(span.file);
-            self.reading = reading::open(&path).to("read", &path)?.map(|file| (span.file, file));
+            let opened = reading::open_at(&self.disk.place(&path)).to("read", &path)?;
+            self.reading = opened.map(|file| (span.file, file));
         }
         let read = |(_, file): &(u32, File)| read_at(file, span.offset, buffer).map(drop);
         let read = self.reading.iter().try_for_each(read);

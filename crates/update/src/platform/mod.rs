@@ -5,8 +5,6 @@ mod linux;
 #[cfg(all(unix, any(test, not(target_os = "linux"))))]
 mod lsof;
 #[cfg(unix)]
-mod place;
-#[cfg(unix)]
 mod unix;
 #[cfg(windows)]
 mod windows;
@@ -18,8 +16,6 @@ use std::path::PathBuf;
 pub(crate) use linux::*;
 #[cfg(all(unix, not(target_os = "linux")))]
 pub(crate) use lsof::find_users;
-#[cfg(unix)]
-pub(crate) use place::Place;
 #[cfg(unix)]
 pub(crate) use unix::*;
 #[cfg(windows)]

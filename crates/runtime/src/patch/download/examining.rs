@@ -68,7 +68,12 @@ impl Download {
         if is_linked || found.is_symlink() {
             return Err(Error::Linked(output.to_path_buf()));
         }
-        files::ensure_own(output, &found)?;
+        let opened = if found.is_dir() {
+            output.folder()
+        } else {
+            output.open(files::Access::Read).map(Into::into)
+        };
+        files::ensure_own(output, &*opened.to("read", output)?)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
         if !self.repair {

@@ -101,6 +101,18 @@ fn an_edit_that_kept_the_time_is_set_aside_before_it_is_repaired() {
     assert!(kept == edited[2048..4096]);
 }
 
+/// The disk is just as if those bytes had rotted and a backup had then linked the file, which must
+/// be repaired with no manual step.
+#[test]
+#[should_panic(expected = "known issue: an edit that kept the time leaves its place")]
+fn an_edit_that_kept_the_time_stays_in_its_place() {
+    let patch = Published::file(noise(9000));
+    let home = saved(&patch);
+    home.edit(GAME, 2100, WORK, true);
+    let is_refused = matches!(home.get(&patch, false, &mut || false), Err(Error::OutputChanged(_)));
+    assert!(is_refused, "known issue: an edit that kept the time leaves its place");
+}
+
 #[test]
 fn a_link_in_a_folders_place_is_an_edit() {
     let patch = game();

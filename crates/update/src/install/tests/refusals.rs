@@ -27,6 +27,18 @@ fn too_little_disk_is_found_before_anything_is_fetched() {
     assert!(matches!(error, Error::NoSpace { needed_mib: 7, free_mib: 1, .. }), "{error}");
 }
 
+/// On Windows every large download is sparse until it is whole.
+#[test]
+fn the_holes_in_an_earlier_download_do_not_count_as_room() {
+    let mut player = Player::with(&saves());
+    fs::create_dir(player.path(".patchswarm/download")).unwrap();
+    let partial = File::create(player.path(".patchswarm/download/payload.partial")).unwrap();
+    partial.set_len(4 << 20).unwrap();
+    (player.wishes.disk_max, player.is_offline) = (4 << 20, true);
+    let error = player.refusal(&release(&tree([("pak", file(1, 3 << 20))]), &[]));
+    assert!(matches!(error, Error::NoSpace { needed_mib: 7, .. }), "{error}");
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn a_file_in_use_stops_the_commit_and_what_was_fetched_is_kept() {
@@ -51,8 +63,32 @@ fn a_file_in_use_stops_the_commit_and_what_was_fetched_is_kept() {
 fn a_stop_while_the_origins_are_being_asked_leaves_the_game_playable() {
     for ((old, new), disk_max) in [(versions(), u64::MAX), (paks(200, 0), 150 * PIECE as u64)] {
         let mut player = Player::with(&old);
-        (player.wishes.disk_max, player.stops_while_asking) = (disk_max, true);
+        player.wishes.disk_max = disk_max;
+        player.while_asking = Some(Box::new(Controls::stop));
         assert!(matches!(player.refusal(&release(&new, &[&old])), Error::Stopped));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_folder_that_may_be_entered_but_not_read_stops_the_update_before_it_begins() {
+    use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
+    // Root heeds no mode, so this thread gives up that power. Linux keeps it for each thread.
+    let mut powers = capabilities(None).unwrap();
+    powers.effective -= CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+    set_capabilities(None, powers).unwrap();
+    let (old, new) = versions();
+    for folder in ["", "bin", "dropped"] {
+        let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+        let path = player.path(folder);
+        let set_mode = |mode| fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        set_mode(0o311);
+        let error = player.update(&made).unwrap_err();
+        set_mode(0o755);
+        player.assert_holds(&[&old]);
+        assert_eq!(crate::installed(player.root()).unwrap(), None);
+        assert!(matches!(error, Error::Unreadable(_)), "{error}");
+        player.update(&made).unwrap();
     }
 }
 

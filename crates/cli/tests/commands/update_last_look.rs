@@ -1,0 +1,138 @@
+//! What comes between an update's download and its first change to the game.
+
+use std::fs;
+use std::io::Write;
+use std::net::UdpSocket;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use patchswarm_runtime::files;
+
+use crate::harness::{Launch, PATIENCE, Process};
+use crate::update_faults::{can_run, fetch_everything, held_at, update};
+use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::web::{reply, scripted};
+
+fn withdraw(launch: &Launch) {
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+}
+
+/// An update that has its download and has hashed the game. It goes on once it is killed.
+fn held_before_the_commit(launch: &Launch, options: &str) -> Process {
+    held_at(launch, "statx", &[".patchswarm/stage/trial"], options)
+}
+
+/// Pauses an update just before it changes the game, and resumes it after `meanwhile`, whose result
+/// is kept until the end. It must then end with `code`, and leave the game as it was.
+fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
+    if !can_run("strace true") {
+        return;
+    }
+    for options in ["", "--max-disk 5MiB"] {
+        let launch = released("--open");
+        fetch_everything(&launch, options);
+        let (input, mut orders) = std::io::pipe().unwrap();
+        // That is when the update asks its mirror about a withdrawal.
+        let pausing = Mutex::new(orders.try_clone().ok());
+        let statement = launch.path(&format!("{MANIFEST}.statement"));
+        let url = scripted(move |_, caller| {
+            let Some(mut orders) = pausing.lock().unwrap().take() else {
+                return reply(caller, 200, &fs::read(&statement).unwrap_or_default());
+            };
+            writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
+            std::thread::sleep(PATIENCE);
+        });
+        let mut command = update(&launch, &format!("{options} --mirror {url} --json --commands"));
+        command.stdin(input);
+        let mut player = Process::spawn(command);
+        player.expect("accepted");
+        std::thread::sleep(Duration::from_secs(5));
+
+        let _kept = meanwhile(&launch);
+        writeln!(orders, r#"{{"command":"resume"}}"#).unwrap();
+        assert_eq!(player.end().0, Some(code), "{options}");
+        assert_holds(&launch, "game", "v1");
+    }
+}
+
+#[test]
+fn a_game_that_is_started_during_a_pause_is_left_whole() {
+    assert_a_pause_ends_with(6, |launch| fs::File::open(launch.path("game/dropped")).unwrap());
+}
+
+#[test]
+fn a_release_that_is_withdrawn_during_a_pause_is_not_installed() {
+    assert_a_pause_ends_with(11, |launch| {
+        let origin = updates::origin(launch, "--no-http");
+        withdraw(launch);
+        origin
+    });
+}
+
+#[test]
+fn a_release_that_is_withdrawn_after_its_download_is_not_installed() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "--no-http");
+    let mut player = held_before_the_commit(&launch, "");
+    withdraw(&launch);
+    assert!(player.kill().end().1.contains("withdrawn"));
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn a_withdrawal_that_the_peer_cannot_store_is_heeded_all_the_same() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let id = files::read_manifest(&launch.path(MANIFEST)).unwrap().id();
+    let draft = format!("game/.patchswarm/state/{id}.statement.new/in-the-way");
+    fs::create_dir_all(launch.path(&draft)).unwrap();
+    let origin = updates::origin(&launch, "--no-http");
+    let mut player = held_before_the_commit(&launch, "--linger 1h --json");
+    // The peer may have left the origin by now, having nothing more to ask of it.
+    let contact = player.contact();
+    let withdraw = format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key");
+    launch.succeed(&format!("{withdraw} {contact}"));
+    player.expect("withdrawn");
+    drop(origin);
+    assert!(player.kill().end().1.contains("withdrawn"));
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn a_mirror_that_fails_at_first_to_tell_an_update_is_asked_again() {
+    let launch = released("--open");
+    let (origin, file) = (updates::origin(&launch, "--no-http"), format!("{MANIFEST}.statement"));
+    withdraw(&launch);
+    drop(origin);
+    let (statement, asked) = (launch.read(&file), AtomicU32::new(0));
+    fs::remove_file(launch.path(&file)).unwrap();
+    let url = scripted(move |_, caller| match asked.fetch_add(1, Ordering::SeqCst) {
+        0 => reply(caller, 503, b""),
+        _ => reply(caller, 200, &statement),
+    });
+    let line = format!("update {MANIFEST} --install v2 --mirror {url}");
+    launch.start(&line).expect_failure(11, "withdrawn");
+}
+
+/// With an origin that never answers. Had the stop waited for it, the mirror would be asked next.
+#[test]
+fn the_asking_comes_from_the_address_given_and_ends_at_a_stop() {
+    let launch = released("--open");
+    let origin = UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
+    origin.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mirror = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", mirror.local_addr().unwrap());
+    let line = format!("update {MANIFEST} --install v2 --listen 127.0.0.2:0 --mirror {url}");
+    let mut player = Process::spawn(launch.command(&line));
+    let (_, caller) = origin.recv_from(&mut [0; 2048]).unwrap();
+    player.terminate().expect_failure(9, "resume");
+    assert_eq!(caller.ip().to_string(), "127.0.0.2");
+    mirror.set_nonblocking(true).unwrap();
+    assert!(mirror.accept().is_err());
+}

@@ -1,0 +1,13 @@
+# A cancel while the manifest was still being fetched deleted nothing
+
+Found as new. Severity S3. Mended.
+
+**How it showed.** In an independent check, `cancel` came before a slow server had given the manifest. What earlier runs had downloaded and staged stayed.
+
+**Cause.** Only a running update or peer deleted anything, and none had started.
+
+**Fix.** `update` needs no manifest for that. It takes the install's lock, and deletes the download and the stage unless the game is half updated.
+
+**Test.** `a_cancel_while_the_manifest_is_being_fetched_deletes_what_earlier_runs_left` in `crates/cli/tests/commands/updates.rs`.
+
+**Cost.** None.
