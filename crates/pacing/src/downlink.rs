@@ -55,6 +55,10 @@ const CAPPED: (f64, f64) = (0.7, 0.85);
 const BURST_TIME: f64 = 0.003;
 /// No sender is held to less than this.
 const RATE_MIN: f64 = 4.0 * PACKET;
+/// Under this speed, links that only chatter can take up so much of the division that the total is never
+/// used, and no higher speed is ever proven. So while the queue is empty and a link is at its cap, the
+/// total is stretched: by the second figure in each second, and up to the third.
+const STRETCH: (f64, f64, f64) = (125e3, 1.5, 4.0);
 /// Longer round trips are not believed.
 const ROUND_TRIP_MAX: f64 = 1.5;
 
@@ -76,6 +80,8 @@ pub struct Downlink {
     /// Running totals, as in a [`Reading`].
     carried: f64,
     allowed: f64,
+    /// See [`STRETCH`].
+    stretch: f64,
     division: Option<Division>,
 }
 
@@ -98,6 +104,7 @@ impl Default for Downlink {
             grants: Grants::default(),
             carried: 0.0,
             allowed: 0.0,
+            stretch: 1.0,
             division: None,
         }
     }
@@ -186,7 +193,16 @@ impl Downlink {
         let Self { carried, allowed, .. } = *self;
         let reading = Reading { counted_at: now, left_at: now, queue, carried, allowed, lag };
         self.governor.observe(now, reading);
+        self.stretch_if_idle(length.min(self.round()), was_empty);
         lag
+    }
+
+    fn stretch_if_idle(&mut self, seconds: f64, was_empty: bool) {
+        if !was_empty || self.governor.speed() >= STRETCH.0 || self.governor.is_playing() {
+            self.stretch = 1.0;
+        } else if self.senders.parts().any(|part| part > CAPPED.0) {
+            self.stretch = STRETCH.2.min(self.stretch * STRETCH.1.powf(seconds));
+        }
     }
 
     /// The total rate, given the queue that there will be when a new cap takes effect.
@@ -196,7 +212,7 @@ impl Downlink {
         let growth = (coming / self.governor.speed() - lag).max(-PREDICTED_MAX * queue);
         let packets = (self.senders.links().len() as f64 * CUSHION.0).min(CUSHION.1);
         let cushion = (packets * PACKET / self.governor.speed() - self.governor.target()).max(0.0);
-        self.governor.rate(now, queue + growth - cushion, SETTLE_TIME.max(lag / 2.0))
+        self.stretch * self.governor.rate(now, queue + growth - cushion, SETTLE_TIME.max(lag / 2.0))
     }
 
     fn divide(&self, total: f64) -> Division {

@@ -16,6 +16,8 @@ struct Model {
     shown: fn(usize, f64) -> f64,
     /// Another program keeps the queue at least this long.
     standing: f64,
+    /// Bytes a second that each link sends whatever its cap, in five small packets.
+    chatter: f64,
     rival: Option<Rival>,
     /// The longest queue that the line holds, the present one, and the longest so far.
     buffer: f64,
@@ -35,6 +37,7 @@ impl Model {
             senders: senders.iter().map(|&(mbit, round_trip)| (mbit * MBIT, round_trip)).collect(),
             shown: |_, queue| queue,
             standing: 0.0,
+            chatter: 0.0,
             rival: None,
             buffer: 0.1,
             queue: 0.0,
@@ -67,8 +70,11 @@ impl Model {
         let rates: Vec<_> = self.senders.iter().enumerate().map(rate).collect();
         let ours: f64 = rates.iter().sum();
         let is_full = self.queue >= self.buffer;
-        let offered =
-            ours + self.rival.as_mut().map_or(0.0, |it| it.step(STEP, self.queue, is_full));
+        let offered = ours
+            + self
+                .rival
+                .as_mut()
+                .map_or(f64::MIN_POSITIVE, |it| it.step(STEP, self.queue, is_full));
         let passed = (offered * STEP + self.queue * self.capacity).min(self.capacity * STEP);
         let wanted = self.queue + (offered * STEP - passed) / self.capacity;
         self.queue = wanted.clamp(0.0, self.buffer);
@@ -77,7 +83,12 @@ impl Model {
         for (link, (rate, sender)) in rates.iter().zip(&self.senders).enumerate() {
             let lost = if link == 0 { self.lost.floor() } else { 0.0 };
             self.lost -= lost;
-            let bytes = (passed * rate / offered).round();
+            let chatters = self.chatter > 0.0 && (self.caps.len() + 37 * link) % 200 == 0;
+            if self.chatter > 0.0 && !chatters && *rate == 0.0 {
+                continue;
+            }
+            let bytes =
+                (passed * rate / offered).round() + f64::from(chatters) * self.chatter / 5.0;
             self.downlink.received(link as u64, bytes as usize, lost as usize);
             let wait = (self.shown)(link, self.queue + self.standing);
             self.downlink.waited(link as u64, wait, sender.1 + self.queue);
@@ -241,4 +252,20 @@ fn the_cap_is_valid_with_hundreds_of_senders() {
         assert!(model.downlink.cap(0).is_none_or(|cap| cap.burst <= cap.rate));
     }
     assert!(model.downlink.cap(0).is_some());
+}
+
+/// Late wake-ups look like a queue, and a player that lacks only a block or two takes in little meanwhile.
+#[test]
+fn a_speed_that_has_fallen_to_the_floor_recovers_among_links_that_only_chatter() {
+    for (links, chatter) in [(2, 10.0), (8, 1_000.0), (20, 300.0), (40, 600.0)] {
+        let mut model = Model { chatter, ..Model::new(40.0, &vec![(0.0, 0.02); links + 1]) };
+        model.run(5.0);
+        model.shown = |_, _| 0.1;
+        model.run(3.0);
+        model.shown = |_, queue| queue;
+        model.run(3.0);
+        assert!(model.downlink.governor.speed() < MBIT / 4.0, "it never fell");
+        model.senders[links].0 = 1000.0 * MBIT;
+        model.assert_settled();
+    }
 }
