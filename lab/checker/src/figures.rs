@@ -90,7 +90,7 @@ pub struct Excuses {
     pub witness_finished: u64,
     /// The receiver was paused or refused.
     pub witness_halted: u64,
-    /// The receiver had no path to a running origin or a sound seeder, and lacked the generation (4f).
+    /// The receiver had no path to a running origin or a sound holder of the generation (4f).
     pub no_key: u64,
     /// The injector's process ended.
     pub injector_left: u64,
@@ -159,6 +159,8 @@ pub struct Clocks {
     pub excused_origin_outvoted: u64,
     /// Stretches in which an origin's clock was wrong, and too few neighbours could tell it so.
     pub excused_origin_unaware: u64,
+    /// Blocks that origins sent more than a key interval into a doubt of their clocks.
+    pub excused_sent_in_doubt: u64,
     /// Refusals of a right clock that an origin with a wrong one may have caused.
     pub excused_misled: u64,
 }

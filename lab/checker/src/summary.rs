@@ -1,6 +1,7 @@
 //! What one machine's peers did, reduced to what the swarm-wide promises and the report need.
 //!
-//! Nothing here grows with the number of blocks: only with neighbours, expulsions and keys.
+//! Nothing here grows with the number of blocks: only with generations, neighbours, expulsions and
+//! keys.
 
 use std::collections::BTreeMap;
 
@@ -54,6 +55,10 @@ pub(crate) struct Conduct {
     pub(crate) links: BTreeMap<Name, Vec<Span>>,
     pub(crate) neighbours: BTreeMap<Name, Dealings>,
     pub(crate) injections: Vec<Injection>,
+    /// From when each process of a player had a whole generation, by the generation.
+    pub(crate) generations: BTreeMap<u32, Vec<Time>>,
+    /// The blocks that it, an origin, sent more than a key interval into a doubt of its clock.
+    pub(crate) sent_in_doubt: u64,
     pub(crate) expulsions: BTreeMap<Name, Expulsion>,
     /// Those against whom it ever had a proof that the checker could verify.
     pub(crate) proofs: Vec<Name>,
@@ -80,13 +85,15 @@ pub(crate) struct Dealings {
 
 /// A process's bad blocks from one sender, other than those that 4e excuses. Each time is the
 /// earliest for any of them, since later ones could only set later deadlines.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Injection {
     pub(crate) from: Name,
     /// When one arrived.
     pub(crate) time: Time,
     /// When the process held one's generation, unspoiled, and so needed no key.
     pub(crate) could_compare: Time,
+    /// When one of each generation arrived.
+    pub(crate) generations: BTreeMap<u32, Time>,
 }
 
 /// How a peer shut out one key.
@@ -138,9 +145,13 @@ impl Conduct {
 }
 
 impl Injection {
-    pub(crate) fn merge(&mut self, other: Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         self.time = self.time.min(other.time);
         self.could_compare = self.could_compare.min(other.could_compare);
+        for (&generation, &time) in &other.generations {
+            let known = self.generations.entry(generation).or_insert(time);
+            *known = time.min(*known);
+        }
     }
 }
 

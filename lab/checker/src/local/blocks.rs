@@ -186,7 +186,7 @@ impl<'a> Flow<'a> {
         }
     }
 
-    /// Ends the run, noting the injections that it witnessed.
+    /// Ends the run, noting the injections that it witnessed and the generations that it held.
     ///
     /// Promise 4e excuses a dropped block only if nobody asked for it, and only the first such from
     /// each sender, which must gain nothing by sending more.
@@ -203,11 +203,16 @@ impl<'a> Flow<'a> {
                 }
                 _ => {
                     let new = self.injection(block);
-                    injections.entry(new.from).and_modify(|it| it.merge(new)).or_insert(new);
+                    injections.entry(new.from).and_modify(|it| it.merge(&new)).or_insert(new);
                 }
             }
         }
         out.conduct.injections.extend(injections.into_values());
+        if self.case.plan.peers[self.case.peer].role == Role::Player {
+            for (generation, since) in self.whole {
+                out.conduct.generations.entry(generation).or_default().push(since);
+            }
+        }
     }
 
     fn injection(&self, block: &Received) -> Injection {
@@ -222,6 +227,7 @@ impl<'a> Flow<'a> {
             from: block.from.into(),
             time: block.arrived,
             could_compare: if is_sound { could_compare } else { NEVER },
+            generations: [(block.generation, block.arrived)].into(),
         }
     }
 

@@ -155,7 +155,7 @@ impl Replay<'_> {
     fn link(&mut self, time: Time, peer: PeerId) {
         self.expulsions.forbid(&mut self.out, time, peer, "let in");
         self.out.conduct.neighbour(peer).links.push(time);
-        if self.case.plan.peers[self.case.peer].role == Role::Origin {
+        if self.is_origin() {
             let links = self.out.conduct.links.entry(peer.into()).or_default();
             close(links, time);
             links.push(Span::new(time, NEVER));
@@ -205,6 +205,9 @@ impl Replay<'_> {
     fn send(&mut self, time: Time, to: PeerId, inputs: &[Arrival], blocks: &[BlockId]) {
         self.expulsions.forbid(&mut self.out, time, to, "served");
         self.forbid_while_refused(time, "sent blocks");
+        if self.is_origin() && self.is_long_refused(time) {
+            self.out.conduct.sent_in_doubt += blocks.len() as u64;
+        }
         self.out.conduct.neighbour(to).sent += blocks.len() as u32;
         self.flow.send(&mut self.out, time, inputs, blocks);
     }
@@ -223,11 +226,17 @@ impl Replay<'_> {
 
     /// Saying `refused` is not enough: the peer must stop trading. What it had begun may end.
     fn forbid_while_refused(&mut self, time: Time, did: &str) {
-        let refused =
-            self.open_refusal().is_some_and(|from| time > from + self.case.key_interval());
-        if refused && self.case.plan.peers[self.case.peer].role != Role::Origin {
+        if self.is_long_refused(time) && !self.is_origin() {
             self.out.breach(Promise::WrongClockIsRefused, time, format!("{did} while refused"));
         }
+    }
+
+    fn is_origin(&self) -> bool {
+        self.case.plan.peers[self.case.peer].role == Role::Origin
+    }
+
+    fn is_long_refused(&self, time: Time) -> bool {
+        self.open_refusal().is_some_and(|from| time > from + self.case.key_interval())
     }
 
     fn open_refusal(&self) -> Option<Time> {

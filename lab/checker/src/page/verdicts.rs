@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Formatter};
 
+use crate::report::Excused;
 use crate::{Promise, Report};
 
 /// What is known of each promise. One that is not here was not judged.
@@ -14,12 +15,13 @@ pub struct Verdicts {
     checked: bool,
     /// Those that held only because the launch never put them to the test.
     untried: Vec<Promise>,
+    excused: Excused,
 }
 
 impl Verdicts {
-    /// Every promise was checked, and these are the violations.
-    pub fn checked(violations: impl IntoIterator<Item = Promise>) -> Self {
-        Self { checked: true, ..Self::predicted(violations) }
+    /// Every promise was checked, and these are the violations and the excuses.
+    pub fn checked(violations: impl IntoIterator<Item = Promise>, excused: Excused) -> Self {
+        Self { checked: true, excused, ..Self::predicted(violations) }
     }
 
     /// No promise was checked, but a model expects these to be broken.
@@ -30,7 +32,8 @@ impl Verdicts {
     }
 
     pub(super) fn of(report: &Report) -> Self {
-        let mut verdicts = Self::checked(report.violations.iter().map(|broken| broken.promise));
+        let broken = report.violations.iter().map(|violation| violation.promise);
+        let mut verdicts = Self::checked(broken, report.excused());
         if report.injectors == 0 {
             let expulsions = [Promise::ExpelledInTime, Promise::StaysExpelled];
             verdicts.untried.extend(expulsions.into_iter().chain([Promise::CatchesUpInTime]));
@@ -44,7 +47,8 @@ impl Verdicts {
     pub(super) fn write_headline(&self, f: &mut Formatter) -> fmt::Result {
         let broken: Vec<_> = self.broken.keys().map(Promise::to_string).collect();
         let (class, text) = match (self.checked, broken.is_empty()) {
-            (true, true) => ("good", "Every promise held.".into()),
+            (true, true) if self.excused.is_empty() => ("good", self.excused.to_string()),
+            (true, true) => ("quiet", self.excused.to_string()),
             (true, false) => ("bad", format!("Broken: {}.", broken.join(", "))),
             (false, true) => ("quiet", "No promise was checked, and no miss is predicted.".into()),
             (false, false) => ("bad", format!("Predicted to be missed: {}.", broken.join(", "))),
@@ -57,6 +61,7 @@ impl Verdicts {
         for (promise, statement) in STATEMENTS {
             let (class, verdict) = match (self.checked, self.broken.get(&promise)) {
                 (true, Some(count)) => ("bad", format!("broken ({count})")),
+                (true, None) if self.excused.concerns(promise) => ("quiet", "excused".into()),
                 (true, None) if self.untried.contains(&promise) => ("quiet", "no occasion".into()),
                 (true, None) => ("good", "held".into()),
                 (false, Some(_)) => ("bad", "miss predicted".into()),

@@ -24,7 +24,7 @@ impl fmt::Display for Report {
             writeln!(f, "  BROKEN {violation}")?;
         }
         match self.violations.len() {
-            0 => write!(f, "Every promise held."),
+            0 => write!(f, "{}", self.excused()),
             count => write!(f, "Promises were broken; violations: {count}."),
         }
     }

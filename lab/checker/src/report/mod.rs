@@ -2,6 +2,7 @@
 //! is infinite or that the launch does not define.
 
 mod display;
+mod excused;
 mod moments;
 mod origins;
 mod tally;
@@ -15,6 +16,7 @@ use patchswarm_trust::Manifest;
 use serde::Serialize;
 
 pub use crate::figures::{Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
+pub use excused::Excused;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad, Received};
@@ -175,7 +177,7 @@ impl Report {
         report
     }
 
-    /// Whether every promise held.
+    /// Whether there was no violation. Some promises may have been [excused](Self::excused).
     pub fn held(&self) -> bool {
         self.violations.is_empty()
     }

@@ -43,7 +43,8 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
     let right_origins = swarm.findable.company(right_origins);
 
     let excused_origin_unaware = doubts.values().map(|origin| origin.unaware).sum();
-    let mut clocks = Clocks { excused_origin_unaware, ..Clocks::default() };
+    let excused_sent_in_doubt = origins().map(|origin| origin.conduct.sent_in_doubt).sum();
+    let mut clocks = Clocks { excused_origin_unaware, excused_sent_in_doubt, ..Clocks::default() };
     for (index, peer) in swarm.honest().filter(|&(i, _)| plan.peers[i].role != Role::Origin) {
         let wrong = peer.life.clock_beyond(skew);
         if wrong.iter().chain(peer.conduct.refusals.iter()).next().is_none() {

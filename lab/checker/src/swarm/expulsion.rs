@@ -5,7 +5,7 @@
 //! the injector has a process, and the peer has not shut it out. No such stretch may be longer than
 //! two key intervals. That one rule gives 4a, 4c and the restarts of 4f.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_scenario::timeline::Ending;
 use patchswarm_scenario::{PeerIndex, Role};
@@ -15,7 +15,7 @@ use super::islands::{Company, Islands};
 use crate::Promise;
 use crate::figures::{Excuses, Injector, LatePair};
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
-use crate::summary::{Expulsion, Injection, Name};
+use crate::summary::{Expulsion, Injection, Name, PeerSummary};
 use crate::violation::Breaches;
 
 /// Judges every key from which an honest peer received a bad block. The slowest come first.
@@ -57,7 +57,7 @@ struct Case<'a> {
     bad_blocks: Vec<Time>,
     failed_checks: Vec<Time>,
     /// Its bad blocks that 4e does not excuse, and who received them, in order.
-    injections: Vec<(Injection, PeerIndex)>,
+    injections: Vec<(&'a Injection, PeerIndex)>,
     expulsions: BTreeMap<PeerIndex, &'a Expulsion>,
 }
 
@@ -74,7 +74,7 @@ fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
         }
     }
     for (index, peer) in swarm.honest() {
-        for &injection in &peer.conduct.injections {
+        for injection in &peer.conduct.injections {
             cases.entry(injection.from).and_modify(|c| c.injections.push((injection, index)));
         }
         for (&name, expulsion) in &peer.conduct.expulsions {
@@ -99,6 +99,14 @@ impl Case<'_> {
     }
 }
 
+/// When a player had the whole generation, and its disk had not rotted.
+fn holding(peer: &PeerSummary, generation: u32) -> Spans {
+    let rot = peer.life.rots.first().copied().unwrap_or(NEVER);
+    let times = peer.conduct.generations.get(&generation).into_iter().flatten();
+    let until = |since| Some(peer.life.process_at(since)?.span.until.min(rot));
+    times.filter_map(|&since| Some(Span::new(since, until(since)?))).collect()
+}
+
 /// The longest stretch for which one peer's clock ran.
 struct Wait {
     peer: PeerIndex,
@@ -112,6 +120,8 @@ struct Judge<'a> {
     origins: Company<'a>,
     /// Those whose copies have not rotted.
     seeders: Company<'a>,
+    /// The players that had each generation of which a bad block came, likewise.
+    holders: BTreeMap<u32, Company<'a>>,
     limit: Time,
 }
 
@@ -127,18 +137,29 @@ impl<'a> Judge<'a> {
             }))
         };
         let (origins, seeders) = (sound(Role::Origin), sound(Role::Seeder));
-        Self { swarm, islands, origins, seeders, limit: 2 * swarm.key_interval() }
+        let injections = swarm.honest().flat_map(|(_, peer)| &peer.conduct.injections);
+        let spoiled: BTreeSet<_> = injections.flat_map(|it| it.generations.keys()).collect();
+        let holders = spoiled.into_iter().map(|&generation| {
+            let held = swarm.honest().map(|(index, peer)| (index, holding(peer, generation)));
+            (generation, islands.company(held))
+        });
+        let holders = holders.collect();
+        Self { swarm, islands, origins, seeders, holders, limit: 2 * swarm.key_interval() }
     }
 
-    /// When `peer` held a bad block and could have it judged: by a key, by a seeder, or by its
-    /// own copy of the generation.
-    fn witnessing(&self, injection: Injection, peer: PeerIndex) -> Spans {
+    /// When `peer` held a bad block and could have it judged: by a key, by a seeder, by a
+    /// player that had the generation, or by its own copy of it.
+    fn witnessing(&self, injection: &Injection, peer: PeerIndex) -> Spans {
         let end = self.process_end(peer, injection.time).0;
         let (keyed, seeded) = (self.origins.linked(peer), self.seeders.linked(peer));
         let by_key = keyed.within(Span::new(injection.time, end));
         let by_seeder = seeded.within(Span::new(injection.time, end));
         let by_itself = self.swarm.present[peer].within(Span::new(injection.could_compare, end));
-        by_key.chain(by_seeder).chain(by_itself).collect()
+        let by_player = injection.generations.iter().flat_map(|(generation, &arrived)| {
+            let linked = self.holders[generation].linked(peer);
+            linked.within(Span::new(arrived, end)).collect::<Vec<_>>()
+        });
+        by_key.chain(by_seeder).chain(by_player).chain(by_itself).collect()
     }
 
     /// One for each honest peer.

@@ -123,6 +123,28 @@ fn a_witness_that_is_linked_to_a_seeder_needs_no_key() {
 }
 
 #[test]
+fn a_witness_that_is_linked_to_a_player_with_the_generation_needs_no_key() {
+    let mut launch = without_keys();
+    launch.kill(SEEDER, 2.5);
+    launch.inject(ANN, 3.0, 2);
+    launch.say(BOB, 2.0, Event::Whole { generation: 1 });
+    launch.breaks(&[]);
+    launch.say(BOB, 2.0, Event::Whole { generation: 0 });
+    launch.breaks(&["4a"]);
+    launch.see(BOB, 3.5, timeline::Event::Rot { saved_output: false });
+    launch.breaks(&[]);
+}
+
+#[test]
+fn a_verdict_that_rests_on_an_excuse_says_so() {
+    let mut launch = without_keys();
+    launch.kill(SEEDER, 2.5);
+    launch.inject(ANN, 3.0, 2);
+    let report = launch.breaks(&[]).to_string();
+    assert!(report.ends_with("No violation, but these were excused: 4a, no key: 1."), "{report}");
+}
+
+#[test]
 fn a_witness_hands_its_evidence_on_before_it_leaves() {
     let leaving = |how| {
         let mut launch = Launch::peaceful();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use patchswarm_checker::page::{Page, Verdicts};
+use patchswarm_checker::report::Excused;
 use patchswarm_checker::{Report, Violation};
 use patchswarm_scenario::Scenario;
 use serde::Serialize;
@@ -19,6 +20,8 @@ pub struct Summary {
     pub launches_with_fault: Counts,
     /// For each kind of attack, the launches that had it.
     pub launches_with_attack: Counts,
+    #[serde(skip)]
+    excused: Excused,
 }
 
 type Counts = BTreeMap<String, u64>;
@@ -44,7 +47,10 @@ impl Summary {
             title,
             method: "Simulated message by message.".into(),
             figures: vec![("launches that broke a promise", self.failures.len().to_string())],
-            verdicts: Verdicts::checked(violations().map(|(_, violation)| violation.promise)),
+            verdicts: Verdicts::checked(
+                violations().map(|(_, violation)| violation.promise),
+                self.excused.clone(),
+            ),
             problems: violations().map(|(seed, what)| format!("seed {seed}: {what}")).collect(),
             ..Page::default()
         }
@@ -71,18 +77,21 @@ impl Summary {
             ("honest_expelled", report.honest_expelled as u64),
         ];
         let attacks = scenario.groups.iter().filter_map(|group| group.attack);
+        let excused = report.excused();
         let failure = Failure { seed: scenario.seed, violations: report.violations };
         Self {
             failures: Vec::from_iter((!failure.violations.is_empty()).then_some(failure)),
             totals: totals.into_iter().map(|(name, count)| (name.into(), count)).collect(),
             launches_with_fault: scenario.faults.iter().map(|f| (f.kind.to_string(), 1)).collect(),
             launches_with_attack: attacks.map(|attack| (attack.to_string(), 1)).collect(),
+            excused,
         }
     }
 
     /// The summary of these launches and then `later` ones.
     pub fn merge(mut self, later: Self) -> Self {
         self.failures.extend(later.failures);
+        self.excused.add(&later.excused);
         for (sums, counts) in [
             (&mut self.totals, later.totals),
             (&mut self.launches_with_fault, later.launches_with_fault),

@@ -1,0 +1,65 @@
+//! Where the checker asked for less than the promises, so that no verdict claims more than it knows.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Formatter};
+
+use super::Report;
+use crate::Promise;
+
+/// How often each excuse was used that may have covered a breach. An injector that left and a run
+/// that ended are not among them, since nothing is promised then.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Excused(BTreeMap<(Promise, &'static str), u64>);
+
+impl Report {
+    /// The excuses on which the verdict rests.
+    pub fn excused(&self) -> Excused {
+        use Promise::{ExpelledInTime, RightClockIsServed, StaysExpelled, WrongClockIsRefused};
+        let (late, clocks) = (&self.expulsion_excuses, &self.clocks);
+        let counts = [
+            (ExpelledInTime, "dropped unchecked", late.dropped_unchecked),
+            (ExpelledInTime, "block rotted", late.block_rotted),
+            (ExpelledInTime, "witness died", late.witness_died),
+            (ExpelledInTime, "witness finished", late.witness_finished),
+            (ExpelledInTime, "witness halted", late.witness_halted),
+            (ExpelledInTime, "no key", late.no_key),
+            (ExpelledInTime, "no findable path", late.no_findable_path.len() as u64),
+            (StaysExpelled, "suspension lapsed", self.proofs.lapses),
+            (WrongClockIsRefused, "too close to the limit", clocks.excused_too_close),
+            (WrongClockIsRefused, "no true time", clocks.excused_no_true_time),
+            (WrongClockIsRefused, "origin outvoted", clocks.excused_origin_outvoted),
+            (WrongClockIsRefused, "origin unaware", clocks.excused_origin_unaware),
+            (WrongClockIsRefused, "sent in doubt", clocks.excused_sent_in_doubt),
+            (RightClockIsServed, "misled by an origin", clocks.excused_misled),
+        ];
+        let used = counts.into_iter().filter(|&(.., count)| count > 0);
+        Excused(used.map(|(promise, excuse, count)| ((promise, excuse), count)).collect())
+    }
+}
+
+impl Excused {
+    /// Adds another launch's.
+    pub fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&excuse, count)| *self.0.entry(excuse).or_default() += count);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn concerns(&self, promise: Promise) -> bool {
+        self.0.keys().any(|&(excused, _)| excused == promise)
+    }
+}
+
+/// The verdict on launches that had no violation.
+impl fmt::Display for Excused {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.is_empty() {
+            return write!(f, "Every promise held.");
+        }
+        let words =
+            self.0.iter().map(|((promise, why), count)| format!("{promise}, {why}: {count}"));
+        write!(f, "No violation, but these were excused: {}.", words.collect::<Vec<_>>().join("; "))
+    }
+}
