@@ -127,6 +127,7 @@ def getting(address):
     for name in "identity.key", "identity-spare.key":
         Path("me", name).write_text("noise")
     exits([4], "a damaged identity with a damaged spare", f"get {me} --output x")
+    expect(holds("me/identity.key", b"noise") and not Path("x").exists(), "is not replaced by a new one")
 
 
 def meddling():

@@ -104,15 +104,17 @@ def playing_during_an_update():
     v1, v2 = two_versions()
     disk = small_disk("disk", 64)
     game = v1.install(disk / "game")
-    before, same, most, was_playable = used(disk), (game / "same").stat(), 0, True
+    before, same, most, was_playable, looks = used(disk), (game / "same").stat(), 0, True, 0
     run = v2.fetch(game, "--down-mbit 16 --max-disk 14MB")
     while run.process.poll() is None:
         most = max(most, used(disk))
         with standing_still(run):  # Or it may see a file open in this process, and rightly stop with 6.
             is_old = v1.is_at(game)
+        looks += is_old and any(0 < it["done_bytes"] < it["total_bytes"] for it in run.said("progress")[-1:])
         if not is_old:
             was_playable &= bool(until(lambda: run.said("phase", phase="committing") or run.said("phase", phase="rewriting"), 1))
         time.sleep(0.02)
+    assert looks or not was_playable, "the game was never looked at during the download"
     now = (game / "same").stat()
     expect("U12", run.code() == 0 and was_playable, "the old version is whole until the commit", run)
     expect("U12", (now.st_ino, now.st_mtime_ns) == (same.st_ino, same.st_mtime_ns), "an unchanged file is not written")

@@ -12,6 +12,8 @@ from .history import History, load
 # `blocks` finds the injections and `evidence` who was shut out, so they come before the checks that need those.
 CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, monitoring
 EXAMPLES = 4
+# The figures that count what is less than the brief's words, and is let through.
+EXCUSES = "5e, not judged", "ended by a failed system call", "suspensions that lapsed"
 
 
 def judge(kept, entries, records, hashes=None):
@@ -46,5 +48,6 @@ def report(kept):
         for name, t, detail in sorted(cases, key=lambda it: it[1])[:: -(-len(cases) // EXAMPLES)]:
             busy = max([it["busy"] for it in h.machine if t <= it["t"] <= t + 2 * h.T + 1], default=0)
             print(f"    {name} at {t - h.zero:.2f} s, cores {busy:.0%} busy: {str(detail)[:400]}")
-    print("Something did not hold." if groups else "Everything held.")
+    excused = "; ".join(f"{figure}: {dict(+h.figures[figure])}" for figure in EXCUSES if +h.figures.get(figure, Counter()))
+    print("Something did not hold." if groups else f"Nothing broke, but these were excused. {excused}" if excused else "Everything held.")
     return int(bool(groups))

@@ -11,6 +11,7 @@ from math import inf
 
 from . import maths
 
+COLLUDERS = 10
 inherited = {}  # By the workers, which are forked.
 
 
@@ -108,11 +109,22 @@ def trade(h, run, disclosed):
             h.check("2b", all(is_good(h, it) for it in line["blocks"]), node, t, "an honest peer sent a bad block")
 
 
+def contamination(h):
+    """Promise 6a is promise 2 while ten colluders send at once. It has no deadline, so a starved machine tries it the harder."""
+    sent = sorted((line["at"], line["from"]) for _, line in h.injections)
+    at_once = [len({key for at, key in sent if since <= at < since + 2 * h.T}) for since, _ in sent]
+    h.figures["most injectors within two intervals"] = max(at_once, default=0)
+    if max(at_once, default=0) >= COLLUDERS:
+        poisoned = [it for it in h.breaches if it[0] in ("2a", "2b", "2c", "2e")]
+        h.check("6a", not poisoned, None, sent[0][0], "colluders poisoned the swarm", poisoned[:1])
+
+
 def check(h):
     compute_again(h)
     h.injections, disclosed = [], {key_name(line): line for run in h.runs for line in run.recorded("disclose")}
     for run in h.runs:
         keys(h, run, disclosed)
         trade(h, run, disclosed)
+    contamination(h)
     h.check("7c", h.figures["blocks sent"]["remixed"] > 0, None, h.zero, "no player remixed")
     h.figures["bad blocks received"], h.figures["blocks computed again"] = len(h.injections), len(h.hashes)

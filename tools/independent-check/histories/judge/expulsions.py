@@ -64,8 +64,9 @@ def stays_shut_out(h, run):
     lapses = [(line["t"], key) for it in node.runs for line in it.recorded("reprieved") for key in line["culprits"]]
 
     def is_barred(key, t):
-        lapsed = any(at <= t and it == key for at, it in lapses)
-        return node.has_proof(key, t, 0.5) or not lapsed and node.has_shut_out(key, t, 0.5)
+        lapsed = max([at for at, it in lapses if at <= t and it == key], default=-inf)
+        since_then = [it for it in node.shut.get(key, ()) if it > lapsed]
+        return node.has_proof(key, t, 0.5) or node.still_knows(since_then, t, 0.5)
 
     for line in run.recorded("linked", "send", "asked"):
         key, t = line.get("peer") or line["to"], line["t"]
@@ -95,7 +96,7 @@ def gets_a_verdict(h, run, line):
     if "why" in line and "judged" not in line:
         h.count("bad blocks dropped unjudged", line["why"])
         was_shut = min([run.verified.get(key, inf), *node.shut.get(key, ())]) <= line["until"] + 0.5
-        rotted = any(rot["t"] < line["until"] for rot in node.rots) or any(node.failing.over(line["at"], line["until"]))
+        rotted = any(line["at"] < rot["t"] < line["until"] + 0.5 for rot in node.rots) or any(node.failing.over(line["at"], line["until"]))
         h.check(
             "4e", was_shut or rotted or not line["asked"], node, line["until"], "it dropped a bad block that it had asked for", line["why"]
         )

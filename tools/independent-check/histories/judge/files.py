@@ -52,7 +52,9 @@ def nothing_of_the_players_is_lost(h, node, look):
 
 def dropped_mods_are_moved(h, node):
     """A mod of a file that the new version drops may stay only if it came too late for the commit, which may be read a second late."""
-    commit = min([t for run in node.runs for t, event in run.said("phase") if event["phase"] in ("rewriting", "committing")], default=-inf)
+    saved = min([run.first("saved") for run in node.runs], default=inf)
+    commits = [[t for t, event in run.said("phase") if event["phase"] == "committing" and t <= saved][:1] for run in node.runs]
+    commit = max(sum(commits, []), default=-inf)  # An earlier one was cut short.
     dropped = h.world["old"].keys() - h.world["truth"].keys() if node.facts["has_old"] else ()
     for edit in (it for it in node.edits if it["path"] in dropped and it["t"] < commit - 1):
         for look in (it for it in node.looks if it["moment"] == "saved"):

@@ -67,6 +67,7 @@ async def attackers_at(launch, place, kinds):
     await asyncio.sleep(rng.uniform(0, 15))
     while launch.is_arriving:
         peer, attack, turns = await launch.peer("attacker", place), rng.choice(kinds), time.monotonic() + rng.uniform(1, 5)
+        turns += -turns % launch.size.wave_s if launch.size.wave_s else 0
         argv = [f"{launch.program}-lab", "attacker", peer.manifest, "--output", peer.output, "--linger", "1h", "--attack", attack]
         argv += ["--from-us", int(1e6 * turns), "--seed", rng.getrandbits(32), "--patch", launch.out / "patch.bin"]
         argv += ["--coven", launch.work / "coven", "--admission-key", launch.patch.keys / "admission.key"]

@@ -110,6 +110,7 @@ class Ext4:
 
     def make_room(self):
         (self.root / "filler").unlink(missing_ok=True)
+        sync(self.root)  # Or a power cut brings it back, and the history does not know that the disk is full.
 
     def sync(self):
         subprocess.run(["sync", "-f", self.root], check=True)

@@ -166,7 +166,11 @@ async def twin(peer, rng, span):
         ]
         first = peer.process
         second = await asyncio.create_subprocess_exec(*peer.place.inside(argv), stdin=DEVNULL, stdout=DEVNULL, stderr=DEVNULL)
-        code = await second.wait()
+        try:
+            code = await asyncio.wait_for(second.wait(), 15)
+        except asyncio.TimeoutError:  # One that is not turned away may never end.
+            second.kill()
+            code = None
         await asyncio.sleep(1)
         peer.note("twin", code=code, first_ran_on=first.returncode is None)
 

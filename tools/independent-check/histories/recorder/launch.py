@@ -31,11 +31,12 @@ class Size:
     lingers: list
     share_on_ext4: float
     injectors: int
+    wave_s: float = 0  # If set, attackers turn together, this often.
 
 
 SMALL = Size(players=24, interval_s=2.0, shrink=1, arrival_s=12, lingers=[0, 0, 2, 5, 10, 20], share_on_ext4=0.6, injectors=3)
 # More than an origin keeps links to, so that some players get their stamps and keys through others.
-CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05, injectors=10)
+CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 70, 80], share_on_ext4=0.05, injectors=10, wave_s=30)
 
 
 class Launch:
