@@ -2,6 +2,9 @@
 //!
 //! An origin's survey goes down the routes, as keys do. The peers that it picks answer, and the
 //! answers go back the way that it came. Only the dashboard reads the result.
+//!
+//! An origin that restarts with an earlier clock numbers its surveys too low. Peers then send the
+//! later one that they hold back up the routes, and the origin goes on from there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,6 +49,8 @@ pub(crate) struct Surveys {
     pub(crate) asking: bool,
     /// When it first had anyone to ask.
     company_since: Option<Time>,
+    /// The latest number that the swarm has from us, in this run or an earlier one.
+    issued_ms: u64,
     pub(crate) census: Option<Census>,
 }
 
@@ -56,6 +61,8 @@ struct Round {
     /// Those who brought us the survey.
     askers: Vec<LinkId>,
     answers: BTreeMap<PeerId, Answer>,
+    /// A neighbour has shown us a later survey, so some peers take this one for a replay.
+    is_outdated: bool,
 }
 
 impl Surveys {
@@ -72,7 +79,7 @@ impl Surveys {
         if let Some(round) = self.rounds.get(&origin) {
             let age = cx.now - round.heard_at;
             let counted = self.census.as_ref().is_some_and(|it| it.at_ms == round.survey.at_ms);
-            if age >= round_time(cx) / 2 && !counted {
+            if age >= round_time(cx) / 2 && !counted && !round.is_outdated {
                 self.census = Some(round.count(shut_out));
             }
             if age < round_time(cx) {
@@ -87,9 +94,8 @@ impl Surveys {
         let floor = floor.map(|round| round.survey.one_in / 2).max().unwrap_or(0);
         let one_in = self.census.as_ref().map_or(1, Census::next_one_in).max(floor);
         // Peers take a survey that is no later than the last for a replay.
-        let least_ms = self.rounds.get(&origin).map_or(0, |round| round.survey.at_ms + 1);
-        let at_ms = cx.wall_ms.max(least_ms);
-        let survey = Survey::issue(&cx.manifest, &cx.identity, origin, at_ms, one_in);
+        self.issued_ms = cx.wall_ms.max(self.issued_ms + 1);
+        let survey = Survey::issue(&cx.manifest, &cx.identity, origin, self.issued_ms, one_in);
         self.begin(cx, routes, survey, routes.origins());
     }
 
@@ -104,6 +110,7 @@ impl Surveys {
         // Otherwise any neighbour that was quick could have our answers sent to it, and drop them.
         let from_above = routes.is_origin(link) || routes.suppliers(cx, None).contains(&link);
         if !from_above || cx.manifest.origin_index(&cx.id) == Some(survey.origin) {
+            self.reminded(cx, link, survey);
             return None;
         }
         let mut since = (Time::ZERO, 0);
@@ -114,6 +121,9 @@ impl Surveys {
             }
             // Old surveys verify too, so replaying them must not keep the swarm answering.
             let newer = survey.at_ms > round.survey.at_ms || round.is_stale(cx);
+            if !newer && survey.at_ms < round.survey.at_ms {
+                cx.send(link, Message::Survey(round.survey.clone()));
+            }
             if !newer || cx.now - round.heard_at < round_time(cx) / 2 {
                 return None;
             }
@@ -153,6 +163,31 @@ impl Surveys {
         self.rounds.values_mut().for_each(|round| round.askers.retain(|&asker| asker != link));
     }
 
+    /// Takes a later survey than ours towards its origin. Only one in a round is passed on, or a
+    /// child could have us spend our budget at our parents.
+    fn reminded(&mut self, cx: &mut Context, link: LinkId, survey: Survey) {
+        let is_own = cx.manifest.origin_index(&cx.id) == Some(survey.origin);
+        let round = self.rounds.get_mut(&survey.origin);
+        let is_news = match &round {
+            _ if is_own => survey.at_ms > self.issued_ms,
+            Some(round) => survey.at_ms > round.survey.at_ms && !round.is_outdated,
+            None => false,
+        };
+        if !is_news {
+            return;
+        }
+        if survey.verify(&cx.manifest).is_err() {
+            return cx.blame(link, Fault::Forgery);
+        }
+        if is_own {
+            self.issued_ms = survey.at_ms;
+        }
+        if let Some(round) = round {
+            round.is_outdated = true;
+            round.askers.iter().for_each(|&asker| cx.send(asker, Message::Survey(survey.clone())));
+        }
+    }
+
     /// Having nobody to ask yet is not the same as finding nobody. And other origins may know how
     /// large the swarm is, so they get the time to show it in a survey of their own.
     fn may_begin(&mut self, cx: &Context, routes: &Routes) -> bool {
@@ -182,6 +217,7 @@ impl Surveys {
             blocks_received: self.blocks_received,
             askers: Vec::new(),
             answers: BTreeMap::new(),
+            is_outdated: false,
         })
     }
 }

@@ -102,7 +102,7 @@ fn an_origin_that_starts_at_the_height_of_a_launch_does_not_ask_everyone() {
 }
 
 /// Whether an origin's surveys stay in order when its clock is set back, and then this happens.
-fn are_in_order_after(then: impl Fn(&mut Rig)) -> bool {
+fn are_in_order_after(then: impl Fn(&mut Rig, &Survey)) -> bool {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     let survey = |rig: &mut Rig| {
         rig.give(Input::StartSurveys);
@@ -112,21 +112,46 @@ fn are_in_order_after(then: impl Fn(&mut Rig)) -> bool {
     rig.link(ORIGIN);
     let first = survey(&mut rig);
     rig.now.wall_ms -= 30_000;
-    then(&mut rig);
+    then(&mut rig, &first);
     survey(&mut rig).at_ms > first.at_ms
 }
 
 #[test]
 fn surveys_stay_in_order_when_their_origins_clock_is_set_back() {
-    assert!(are_in_order_after(|_| {}));
+    assert!(are_in_order_after(|_, _| {}));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restarted origin's surveys look like replays")]
 fn surveys_stay_in_order_across_a_restart_with_an_earlier_clock() {
-    let is_in_order = are_in_order_after(|rig| {
+    let is_in_order = are_in_order_after(|rig, first| {
         rig.restart();
         rig.link(ORIGIN);
+        rig.give(Input::StartSurveys);
+        rig.wait(INTERVAL * 7 / 2);
+        assert!(rig.surveys_to(ORIGIN).pop().unwrap().at_ms < first.at_ms);
+        rig.say(ORIGIN, Message::Survey(first.clone()));
+        rig.wait(INTERVAL * 5 / 4);
+        assert_eq!(rig.node.census(), None, "a survey that peers ignored was counted");
     });
-    assert!(is_in_order, "known issue: a restarted origin's surveys look like replays");
+    assert!(is_in_order, "a restarted origin's surveys look like replays");
+}
+
+#[test]
+fn a_peer_that_is_sent_an_earlier_survey_shows_the_later_one() {
+    let mut rig = keyed_player(1);
+    let later = rig.survey(100, 1);
+    rig.say(ORIGIN, Message::Survey(later.clone()));
+    rig.say(ORIGIN, Message::Survey(rig.survey(99, 1)));
+    assert_eq!(rig.surveys_to(ORIGIN), [later]);
+}
+
+#[test]
+fn a_later_survey_from_below_goes_up_once_a_round_and_a_false_one_never() {
+    let mut rig = keyed_player(1);
+    rig.say(ORIGIN, Message::Survey(rig.survey(1, 1)));
+    assert!(rig.link(ATTACKER) && rig.link(HONEST));
+    rig.say(ATTACKER, Message::Survey(Survey { at_ms: 500, ..rig.survey(100, 1) }));
+    (100..103).for_each(|at_ms| rig.say(HONEST, Message::Survey(rig.survey(at_ms, 1))));
+    assert_eq!(rig.surveys_to(ORIGIN), [rig.survey(100, 1)]);
+    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Forgery));
 }
