@@ -1,19 +1,22 @@
-# A right clock is refused until a wrong origin has come to doubt itself
+# A right clock was refused until a wrong origin had come to doubt itself
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **How it showed.** On real processes, a newcomer's first stamp came from an origin that had thawed 70 ms before, and it was refused for 0.7 s. In 66
 simulated launches of 38 players and two liars, up to five right clocks were refused where an origin was frozen or wrong from its start. All finished.
 In six of ten later histories, seeders and older players were refused too, for up to 0.5 s, when all the origins in their reach had just thawed.
 
-**Cause.** A newcomer has no earlier time to hold against the stamp, and the origin has not yet heard the votes that make it doubt. A right origin and
-a wrong newcomer begin in just the same way.
+**Cause.** The origin stamped seals before it had read the votes that make it doubt, and peers acted on the first such stamp. An older peer should have known
+better, but a seal that had waited out the freeze fitted both times, and replaced the time that the peer remembered. And it remembered none for an origin that was new to it.
 
-**Fix.** None yet. The checker excuses such a refusal, and counts it in `excused_misled`.
+**Fix.** 5e allows an interval to notice a wrong clock, and 5f no time to refuse a right one, so [part of that interval](../../docs/protocol/clocks.md#recounts) goes on gathering evidence.
+An origin asks its neighbours again before it answers a new dissenter. A forwarder keeps back a stamp whose time has just gone back. A peer asks again before a slow or doubted stamp
+refuses it for being ahead, keeps the time that it remembers, and holds a new origin to it for a moment.
 
-**Test.** The expected failure below, in `lab/sim/tests/wrong_origins.rs`.
+**Test.** `no_newcomer_is_refused_by_an_origin_that_was_wrong_from_the_start` in `lab/sim/tests/wrong_origins.rs`, `a_dissenters_stamp_waits_until_the_others_have_voted_again` in
+`crates/protocol/tests/rules/origin_clocks.rs`, and in `whose_clock.rs` the tests from `a_seal_that_waited_out_an_origins_freeze_does_not_blur_the_time_that_it_left` on.
 
-**Cost.** None.
+**Cost.** A wrong newcomer is refused a round trip later, or `T/4` later if too few others bear the origin out, or `T/2` if its neighbours have gone silent. After a slow or doubted stamp it is up to `3T/8` more.
+We first waited `T/2` for other callers, and that broke 5e for a peer whose first dial had been lost.
 
-**Still open.** A peer with a right clock, above all a newcomer, can be refused for a moment by an origin whose clock is wrong, until enough of that origin's neighbours have told it their
-time. The expected failure is `no_newcomer_is_refused_by_an_origin_that_was_wrong_from_the_start`.
+**What is left** is [an origin with only one neighbour](one-wrong-origin-refuses-right-clocks.md), for as long as no second has come. The checker therefore keeps `excused_misled`.

@@ -1,16 +1,23 @@
 # An origin whose clock is wrong is not refused
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. No fix is possible.
 
 **How it showed.** The brief says that peers whose clocks are too far off are refused. On real processes an origin with such a clock reported a doubt,
 and went on serving blocks.
 
-**Cause.** [That is the design](../../docs/protocol/clocks.md#origins). An origin has only its neighbours' word for the time.
+**Cause.** An origin has only its neighbours' word for the time, and these two histories give it the same inputs in the same order.
 
-**Fix.** None. If it stopped when outvoted, the liars among its neighbours could stop a right origin, which 5f forbids, and a lone origin with a wrong
-clock would strand every player. While it doubts, its stamps state both times. No check of a block rests on its clock.
+1. It starts 10 s behind, among six right players. 5e asks that it be refused.
+2. It starts right, among six attackers who behave as those players do but add 10 s to their clocks. 5f asks that it be served, whatever attackers say.
 
-**Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`.
+More evidence does not part them. Seeders and other origins that agree with the six may lie, or share a wrong source of time. A step that the origin sees in its
+own clock is a fault in one history and the repair of a wrong clock in the other, and it would then stop for having been put right.
+
+**Fix.** None can keep both. It serves, because finishing comes first: if it stopped, a few attackers could switch off every origin, and a lone origin with a wrong
+clock would strand every player. The rest of 5e is kept. [While it doubts](../../docs/protocol/clocks.md#origins) it raises an alert, its stamps state both times and set no clock, and no
+check of a block rests on its own.
+
+**Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`. It is both histories at once.
 
 **Cost.** None.
 

@@ -1,22 +1,30 @@
 # Liars that outvote two origins, one of them wrong, get right clocks refused
 
-Found as K5. Severity S3. Partly mended.
+Found as K5. Severity S3. No fix is possible.
 
 **How it showed.** In seed 3003762 one origin was stepped to the time of a crowd of wrong clocks and liars, which bore it out and made the right
 origin doubt itself. Right clocks stayed refused for 3.4 s.
 
 **Cause.** A peer believes an origin that is sure over one that doubts itself.
 
-**Fix.** It believes the one that doubts, if most of the seeders among its own neighbours agree.
+**Fix.** That case is mended, and what is left cannot be. A peer believes the one that doubts if most of the seeders among its own neighbours agree. With no seeder to ask, it is
+one origin's clock against another's, so the peer is served if it tells the time of either, unless it has seen two origins agree on another.
 
-**Test.** `seeders_decide_between_an_origin_that_doubts_itself_and_one_that_is_sure` in `crates/protocol/tests/rules/whose_clock.rs`.
+**Test.** `seeders_decide_between_an_origin_that_doubts_itself_and_one_that_is_sure`, `a_right_clock_with_no_seeder_is_served_though_liars_outvote_both_origins` and the
+one after it, in `crates/protocol/tests/rules/whose_clock.rs`.
 
-**Cost.** Lying seeders can help a wrong clock to pass.
+**Cost.** Lying seeders can help a wrong clock to pass. So can a wrong origin, for a newcomer with no seeder that is wrong by as much.
 
-**What cannot be decided.** The sure origin is right, as are most of both origins' neighbours, and the peer is wrong by as much as the origin that doubts.
-Or that origin and the peer are right, and the rest lie or are wrong. A newcomer hears the same in both. It goes by the majority, and is refused.
+**What cannot be decided.** Origin A and the peer tell one time. Origin B, most neighbours of both origins, and the peer's seeders tell another, 10 s later.
+
+1. A and the peer are right. B is wrong, and the others lie or are wrong with it. 5f asks that the peer be served.
+2. The same launch, 10 s later: A and the peer are behind, and everybody else is right and honest. 5e asks that the peer be refused.
+
+The liars of the first send just what the honest peers of the second do, so any protocol does the same in both. Every witness but one speaks against the peer, and
+that one doubts itself, so we refuse. The same holds if the peer has seen A and B agree on the later time: A has then left it, or both were wrong and A has been put right.
+A peer with no link to A does not learn which end of A's span is A's own time. It goes by the majority too.
 
 **Independent check.** Two lying seeders among 40 peers, beside a wrong origin and a right one, stranded nobody in ten simulated launches.
 
-**Still open.** If one origin's clock is wrong, and most neighbours of every origin tell that same time, a right clock with no seeder beside it is refused
-while that lasts. The expected failure is `a_right_clock_with_no_seeder_is_served_though_liars_outvote_both_origins`.
+**Still open.** If one origin's clock is wrong, and most neighbours of every origin and a peer's own seeders tell that same time, a right clock is refused
+while that lasts. The expected failure is `a_right_clock_is_served_though_liars_outvote_both_origins_and_its_seeders_lie`.

@@ -1,13 +1,13 @@
 # One origin whose clock went wrong got right clocks refused
 
-Found as H4, C7. Severity S2. Partly mended.
+Found as H4, C7. Severity S2. No fix is possible.
 
 **How it showed.** A lone origin was stepped by 30 s, and its two players stayed refused. One that thawed got 22 of 23 peers refused for up to 0.6 s.
 
 **Cause.** It took three neighbours to outvote an origin. The origin ignored a step that it could see in its own clock. And a peer noticed that
 an origin had lost time only if two origins had agreed before.
 
-**Fix.** Two neighbours are enough. After a step an origin states both times, until more neighbours agree with the new one than with the old.
+**Fix.** Those cases are mended, and what is left cannot be. Two neighbours are enough. After a step an origin states both times, until more neighbours agree with the new one than with the old.
 A peer keeps the last time that it shared with each origin, and an origin that falls behind that cannot refuse a clock that has kept it.
 
 **Test.** `a_lone_origin_that_goes_wrong_refuses_nobody_however_few_its_players` in `lab/sim/tests/wrong_origins.rs`,
@@ -16,9 +16,14 @@ A peer keeps the last time that it shared with each origin, and an origin that f
 
 **Cost.** If a peer and its only origin were both ahead by as much, and only the origin is put right, the peer is still served.
 
-**What cannot be decided.** An origin is 5 s ahead from its start, and its one player is right. Or the origin is right, and the player 5 s behind.
-Every message is the same but for a shift of all wall clocks, and 5f asks for the opposite of 5e. Here the tie goes to the origin, whose
-clock somebody looks after: otherwise any wrong clock would pass by being the first to call.
+**What cannot be decided.** There is one origin and one player, and neither clock is ever stepped or frozen.
+
+1. The origin is 5 s ahead, and the player right. 5f asks that the player be served.
+2. The same launch, 5 s later: the origin is right, and the player 5 s behind. 5e asks that it be refused within an interval and a round trip.
+
+Both clocks read the same at every event in both, and there is nobody else to ask, so any protocol does the same in both. Waiting for a second neighbour
+[helps only while 5e allows](a-newcomer-is-refused-for-a-moment.md). The tie goes to the origin, whose clock somebody looks after: otherwise any wrong clock would pass by being
+the first to call. The player is not stranded without a word: it says why it waits, and takes the patch from a mirror if there is one.
 
 **Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
 refused, if that origin had been right at its start.

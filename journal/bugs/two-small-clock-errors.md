@@ -1,12 +1,12 @@
 # An origin's small clock error came out of its players' allowance
 
-Found as J12, C7. Severity S2. Partly mended.
+Found as J12, C7. Severity S2. No fix is possible.
 
 **How it showed.** An origin 300 ms ahead refused a player 300 ms behind for good, though 500 ms are allowed.
 
 **Cause.** An origin that was not outvoted stated its own time as exact.
 
-**Fix.** Its stamps reach from its own time to the median of the neighbours that agree with it. If none does, they reach `S` towards one that
+**Fix.** That case is mended, and what is left cannot be. Its stamps reach from its own time to the median of the neighbours that agree with it. If none does, they reach `S` towards one that
 could still be right. At first we let those further off vote too, but then a group of wrong clocks acquitted itself (seed 222). A stamp sets a
 clock only if its span and its round trip together are within `2S`, so a correction is as close as before.
 
@@ -15,8 +15,14 @@ clock only if its span and its round trip together are within `2S`, so a correct
 
 **Cost.** Where most of an origin's neighbours are off to one side, a clock up to `2S` off on that side [is served](a-crowd-of-wrong-clocks-passes.md).
 
-**What cannot be decided.** The origin and six players are 300 ms ahead, and one player is 300 ms behind. Or those seven are right, and the one is
-600 ms behind. The clocks differ by the same in both. To serve the first would be to allow `2S` everywhere, so the majority is believed.
+**What cannot be decided.** No peer has any source of time but its own clock and messages. So adding one amount to every wall clock changes nothing that any of
+them can see, other than by that amount. Take `S` as 500 ms.
+
+1. The origin and six players are 300 ms ahead, and one player is 300 ms behind. 5f asks that the one be served.
+2. The same launch, 300 ms later: those seven are right, and the one is 600 ms behind. 5e asks that it be refused.
+
+Every clock reads the same at every event in both, so any protocol does the same in both, and breaks one of the promises. The evidence is as one-sided as it can
+be, seven clocks to one, so we refuse. To serve would be to allow `2S` in every swarm whose clocks are right.
 
 **Still open.** If the origin and most of its neighbours are all a little off in one direction, a clock that is a little off in the other can be
 refused. The expected failure is `a_slow_clock_within_the_skew_finishes_though_all_others_are_fast`.

@@ -1,26 +1,43 @@
 # A wrong clock was not refused while no origin was in reach
 
-Found as K17, C7. Severity S3. Partly mended.
+Found as K17, C7. Severity S3. No fix is possible.
 
 **How it showed.** Players that had been refused for 12.8 s of error were admitted again when their last stamps lapsed. Others had no route
 yet, or jumped ahead during a cut, and were not refused until a stamp came.
 
 **Cause.** Only stamps refused, and they lapse after `8T` so that a wrong origin that has died strands nobody.
 
-**Fix.** A refusal outlasts its stamps while every neighbour's clock is more than `2S` away. A right peer that can finish has a right neighbour,
+**Fix.** The lapse is mended, and what is left cannot be. A refusal outlasts its stamps while every neighbour's clock is more than `2S` away, or there is no neighbour. A right peer that can finish has a right neighbour,
 which ends it.
 
-**Test.** `a_refusal_outlasts_its_stamps_until_one_neighbour_agrees_with_us` in `crates/protocol/tests/rules/whose_clock.rs`.
+**Test.** `a_refusal_outlasts_its_stamps_until_one_neighbour_agrees_with_us` and `a_refusal_does_not_end_for_want_of_neighbours` in `crates/protocol/tests/rules/whose_clock.rs`.
 
 **Cost.** A right peer that a wrong origin refused stays refused while all its neighbours lie.
 
-**What cannot be decided.** A peer is an hour ahead, among right neighbours. Or it is right, and they all lie by an hour. It hears the same, and 5f
-says that liars must not get it refused. A step forward tells it no more, since that may be the repair of a freeze. And two neighbours that are
-wrong alike look like two right ones that a wrong origin refused. In each case the peer is served. So the launch that first showed the lapse
-(seed 7502499, with six more attacks in the draw) still breaks 5e: its eleven wrong players share one time.
+**What cannot be decided.** No word of an origin's that was given since the peer started, or since its clock moved, can reach it.
 
-**Independent check.** Of the 36 stress launches in which a wrong clock had no path to an origin, 35 still break 5e. Of the 13 in which the refusal came late, 8 do.
-A ninth, 5107789, now refuses in time but takes 2.05 intervals over an expulsion.
+1. The peer is an hour off, among right neighbours. 5e asks that it be refused.
+2. It is right, and its neighbours are attackers who do just what those do, with an hour added. 5f asks that it be served.
+
+It hears the same in both, so it is served. We went through the evidence that is left, and none of it parts the two.
+
+- *Seeders* are neighbours like any other. They can lie, or share a wrong source of time: `players_finish_though_every_server_was_wrong_from_the_start` has that.
+- *An old stamp, handed on by a neighbour,* says only that time has reached its value, so it could never refuse a clock that is ahead. Nor one that is behind:
+  in the second history an origin was once an hour ahead, and the attackers kept a stamp. A stamp with our own nonce is different, since the origin is there to take it back.
+- *The order of keys* shows how much time has passed since a stamp of our own, and is used for that. Without one it names no time.
+- *A step forward* in our own clock may be the repair of a freeze. A step back is refused.
+- *An earlier refusal* ends when a neighbour shares our time, because two that are wrong alike hear what two right ones hear after a wrong origin has refused them and died.
+
+**Independent check.** It kept 59 stress launches that broke a promise about clocks. We ran them all again. A letter gives the draw: `a` has all 19 attacks of the time and `--shared-address`,
+`b` has `--attacks nag,squat,tease,pad,stonewall,bury,corrupt`, and `m` has `--mirrors`. The checker says whether anybody could have known of a path.
+
+| seeds | verdict | why |
+| --- | --- | --- |
+| 2202, 908709, 3003762, 5005386, 5101553, 5102010, 5104631, 5107789, 5109226, 7303442, 7400310a, 7401588a, 7500707b, 7502387b, 7503205b, 8005271 | Clocks hold in these 16. | 5107789 is late with an expulsion, as before. |
+| 1577, 500109, 500516, 502398, 901384, 5100909, 5101179, 5101672, 5107873, 5109557, 7300135, 7300497, 7301992, 7302138, 7302602, 7400157a, 7401237a, 7402306a, 7402683a, 7501251b, 7501476b, 7502476b, 7503347b, 7503961b, 7600661m | No fix is possible for these 25. | No path to a right origin could be found at any moment of the time allowed, so the two histories above apply. |
+| 7400038a | No fix is possible. | The origin thawed behind a cut, and had heard nobody since. The checker counts votes that could not reach it. It has the same inputs as an origin that was cut off and never frozen. |
+| 903455, 5100014, 5101327, 5104121, 5109936, 7400519a, 7402639a, 7403285a, 7403509a, 7503383b | [Open](a-wrong-clock-finds-an-origin-late.md), 10. | A path could be found for only part of the time allowed. No protocol can count on that, but we have not shown that none could manage these. |
+| 501454, 502298, 7301777, 7303382, 7401028a, 7501041b, 7502499b | [Open](a-wrong-clock-finds-an-origin-late.md), 7. | A path could have been found in time. |
 
 **Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
 No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.

@@ -1,6 +1,7 @@
 //! Simulated launches that try an origin's view of its own clock, and how soon others learn theirs.
 
-use patchswarm_sim::{Options, simulate};
+use patchswarm_checker::Promise;
+use patchswarm_sim::{Options, random, simulate};
 
 /// The players' last words wait out the origin's pause, and then no newer ones come.
 const STALE_VOTES: &str = r#"
@@ -63,5 +64,16 @@ fn a_first_dial_that_comes_to_nothing_does_not_hide_a_wrong_clock() {
     for scenario in [FROZEN_IN_A_HANDSHAKE, ORIGIN_A_MOMENT_LATE] {
         let report = simulate(&scenario.parse().unwrap(), Options::default()).unwrap();
         assert!(report.held(), "{report}");
+    }
+}
+
+/// In each, a way to an origin could have been found, and the wrong clock's first link on it came late.
+#[test]
+#[should_panic(expected = "known issue: a wrong clock finds its way to an origin late")]
+fn a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found() {
+    for seed in [502_298, 7_301_777, 7_303_382, 501_454] {
+        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+        let is_late = report.violations.iter().any(|it| it.promise == Promise::WrongClockIsRefused);
+        assert!(!is_late, "known issue: a wrong clock finds its way to an origin late: {report}");
     }
 }

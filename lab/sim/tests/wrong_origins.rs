@@ -78,14 +78,10 @@ fn one_player_finishes_beside_an_origin_that_was_wrong_from_the_start() {
 
 /// The first to call are that only neighbour for a moment.
 #[test]
-#[should_panic(expected = "known issue: a wrong origin refuses newcomers until it is outvoted")]
 fn no_newcomer_is_refused_by_an_origin_that_was_wrong_from_the_start() {
     let report = launch(&[("east", "origin", 1, 5.0), ("home", "player", 8, 0.0)], "");
     assert_eq!(report.players_saved, 8);
-    assert_eq!(
-        report.clocks.refusals, 0,
-        "known issue: a wrong origin refuses newcomers until it is outvoted"
-    );
+    assert_eq!(report.clocks.refusals, 0, "a wrong origin refuses newcomers until it is outvoted");
 }
 
 /// Right clocks and one that is 0.6 s behind them see just the same, and that one must be refused.

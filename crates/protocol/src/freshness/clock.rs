@@ -10,8 +10,9 @@
 
 mod poll;
 mod tally;
+mod vote;
 
-use patchswarm_trust::{KeyRelease, OriginTimes, Stamp};
+use patchswarm_trust::{KeyRelease, OriginTimes, Stamp, TimeBounds};
 
 use self::poll::Poll;
 use crate::context::Context;
@@ -26,10 +27,16 @@ pub(crate) struct Clock {
     refused: bool,
     /// The wall clock less the monotonic one, when last looked at.
     offset: i64,
+    /// The offset that was last shown to be wrong.
+    wrong_offset: Option<i64>,
+    /// The stamps in hand say that our clock is wrong.
+    is_accused: bool,
+    /// Until then we are not refused for being ahead.
+    spared_until: Time,
     /// When we should next ask for a stamp, if the last has left us unsure.
     ask_at: Time,
-    /// Our clock has been stepped, so we need a stamp at once.
-    stepped: bool,
+    /// Our clock has been stepped, or is about to be refused, so we need a stamp at once.
+    must_ask: bool,
     /// An origin's time has gone back, so it should hear ours at once.
     pub(crate) must_tell: bool,
     /// Whether to answer a refusal by correcting our clock, and what we add to it for that.
@@ -44,8 +51,11 @@ impl Clock {
             poll: Poll::default(),
             refused: false,
             offset: own_offset(cx),
+            wrong_offset: None,
+            is_accused: false,
+            spared_until: cx.now,
             ask_at: cx.now,
-            stepped: false,
+            must_ask: false,
             must_tell: false,
             may_correct: false,
             correction_ms: 0,
@@ -79,19 +89,29 @@ impl Clock {
     /// the queue that held a stamp up, but until we ask again the wide answer acquits us.
     pub(crate) fn wants_stamp(&mut self, cx: &Context) -> bool {
         let is_unsure = self.origins.is_unsure(Some(self.offset).filter(|_| !self.refused));
-        let is_due = std::mem::take(&mut self.stepped) || (is_unsure && cx.now >= self.ask_at);
+        let is_due = std::mem::take(&mut self.must_ask) || (is_unsure && cx.now >= self.ask_at);
         if is_due {
             self.ask_at = cx.now + cx.interval / 4;
         }
         is_due
     }
 
-    /// The origin signed at some time between `asked_at` and now.
-    pub(super) fn stamped(&mut self, cx: &mut Context, stamp: &Stamp, asked_at: Time) {
+    /// The origin signed at some time between `asked_at` and now. Says whether it has only just
+    /// lost time. It may not know yet, and its stamp would then refuse a child that is new.
+    pub(super) fn stamped(&mut self, cx: &mut Context, stamp: &Stamp, asked_at: Time) -> bool {
         self.notice_step(cx);
         self.ask_at = self.ask_at.max(asked_at + cx.interval / 4);
-        self.must_tell |=
-            self.origins.stamped(stamp, asked_at.millis(), cx.now.millis(), self.offset);
+        // An origin that thaws answers the seals that waited, and may begin to doubt, before it has
+        // read the latest votes. It knows better by our next seal, which may be `T/4` off.
+        let doubts = stamp.latest_ms.saturating_sub(stamp.earliest_ms) > skew_ms(cx) as u64;
+        if (doubts || cx.now - asked_at > cx.interval / 2) && !self.is_accused {
+            self.spared_until = cx.now + cx.interval * 3 / 8;
+        }
+        let (asked, now) = (asked_at.millis(), cx.now.millis());
+        let went_back = self.origins.stamped(stamp, asked, now, self.offset);
+        self.must_tell |= went_back;
+        let stated = TimeBounds::new([stamp.earliest_ms, stamp.latest_ms], asked, now);
+        went_back && !self.refused && stated.error(self.offset) > skew_ms(cx)
     }
 
     pub(crate) fn disclosed(&mut self, cx: &Context, key: &KeyRelease) {
@@ -112,8 +132,16 @@ impl Clock {
         }
         self.notice_step(cx);
         let error_ms = self.origins.error(cx.now.millis(), self.offset);
-        let refused = error_ms.abs() > skew_ms(cx);
-        let refused = if refused { !self.is_borne_out(cx) } else { self.stays_refused(cx) };
+        let was_accused = std::mem::replace(&mut self.is_accused, error_ms.abs() > skew_ms(cx));
+        if self.is_accused {
+            self.wrong_offset = Some(self.offset);
+        }
+        let is_spared = !self.refused && error_ms > 0 && cx.now < self.spared_until;
+        self.must_ask |= is_spared && self.is_accused && !was_accused;
+        let refused = match self.is_accused {
+            true => !is_spared && !self.is_borne_out(cx),
+            false => self.stays_refused(cx),
+        };
         let changed = std::mem::replace(&mut self.refused, refused) != refused;
         if changed {
             cx.report(if refused { Event::Refused { error_ms } } else { Event::Admitted });
@@ -132,15 +160,21 @@ impl Clock {
     }
 
     /// Liars can make a right origin doubt itself and a wrong one sure. So the word of one that
-    /// doubts stands against any other's, if the seeders say the same.
+    /// doubts stands against any other's, if the seeders say the same. Where there are none, it is
+    /// enough that this is its own time, unless two origins once agreed on another.
     fn is_borne_out(&self, cx: &Context) -> bool {
-        self.origins.fits_a_doubted_span(self.offset) && self.poll.seeders_agree(cx)
+        let is_open =
+            || self.poll.only_an_origin_agrees(cx) && self.origins.fits_agreed_time(self.offset);
+        self.origins.fits_a_doubted_span(self.offset) && (self.poll.seeders_agree(cx) || is_open())
     }
 
     /// Losing the way to an origin mends no clock. But the origin that refused us may have been
     /// wrong, so one neighbour that could be right with us is enough to let the refusal lapse.
+    /// With none, it takes a step of our clock.
     fn stays_refused(&self, cx: &Context) -> bool {
-        self.refused && !self.is_checked() && self.poll.all_contradict(cx)
+        let is_as_it_was =
+            self.wrong_offset.is_some_and(|it| (it - self.offset).abs() <= STEP_MIN_MS);
+        self.refused && !self.is_checked() && self.poll.all_contradict(cx).unwrap_or(is_as_it_was)
     }
 
     fn correct(&mut self, cx: &mut Context, by_ms: i64) {
@@ -159,7 +193,7 @@ impl Clock {
         if (own_offset(cx) - self.offset).abs() > STEP_MIN_MS {
             // The system's clock has probably been put right.
             self.correct(cx, -self.correction_ms);
-            self.stepped = true;
+            self.must_ask = true;
             self.origins.slipped(cx.now.millis(), self.refused);
         }
         self.offset = own_offset(cx);

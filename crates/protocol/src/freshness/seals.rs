@@ -38,6 +38,8 @@ const MARGIN: Duration = Duration::from_millis(15);
 pub(crate) struct Seals {
     /// Children's seals that wait for the next batch.
     waiting: BTreeMap<LinkId, Vec<Digest>>,
+    /// At an origin, those that wait for a recount of the votes on its clock.
+    held: BTreeMap<LinkId, Vec<Digest>>,
     /// Oldest first.
     batches: VecDeque<Batch>,
     sent_at: Option<Time>,
@@ -70,6 +72,7 @@ impl Seals {
         let round_trip = Duration::from_millis(50);
         Self {
             waiting: BTreeMap::new(),
+            held: BTreeMap::new(),
             batches: VecDeque::new(),
             sent_at: None,
             retry: false,
@@ -90,9 +93,16 @@ impl Seals {
         self.stranded || self.unanswered >= UNANSWERED_MAX
     }
 
-    pub(crate) fn forward(&mut self, link: LinkId, seal: Digest) {
-        let seals = self.waiting.entry(link).or_default();
+    pub(crate) fn forward(&mut self, link: LinkId, seal: Digest, must_wait: bool) {
+        let queue = if must_wait { &mut self.held } else { &mut self.waiting };
+        let seals = queue.entry(link).or_default();
         seals.extend((seals.len() < SEALS_PER_LINK).then_some(seal));
+    }
+
+    pub(crate) fn release(&mut self, must_wait: impl Fn(LinkId) -> bool) {
+        for (link, seals) in std::mem::take(&mut self.held) {
+            seals.into_iter().for_each(|seal| self.forward(link, seal, must_wait(link)));
+        }
     }
 
     /// A neighbour with a route has turned up, or our clocks may have slipped.
@@ -103,6 +113,7 @@ impl Seals {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.waiting.remove(&link);
+        self.held.remove(&link);
         self.batches.iter_mut().for_each(|batch| batch.parents.retain(|parent| *parent != link));
     }
 
@@ -233,12 +244,12 @@ impl Seals {
         batch.padded &= is_padded;
         if is_first || !batch.answers.iter().any(|&(_, chain)| chain == stamp.chain) {
             keyring.stamped(cx, cover);
-            clock.stamped(cx, stamp, batch.sent_at);
+            let misleads = clock.stamped(cx, stamp, batch.sent_at);
             // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
             let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
             let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
             // Unless the first may have been a wrong origin's, which would refuse our children.
-            if is_first || has_room || clock.origins_disagree() {
+            if !misleads && (is_first || has_room || clock.origins_disagree()) {
                 batch.pass_down(cx, routes, stamp, path, keyring.newest(stamp.chain));
             }
         }

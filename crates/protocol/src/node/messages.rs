@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, KeyRelease};
+use patchswarm_trust::{Block, ChainId, Digest, KeyRelease};
 
 use super::Node;
 use super::evidence::Evidence;
@@ -22,6 +22,7 @@ impl Node {
             return cx.blame(link, Fault::Garbage);
         }
         self.mesh.heard(cx, link, &message);
+        self.clock.poll.spoke(cx, link);
         let Some(neighbour) = self.mesh.neighbour(link) else {
             match message {
                 Message::Hello(hello) => self.on_hello(link, &hello),
@@ -84,7 +85,7 @@ impl Node {
             }
             Message::Block(block) => self.on_block(link, neighbour, block),
 
-            Message::Seal(seal) => self.seals.forward(link, seal),
+            Message::Seal(seal) => self.on_seal(link, seal),
             Message::Stamp(reply) => self.on_stamp(link, &reply),
             Message::Key(release) => self.on_key(link, &release),
             Message::GetPages { chain, index, generations } => {
@@ -157,8 +158,8 @@ impl Node {
     fn on_status(&mut self, link: LinkId, neighbour: Neighbour, status: &Status) {
         let is_first = self.clock.poll.uptime_of(&self.cx, link).is_none();
         let may_have_frozen = self.clock.poll.heard(&self.cx, link, neighbour.role, status);
-        // Only now can we give an origin a vote that it will count.
-        if is_first && neighbour.role == Role::Origin {
+        // Only now can we give an origin a vote that it will count. Later it may ask for another.
+        if (is_first || status.your_uptime_ms.is_none()) && neighbour.role == Role::Origin {
             self.send_status_on(link, self.status());
         }
         let cx = &mut self.cx;
@@ -219,6 +220,10 @@ impl Node {
                 cx.conduct.gave(neighbour.peer);
             }
         }
+    }
+
+    fn on_seal(&mut self, link: LinkId, seal: Digest) {
+        self.seals.forward(link, seal, self.clock.poll.is_undecided(&self.cx, link));
     }
 
     fn on_stamp(&mut self, link: LinkId, reply: &StampReply) {

@@ -193,7 +193,7 @@ pub struct Status {
     pub uptime_ms: u64,
     /// The least that the receiver's monotonic clock can read as this is sent: its last
     /// `uptime_ms`, plus the time since that came. It tells the receiver how old `wall_ms` can be.
-    /// Without it, the sender has no vote on an origin's clock.
+    /// Without it, the sender has no vote on an origin's clock. An origin leaves it out to ask for one.
     pub your_uptime_ms: Option<u64>,
     /// The cost of sealing through it, if stamps reach it.
     pub distance: Option<u8>,

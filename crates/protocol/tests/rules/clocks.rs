@@ -16,7 +16,7 @@ impl Rig {
     }
 
     /// Answers the seals that went to this origin with a span of time, counted from our own.
-    fn tell_time(&mut self, origin: Name, span_ms: [i64; 2]) {
+    pub(crate) fn tell_time(&mut self, origin: Name, span_ms: [i64; 2]) {
         let manifest = self.launch.manifest.clone();
         let chain = match origin {
             ORIGIN => self.chain.id(),

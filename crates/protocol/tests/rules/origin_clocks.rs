@@ -1,5 +1,7 @@
 //! What time an origin states, given its neighbours' clocks and the steps of its own.
 
+use std::time::Duration;
+
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Role};
 use patchswarm_trust::Digest;
@@ -26,16 +28,24 @@ fn players(ahead_ms: &[i64]) -> Vec<(Name, i64)> {
     (10..).zip(ahead_ms.iter().copied()).collect()
 }
 
-/// The span of the next stamp, counted from the origin's own time, to a tenth of a second.
 fn stated(rig: &mut Rig) -> [i64; 2] {
+    stated_within(rig, INTERVAL / 100).unwrap()
+}
+
+/// The span of the next stamp, counted from the origin's own time, to a tenth of a second.
+fn stated_within(rig: &mut Rig, wait: Duration) -> Option<[i64; 2]> {
     let own_ms = rig.now.wall_ms as i64;
     rig.say(ASKER, Message::Seal(Digest([1; 32])));
-    rig.wait(INTERVAL / 100);
+    rig.wait(wait);
+    Some(last_span(rig)?.map(|ms| (ms - own_ms + 50).div_euclid(100) * 100))
+}
+
+fn last_span(rig: &mut Rig) -> Option<[i64; 2]> {
     let mut spans = rig.take(ASKER, |message| match message {
         Message::Stamp(reply) => Some([reply.stamp.earliest_ms, reply.stamp.latest_ms]),
         _ => None,
     });
-    spans.pop().unwrap().map(|ms| (ms as i64 - own_ms + 50).div_euclid(100) * 100)
+    Some(spans.pop()?.map(|ms| ms as i64))
 }
 
 fn doubts(rig: &mut Rig) -> bool {
@@ -97,7 +107,6 @@ fn a_step_is_taken_for_a_repair_once_a_neighbour_bears_it_out() {
 
 /// Those that went while it was frozen seem only to be between two words.
 #[test]
-#[should_panic(expected = "known issue: a thawed origin counts the votes of those that have gone")]
 fn a_thawed_origin_doubts_its_clock_within_an_interval_whoever_has_gone() {
     let mut rig = origin_among(&players(&[0; 4]));
     assert!(rig.link(20) && rig.link(21));
@@ -106,7 +115,60 @@ fn a_thawed_origin_doubts_its_clock_within_an_interval_whoever_has_gone() {
         rig.idle(INTERVAL / 4);
     }
     let has_doubted = rig.events.iter().any(|event| matches!(event, Event::Doubted { .. }));
-    assert!(has_doubted, "known issue: a thawed origin counts the votes of those that have gone");
+    assert!(has_doubted, "a thawed origin counts the votes of those that have gone");
+}
+
+/// A newcomer dissents and seals at once, and then the three neighbours vote so.
+fn stamp_for_a_dissenter(votes_ms: &[i64]) -> Option<[i64; 2]> {
+    let mut rig = origin_among(&players(&[0; 3]));
+    rig.vote(ASKER, FAR_MS);
+    assert_eq!(stated_within(&mut rig, INTERVAL / 10), None);
+    players(votes_ms).into_iter().for_each(|(name, ahead_ms)| rig.vote(name, ahead_ms));
+    rig.wait(INTERVAL / 10);
+    last_span(&mut rig).map(|[from, to]| [0, (to - from + 50) / 100 * 100])
+}
+
+#[test]
+fn a_dissenters_stamp_waits_until_the_others_have_voted_again() {
+    assert_eq!(stamp_for_a_dissenter(&[0]), None);
+    assert_eq!(stamp_for_a_dissenter(&[0; 3]), Some([0, 0]));
+    assert_eq!(stamp_for_a_dissenter(&[FAR_MS; 3]), Some([0, FAR_MS + SKEW_MS]));
+}
+
+#[test]
+fn a_lone_dissenters_stamp_waits_for_a_quarter_of_an_interval_and_only_once() {
+    let mut rig = origin_among(&[]);
+    rig.vote(ASKER, FAR_MS);
+    assert_eq!(stated_within(&mut rig, INTERVAL / 5), None);
+    rig.wait(INTERVAL / 8);
+    assert!(last_span(&mut rig).is_some());
+    rig.vote(ASKER, 2 * FAR_MS);
+    assert_eq!(stated(&mut rig), [0, 0]);
+}
+
+#[test]
+fn a_liar_that_keeps_changing_its_mind_brings_about_few_recounts() {
+    let mut rig = origin_among(&players(&[0, 0]));
+    let mut questions = 0;
+    for round in 0..80 {
+        rig.vote(11, FAR_MS * (round % 2));
+        rig.wait(INTERVAL / 20);
+        let is_question =
+            |it: &Message| matches!(it, Message::Status(it) if it.your_uptime_ms.is_none());
+        questions += rig.take(10, |it| is_question(it).then_some(())).len();
+        rig.vote(10, 0);
+    }
+    assert!((4..=16).contains(&questions), "{questions} in four intervals");
+}
+
+#[test]
+fn a_doubt_ends_soon_after_a_repair_though_those_that_backed_the_old_time_have_gone() {
+    let mut rig = origin_among(&players(&[0; 4]));
+    step(&mut rig, FAR_MS);
+    rig.vote(ASKER, 0);
+    assert!(doubts(&mut rig));
+    rig.idle(INTERVAL / 2);
+    assert!(!doubts(&mut rig));
 }
 
 /// Liars can make a right origin doubt itself in just the same way.

@@ -1,7 +1,8 @@
 //! A player and its origins disagree, and only what went before can show whose clock is wrong.
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Message, Status};
+use patchswarm_trust::Digest;
 
 use crate::HONEST;
 use crate::clocks::{FAR_MS, SECOND_ORIGIN, player_with_two_origins, was_ever_refused};
@@ -48,15 +49,41 @@ fn a_refusal_outlasts_its_stamps_until_one_neighbour_agrees_with_us() {
     assert!(!rig.is_refused());
 }
 
-/// Liars have made the right origin doubt itself, and bear out the wrong one.
+#[test]
+fn a_refusal_does_not_end_for_want_of_neighbours() {
+    let mut rig = player_told(-FAR_MS);
+    rig.hang_up(ORIGIN);
+    rig.wait(INTERVAL * 12);
+    assert!(rig.is_refused());
+}
+
+/// Its last word agrees with a clock that has been frozen since.
+#[test]
+fn a_seeder_that_has_fallen_silent_bears_nobody_out() {
+    let mut rig = beside_a_seeder_that_is_ahead_by(0);
+    for _ in 0..30 {
+        rig.idle(INTERVAL / 20);
+        rig.vote(ORIGIN, FAR_MS);
+        rig.tell_time(ORIGIN, [0, FAR_MS]);
+        rig.tell_time(SECOND_ORIGIN, [FAR_MS; 2]);
+    }
+    assert!(rig.is_refused());
+}
+
 fn is_refused_beside_a_seeder_that_is_ahead_by(ahead_ms: i64) -> bool {
+    beside_a_seeder_that_is_ahead_by(ahead_ms).is_refused()
+}
+
+/// Liars have made the right origin doubt itself, and bear out the wrong one.
+fn beside_a_seeder_that_is_ahead_by(ahead_ms: i64) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     assert!(rig.link(ORIGIN) && rig.link(SECOND_ORIGIN));
     rig.connect(HONEST, false);
     rig.say(HONEST, Message::Hello(rig.hello(Some(rig.launch.ticket(HONEST)), true)));
     rig.vote(HONEST, ahead_ms);
+    rig.vote(ORIGIN, 0);
     rig.tell_time_for(40, &[(ORIGIN, [0, FAR_MS]), (SECOND_ORIGIN, [FAR_MS; 2])]);
-    rig.is_refused()
+    rig
 }
 
 #[test]
@@ -64,14 +91,115 @@ fn seeders_decide_between_an_origin_that_doubts_itself_and_one_that_is_sure() {
     assert_eq!([0, FAR_MS].map(is_refused_beside_a_seeder_that_is_ahead_by), [false, true]);
 }
 
-/// A wrong clock hears just the same from a wrong origin that knows it and a right one.
+/// The one that doubts is right, as its own `Status` says, and the other is wrong and sure.
 #[test]
-#[should_panic(expected = "known issue: liars can make a wrong origin the more credible")]
 fn a_right_clock_with_no_seeder_is_served_though_liars_outvote_both_origins() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     assert!(rig.link(ORIGIN) && rig.link(SECOND_ORIGIN));
+    rig.vote(ORIGIN, 0);
     rig.tell_time_for(40, &[(ORIGIN, [0, FAR_MS]), (SECOND_ORIGIN, [FAR_MS; 2])]);
-    assert!(!rig.is_refused(), "known issue: liars can make a wrong origin the more credible");
+    assert!(!rig.is_refused(), "liars can make a wrong origin the more credible");
+}
+
+#[test]
+fn an_origin_that_doubts_itself_acquits_neither_its_doubters_nor_a_time_that_it_has_moved_to() {
+    for (own_ms, agreed_ms) in [(FAR_MS, None), (0, Some([FAR_MS; 2]))] {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        assert!(rig.link(ORIGIN) && rig.link(SECOND_ORIGIN));
+        if let Some(time) = agreed_ms {
+            rig.tell_time_for(20, &[(ORIGIN, time), (SECOND_ORIGIN, time)]);
+        }
+        rig.vote(ORIGIN, own_ms);
+        rig.tell_time_for(40, &[(ORIGIN, [0, FAR_MS]), (SECOND_ORIGIN, [FAR_MS; 2])]);
+        assert!(rig.is_refused());
+    }
+}
+
+/// A wrong clock hears just the same from a wrong origin that knows it, a right one and right seeders.
+#[test]
+#[should_panic(expected = "known issue: lying seeders can make a wrong origin the more credible")]
+fn a_right_clock_is_served_though_liars_outvote_both_origins_and_its_seeders_lie() {
+    assert!(
+        !is_refused_beside_a_seeder_that_is_ahead_by(FAR_MS),
+        "known issue: lying seeders can make a wrong origin the more credible"
+    );
+}
+
+#[test]
+fn a_seal_that_waited_out_an_origins_freeze_does_not_blur_the_time_that_it_left() {
+    let mut rig = player_told(0);
+    let is_seal = |message: &Message| matches!(message, Message::Seal(_)).then(|| message.clone());
+    let seal = loop {
+        rig.wait(INTERVAL / 20);
+        if let Some(seal) = rig.take(ORIGIN, is_seal).pop() {
+            break seal;
+        }
+    };
+    let lost = INTERVAL * 3 / 2;
+    rig.wait(lost);
+    rig.sent = vec![(ORIGIN, seal)];
+    let span = [-(lost.as_millis() as i64); 2];
+    rig.tell_time(ORIGIN, span);
+    rig.tell_time_for(40, &[(ORIGIN, span)]);
+    assert!(!was_ever_refused(&rig));
+}
+
+#[test]
+fn a_newcomer_whose_seal_may_have_waited_out_a_freeze_asks_again_before_it_is_refused() {
+    for (second_word, is_refused) in [([-FAR_MS, 0], false), ([-FAR_MS; 2], true)] {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.link(ORIGIN);
+        rig.wait(INTERVAL);
+        rig.tell_time(ORIGIN, [-FAR_MS; 2]);
+        assert!(!was_ever_refused(&rig));
+        rig.tell_time_for(8, &[(ORIGIN, second_word)]);
+        assert_eq!(was_ever_refused(&rig), is_refused);
+    }
+}
+
+#[test]
+fn a_doubt_that_rests_on_votes_from_early_in_a_freeze_refuses_nobody() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.link(ORIGIN);
+    rig.tell_time_for(2, &[(ORIGIN, [-FAR_MS, -FAR_MS / 2])]);
+    rig.tell_time_for(20, &[(ORIGIN, [-FAR_MS, 0])]);
+    assert!(!was_ever_refused(&rig));
+}
+
+#[test]
+fn an_origin_that_is_new_to_us_gets_time_to_find_out_that_it_is_behind() {
+    let mut rig = player_told(0);
+    rig.hang_up(ORIGIN);
+    rig.link(SECOND_ORIGIN);
+    rig.tell_time_for(14, &[(SECOND_ORIGIN, [-FAR_MS; 2])]);
+    assert!(!was_ever_refused(&rig));
+    rig.tell_time_for(26, &[(SECOND_ORIGIN, [-FAR_MS; 2])]);
+    assert!(rig.is_refused());
+}
+
+#[test]
+fn a_forwarder_keeps_back_the_first_stamp_of_an_origin_that_has_lost_time() {
+    let passes_on = |ahead_ms: i64| {
+        let mut rig = player_told(0);
+        rig.link(HONEST);
+        rig.say(HONEST, Message::Seal(Digest([1; 32])));
+        rig.tell_time_for(4, &[(ORIGIN, [ahead_ms; 2])]);
+        !rig.take(HONEST, |it| matches!(it, Message::Stamp(_)).then_some(())).is_empty()
+    };
+    assert_eq!([0, -FAR_MS].map(passes_on), [true, false]);
+}
+
+#[test]
+fn a_status_with_no_date_gets_a_vote_only_from_an_origins_neighbour() {
+    let mut rig = player_told(0);
+    rig.link(HONEST);
+    for (name, votes) in [(ORIGIN, 1), (HONEST, 0)] {
+        rig.vote(name, 0);
+        rig.sent.clear();
+        rig.say(name, Message::Status(Status { your_uptime_ms: None, ..rig.plain_status() }));
+        let said = rig.take(name, |it| matches!(it, Message::Status(_)).then_some(()));
+        assert_eq!(said.len(), votes);
+    }
 }
 
 /// A right clock among liars sees just the same. See journal/bugs/wrong-clock-with-no-origin.md.

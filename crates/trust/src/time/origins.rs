@@ -34,6 +34,8 @@ pub struct OriginTimes {
     floors: BTreeMap<u8, (Reading, TimeBounds)>,
     /// The last time that each origin and our clock both told.
     shared: BTreeMap<u8, TimeBounds>,
+    /// When each origin was first heard.
+    met: BTreeMap<u8, i64>,
     /// Seals from before this were sent on clocks that have slipped since.
     slipped_at: i64,
 }
@@ -65,6 +67,7 @@ impl OriginTimes {
             agreed: None,
             floors: BTreeMap::new(),
             shared: BTreeMap::new(),
+            met: BTreeMap::new(),
             slipped_at: 0,
         }
     }
@@ -93,7 +96,9 @@ impl OriginTimes {
         }
         // An origin that has lost time may have been frozen, and not know yet. So its last word stands.
         self.readings.retain(|old| !is_same_origin(old) || raw.is_behind(old.bounds));
-        let went_back = self.readings.iter().any(is_same_origin);
+        self.met.entry(chain.origin).or_insert(now);
+        let went_back = self.readings.iter().any(is_same_origin)
+            || self.lent(chain.origin, now).any(|time| raw.is_behind(*time));
 
         let (took, until) = (now - asked, asked + self.interval * LIFE_INTERVALS);
         let reading =
@@ -106,7 +111,12 @@ impl OriginTimes {
         self.floors.retain(|&origin, (_, floor)| origin != chain.origin && !raw.is_behind(*floor));
         if !doubted && bounds.error(own).abs() <= self.skew {
             self.floors.insert(chain.origin, (reading, raw));
-            self.shared.insert(chain.origin, raw);
+            // A seal that waited out the origin's freeze fits both its old time and its new one.
+            let earlier = self.lent(chain.origin, now).chain(self.shared.get(&chain.origin));
+            let least = earlier.map(|old| old.low.min(own - self.skew)).max();
+            if least.is_none_or(|least| raw.low >= least) {
+                self.shared.insert(chain.origin, raw);
+            }
         }
         went_back
     }
@@ -134,17 +144,18 @@ impl OriginTimes {
     /// The least that a wall clock with the offset `own` is ahead by, or behind by if negative.
     pub fn error(&mut self, now: i64, own: i64) -> i64 {
         self.readings.retain(|reading| now < reading.until);
-        let testimony = self.readings.iter().map(|reading| self.weigh(reading, own));
+        let testimony = self.readings.iter().map(|reading| self.weigh(reading, now, own));
         let best = testimony.min_by_key(|&(rank, error)| (rank, error.abs())).map(|it| it.1);
         let floors = self.floors.values().map(|(_, floor)| floor.at_time(now).error(own).min(0));
         best.or(floors.min()).unwrap_or(0)
     }
 
     /// How far a witness is discredited, and the error that it sees in our clock.
-    fn weigh(&self, reading: &Reading, own: i64) -> (u8, i64) {
+    fn weigh(&self, reading: &Reading, now: i64, own: i64) -> (u8, i64) {
         let error = reading.error(own, self.skew);
         // Nothing that befalls our own clocks makes an origin's seem to go back.
         let earlier = self.agreed.iter().chain(self.shared.get(&reading.chain.origin));
+        let earlier = earlier.chain(self.lent(reading.chain.origin, now));
         let left = earlier.filter(|time| reading.bounds.is_behind(**time));
         if let Some(by_old_time) = left.map(|time| time.error(own)).reduce(nearer) {
             return (3, nearer(error, by_old_time));
@@ -156,18 +167,30 @@ impl OriginTimes {
         }
     }
 
+    /// An origin that we have only just met may have only just thawed. Until it has had the time to
+    /// find out, it is held to the times that we shared with the others.
+    fn lent(&self, origin: u8, now: i64) -> impl Iterator<Item = &TimeBounds> {
+        let is_new = self.met.get(&origin).is_some_and(|at| now - at < self.interval * 3 / 4);
+        self.shared.values().filter(move |_| is_new)
+    }
+
     /// The offset to set a clock by. Only an origin that trusts its own clock can give one, and only
     /// by a stamp so prompt and narrow that nobody can have moved its middle by more than the allowed skew.
     pub fn true_offset(&mut self, now: i64) -> Option<i64> {
         let prompt =
             self.readings.iter().filter(|it| !it.doubted && it.took + it.span <= 2 * self.skew);
-        let offset = prompt.min_by_key(|it| (self.weigh(it, 0).0, it.took))?.bounds.middle();
+        let offset = prompt.min_by_key(|it| (self.weigh(it, now, 0).0, it.took))?.bounds.middle();
         (self.error(now, offset).abs() <= self.skew).then_some(offset)
     }
 
     /// Whether an origin that doubts itself would accept a clock with the offset `own`.
     pub fn fits_a_doubted_span(&self, own: i64) -> bool {
         self.readings.iter().any(|it| it.doubted && it.error(own, self.skew).abs() <= self.skew)
+    }
+
+    /// Whether a clock with the offset `own` tells the time that two origins last agreed on, if any.
+    pub fn fits_agreed_time(&self, own: i64) -> bool {
+        self.agreed.is_none_or(|agreed| agreed.error(own).abs() <= self.skew)
     }
 
     /// Whether the newest stamp is doubted, or would refuse this offset if it took as long each way.

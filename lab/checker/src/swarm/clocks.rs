@@ -32,8 +32,10 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
     let near_exact_time = swarm.near_origin(|origin| running_within(swarm, origin, 0));
     let doubts: BTreeMap<_, _> =
         plan.origins().map(|o| (o, doubts::judge(swarm, o, (hop, echo), out))).collect();
-    let near_trusted_time =
-        swarm.near_origin(|o| running_within(swarm, o, skew).minus(&doubts[&o].warranted));
+    // A doubt lets clocks pass only on the side of those who raised it.
+    let [firm_on_fast, firm_on_slow] = [0, 1].map(|side| {
+        swarm.near_origin(|o| running_within(swarm, o, skew).minus(&doubts[&o].warranted[side]))
+    });
     let near_shown_wrong = swarm.near_origin(|origin| doubts[&origin].shown_wrong.clone());
     let misleading = |limit| misleading(swarm, &doubts, limit, echo);
     let (origin_wrong, origin_inexact) = (misleading(skew), misleading(0));
@@ -54,13 +56,16 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> Clocks {
         let round_trip = hop * Time::from(swarm.reach.most_hops(class, &origin_classes));
         let both_inexact = origin_inexact.and(&peer.life.clock_beyond(0));
         let misled = origin_wrong.or(&both_inexact);
+        let fast = peer.life.clock_errors().filter(|&(_, error)| error > 0).map(|(span, _)| span);
+        let fast: Spans = fast.collect();
+        let told_firmly = firm_on_fast[class].and(&fast).or(&firm_on_slow[class].minus(&fast));
         let case = Case {
             index,
             peer,
             surely_wrong: peer.life.clock_beyond(skew + round_trip + origin_error),
             wrong,
             told: near_true_time[class].and(&peer.life.running),
-            told_firmly: near_trusted_time[class].and(&peer.life.running),
+            told_firmly: told_firmly.and(&peer.life.running),
             told_exactly: near_exact_time[class].and(&peer.life.running),
             findable: right_origins.linked(index),
             near_shown_wrong: near_shown_wrong[class].and(&peer.life.running),
@@ -98,7 +103,7 @@ struct Case<'a> {
     surely_wrong: Spans,
     /// When it was running, and word of the true time could reach it...
     told: Spans,
-    /// ...from an origin that was not outvoted...
+    /// ...from an origin that was not outvoted from its side...
     told_firmly: Spans,
     /// ...or from one with no error at all.
     told_exactly: Spans,
@@ -130,8 +135,12 @@ impl Case<'_> {
             clocks.refusal_delay_max_s = clocks.refusal_delay_max_s.max(seconds(span.len()));
             if span.len() > self.grace {
                 let is_findable = self.findable.within(span).any(|part| part.len() > self.grace);
-                let why =
-                    if is_findable { "" } else { ", and no path could be found for that long" };
+                let allowed = Span::new(span.from, span.from + self.grace);
+                let why = match (is_findable, self.findable.total_within(allowed)) {
+                    (_, 0) => ", and no path could be found in that time",
+                    (false, _) => ", and no path could be found for that long",
+                    (true, _) => "",
+                };
                 let what =
                     format!("went unrefused with a wrong clock {}{why}", lasted(span, self.grace));
                 out.add(Promise::WrongClockIsRefused, self.index, span.from + self.grace, what);

@@ -22,8 +22,8 @@ const ROUNDING: Time = 2000;
 /// What one origin's neighbours should have made of its clock.
 #[derive(Default)]
 pub(super) struct Doubts {
-    /// When it doubted its clock, and had reason to.
-    pub(super) warranted: Spans,
+    /// When it doubted its clock, and had reason to think the true time later, or earlier.
+    pub(super) warranted: [Spans; 2],
     /// When its clock was wrong, and a doubt had been due for longer than the grace.
     pub(super) shown_wrong: Spans,
     /// The part of that in which it did not doubt.
@@ -48,7 +48,7 @@ pub(super) fn judge(
     let doubted = peer.conduct.refusals.and(&life.running);
     let wrong = life.clock_beyond(swarm.plan.max_skew_us as Time).and(&life.running);
     // It can see a step in its own clock, so it needs no votes to doubt one that is wrong.
-    let warranted = doubted.and(&may_doubt(&voters).or(&wrong));
+    let warranted = may_doubt(&voters).map(|outvoted| doubted.and(&outvoted.or(&wrong)));
     let due = wrong.and(&must_doubt(&voters));
 
     let mut forbid = |spans: Spans, promise, did: &str| {
@@ -58,7 +58,7 @@ pub(super) fn judge(
             out.add(promise, origin, span.from + grace, what);
         }
     };
-    let needless = doubted.minus(&warranted);
+    let needless = doubted.minus(&warranted[0]).minus(&warranted[1]);
     forbid(needless, Promise::RightClockIsServed, "doubted its clock without being outvoted");
     let undoubted = due.minus(&doubted);
     let overdue = undoubted.after(grace);
@@ -80,12 +80,12 @@ struct Voter {
 }
 
 /// Those on one side are at least as many as the origin's own votes and those that agree with it.
-fn may_doubt(voters: &[Voter]) -> Spans {
+fn may_doubt(voters: &[Voter]) -> [Spans; 2] {
     let outvoted = |side: fn(&Voter) -> &Spans| {
         let agrees = |v: &Voter| v.surely_voted().minus(&v.ahead).minus(&v.behind);
         Tally::of(voters.iter().map(|v| (side(v).clone(), agrees(v)))).lead_over(OWN_VOTES - 1)
     };
-    outvoted(|voter| &voter.ahead).or(&outvoted(|voter| &voter.behind))
+    [outvoted(|voter| &voter.ahead), outvoted(|voter| &voter.behind)]
 }
 
 /// Right clocks all lie to one side of a wrong one, and hold its median if they match all other votes.

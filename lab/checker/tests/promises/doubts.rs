@@ -61,6 +61,18 @@ fn dissenters_count_only_while_they_are_linked_and_on_one_side() {
 }
 
 #[test]
+fn a_doubt_excuses_no_wrong_clock_on_the_other_side() {
+    for (seeders_error_s, broken) in [(4, &[][..]), (-4, &["5e"])] {
+        let mut launch = linked(&[ANN, BOB], 0);
+        for (peer, error_s) in [(ANN, 4), (BOB, 4), (SEEDER, seeders_error_s)] {
+            step(&mut launch, peer, 3.0, error_s);
+        }
+        doubt(&mut launch, 3.1);
+        launch.breaks(broken);
+    }
+}
+
+#[test]
 fn a_seeder_or_an_origin_has_one_vote_like_any_neighbour() {
     for role in [Role::Seeder, Role::Origin] {
         for (attackers, broken) in [(2, &["5f"][..]), (3, &[])] {

@@ -1,0 +1,82 @@
+//! What one neighbour has said about the time, and how far that can still be relied on.
+
+use std::time::Duration;
+
+use patchswarm_trust::TimeBounds;
+
+use super::{own_offset, skew_ms};
+use crate::context::Context;
+use crate::wire::Status;
+use crate::{Role, Time};
+
+/// In a recount, a neighbour has its round trip and an interval divided by this to speak.
+const ANSWER_DIVISOR: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(super) struct Vote {
+    pub(super) role: Role,
+    pub(super) bounds: TimeBounds,
+    /// The neighbour said how recent its word is. An origin counts no other vote.
+    pub(super) is_dated: bool,
+    /// Its monotonic clock is at least this far ahead of ours.
+    pub(super) uptime_lead: i64,
+    pub(super) heard_at: Time,
+    round_trip: Duration,
+    /// When it began to tell another time than ours, if it still did with its last word.
+    pub(super) dissented_at: Option<Time>,
+    /// It has been asked to vote again, and has not yet.
+    asked_at: Option<Time>,
+    /// When it last sent anything at all.
+    pub(super) spoke_at: Time,
+}
+
+impl Vote {
+    /// `old` is the same neighbour's last.
+    pub(super) fn new(cx: &Context, role: Role, said: &Status, old: Option<Self>) -> Self {
+        let (now, signed) = (cx.now.millis(), |ms: u64| ms.min(1 << 56) as i64);
+        let asked = said.your_uptime_ms.map_or(now, signed).min(now);
+        let bounds = TimeBounds::new([said.wall_ms; 2], asked, now);
+        let dated = old.filter(|old| old.is_dated);
+        let vote = Self {
+            role,
+            bounds: dated.map_or(bounds, |old| bounds.narrowed_by(old.bounds)),
+            is_dated: said.your_uptime_ms.is_some(),
+            uptime_lead: signed(said.uptime_ms) - now,
+            heard_at: cx.now,
+            round_trip: Duration::from_millis((now - asked) as u64),
+            dissented_at: None,
+            asked_at: None,
+            spoke_at: cx.now,
+        };
+        let since = old.and_then(|old| old.dissented_at).unwrap_or(cx.now);
+        Self { dissented_at: vote.dissents(cx).then_some(since), ..vote }
+    }
+
+    pub(super) fn dissents(&self, cx: &Context) -> bool {
+        self.bounds.error(own_offset(cx)).abs() > skew_ms(cx)
+    }
+
+    /// Says whether the neighbour has to be asked. A dissent since our last step stands.
+    pub(super) fn ask_again(&mut self, cx: &Context) -> bool {
+        let is_needed = self.is_dated && self.asked_at.is_none() && self.dissented_at.is_none();
+        if is_needed {
+            self.asked_at = Some(cx.now);
+        }
+        is_needed
+    }
+
+    pub(super) fn is_awaited(&self, cx: &Context) -> bool {
+        self.asked_at.is_some() && self.counts(cx)
+    }
+
+    /// A neighbour speaks every `9T/8`. The word of one that does not may be from before a freeze.
+    pub(super) fn is_live(&self, cx: &Context) -> bool {
+        cx.now - self.spoke_at < cx.interval * 5 / 4
+    }
+
+    /// One that is asked and stays silent may have gone while we were frozen.
+    pub(super) fn counts(&self, cx: &Context) -> bool {
+        let patience = self.round_trip + cx.interval / ANSWER_DIVISOR;
+        self.is_dated && self.asked_at.is_none_or(|at| cx.now - at.max(self.spoke_at) < patience)
+    }
+}

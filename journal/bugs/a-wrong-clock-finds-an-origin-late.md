@@ -1,0 +1,19 @@
+# A wrong clock is refused late when its way to an origin is found late
+
+Found as K17. Severity S3. Open.
+
+**How it showed.** In 17 of [the kept stress launches](wrong-clock-with-no-origin.md) a wrong clock was refused later than 5e allows, though a path to an origin could be found for some or
+all of that time.
+
+**Cause.** It is the search for links, and not the judging of clocks. In each of the launches that we traced, most of the delay went by before any chain of links joined the peer to a right origin.
+In 502298 the peer knew nobody that it could call. In 7501041 the origin's line was so full that a round trip took 0.86 s.
+[Expulsions have the same trouble](a-path-was-found-late.md), with twice the time.
+
+**Fix.** None yet. We looked for evidence that needs no path, and found none that liars cannot forge. We did not try faster dialling.
+
+**Test.** The expected failure below, in `lab/sim/tests/clocks.rs`.
+
+**Cost.** None.
+
+**Still open.** A peer with a wrong clock that cannot call an origin itself, or only over a full line, can trade blocks for longer than a key interval before it is refused. No bad block passes for it.
+The expected failure is `a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found`.
