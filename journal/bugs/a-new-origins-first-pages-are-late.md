@@ -8,8 +8,9 @@ Found as K19f. Severity S2. Open.
 40 GB at the 4 GB/s that eight cores reach are 10 s.
 
 **Fix.** None for the pages. Another origin's pages serve meanwhile, and a block that waits too long for a verdict is audited with a holder.
+So late pages need not make an expulsion late: an origin's workers answer audits ahead of their tagging. We have not shown that its budget for audits is enough for a whole launch at that moment.
 
-**Test.** The expected failure below.
+**Test.** `a_new_origin_that_is_behind_with_its_pages_still_convicts_a_polluter_in_time` in `crates/protocol/tests/rules/loaded_origin.rs`, and the expected failure below.
 
 **Cost.** None.
 

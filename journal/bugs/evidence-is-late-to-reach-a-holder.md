@@ -1,18 +1,27 @@
 # On slow lines, or among colluders, a bad block can take too long to reach a holder
 
-Found as K15, H3. Severity S2. Open.
+Found as K15, H3. Severity S2. Partly mended.
 
 **How it showed.** Behind two tiers of players with uplinks of 0.5 Mbit/s, and with keys every 2 s, expulsion took 2.0 to 2.4 intervals on real processes. Some stress launches in the simulator are late too.
 
-**Cause.** A witness with no holder beside it sends whole blocks to its neighbours, two in every quarter of an interval. On such a line they fill the uplink, and we infer that the sketches and the proof then wait behind them.
+**Cause.** A witness with no holder beside it sent whole blocks to its neighbours, two in every quarter of an interval. That is more than such a line carries, and proofs and tag pages go in the same lane.
 
-**Fix.** Tried, and not enough. A witness now also [audits](no-deadline-without-keys.md) a failed block through its neighbours, which takes a few hundred bytes. On a machine that was badly overloaded,
-six runs of that launch then took 2.3 to 4.3 intervals, and one of the old program took 2.7. So we have shown no gain on real processes, and cannot rule out a loss. Holding the whole block back for a third
-of an interval gave 2.8 and 2.9, and was undone. Still to try: send no further block until the last has been acknowledged, or the uplink's measured rate says that it has left.
+**Fix.** Failed blocks take an eighth of the uplink's measured speed, or one goes in each interval, and no signer's second goes ahead of another's first. On a fast line, a silent neighbour
+holds up the next block for as little as `T/16`. A witness also [audits](no-deadline-without-keys.md) a failed block through its neighbours, which takes a few hundred bytes.
 
-**Test.** `a_failed_block_convicts_through_a_forwarder_without_being_sent` in `crates/protocol/tests/rules/audits.rs`.
+These are all the runs of that launch on real processes with this fix. Every promise held in each. Four ran at a time on four cores of a machine with 32, whose load was 100 to 200.
+The old program was not run again beside them. Two earlier runs with half of the uplink for blocks, of seeds 13 and 17, took 1.30 and 1.24.
 
-**Cost.** The audits share the slow uplink with the blocks.
+| seed | 13 | 14 | 17 | 18 | 7131 | 9201 | 9202 | 9203 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| slowest expulsion, in intervals | 1.39 | 1.18 | 1.58 | 1.29 | 1.47 | 1.32 | 0.82 | 1.24 |
 
-**Still open.** Behind very slow players, or among neighbours who nearly all collude, a polluter can stay for more than two key intervals. The expected failure is
+Among colluders it is not enough. [What else was tried](evidence-waits-on-slow-lines.md) made no difference that we could measure.
+
+**Test.** `failed_blocks_take_little_of_a_slow_uplink` and `silent_neighbours_hold_up_a_fast_uplink_only_briefly` in `crates/protocol/tests/rules/slow_lines.rs`, and
+`a_failed_block_convicts_through_a_forwarder_without_being_sent` in `audits.rs` beside it.
+
+**Cost.** On a slow line, the whole block reaches fewer neighbours in an interval.
+
+**Still open.** Among neighbours who nearly all collude, and with keys about twice a second, a polluter can stay for more than two key intervals. The expected failure is
 `a_witness_among_colluders_reaches_a_holder_in_time` in `lab/sim/tests/launches.rs`.

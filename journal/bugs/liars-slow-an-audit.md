@@ -20,10 +20,12 @@ A witness follows up more disagreements than a forwarder hands back. Those who a
 
 **Cost.** A forwarder may pass an audit to three holders and not two, and a lying forwarder can have 24 audits narrowed in an interval and not four.
 
-The budgets that keep audits cheap still slow them. A flooded forwarder took 5 intervals with eight generations, and twenty lying holders beside an honest player took 2.5. One lying seeder
-beside the witness, with the honest holder behind one of seventeen other neighbours, took 7.7. Larger budgets would shorten these, at the cost of more traffic in every outage. We did not try that.
+**Mended later.** The budgets that keep audits cheap still slowed them. A flooded forwarder took 5 intervals with eight generations, and twenty lying holders beside an honest player took 2.5. One lying seeder
+beside the witness, with the honest holder behind one of seventeen other neighbours, took 7.7. Now only an origin, and not a seeder, keeps a witness from asking all its forwarders, and a neighbour
+may draw on a forwarder's common pool only while more is left than it has had. A forwarder also dropped every answer but the first from another forwarder, so a quick lie hid the truth.
+The tests of all three cases now ask for under two intervals, with the twenty liars beside the witness. The cost is more audits while no keys come: up to eleven forwarders in `T/2` beside a seeder, and not one in `T`.
 
-**Independent check.** Read only. The mends change who is asked and how often, and not what convicts.
+**Independent check.** Of the first mends, read only. They change who is asked and how often, and not what convicts.
 
-**Still open.** While no origin can be reached, neighbours that lie about a polluter's blocks or flood the way to an honest holder can keep it in the swarm for more than two key intervals, though its blocks
-are never passed on. The expected failure is `a_seeder_that_vouches_for_everything_does_not_delay_an_expulsion`.
+**Still open.** While no origin can be reached, many neighbours that together flood the only way to an honest holder can keep a polluter in the swarm for more than two key intervals, though its blocks
+are never passed on. The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.

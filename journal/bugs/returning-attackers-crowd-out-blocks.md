@@ -1,27 +1,29 @@
 # Attackers who keep coming back leave a slow line little room for blocks
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
-**How it showed.** Stress seeds 3005030 and 7303048 were late with expulsions before this round, and now their players miss the deadline too. Both have attackers
-who return under new keys five or six times a second between them. These are the last players' waits under four other random streams, in seconds.
+**How it showed.** Stress seeds 3005030 and 7303048 were late with expulsions before this round, and then their players missed the deadline too. Both have attackers
+who return under new keys five or six times a second between them. These are the last players' waits in seconds, under four other random streams and then for the seed itself.
 
-| seed | deadline | before this round | now, with audits turned off | now |
-| --- | --- | --- | --- | --- |
-| 3005030 | 185 | 152 to 162 | 177 to 207 | 165 to 224 |
-| 7303048 | 194 | 113 to 175 | 143 to 194 | 149 to over 194 |
+| seed | deadline | before this round | with audits turned off | with audits | the seed, before this fix | after it |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3005030 | 185 | 152 to 162 | 177 to 207 | 165 to 224 | about 180 | 152 |
+| 7303048 | 194 | 113 to 175 | 143 to 194 | 149 to over 194 | over 194 | over 194 |
 
-For 3005030 the middle column is the build just before audits.
+**Cause.** Evidence goes ahead of blocks, and nothing held it to what a line carries. In 3005030 the origin sent each proof back to all its witnesses, or they fetched it once the log came,
+and its answers to audits could fill its whole line. Tag pages waited behind both. Late pages brought more audits, and so did an origin that was slow to answer.
 
-**Cause.** Evidence and tag pages go ahead of blocks, so blocks get what is left. In 3005030 the origin has 222 KB/s. All else took 98 to 133 of that before, and takes
-161 now: 57 for pages, 42 for proofs and 10 for reviews. A late page keeps blocks waiting, which calls for more pages. No one change explains the rise: it began
-before players collected proofs, and stayed with audits and turns both turned off. In 7303048 audits add about 28 s, but cut the slowest expulsion from up to 12 intervals to 7.
+**Fix.** The driver now tells the node its uplink's speed. An origin gives a 32nd of it to proofs for witnesses, and any holder a third to answering audits. A witness hurries for only two
+proofs of listed culprits in 32 intervals, and collects the rest. It keeps its blocks meanwhile, and accuses again if somebody wants a proof that does not come. Beside an origin, no forwarder is troubled for `T/4`.
+In the expected failure's launch the slowest expulsion fell from 31.7 intervals to 2.2, and the last wait from 178 s to 155.
 
-**Fix.** None. Keeping failed blocks from forwarders while an origin is beside the witness was tried, and did not lower the number of audits that reached it. Putting blocks
-first would keep polluters in for longer. Fetching pages from other players while an origin's line is full has not been tried.
+**Test.** `crates/protocol/tests/rules/slow_lines.rs`.
 
-**Test.** The expected failure below, which fails before this round too.
+**Cost.** After a crowd of culprits, fewer players hold their proofs at once. If an origin then loses its disk, a witness's block has to convict again, an interval after the proof is first wanted.
+Beside an origin that has just hung, forwarders are asked up to `T/3` later.
 
-**Cost.** None.
+**What is left.** In 7303048 the players' only way to the patch is two relays of 2.5 Mbit/s. Over 14 s, one of them gave 141 of its 180 blocks to attackers under new keys. A further fifth of its line
+went to audits for attackers who claimed to be holders, and to answers that it handed back. Two things are untried: a smaller share of blocks for new keys while culprits keep coming, and passing an audit to fewer holders on a full line.
 
-**Still open.** Attackers with many tickets who return as soon as they are expelled can fill a source's line of 1 to 2 Mbit/s with evidence, so that downloads take several
+**Still open.** Attackers with many tickets who return as soon as they are expelled can take most of a line of 1 to 3 Mbit/s that others depend on, so that downloads take several
 times as long. Expected failure: `returning_attackers_leave_a_slow_origin_room_for_blocks` in `lab/sim/tests/late_expulsions.rs`.

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     /// The key interval. Most timeouts are fractions or multiples of it, as the deadlines are.
     pub(crate) interval: Duration,
     pub(crate) block_cost: usize,
+    /// See [`crate::Input::UplinkSpeed`].
+    pub(crate) uplink_speed: Option<u64>,
     pub(crate) now: Time,
     pub(crate) wall_ms: u64,
     pub(crate) record_us: u64,
@@ -53,6 +55,7 @@ impl Context {
             role: settings.role,
             interval: settings.manifest.terms().key_interval,
             block_cost: settings.block_cost,
+            uplink_speed: None,
             now: now.monotonic,
             wall_ms: now.wall_ms,
             record_us: now.record_us,
@@ -111,6 +114,11 @@ impl Context {
     /// How many blocks fit in this many MiB.
     pub(crate) fn blocks_in_mib(&self, mib: usize) -> u32 {
         ((mib << 20) / self.block_cost).max(1) as u32
+    }
+
+    /// How long so many bytes take on our uplink, if they have it to themselves.
+    pub(crate) fn upload_time(&self, bytes: usize) -> Option<Duration> {
+        Some(Duration::from_secs_f64((bytes * 8) as f64 / self.uplink_speed?.max(1) as f64))
     }
 
     /// Between three quarters and five quarters of `span`, so that peers do not move in step.

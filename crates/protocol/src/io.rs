@@ -67,6 +67,8 @@ pub enum Input {
     Places(usize),
     /// So many links have a block that waits for nothing but our uplink. Only a source need be told.
     ReadyLinks(usize),
+    /// What our uplink carries, in bits a second. Evidence that can wait takes only a share of it.
+    UplinkSpeed(u64),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.

@@ -15,12 +15,20 @@ use crate::time::Allowance;
 use crate::wire::{AUDIT_HOPS, Message, REVIEWS_MAX};
 use crate::{LinkId, Role, Time};
 
-/// Audits that are passed on in a period: for each neighbour whatever the others do, for whoever comes
-/// first, and in all. The last keeps us within the budget of the holder that they all go to.
+/// Audits that are passed on in a period: for each neighbour whatever the others do, more for one if the others
+/// leave room, and in all. The last keeps us within the budget of the holder that they all go to.
 const PASSED_MAX: (u32, u32, u32) = (2, 32, 80);
 
-/// Answers that are handed back in a period: to each neighbour, and to whoever comes first.
+/// Answers that are handed back in a period: to each neighbour, and more to one if the others leave room.
 const HANDED_BACK_MAX: (u32, u32) = (6, 16);
+
+/// An audit's copies for all but the likeliest reviewer take one part in so many of our uplink. Beyond
+/// that one in [`SPARE_COPIES_KEPT`] goes, since the likeliest may lie.
+const LINE_PER_SPARE_COPIES: u32 = 32;
+const SPARE_COPIES_KEPT: u32 = 4;
+
+/// About what one copy takes of the line, with the lie that it may bring and that we then hand back.
+const COPY_LEN: usize = 400;
 
 /// The period is the key interval, or this if that is longer.
 const PERIOD_MIN: Duration = Duration::from_secs(1);
@@ -32,6 +40,7 @@ pub(crate) struct AuditRelay {
     passing: Shares,
     passing_in_all: Allowance,
     handing_back: Shares,
+    spare_copies: Allowance,
 }
 
 struct Passed {
@@ -42,15 +51,16 @@ struct Passed {
     askers: Vec<LinkId>,
     /// Whom we sent it to, and whether each has answered.
     asked: BTreeMap<LinkId, bool>,
-    /// The first answer of each that disagrees.
+    /// The answers that disagree.
     reviews: Vec<(LinkId, Review)>,
 }
 
-/// An allowance for each link, and one that all draw on when theirs is spent.
+/// An allowance for each link, and a pool for each period that all draw on when theirs is spent.
 #[derive(Default)]
 struct Shares {
     own: BTreeMap<LinkId, Allowance>,
-    common: Allowance,
+    drawn: BTreeMap<LinkId, u32>,
+    drawn_since: Time,
 }
 
 impl AuditRelay {
@@ -75,7 +85,9 @@ impl AuditRelay {
                 return;
             }
         }
-        let share = (PASSED_MAX.0, PASSED_MAX.1);
+        // Part of the whole is kept for the neighbours' own shares.
+        let has_room = self.passing_in_all.debt(cx.now) < period(cx) / 2;
+        let share = (PASSED_MAX.0, if has_room { PASSED_MAX.1 } else { 0 });
         // The audit that found something may have been the last of the share, and is no use alone.
         let has_share = self.passing.take(cx, link, share)
             || (audit.chunk().is_some() && self.passing.borrow(cx, link, share.0));
@@ -84,7 +96,10 @@ impl AuditRelay {
         }
         let mut reviewers = reviewers(cx);
         reviewers.retain(|it| it.link != link);
-        let to = self.choose(cx, &audit, hops_left, reviewers);
+        let mut to = self.choose(cx, &audit, hops_left, reviewers);
+        if audit.chunk().is_none() {
+            self.thin_out(cx, &mut to);
+        }
         let passed = self.passed.entry(id).or_insert_with(|| Passed {
             generation: audit.generation,
             is_narrowed: audit.chunk().is_some(),
@@ -106,6 +121,11 @@ impl AuditRelay {
         let Some(passed) = self.passed.get_mut(&id) else { return };
         let Some(has_answered) = passed.asked.get_mut(&link) else { return };
         let is_first = !std::mem::replace(has_answered, true);
+        // A forwarder hands back its holders' lies too, and they may come before the truth. So it may
+        // have more places, but not those of the others that we have asked.
+        let awaited = passed.asked.values().filter(|&&has_answered| !has_answered).count();
+        let has_place = passed.reviews.len() + if is_first { 0 } else { awaited } < REVIEWS_MAX;
+        let is_new = !passed.reviews.iter().any(|it| (it.0, &it.1) == (link, &review));
         let fits = match review {
             Review::Agrees => false,
             Review::Chunks(_) => !passed.is_narrowed,
@@ -113,7 +133,7 @@ impl AuditRelay {
         };
         // Later than this, those who asked us may have forgotten it.
         let is_in_time = cx.now - passed.at < cx.interval;
-        if is_first && fits && is_in_time && passed.reviews.len() < REVIEWS_MAX {
+        if is_new && fits && is_in_time && has_place {
             for &asker in passed.askers.iter().filter(|&&asker| asker != link) {
                 self.handing_back.hand_back(cx, asker, id, &review);
             }
@@ -129,6 +149,16 @@ impl AuditRelay {
 
     pub(crate) fn tick(&mut self, cx: &Context) {
         self.passed.retain(|_, it| cx.now - it.at < cx.interval * 2);
+    }
+
+    fn thin_out(&mut self, cx: &mut Context, to: &mut Vec<LinkId>) {
+        let cost = cx.upload_time(COPY_LEN).unwrap_or_default() * LINE_PER_SPARE_COPIES;
+        let likeliest = to.first().copied();
+        to.retain(|&link| {
+            Some(link) == likeliest
+                || self.spare_copies.spend(cx.now, cost, period(cx))
+                || cx.rng.random_ratio(1, SPARE_COPIES_KEPT)
+        });
     }
 
     /// Two holders, and a neighbour that may know of others: a parent, or else anyone if we know
@@ -167,7 +197,20 @@ impl AuditRelay {
 impl Shares {
     fn take(&mut self, cx: &Context, link: LinkId, (own, common): (u32, u32)) -> bool {
         self.own.entry(link).or_default().take(cx.now, own, period(cx))
-            || self.common.take(cx.now, common, period(cx))
+            || self.draw(cx, link, common)
+    }
+
+    /// A link may draw only while more is left than it has had. So one alone gets `common`, and those
+    /// who flood always leave some for a neighbour that asks for little.
+    fn draw(&mut self, cx: &Context, link: LinkId, common: u32) -> bool {
+        if cx.now - self.drawn_since >= period(cx) {
+            (self.drawn, self.drawn_since) = (BTreeMap::new(), cx.now);
+        }
+        let left = (2 * common).saturating_sub(self.drawn.values().sum());
+        let drawn = self.drawn.entry(link).or_default();
+        let may_draw = *drawn < left;
+        *drawn += u32::from(may_draw);
+        may_draw
     }
 
     /// Takes one more than the link has left, which it then lacks for longer.

@@ -23,7 +23,7 @@ mod proofs;
 mod reviews;
 mod surplus;
 
-pub(crate) use accusations::Accusations;
+pub(crate) use accusations::{Accusations, Holders};
 pub(crate) use audit_relay::AuditRelay;
 pub(crate) use audits::{Audits, Reviewer};
 pub(crate) use culprits::Culprits;

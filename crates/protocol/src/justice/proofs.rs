@@ -9,6 +9,7 @@ mod collecting;
 mod errands;
 mod fetching;
 mod spreading;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -99,6 +100,8 @@ struct Pace {
     urgent: Allowance,
     searches: Allowance,
     served: Allowance,
+    rewards: Allowance,
+    witnessed: Allowance,
     news: Allowance,
 }
 

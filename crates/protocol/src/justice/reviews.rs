@@ -24,6 +24,15 @@ const READ_MIN: usize = 1 << 20;
 /// So each uses up this part of an interval's budget, at a player and at a source.
 const DISAGREEMENTS: (u32, u32) = (32, 512);
 
+/// Answers take one part in so many of our uplink. They share a lane with tag pages, and each page that
+/// they make late brings more audits.
+const LINE_PER_REVIEWS: u32 = 3;
+
+/// About the length of an answer's headers and of a quote, and how much longer a block is than its prints.
+const HEADERS_LEN: usize = 100;
+const QUOTE_LEN: usize = 1400;
+const BYTES_PER_PRINT_BYTE: usize = 256;
+
 /// Reads that run at once, so that a slow disk still has time for blocks.
 const READING_MAX: usize = 4;
 
@@ -40,6 +49,7 @@ pub(crate) struct Reviews {
     turns: BTreeMap<LinkId, u32>,
     turns_since: Time,
     budget: Allowance,
+    uplink: Allowance,
 }
 
 struct Waiting {
@@ -82,7 +92,7 @@ impl Reviews {
         self.reading -= 1;
         if let Some(read) = self.read.get_mut(&id) {
             if let Some((asker, review)) = read.asker.take().zip(review.as_ref()) {
-                answer(cx, &mut self.budget, asker, id, review);
+                answer(cx, (&mut self.budget, &mut self.uplink), asker, id, review);
             }
             read.review = review;
         }
@@ -105,7 +115,10 @@ impl Reviews {
     }
 
     fn advance(&mut self, cx: &mut Context) {
-        while self.reading < READING_MAX && self.budget.debt(cx.now) < cx.interval / 2 {
+        while self.reading < READING_MAX
+            && self.budget.debt(cx.now) < cx.interval / 2
+            && self.uplink.debt(cx.now) < cx.interval / 4
+        {
             self.waiting.retain(|_, queue| !queue.is_empty());
             let is_being_read = |id| self.read.get(&id).is_some_and(|it| it.asker.is_some());
             let ready = self.waiting.iter_mut().filter(|(_, queue)| !is_being_read(queue[0].id));
@@ -116,7 +129,7 @@ impl Reviews {
             *self.turns.entry(link).or_default() += 1;
             match self.read.get(&id) {
                 Some(Read { review: Some(review), .. }) => {
-                    answer(cx, &mut self.budget, asker, id, review)
+                    answer(cx, (&mut self.budget, &mut self.uplink), asker, id, review)
                 }
                 Some(_) => {}
                 None => {
@@ -130,13 +143,25 @@ impl Reviews {
     }
 }
 
-fn answer(cx: &mut Context, budget: &mut Allowance, asker: Asker, id: AuditId, review: &Review) {
+fn answer(
+    cx: &mut Context,
+    (budget, uplink): (&mut Allowance, &mut Allowance),
+    asker: Asker,
+    id: AuditId,
+    review: &Review,
+) {
     if *review != Review::Agrees {
         let count = if cx.is_source() { DISAGREEMENTS.1 } else { DISAGREEMENTS.0 };
         budget.charge(cx.now, cx.interval / count);
     } else if asker.is_forwarder {
         return;
     }
+    let len = match review {
+        Review::Agrees => 0,
+        Review::Chunks(_) => cx.block_cost / BYTES_PER_PRINT_BYTE,
+        Review::Column(_) => QUOTE_LEN,
+    };
+    uplink.charge(cx.now, cx.upload_time(len + HEADERS_LEN).unwrap_or_default() * LINE_PER_REVIEWS);
     cx.send(asker.link, Message::Review { audit: id, review: Box::new(review.clone()) });
 }
 

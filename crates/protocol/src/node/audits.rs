@@ -39,8 +39,9 @@ impl Node {
         let overdue = self.gate.overdue(cx, &self.inventory, key_age);
         // A failed block is dear to pass on, and an audit finds a distant holder for a few bytes.
         let is_stuck = |&(held, since): &(&Held, Time)| {
-            cx.now - since > cx.interval / 8
-                || download.holders(held.header().generation()).is_empty()
+            let holders = download.holders(held.header().generation());
+            let has_origin = holders.iter().any(|&link| routes.is_origin(link));
+            holders.is_empty() || cx.now - since > cx.interval / if has_origin { 3 } else { 8 }
         };
         let failed = self.evidence.accusations.unproven().filter(is_stuck).map(|it| it.0).collect();
         auditing.ours.tick(cx, overdue, failed, |cx, generation| {

@@ -113,13 +113,19 @@ fn behind_a_forwarder(mut witness: Rig) -> [Rig; 3] {
 }
 
 fn tenths_behind_a_flooded_forwarder(generations: u32) -> Option<u32> {
+    tenths_behind_flooders(generations, ATTACKER..ATTACKER + 1)
+}
+
+fn tenths_behind_flooders(generations: u32, flooders: Range<Name>) -> Option<u32> {
     let mut row = behind_a_forwarder(victim_in(generations));
-    row[1].link(ATTACKER);
+    flooders.clone().for_each(|name| assert!(row[1].link(name)));
     let mut numbers = 0..;
     tenths_to_expel(&mut row, |row| {
         let witnesses =
             row[0].take(HONEST, |it| matches!(it, Message::Audit { .. }).then(|| it.clone()));
-        numbers.by_ref().take(12).for_each(|it| row[1].say(ATTACKER, made_up(it, 8)));
+        for name in flooders.clone() {
+            numbers.by_ref().take(12).for_each(|it| row[1].say(name, made_up(it, 8)));
+        }
         witnesses.into_iter().for_each(|it| row[1].say(TAKER, it));
     })
 }
@@ -128,6 +134,22 @@ fn tenths_behind_a_flooded_forwarder(generations: u32) -> Option<u32> {
 fn a_flood_at_the_only_forwarder_does_not_hide_a_polluter_for_good() {
     let took = [1, 2, 4, 8].map(tenths_behind_a_flooded_forwarder);
     assert!(took.iter().all(Option::is_some), "{took:?}");
+}
+
+#[test]
+fn one_flooder_at_the_only_forwarder_does_not_delay_an_expulsion() {
+    let took = [1, 2, 4, 8].map(tenths_behind_a_flooded_forwarder);
+    assert!(took.iter().all(|it| it.is_some_and(|it| it < 20)), "{took:?}");
+}
+
+/// The witness is left its own two audits in an interval, for all its generations.
+/// See journal/bugs/liars-slow-an-audit.md.
+#[test]
+#[should_panic(expected = "known issue: liars slow an audit")]
+fn a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion() {
+    let took = [8, 12, 16].map(|generations| tenths_behind_flooders(generations, 100..116));
+    let is_in_time = took.iter().all(|it| it.is_some_and(|it| it < 20));
+    assert!(is_in_time, "known issue: liars slow an audit: {took:?}");
 }
 
 fn link_seeders(rig: &mut Rig, names: Range<Name>) {
@@ -170,15 +192,31 @@ fn lies_that_an_honest_forwarder_hands_back_do_not_crowd_out_the_truth() {
     assert!(witness.has_expelled(INJECTOR));
 }
 
-/// Beside a source, one forwarder is asked in each interval, and here only one of seventeen leads anywhere.
-/// See journal/bugs/liars-slow-an-audit.md.
+/// Only one of seventeen other neighbours leads anywhere.
 #[test]
-#[should_panic(expected = "known issue: liars slow an audit")]
 fn a_seeder_that_vouches_for_everything_does_not_delay_an_expulsion() {
     let mut witness = victim(&launch());
     link_seeders(&mut witness, 100..101);
     (110..126).for_each(|name| assert!(witness.link(name)));
     let mut row = behind_a_forwarder(witness);
     let took = tenths_to_expel(&mut row, |row| vouch_for_all(&mut row[0], 100..101));
-    assert!(took.is_some_and(|it| it < 20), "known issue: liars slow an audit: {took:?}");
+    assert!(took.is_some_and(|it| it < 20), "{took:?}");
+}
+
+#[test]
+fn twenty_lying_holders_beside_an_honest_player_do_not_delay_an_expulsion() {
+    let mut row = behind_a_forwarder(victim(&launch()));
+    (100..120).for_each(|name| row[0].link_holder(name));
+    let took = tenths_to_expel(&mut row, |row| vouch_for_all(&mut row[0], 100..120));
+    assert!(took.is_some_and(|it| it < 20), "{took:?}");
+}
+
+#[test]
+fn a_lie_does_not_hide_the_truth_that_the_same_forwarder_hands_back_after_it() {
+    let mut rig = player(&launch());
+    [TAKER, HONEST].into_iter().for_each(|name| assert!(rig.link(name)));
+    rig.say(TAKER, made_up(0, 8));
+    let audit = audits(&mut rig, HONEST).remove(0);
+    (0..9).for_each(|print| answer(&mut rig, HONEST, &audit, Review::Chunks(vec![[print; 4]])));
+    assert_eq!(rig.take(TAKER, |it| matches!(it, Message::Review { .. }).then_some(())).len(), 3);
 }

@@ -6,6 +6,8 @@ use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{LIST_MAX, Message};
 use patchswarm_trust::{Digest, PeerId};
 
+use crate::audits::{INJECTOR, player};
+use crate::pairs::pump;
 use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER};
 
@@ -218,4 +220,29 @@ fn a_new_origin_has_every_page_ready_for_its_first_key() {
     let made: usize = pages.iter().sum();
     assert!(made >= 8, "the workers were given something else to do");
     assert!(made == 16, "known issue: a new origin's first pages came after their key");
+}
+
+/// Its workers do one job in an eighth of an interval, and have eight intervals of tagging ahead.
+#[test]
+fn a_new_origin_that_is_behind_with_its_pages_still_convicts_a_polluter_in_time() {
+    let launch = Launch::of_generations(64);
+    let mut origin = Rig::new(&launch, Role::Origin);
+    origin.referee.guilty.insert(id(INJECTOR));
+    origin.link(TAKER);
+    origin.holds_jobs = true;
+    let (chain, index) = origin.stamped_key(TAKER, INTERVAL / 100);
+    origin.say(TAKER, Message::GetPages { chain, index, generations: (0..64).collect() });
+
+    let mut witness = player(&launch);
+    witness.link_holder(INJECTOR);
+    assert_eq!(witness.upload(INJECTOR, 1, Flaw::Bit(0)), 1);
+    witness.link_holder(HONEST);
+    for _ in 0..16 {
+        pump((&mut witness, HONEST), (&mut origin, TAKER));
+        let next = (0..origin.jobs.len()).min_by_key(|&at| origin.jobs[at].priority());
+        origin.finish_job(next.expect("it is still tagging"));
+        pump((&mut witness, HONEST), (&mut origin, TAKER));
+        [&mut witness, &mut origin].into_iter().for_each(|rig| rig.wait(INTERVAL / 8));
+    }
+    assert!(witness.has_expelled(INJECTOR));
 }

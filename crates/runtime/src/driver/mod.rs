@@ -244,6 +244,7 @@ impl Driver {
             self.limit_mirrors();
             self.watch_for_stall();
             self.sample();
+            self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
             if self.role == Role::Seeder {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));

@@ -61,6 +61,7 @@ impl Host {
         process.mirrors = Mirrors::new(&self.launch, self.index, now);
         process.net.inputs.extend(self.state.proofs.keys().copied().map(Input::ProofSynced));
         let planned = &self.launch.plan.peers[self.index];
+        process.net.inputs.push_back(Input::UplinkSpeed((planned.up_mbit * 1e6) as u64));
         if planned.role == patchswarm_scenario::Role::Seeder {
             let places = patchswarm_runtime::places::when_full(planned.up_mbit * 1e6);
             process.net.inputs.extend([Input::Places(places)]);

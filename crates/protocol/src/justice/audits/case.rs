@@ -91,13 +91,15 @@ impl Case {
             cx.now - self.opened_at < cx.interval / 8 && reviewers.iter().any(|it| it.is_holder);
         // So should one whose origin is about to answer.
         let is_origin = |it: &&Reviewer| it.is_holder && it.role == Role::Origin;
-        let is_early = is_early
-            || reviewers.iter().filter(is_origin).any(|it| {
-                self.asked.get(&it.link).is_none_or(|asked| {
-                    asked.agrees >= asked.covers || cx.now - asked.at < cx.interval / 4
-                })
-            });
-        let has_source = reviewers.iter().any(|it| it.is_holder && it.role != Role::Player);
+        let awaits_origin = reviewers.iter().filter(is_origin).any(|it| {
+            self.asked.get(&it.link).is_none_or(|asked| {
+                asked.agrees >= asked.covers || cx.now - asked.at < cx.interval / 4
+            })
+        });
+        let is_early = is_early || awaits_origin;
+        let has_origin = reviewers.iter().any(|it| is_origin(&it));
+        // Forwarders would mostly take it to the same origin, whose line the whole swarm shares.
+        reviewers.retain(|it| it.is_holder || !awaits_origin);
         let mut extras = reviewers.split_off(reviewers.len().min(FIRST));
         // Stamps show where a parent leads, whereas any colluder can say that it is a holder.
         reviewers.extend(extras.extract_if(.., |it| it.is_parent && (has_failed || !is_early)));
@@ -105,8 +107,8 @@ impl Case {
         reviewers.retain(is_due);
         extras.shuffle(&mut cx.rng);
         extras.sort_by_key(|it| Reverse((self.asked.get(&it.link).map(|it| it.at), it.rank())));
-        // Forwarders would mostly take it to the same sources, whose lines the whole swarm shares.
-        if has_source && !has_failed {
+        // An origin can be slow, but unlike a seeder it never lies.
+        if has_origin && !has_failed {
             let mut forwarded = self.asked.values().filter(|it| !it.as_holder);
             let is_soon = forwarded.any(|it| cx.now - it.at < cx.interval);
             let next = extras.iter().rfind(|it| !it.is_holder && !is_soon).map(|it| it.link);

@@ -1,0 +1,140 @@
+//! Evidence that can wait leaves a slow line to the evidence that cannot.
+
+use std::ops::Range;
+
+use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::{Input, Role};
+
+use crate::pairs::claim_route;
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::{HONEST, TAKER, audits};
+
+const INJECTORS: Range<Name> = 100..112;
+const FORWARDERS: Range<Name> = 120..136;
+
+/// Each of the `injectors` has sent it a block of 16 KiB, which has just failed. Its keys come `via` this neighbour.
+fn witness(injectors: Range<Name>, via: Name, uplink_speed: u64) -> Rig {
+    let mut rig = Rig::with_block_cost(&Launch::of_generations(1), Role::Player, 16 << 10);
+    rig.give(Input::UplinkSpeed(uplink_speed));
+    assert!(rig.link(via));
+    claim_route(&mut rig, via, 3);
+    rig.key_round(via);
+    for injector in injectors {
+        rig.link_holder(injector);
+        assert_eq!(rig.upload(injector, 1, rig.forgery()), 1);
+        rig.hang_up(injector);
+    }
+    rig.key_round(via);
+    rig
+}
+
+/// Every forwarder asks for the block and then says nothing. Returns whose blocks they are sent.
+fn blocks_sent(rig: &mut Rig, fortieths: u32) -> Vec<patchswarm_trust::PeerId> {
+    FORWARDERS.for_each(|name| assert!(rig.link(name)));
+    for _ in 0..fortieths {
+        for name in FORWARDERS {
+            let signers = rig.take(name, |message| match message {
+                Message::Inquiry { signer, .. } => Some(*signer),
+                _ => None,
+            });
+            signers.into_iter().for_each(|signer| rig.say(name, Message::GetSuspect(signer)));
+        }
+        rig.wait(INTERVAL / 40);
+    }
+    let signer = |(_, message): &(_, Message)| match message {
+        Message::Suspect(suspect) => Some(suspect.signer),
+        _ => None,
+    };
+    rig.sent.iter().filter_map(signer).collect()
+}
+
+/// The line carries 7.6 blocks in these two intervals.
+#[test]
+fn failed_blocks_take_little_of_a_slow_uplink() {
+    let sent = blocks_sent(&mut witness(100..101, HONEST, 500_000), 80).len();
+    assert!((2..=3).contains(&sent), "{sent}");
+}
+
+#[test]
+fn silent_neighbours_hold_up_a_fast_uplink_only_briefly() {
+    let sent = blocks_sent(&mut witness(100..101, HONEST, 50_000_000), 20).len();
+    assert!(sent >= 8, "{sent}");
+}
+
+#[test]
+fn beside_an_origin_no_forwarder_is_troubled_until_it_has_had_time_to_answer() {
+    let mut rig = witness(0..0, ORIGIN, 50_000_000);
+    rig.say(ORIGIN, Message::HaveAll);
+    rig.link(HONEST);
+    rig.link_holder(100);
+    assert_eq!(rig.upload(100, 1, rig.forgery()), 1);
+    rig.key_round(ORIGIN);
+    let is_evidence = |it: &Message| matches!(it, Message::Inquiry { .. } | Message::Audit { .. });
+    rig.wait(INTERVAL / 5);
+    assert!(rig.take(HONEST, |it| is_evidence(it).then_some(())).is_empty());
+    rig.wait(INTERVAL / 5);
+    assert!(!rig.take(HONEST, |it| is_evidence(it).then_some(())).is_empty());
+}
+
+fn proofs_returned(uplink_speed: u64) -> usize {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.give(Input::UplinkSpeed(uplink_speed));
+    rig.link(TAKER);
+    for injector in INJECTORS {
+        let block = rig.mix(injector, 0, Flaw::Bit(0));
+        rig.referee.guilty.insert(id(injector));
+        rig.say(TAKER, Message::Suspect(Box::new(rig.launch.suspect(injector, block, false))));
+        assert!(rig.has_expelled(injector));
+    }
+    rig.take(TAKER, |it| matches!(it, Message::Proof(_)).then_some(())).len()
+}
+
+#[test]
+fn only_an_origin_with_room_sends_every_proof_back_to_its_witnesses() {
+    assert_eq!([1_000_000, 100_000_000].map(proofs_returned), [2, INJECTORS.len()]);
+}
+
+#[test]
+fn a_witness_of_a_listed_crowd_hurries_for_few_proofs_and_accuses_again_when_one_is_wanted() {
+    let mut rig = witness(INJECTORS, ORIGIN, 50_000_000);
+    rig.list(ORIGIN, INJECTORS);
+    let asked = rig.proofs_asked_of(ORIGIN);
+    assert_eq!(asked.len(), 2);
+
+    let last = INJECTORS.rev().find(|&it| !asked.contains(&id(it))).unwrap();
+    rig.sent.clear();
+    rig.wait(INTERVAL * 8);
+    assert!(!rig.has_accused(last));
+    rig.give(Input::FetchProof(id(last)));
+    rig.wait(INTERVAL * 5 / 4);
+    assert!(rig.has_accused(last), "the origin may have lost the proof");
+}
+
+/// The line carries 125 KB in this second, and each answer would take over a kilobyte.
+#[test]
+fn answers_to_audits_leave_most_of_a_slow_uplink_to_tag_pages() {
+    let mut rig = Rig::with_block_cost(&audits::launch(), Role::Origin, 256 << 10);
+    rig.give(Input::UplinkSpeed(1_000_000));
+    FORWARDERS.for_each(|name| assert!(rig.link(name)));
+    for (number, name) in (0..200).zip(FORWARDERS.cycle()) {
+        rig.say(name, audits::false_audit(&audits::launch(), number));
+        rig.idle(INTERVAL / 200);
+    }
+    let answers = rig.sent.iter().filter(|it| matches!(it.1, Message::Review { .. })).count();
+    assert!((30..=50).contains(&answers), "{answers}");
+}
+
+fn copies_passed_on(uplink_speed: u64) -> usize {
+    let mut rig = audits::player(&audits::launch());
+    rig.give(Input::UplinkSpeed(uplink_speed));
+    rig.link(TAKER);
+    [100, 101].into_iter().for_each(|name| rig.link_holder(name));
+    (0..30).for_each(|number| rig.say(TAKER, audits::false_audit(&audits::launch(), number)));
+    rig.sent.iter().filter(|it| matches!(it.1, Message::Audit { .. })).count()
+}
+
+#[test]
+fn a_slow_forwarder_passes_every_audit_on_but_to_fewer_holders() {
+    let [slow, fast] = [500_000, 100_000_000].map(copies_passed_on);
+    assert!((36..=50).contains(&slow) && fast == 60, "{slow} and {fast}");
+}
