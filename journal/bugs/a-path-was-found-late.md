@@ -4,20 +4,31 @@ Found as K14. Severity S2. Partly mended.
 
 **How it showed.** In 19 stress launches, news of a culprit did not cross a cut in time, though some peer could have called across it.
 
-**Cause.** A peer named only its present neighbours. And one that had an origin and links enough called nobody else, even if it was the only way out for others.
+**Cause.** A peer named only its present neighbours, and only when asked. The one that could cross was often behind a NAT, so nobody could call it, and it had an origin and links enough, so it asked nobody.
 
-**Fix.** If either end is isolated, a peer also names those that it has met or has been given by an origin or its launcher. In a small swarm, a peer with room calls
-each contact that no origin has named, once. Such links do not count as its own choice. An isolated peer goes round all its contacts: in seed 261 it spent two dials in three on four dead ones, and left the
-living one alone for `2T`.
+**Fix.** If either end is isolated, a peer also names those that it has met or has been given by an origin or its launcher, and an isolated peer goes round all its contacts. That mended seven of the launches. Besides (`mesh/stranded.rs`):
 
-**Test.** The tests in `crates/protocol/tests/rules/stranded_peers.rs`. Of the 19 launches 11 still broke a promise afterwards, one of them only on its clock.
+1. In a small swarm a peer names its isolated neighbours, unasked, to all that are not isolated. Each calls them once, keeps those links as guests', and calls again if they fall silent.
+   To the isolated it names the neighbours that it knows to take calls.
+2. An origin hands those names on to newcomers when the peer that gave them has gone. Each dial is charged to that peer, as gossip is.
+3. An isolated peer that knows few others calls an origin every `T`, however many neighbours it has. It was every `2T`, which left no time for anything else.
 
-**Cost.** More links in a small swarm, up to three quarters of a peer's places, and longer introductions while it is cut off.
+| seeds | what was missing | verdict |
+| --- | --- | --- |
+| 5100382, 5101650, 5104286, 7301108, 7301410, 7400770 | names of former neighbours | hold |
+| 5101625, 7403073, 7501670, 7503200 | 1 | hold |
+| 7501896 | 1 | keeps promises 3 and 4; a wrong clock with no findable path still broke 5e |
+| 5101775, 5102415, 7401663 | 1 and 2: the only public bridge had gone before the newcomers came | hold |
+| 7402411 | 3 | holds |
+| 7601172 | nothing | keeps promises 3 and 4; 5e as in 7501896 |
+| 7302452 | the right address is one of about thirty, and the others do not answer | held under two versions of this, and was 0.2 s late under the third |
+| 7300024 | the only holder was known by hearsay, and silent until a cut ended 20 s later | [no fix is possible](a-path-known-only-by-hearsay.md) |
+| 842 | no path: there is no cut. Evidence against returning attackers fills the only origin's 1.5 Mbit/s, and newcomers' handshakes get no answer | fails, as one of `evidence_against_a_crowd_crosses_a_slow_line_in_time` |
 
-**Independent check.** By reading, the new dials pay the same price for gossip as all others, and a culprit leaves the book when it is shut out. Any ticket can claim to be isolated,
-and so learn the addresses of a peer's former neighbours as well as its present ones. The expected failure is simulated, so load cannot change its result.
+**Test.** The tests in `crates/protocol/tests/rules/stranded_peers.rs`, and `every_path_that_honest_peers_could_find_is_found_in_time` in `lab/sim/tests/late_expulsions.rs`.
 
-**Run again.** With audits in place, 9 of the 19 launches still broke a promise, and none broke one that it had kept.
+**Cost.** Protocol: one new message, `Stranded`. In a small swarm there are more links, up to eight beyond the usual places, and twice the dials to origins while none answers. Any ticket can claim to be isolated,
+and so learn the addresses of a peer's former neighbours, and have its own told to others.
 
-**Still open.** Expulsion is late if the address that would bridge a cut is known only at second hand, or if the right one comes late among many that do not answer. We pass
-on no gossip, since a liar could then aim the whole swarm's dials at a third party. Expected failure: `every_path_that_honest_peers_could_find_is_found_in_time` in `lab/sim/tests/late_expulsions.rs`.
+**Still open.** An isolated player tries twelve addresses in a key interval, however fast its line is, so expulsion can be late if the only one that answers is among more than two dozen that do not. The expected failure is
+`an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals`.

@@ -1,6 +1,6 @@
 # On a machine with no processor time to spare, a newcomer learns of old culprits late
 
-Found as R1, R2, H5. Severity S2. Open.
+Found as R1, R2, H5. Severity S2. No fix is possible.
 
 **How it showed.** In `kestrel-1k` on one machine, 32 newcomers took 3.5 to 7.5 s from being started to being on the network, and so broke 4a and 4c.
 
@@ -8,8 +8,11 @@ Found as R1, R2, H5. Severity S2. Open.
 1.5 s and 21 ms of processor time; the five slowest took 3.8 to 4.3 s and 23 to 29 ms. In the 22 commonest states, which hold nearly all of that time, a thread was ready to run and not running: none was
 a wait for a disk, a lock or the list of interfaces. So each got about 1% of a core. A third of the time passed in the first thread, most of it in loading the program and in tearing down the copy of the lab that it was forked from.
 
-**Fix.** None. At that share the handshakes alone would be late, and no single step takes more than a few of those milliseconds. Until it is on the network the process can neither call nor be called,
-so no culprit gains anything. The checker still counts that time. At `e5abd6e`, alone on 32 cores, `kestrel-1k` held on seeds 81, 82 and 7104, in 1.14, 1.01 and 1.22 intervals.
+**Fix.** None. Promise 3 lets a newcomer shut nobody out until it has fetched and verified a log entry or a proof. That takes some processor time in any program, and the program does not choose its share.
+Two intervals of 2 s at 1% of a core are 40 ms, for a start of 21 to 29 ms and then the handshakes. A program twice as quick would be late at 0.5%, and one that is not run at all cannot be told
+from one that is paused, which promise 4c excuses. The expected failure gives a newcomer 0.4 ms in two intervals, and one handshake takes 0.6 ms.
+
+Until it is on the network the process can neither call nor be called, so no culprit gains anything. The checker still counts that time. At `e5abd6e`, alone on 32 cores, `kestrel-1k` held on seeds 81, 82 and 7104, in 1.14, 1.01 and 1.22 intervals.
 We changed nothing for it, and did not run the old build beside it, so that does not show it mended.
 
 **Test.** The expected failure below starves a newcomer in the simulator.

@@ -47,6 +47,7 @@ pub(super) enum Words {
     Route(u8),
     GetPeers,
     Peers(Vec<(Who, Option<u8>, bool)>),
+    Stranded(bool, Vec<(Who, Option<u8>, bool)>),
     Have(Vec<(u8, u8)>),
     HaveAll,
     Warm(Vec<u8>),
@@ -165,6 +166,9 @@ impl Words {
             Self::Status(report) => Message::Status(report.status(rig)),
             Self::Route(distance) => Message::Status(status(rig, Some(distance))),
             Self::GetPeers => Message::GetPeers,
+            Self::Stranded(is_isolated, list) => {
+                Message::Stranded { is_isolated, contacts: list.into_iter().map(contact).collect() }
+            }
             Self::Peers(list) => Message::Peers(list.into_iter().map(contact).collect()),
             Self::Have(ranks) => {
                 Message::Have(ranks.into_iter().map(|(g, rank)| (small(g), rank % 34)).collect())

@@ -35,7 +35,7 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
             stage.coven.share(Note::Ticket(sender, ticket.clone()))
         }
         Message::Ticket(ticket) => stage.coven.share(Note::Ticket(me, ticket.clone())),
-        Message::Peers(contacts) => {
+        Message::Peers(contacts) | Message::Stranded { contacts, .. } => {
             contacts.iter().for_each(|&contact| stage.coven.share(Note::Contact(contact)));
         }
         Message::Key(key) => stage.coven.share(Note::Key(key.clone())),

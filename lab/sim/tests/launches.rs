@@ -189,25 +189,11 @@ fn a_rotten_origin_mends_itself_before_the_other_is_missed() {
     });
 }
 
-/// Players behind NATs reach no origin, and one slow relay sends each of them a whole copy.
-fn launch_behind_one_slow_relay(deadline_s: Option<f64>) -> (usize, usize) {
-    let (seed, mut scenario) = (3_004_884, random::scenario(3_004_884));
-    scenario.deadline_s = deadline_s.unwrap_or(scenario.deadline_s);
-    let report = simulate(&scenario, Options::stressed(seed)).unwrap();
-    (report.players_saved, report.players_scored)
-}
-
+/// Players behind NATs reach no origin. Their one slow relay could not send each of them a whole copy.
 #[test]
-fn players_behind_one_slow_relay_finish() {
-    let (saved, scored) = launch_behind_one_slow_relay(Some(1200.0));
-    assert_eq!(saved, scored);
-}
-
-#[test]
-#[should_panic(expected = "known issue: players behind one slow relay are late")]
 fn players_behind_one_slow_relay_finish_by_the_deadline() {
-    let (saved, scored) = launch_behind_one_slow_relay(None);
-    assert_eq!(saved, scored, "known issue: players behind one slow relay are late");
+    let report = simulate(&random::scenario(3_004_884), Options::stressed(3_004_884)).unwrap();
+    assert_eq!(report.players_saved, report.players_scored);
 }
 
 const POLLUTERS_BESIDE_A_SEEDER: &str = r#"

@@ -1,6 +1,8 @@
-//! The servers that put our calls through: every origin, and the seeders that we are linked to.
+//! The servers that put our calls through: every origin, the seeders that we are linked to, and,
+//! while no origin answers, a few public players.
 
 use std::{
+    mem::discriminant,
     net::{SocketAddr, SocketAddrV4},
     sync::Mutex,
     time::{Duration, Instant},
@@ -24,6 +26,8 @@ const LOOKUP_LIFE: Duration = Duration::from_secs(5);
 const NEWS_KEPT: usize = 64;
 /// A player dials four seeders. Any neighbour can say that it is one.
 const SEEDERS_MAX: usize = 8;
+/// Each is asked in every call, which a slow uplink must bear.
+const PLAYERS_MAX: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Introducer {
@@ -31,6 +35,8 @@ pub(super) enum Introducer {
     Origin(u8),
     /// A seeder may be hostile, so its permits allow no scan.
     Seeder(SocketAddr),
+    /// Nor do a player's, and it has no relay.
+    Player(SocketAddr),
 }
 
 pub(crate) struct Introducers {
@@ -90,7 +96,7 @@ impl State {
         self.list.iter_mut().find(|entry| entry.id == id)
     }
 
-    /// The origins' or, only if there are none, the seeders'.
+    /// The origins' or, only if there are none, the others'.
     fn sightings(&self) -> Vec<SocketAddr> {
         let of = |origins: bool| {
             let entries = self.list.iter().filter(|entry| entry.id.is_origin() == origins);
@@ -127,13 +133,18 @@ impl Introducers {
         state.list = list;
     }
 
-    /// `None` if we know it already, or know enough.
-    pub(super) fn add_seeder(&self, address: SocketAddr) -> Option<Introducer> {
-        let (mut state, id) = (lock(&self.state), Introducer::Seeder(address));
-        let seeders = state.list.iter().filter(|entry| !entry.id.is_origin()).count();
-        (seeders < SEEDERS_MAX && state.entry(id).is_none()).then_some(())?;
+    /// `None` if we know it already, or know enough of its kind.
+    pub(super) fn add(&self, id: Introducer) -> Option<()> {
+        let (address, most) = match id {
+            Introducer::Origin(_) => return None,
+            Introducer::Seeder(address) => (address, SEEDERS_MAX),
+            Introducer::Player(address) => (address, PLAYERS_MAX),
+        };
+        let mut state = lock(&self.state);
+        let alike = state.list.iter().filter(|it| discriminant(&it.id) == discriminant(&id));
+        (alike.count() < most && state.entry(id).is_none()).then_some(())?;
         state.list.push(Entry::new(id, address.to_string())?);
-        Some(id)
+        Some(())
     }
 
     pub(super) fn remove(&self, id: Introducer) {

@@ -4,7 +4,8 @@
 //! A peer probes an address only with a permit from here. A permit names an address that has just
 //! answered us and asked for the meeting, and each address has a [ration](ration) of them.
 //!
-//! A seeder does the same for its neighbours, but permits no scans.
+//! A seeder does the same for its neighbours, but permits no scans. So does a player, which has no
+//! relay either.
 //!
 //! This part does no I/O, and reads no clock.
 
@@ -26,13 +27,13 @@ use super::{
     subscriber,
 };
 
-/// Registered peers at an origin, which can hold a whole launch in about 50 MB, and at a seeder.
-const ENTRIES_MAX: (usize, usize) = (256 * 1024, 8 * 1024);
+/// Registered peers at an origin, which can hold a whole launch in about 50 MB, at a seeder, and at a player.
+const ENTRIES_MAX: (usize, usize, usize) = (256 * 1024, 8 * 1024, 1024);
 /// Keys cost nothing, so one address gets only one entry in this many. At an origin that is
 /// enough for a large campus. It gets fewer while the register is crowded.
 const ADDRESS_SHARE: usize = 256;
-/// Calls that wait for the callee's reply.
-const CALLS_MAX: usize = 65_536;
+/// Calls that wait for the callee's reply: at a source, and at a player.
+const CALLS_MAX: (usize, usize) = (65_536, 256);
 const CALL_LIFE: Duration = Duration::from_secs(4);
 
 /// Peers renew as often as this many a second allows, since that is how they notice that we have
@@ -48,8 +49,16 @@ const COOKIE_PERIOD: Duration = Duration::from_secs(120);
 /// How often the dead are cleared out of the tables.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 
+/// Whose register this is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Keeper {
+    Origin,
+    Seeder,
+    Player,
+}
+
 pub(super) struct Rendezvous {
-    is_origin: bool,
+    keeper: Keeper,
     secret: [u8; 32],
     started_at: Instant,
     swept_at: Instant,
@@ -88,17 +97,17 @@ struct Call {
 type Answer = Option<(Route, Signal)>;
 
 impl Rendezvous {
-    pub(super) fn new(is_origin: bool, secret: [u8; 32], now: Instant) -> Self {
+    pub(super) fn new(keeper: Keeper, secret: [u8; 32], now: Instant) -> Self {
         Self {
-            is_origin,
+            keeper,
             secret,
             started_at: now,
             swept_at: now,
             entries: HashMap::new(),
             entries_at: HashMap::new(),
-            share: entries_max(is_origin) / ADDRESS_SHARE,
+            share: keeper.entries_max() / ADDRESS_SHARE,
             calls: HashMap::new(),
-            rations: Rations::default(),
+            rations: Rations::new(keeper.entries_max() * 2),
         }
     }
 
@@ -167,7 +176,7 @@ impl Rendezvous {
     /// A full register takes entries from the addresses that have the most, so that a crowd
     /// displaces only itself.
     fn make_room(&mut self, place: IpAddr) -> bool {
-        let most = entries_max(self.is_origin);
+        let most = self.keeper.entries_max();
         while self.entries.len() >= most && self.share > 1 {
             self.share /= 2;
             self.entries_at.clear();
@@ -189,10 +198,12 @@ impl Rendezvous {
         may_scan: bool,
     ) -> Answer {
         self.rations.take(now, caller.subscriber(), Cost::Small).then_some(())?;
-        if !self.calls.contains_key(&nonce) && self.calls.len() < CALLS_MAX {
+        if !self.calls.contains_key(&nonce) && self.calls.len() < self.keeper.calls_max() {
             let ends = [caller, callee].map(|party| (party.route.remote.ip(), party.reach));
             let mut way = Way::between(ends, least);
-            if way == Way::Scan && !self.is_origin {
+            if way != Way::Punch && self.keeper == Keeper::Player {
+                way = Way::Busy;
+            } else if way == Way::Scan && self.keeper == Keeper::Seeder {
                 way = Way::Relay;
             } else if way == Way::Scan
                 && !(may_scan
@@ -234,7 +245,7 @@ impl Rendezvous {
         for (party, _) in self.entries.values() {
             *self.entries_at.entry(party.subscriber()).or_default() += 1;
         }
-        let most = entries_max(self.is_origin);
+        let most = self.keeper.entries_max();
         if self.entries.len() < most / 2 {
             self.share = (self.share * 2).min(most / ADDRESS_SHARE);
         }
@@ -242,8 +253,18 @@ impl Rendezvous {
     }
 }
 
-fn entries_max(is_origin: bool) -> usize {
-    if is_origin { ENTRIES_MAX.0 } else { ENTRIES_MAX.1 }
+impl Keeper {
+    fn entries_max(self) -> usize {
+        match self {
+            Self::Origin => ENTRIES_MAX.0,
+            Self::Seeder => ENTRIES_MAX.1,
+            Self::Player => ENTRIES_MAX.2,
+        }
+    }
+
+    fn calls_max(self) -> usize {
+        if self == Self::Player { CALLS_MAX.1 } else { CALLS_MAX.0 }
+    }
 }
 
 impl Party {

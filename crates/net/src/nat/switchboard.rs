@@ -18,7 +18,7 @@ use super::{
     budget::Side,
     introducers::{Introducer, ask},
     probing::{Attempt, Heard},
-    rendezvous::{Rendezvous, Route},
+    rendezvous::{Keeper, Rendezvous, Route},
     send,
     signal::{Nonce, Permit, Request, Signal, Way},
     subscriber,
@@ -34,8 +34,7 @@ const SETTLED_MAX: NonZero<usize> = NonZero::new(256).unwrap();
 
 struct Switchboard {
     nat: Arc<Nat>,
-    /// Only an origin or a seeder has one.
-    rendezvous: Option<Rendezvous>,
+    rendezvous: Rendezvous,
     offers: VecDeque<AbortOnDropHandle<()>>,
     /// A permit is used once, however often it comes.
     settled: LruCache<Nonce, Settled>,
@@ -52,9 +51,12 @@ enum Settled {
 }
 
 pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(FourTuple, Signal)>) {
-    let service = nat.config.serve_relay.as_ref();
-    let rendezvous =
-        service.map(|it| Rendezvous::new(it.is_origin, rand::random(), Instant::now()));
+    let keeper = match &nat.config.serve_relay {
+        Some(service) if service.is_origin => Keeper::Origin,
+        Some(_) => Keeper::Seeder,
+        None => Keeper::Player,
+    };
+    let rendezvous = Rendezvous::new(keeper, rand::random(), Instant::now());
     let (offers, taken) = Default::default();
     let settled = LruCache::sparse(SETTLED_MAX);
     let mut board = Switchboard { nat, rendezvous, offers, settled, taken };
@@ -69,10 +71,9 @@ impl Switchboard {
         match signal {
             Signal::Request { token, cookie, request } => {
                 let FourTuple::Ip { remote, local } = path else { return None };
-                let allow = &*nat.config.serve_relay.as_ref()?.allow;
+                let allow = |key| nat.config.serve_relay.as_ref().is_none_or(|it| (it.allow)(key));
                 let (from, request) = (Route { remote, local }, (token, cookie, request));
-                let rendezvous = self.rendezvous.as_mut()?;
-                let (to, answer) = rendezvous.handle(Instant::now(), from, request, allow)?;
+                let (to, answer) = self.rendezvous.handle(Instant::now(), from, request, allow)?;
                 send(&nat, &FourTuple::Ip { remote: to.remote, local: to.local }, &answer).await;
             }
             Signal::Sighting { token, cookie, seen, renew_s } => {
@@ -128,10 +129,10 @@ impl Switchboard {
     }
 
     fn accepts(&mut self, from: Introducer, permit: &Permit, now: Instant) -> bool {
-        // A seeder could name a new caller every time.
+        // Any but an origin could name a new caller every time.
         let source = subscriber(match from {
             Introducer::Origin(_) => permit.seen.ip(),
-            Introducer::Seeder(seeder) => seeder.ip(),
+            Introducer::Seeder(at) | Introducer::Player(at) => at.ip(),
         });
         self.taken.retain(|&(_, at)| now - at < TAKEN_MAX.0);
         let from_there = self.taken.iter().filter(|(other, _)| *other == source).count();
@@ -151,7 +152,11 @@ impl Switchboard {
 }
 
 fn as_believed(from: Introducer, permit: Permit) -> Permit {
-    if from.is_origin() { permit } else { permit.distrusted() }
+    match from {
+        Introducer::Origin(_) => permit,
+        Introducer::Player(_) if permit.way == Way::Relay => Permit { way: Way::Busy, ..permit },
+        Introducer::Seeder(_) | Introducer::Player(_) => permit.distrusted(),
+    }
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use patchswarm_net::{Address, Config, Event, Home, Lane, RelayService};
+use patchswarm_net::{Address, Config, Event, Home, Lane, Network, RelayService};
 use tokio::time::sleep;
 
 use crate::{
@@ -274,17 +274,18 @@ async fn without_udp_a_player_links_with_a_seeder_by_tcp_and_the_link_counts_as_
     transfer(&seeder, link, &mut player).await;
 }
 
-/// Starts a player that no origin answers, and links it with the seeder at host 3.
+/// Starts a player that no origin answers, and links it with the seeder or player at host 3.
 async fn lodger(
     internet: &mut Internet,
     number: u8,
     nat: Nat,
-    seeder: &Peer,
+    (landlord, met): (&Peer, fn(&Network, u64)),
 ) -> (Peer, Address, Power) {
     let (mut peer, power) = internet.start(number, nat, member(number)).await;
-    peer.network.dial(seeder.network.id(), Address { direct: public(3).parse().ok(), home: None });
+    peer.network
+        .dial(landlord.network.id(), Address { direct: public(3).parse().ok(), home: None });
     let link = peer.linked().await;
-    peer.network.met_seeder(link);
+    met(&peer.network, link);
     let home = Some(home(&mut peer).await.origin);
     (peer, Address { direct: None, home }, power)
 }
@@ -296,12 +297,27 @@ async fn with_no_origin_a_seeder_introduces_its_neighbours_and_relays_for_them()
         RelayService { is_origin: false, client_limit: RELAY_LIMIT, allow: Arc::new(|_| true) };
     let (seeder, _power) =
         internet.start(3, Nat::None, Config { serve_relay: Some(service), ..member(3) }).await;
-    let (mut caller, _, _caller_power) = lodger(&mut internet, 4, Nat::Cone, &seeder).await;
+    let (mut caller, _, _caller_power) =
+        lodger(&mut internet, 4, Nat::Cone, (&seeder, Network::met_seeder)).await;
     for (number, nat) in [(5, Nat::Cone), (6, Nat::Symmetric)] {
-        let (mut callee, address, _power) = lodger(&mut internet, number, nat, &seeder).await;
+        let (mut callee, address, _power) =
+            lodger(&mut internet, number, nat, (&seeder, Network::met_seeder)).await;
         caller.network.dial(callee.network.id(), address);
         let link = caller.linked().await;
         transfer(&caller, link, &mut callee).await;
         assert_eq!(is_direct(&caller, link), nat == Nat::Cone);
     }
+}
+
+#[tokio::test]
+async fn with_no_seeder_either_a_public_player_introduces_those_behind_cones() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (public, _power) = internet.start(3, Nat::None, member(3)).await;
+    let landlord = (&public, Network::met_public_player as fn(&Network, u64));
+    let (mut caller, _, _caller_power) = lodger(&mut internet, 4, Nat::Cone, landlord).await;
+    let (mut callee, address, _callee_power) = lodger(&mut internet, 5, Nat::Cone, landlord).await;
+    caller.network.dial(callee.network.id(), address);
+    let link = caller.linked().await;
+    transfer(&caller, link, &mut callee).await;
+    assert!(is_direct(&caller, link));
 }

@@ -6,8 +6,10 @@
 //! of the nearest sources, and then of everyone. One that is asked and lacks it wants it too.
 
 mod collecting;
+mod collectors;
 mod errands;
 mod fetching;
+mod share;
 mod spreading;
 mod witnesses;
 
@@ -17,6 +19,7 @@ use std::time::Duration;
 use patchswarm_trust::PeerId;
 
 use self::collecting::Collection;
+use self::collectors::Collectors;
 use self::errands::Errands;
 use super::Culprits;
 use super::fetcher::Fetcher;
@@ -74,6 +77,7 @@ pub(crate) struct Proofs {
     wanted: BTreeMap<PeerId, Urgency>,
     errands: Errands,
     collection: Collection,
+    collectors: Collectors,
     /// By urgency: since when each wanted proof has been waited for, before everyone is asked.
     searches: [VecDeque<(Time, PeerId)>; 2],
     /// When a proof last came.
@@ -118,6 +122,8 @@ struct Neighbour {
     backlog: usize,
     /// Unlisted culprits whose proofs it has had beyond [`COPIES`], since it claims a route.
     favoured: BTreeSet<PeerId>,
+    /// Its part of the share for collectors.
+    own_part: Allowance,
 }
 
 impl Neighbour {
@@ -152,6 +158,7 @@ impl Proofs {
     pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.links.remove(&link);
         self.errands.unlinked(link);
+        self.collectors.unlinked(link);
         self.fetcher.unlinked(cx, link);
     }
 
@@ -166,6 +173,7 @@ impl Proofs {
         culprits: &Culprits,
         (routes, blocks): (&Routes, u32),
     ) {
+        let neighbours = self.links.len();
         let Some(neighbour) = self.links.get_mut(&link) else { return };
         let copies = COPIES.0.max((blocks as usize * cx.block_cost / COPIES.1) as u32);
         // Our parents may be colluders, and so may those who have had the first copies.
@@ -179,7 +187,7 @@ impl Proofs {
                 neighbour.waits_for.extend(has_room.then_some(name));
                 continue;
             }
-            self.collection.uplink.charge(cx);
+            self.collectors.yield_to(cx, &mut neighbour.own_part, neighbours);
             if !culprits.is_listed(&name)
                 && routes.is_nearer(cx, link)
                 && self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval)
@@ -229,6 +237,9 @@ impl Proofs {
         {
             self.links.entry(link).and_modify(|neighbour| neighbour.queued -= 1);
             cx.outputs.push_back(Output::SendProof(link, culprit));
+        }
+        if self.to_send.is_empty() {
+            self.collectors.serve(cx);
         }
         if self.has_news && self.pace.news.take(cx.now, 8, cx.interval / 4) {
             self.has_news = false;

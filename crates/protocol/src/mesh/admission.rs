@@ -107,6 +107,8 @@ impl Mesh {
         };
         // Or attackers who introduce each other as seeders would get those dials as well.
         let misnamed = role == Role::Player && self.book.get(&peer).is_some_and(|it| it.seeder);
+        // And anyone can have us call its friends as stranded. They must not pass for our own choice.
+        let is_stranded = self.dialler.want_of(&peer) == Some(Want::Stranded);
         self.update(id, |link| {
             link.priority =
                 ticket
@@ -121,7 +123,7 @@ impl Mesh {
                     })
                     .unwrap_or_default();
             link.ticket = ticket.map(Arc::new);
-            link.chosen &= !misnamed;
+            link.chosen &= !misnamed && !is_stranded;
             (link.isolated, link.payload) = (hello.isolated, hello.payload);
             link.address.home = hello.home;
         });
@@ -151,11 +153,7 @@ impl Mesh {
             self.line.spared = Some(id);
         }
         let want = self.dialler.linked(cx, &peer);
-        self.update(id, |link| {
-            link.is_near = want == Some(Want::Near);
-            // Anyone can have us call its friends so, and they must not pass for our own choice.
-            link.chosen &= want != Some(Want::Stranded);
-        });
+        self.update(id, |link| link.is_near = want == Some(Want::Near));
         self.origins.record(cx.now, &peer, Outcome::Linked);
         if role != Role::Origin {
             cx.conduct.let_in(cx.now, peer);

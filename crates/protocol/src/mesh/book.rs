@@ -36,11 +36,15 @@ pub(super) struct Entry {
     introducer: PeerId,
     /// The introducer is neither an origin nor we ourselves, so it answers for our dials.
     is_gossip: bool,
+    /// It is gossip that an origin has handed on, having charged its source for one dial.
+    is_prepaid: bool,
+    /// It may lie across a cut, so we call it up to so many more times.
+    pub(super) calls_owed: u8,
 }
 
 impl Entry {
     fn may_dial_directly(&self, introducers: &Introducers) -> bool {
-        let direct = self.contact.address.direct.filter(|_| self.is_gossip);
+        let direct = self.contact.address.direct.filter(|_| self.is_gossip && !self.is_prepaid);
         direct.is_none_or(|address| introducers.may_dial(&self.introducer, address))
     }
 }
@@ -48,6 +52,10 @@ impl Entry {
 impl Book {
     pub(super) fn get(&self, peer: &PeerId) -> Option<&Contact> {
         self.entries.get(peer).map(|entry| &entry.contact)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.entries.len()
     }
 
     /// After a restart all contacts count as our own, so gossip keeps only its relay.
@@ -102,7 +110,7 @@ impl Book {
                 if has_failed && has_new_home && !is_gossip {
                     entry.history = History::default();
                 }
-                *entry = Entry { contact, introducer, is_gossip, ..*entry };
+                *entry = Entry { contact, introducer, is_gossip, is_prepaid: false, ..*entry };
             }
             return;
         }
@@ -117,10 +125,35 @@ impl Book {
         }
         let mut history = History::default();
         history.reachable = introducer == cx.id;
-        self.entries.insert(
-            contact.peer,
-            Entry { contact, history, is_near: false, is_known_to_origin, introducer, is_gossip },
-        );
+        let entry = Entry {
+            contact,
+            history,
+            is_near: false,
+            is_known_to_origin,
+            introducer,
+            is_gossip,
+            is_prepaid: false,
+            calls_owed: 0,
+        };
+        self.entries.insert(contact.peer, entry);
+    }
+
+    /// Nobody answers for any dial but the first, so it stands as its own introducer.
+    pub(super) fn insert_prepaid(&mut self, cx: &mut Context, contact: Contact) {
+        self.insert(cx, contact, contact.peer);
+        self.entries.entry(contact.peer).and_modify(|it| it.is_prepaid = it.contact == contact);
+        self.owe_calls(&contact.peer, 1);
+    }
+
+    /// Says whether the introducer can pay for a dial that another is to make.
+    pub(super) fn charge_dial(&mut self, introducer: &PeerId, contact: &Contact) -> bool {
+        let address =
+            contact.address.direct.filter(|&it| self.introducers.may_dial(introducer, it));
+        address.inspect(|&it| self.introducers.dialled(introducer, it)).is_some()
+    }
+
+    pub(super) fn owe_calls(&mut self, peer: &PeerId, calls: u8) {
+        self.entries.entry(*peer).and_modify(|it| it.calls_owed = calls.max(it.calls_owed));
     }
 
     /// First-hand knowledge.
@@ -137,7 +170,8 @@ impl Book {
         }
         self.insert(cx, contact, cx.id);
         if let Some(entry) = self.entries.get_mut(&contact.peer) {
-            *entry = Entry { contact, introducer: cx.id, is_gossip: false, ..*entry };
+            *entry =
+                Entry { contact, introducer: cx.id, is_gossip: false, calls_owed: 0, ..*entry };
             entry.history.reachable = reachable;
             entry.history.record(cx.now, Outcome::Linked);
         }
@@ -164,10 +198,11 @@ impl Book {
     pub(super) fn draw_best<K: Ord>(
         &mut self,
         cx: &mut Context,
+        urgency: Urgency,
         suits: impl Fn(&Context, &Entry) -> bool,
         order: impl Fn(&Entry) -> K,
     ) -> Option<Contact> {
-        let mut due = self.due(cx, Urgency::Calm, suits);
+        let mut due = self.due(cx, urgency, suits);
         let doubt =
             |entry: &Entry| (entry.history.outcome != Outcome::Untried, entry.history.failures);
         let least = due.iter().map(|entry| doubt(entry)).min()?;
@@ -196,12 +231,14 @@ impl Book {
         let mut due = self.due(cx, urgency, suits);
         due.shuffle(&mut cx.rng);
         let reachable = !due.is_empty() && cx.rng.random_ratio(2, 3);
-        let next = due.into_iter().min_by_key(|Entry { history, .. }| {
+        let next = due.into_iter().min_by_key(|Entry { history, calls_owed, .. }| {
             let has_answered = matches!(history.outcome, Outcome::Linked | Outcome::Full);
             let due_at = history.due_at(cx, urgency, 1);
             let is_pressing =
                 history.reachable && (has_answered || cx.now - due_at >= cx.interval / 4);
-            (if reachable { !is_pressing } else { history.reachable }, !has_answered, due_at)
+            let is_news = *calls_owed > 0 && history.outcome == Outcome::Untried;
+            let is_passed_over = if reachable { !is_pressing } else { history.reachable };
+            (is_passed_over, !has_answered, !is_news, due_at)
         });
         self.dial(cx.now, &next?.contact.peer.clone())
     }
@@ -228,6 +265,7 @@ impl Book {
         if let Some(address) = contact.address.direct.filter(|_| entry.is_gossip) {
             self.introducers.dialled(&entry.introducer, address);
         }
+        (entry.is_prepaid, entry.calls_owed) = (false, entry.calls_owed.saturating_sub(1));
         entry.history.record(now, Outcome::Silent);
         Some(contact)
     }

@@ -13,6 +13,9 @@ use crate::{Event, Fault, LinkId, Output, Role};
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 pub(super) const SLACK: Duration = Duration::from_secs(2);
 
+/// An isolated neighbour that falls silent may have no way to call us back, so we call it this often.
+const CALLS_AFTER_CUT: u8 = 64;
+
 impl Mesh {
     pub(crate) fn goodbye(&mut self, cx: &mut Context, id: LinkId, why: CloseReason) {
         let Some(link) = self.links.get(&id) else { return };
@@ -125,6 +128,9 @@ impl Mesh {
         let dead: Vec<LinkId> =
             self.links.iter().filter(|(_, l)| dead(l)).map(|(&id, _)| id).collect();
         for id in dead {
+            if let Link { peer, isolated: true, dialled: true, .. } = self.links[&id] {
+                self.book.owe_calls(&peer, CALLS_AFTER_CUT);
+            }
             self.close(cx, id, CloseReason::Rewiring);
         }
 
@@ -152,7 +158,8 @@ impl Mesh {
         };
         let candidates =
             self.admitted().filter(|(id, l)| l.role != Some(Role::Origin) && spent(id, l));
-        let candidates = candidates.filter(|&(id, _)| !awaits(cx, id));
+        let is_way_out = |link: &Link| link.isolated && !link.chosen && self.is_scarce(cx, link);
+        let candidates = candidates.filter(|&(id, link)| !awaits(cx, id) && !is_way_out(link));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
             self.close(cx, id, CloseReason::Rewiring);
         }

@@ -76,7 +76,7 @@ pub(super) enum Want {
     Near,
     /// A way to an origin, for us or for the other end.
     Route,
-    /// In a small swarm, a peer that no origin has named. We may be its only way to one.
+    /// In a small swarm, a peer that reaches no origin, or that none has named. We may be its only way to one.
     Stranded,
 }
 
@@ -135,6 +135,10 @@ impl Dialler {
             self.ask_pause = ASK_PAUSE_MIN.max(self.ask_pause / 2);
         }
         Some(want)
+    }
+
+    pub(super) fn want_of(&self, peer: &PeerId) -> Option<Want> {
+        self.pending.get(peer)?.0
     }
 
     pub(super) fn ended(&mut self, peer: &PeerId) {
@@ -248,13 +252,14 @@ impl Mesh {
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
             Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,
             Want::Route => urgency > Urgency::Calm || self.dialler.is_lonely,
-            Want::Stranded => {
-                let origins = || self.admitted().filter(|(_, it)| it.role == Some(Role::Origin));
-                !self.origins.any_is_full()
-                    && !self.is_crowded(cx)
-                    && origins().any(|(_, link)| link.has_introduced)
-            }
+            Want::Stranded => self.is_small(cx) && self.has_room_for_guests(),
         }
+    }
+
+    /// Whether we have room to call peers only because no origin has named them.
+    fn explores(&self, cx: &Context) -> bool {
+        let mut origins = self.admitted().filter(|(_, it)| it.role == Some(Role::Origin));
+        !self.is_crowded(cx) && origins.any(|(_, link)| link.has_introduced)
     }
 
     /// Twice as many as have few takers, so the number doubles while nearly all of them do.
@@ -290,22 +295,26 @@ impl Mesh {
             Want::Stranded => false,
             Want::Seeder | Want::Player => needs.relays,
         };
-        let suits =
-            |cx: &Context, Entry { contact, history, is_near, is_known_to_origin, .. }: &Entry| {
-                let is_silent = history.outcome == Outcome::Silent;
-                let has_use = match want {
-                    Want::Route if urgency == Urgency::Calm => is_silent && history.reachable,
-                    Want::Route => is_silent || !is_sated,
-                    Want::Near => *is_near && history.outcome == Outcome::Untried,
-                    Want::Stranded => !is_known_to_origin && history.outcome == Outcome::Untried,
-                    _ => contact.seeder == (want == Want::Seeder),
-                };
-                has_use
-                    && (may_relay || contact.address.can_meet(self.home))
-                    && !linked.contains(&contact.peer)
-                    && !expelled(&contact.peer)
-                    && !cx.conduct.is_banned(cx.now, &contact.peer)
+        let explores = want == Want::Stranded && self.explores(cx);
+        let suits = |cx: &Context, entry @ Entry { contact, history, is_near, .. }: &Entry| {
+            let is_silent = history.outcome == Outcome::Silent;
+            let has_use = match want {
+                Want::Route if urgency == Urgency::Calm => is_silent && history.reachable,
+                Want::Route => is_silent || !is_sated,
+                Want::Near => *is_near && history.outcome == Outcome::Untried,
+                Want::Stranded if entry.calls_owed > 0 => true,
+                Want::Stranded => {
+                    explores && !entry.is_known_to_origin && history.outcome == Outcome::Untried
+                }
+                _ => contact.seeder == (want == Want::Seeder),
             };
+            has_use
+                && (may_relay || contact.address.can_meet(self.home))
+                && !linked.contains(&contact.peer)
+                && !self.stranded.is_reported(&contact.peer)
+                && !expelled(&contact.peer)
+                && !cx.conduct.is_banned(cx.now, &contact.peer)
+        };
         let ticket = self.ticket.as_ref().filter(|_| want == Want::Seeder);
         let order = |entry: &Entry| {
             let priority = ticket.map(|ticket| Priority::of(ticket, &entry.contact.peer));
@@ -313,7 +322,8 @@ impl Mesh {
         };
         let drawn = match want {
             Want::Route => self.book.draw_in_turn(cx, urgency.max(Urgency::Urgent), suits),
-            _ => self.book.draw_best(cx, suits, order),
+            Want::Stranded => self.book.draw_best(cx, Urgency::Urgent, suits, order),
+            _ => self.book.draw_best(cx, Urgency::Calm, suits, order),
         };
         let Some(contact) = drawn else { return false };
         self.dialler.pending.insert(contact.peer, (Some(want), cx.now));

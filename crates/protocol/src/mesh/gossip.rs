@@ -9,6 +9,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use patchswarm_trust::PeerId;
 
+use crate::wire::Contact;
+
 /// The bytes that a dial sends before it gives up.
 const DIAL_BYTES: u64 = 9000;
 
@@ -85,6 +87,11 @@ pub(super) enum Scope {
 }
 
 impl Scope {
+    /// Whether a neighbour of this scope may have us dial that contact directly.
+    pub(super) fn covers(self, contact: &Contact) -> bool {
+        contact.address.direct.is_some_and(|it| Self::of(it) >= self)
+    }
+
     pub(super) fn of(address: SocketAddr) -> Self {
         // A carrier's own 100.64.0.0/10, and the old class E with its broadcast address.
         let is_shared = |ip: Ipv4Addr| ip.to_bits() >> 22 == 0x6440_0000 >> 22;

@@ -45,10 +45,7 @@ impl Mesh {
         if !std::mem::replace(&mut link.has_introduced, true) {
             self.book.greeted_by(link.peer);
         }
-        // A neighbour behind a relay is taken to be where the origins are.
-        let origins = cx.manifest.terms().origins.first();
-        let seen_at = link.address.direct.or_else(|| origins?.address.parse().ok());
-        let scope = seen_at.map_or(Scope::Public, Scope::of);
+        let scope = link.scope(cx);
         let mut is_near = false;
         for mut contact in contacts.into_iter().take(SEEDERS_NAMED + PLAYERS_NAMED + NEAR_NAMED + 1)
         {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use patchswarm_trust::{PeerId, Ticket};
 
+use super::gossip::Scope;
 use super::places::Priority;
 use crate::context::Context;
 use crate::time::Allowance;
@@ -19,7 +20,7 @@ pub(super) struct Link {
     pub(super) chosen: bool,
     /// We dialled it for being near, so it is not one of our random links.
     pub(super) is_near: bool,
-    /// Our hello said that no origin answers us.
+    /// We have last said that no origin answers us.
     pub(super) said_isolated: bool,
     /// An origin's relay is its only path.
     pub(super) relayed: bool,
@@ -54,6 +55,9 @@ pub(super) struct Link {
     pub(super) introductions: Allowance,
     /// Whom we have lately introduced to it, and when.
     pub(super) named: Vec<(Contact, Time)>,
+    /// The stranded peers that we have told it of, and the pace of those that it tells us of.
+    pub(super) told_of: Vec<PeerId>,
+    pub(super) stranded_news: Allowance,
 }
 
 impl Link {
@@ -91,12 +95,21 @@ impl Link {
             has_introduced: false,
             introductions: Allowance::default(),
             named: Vec::new(),
+            told_of: Vec::new(),
+            stranded_news: Allowance::default(),
         }
     }
 
     /// A neighbour speaks at least once an interval.
     pub(super) fn is_live(&self, cx: &Context) -> bool {
         cx.now - self.heard_at < cx.interval * 5 / 4
+    }
+
+    /// A neighbour behind a relay is taken to be where the origins are.
+    pub(super) fn scope(&self, cx: &Context) -> Scope {
+        let origins = cx.manifest.terms().origins.first();
+        let seen_at = self.address.direct.or_else(|| origins?.address.parse().ok());
+        seen_at.map_or(Scope::Public, Scope::of)
     }
 
     pub(super) fn contact(&self) -> Option<Contact> {

@@ -13,6 +13,7 @@ mod link;
 mod nearness;
 mod origins;
 mod places;
+mod stranded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::line::Line;
 use self::link::Link;
 use self::origins::Origins;
 use self::places::GuestQueue;
+use self::stranded::Stranded;
 use crate::context::Context;
 use crate::time::Allowance;
 use crate::wire::{CloseReason, Contact, Home, Message};
@@ -50,6 +52,7 @@ pub(crate) struct Mesh {
     origins: Origins,
     queue: GuestQueue,
     line: Line,
+    stranded: Stranded,
     ticket: Option<Ticket>,
     /// How we are reached, if we are behind a NAT.
     home: Option<Home>,
@@ -99,6 +102,7 @@ impl Mesh {
             origins: Origins::new(cx.now),
             queue: GuestQueue::default(),
             line: Line::new(),
+            stranded: Stranded::default(),
             ticket: settings.ticket.clone(),
             home: None,
             departed: Vec::new(),

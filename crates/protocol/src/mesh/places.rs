@@ -69,6 +69,11 @@ impl Role {
 }
 
 impl Mesh {
+    /// Half of those places are kept for callers.
+    pub(super) fn has_room_for_guests(&self) -> bool {
+        self.guests.iter().filter(|id| self.links[id].dialled).count() < GUESTS_MAX / 2
+    }
+
     /// Whether the new link may stay, perhaps at another's cost.
     pub(super) fn find_place(&mut self, cx: &mut Context, new: LinkId, role: Role) -> bool {
         let guests = self.guests.len();

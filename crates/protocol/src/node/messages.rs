@@ -8,7 +8,7 @@ use crate::conduct::Terms;
 use crate::freshness::Upstream;
 use crate::mesh::Neighbour;
 use crate::transfer::Sender;
-use crate::wire::{Hello, Lane, Message, StampReply, Status};
+use crate::wire::{Contact, Hello, Lane, Message, StampReply, Status};
 use crate::{Fault, LinkId, Role};
 
 /// Messages that are kept for a hello, from one link and from all, and the size of each.
@@ -67,9 +67,9 @@ impl Node {
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
             Message::GetPeers => self.mesh.asked_for_peers(cx, link),
-            Message::Peers(contacts) => {
-                self.mesh.introduced(cx, link, contacts);
-                self.dial();
+            Message::Peers(contacts) => self.on_peers(link, contacts),
+            Message::Stranded { is_isolated, contacts } => {
+                self.mesh.heard_of_stranded(cx, link, is_isolated, contacts);
             }
 
             Message::Have(ranks) => self.on_have(link, Some(&ranks)),
@@ -125,7 +125,7 @@ impl Node {
             }
             Message::CollectProofs(names) if self.may_upload => {
                 let blocks = self.upload.shares.blocks_in(cx.interval);
-                proofs.wished_for(cx, link, &names, culprits, blocks);
+                proofs.wished_for(cx, link, &names, culprits, (blocks, self.upload.is_busy()));
             }
             Message::CollectProofs(_) => {}
             Message::LackProofs(names) => proofs.refused(cx, link, &names),
@@ -153,6 +153,11 @@ impl Node {
         {
             self.on_message(link, message);
         }
+    }
+
+    fn on_peers(&mut self, link: LinkId, contacts: Vec<Contact>) {
+        self.mesh.introduced(&mut self.cx, link, contacts);
+        self.dial();
     }
 
     fn on_status(&mut self, link: LinkId, neighbour: Neighbour, status: &Status) {

@@ -144,7 +144,7 @@ impl Message {
 
     pub(crate) fn is_within_limits(&self) -> bool {
         match self {
-            Self::Peers(list) => list.len() <= LIST_MAX,
+            Self::Peers(list) | Self::Stranded { contacts: list, .. } => list.len() <= LIST_MAX,
             Self::Pages(list) => list.len() <= LIST_MAX,
             Self::GetPages { generations, .. } => generations.len() <= LIST_MAX,
             Self::HaveProofs(list)

@@ -152,6 +152,14 @@ pub enum Message {
         /// What the holder found.
         review: Box<Review>,
     },
+    /// News of peers that no origin answers. The receiver may be their only way to one.
+    Stranded {
+        /// Replaces the sender's [`Hello::isolated`].
+        is_isolated: bool,
+        /// Its neighbours that say the same or, if the receiver does, those that take calls. An
+        /// origin names the isolated neighbours of peers that have gone.
+        contacts: Vec<Contact>,
+    },
 }
 
 /// See [`Message::Hello`].

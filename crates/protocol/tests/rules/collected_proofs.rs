@@ -24,10 +24,15 @@ fn holder() -> Rig {
 
 /// A player that has been beside a holder of the proofs for so many intervals, and is now cut off.
 fn cut_off_after(intervals: u32) -> Rig {
+    cut_off_while(intervals, |_| {})
+}
+
+fn cut_off_while(intervals: u32, meanwhile: impl Fn(&mut Rig)) -> Rig {
     let (mut rig, mut holder) = (Rig::new(&Launch::of_generations(1), Role::Player), holder());
     rig.referee.guilty.extend(CULPRITS.map(id));
     assert!(rig.link(HONEST));
     for _ in 0..intervals * 4 {
+        meanwhile(&mut rig);
         holder.wait(INTERVAL / 4);
         talk(&mut rig, &mut holder);
         rig.wait(INTERVAL / 4);
@@ -54,9 +59,41 @@ fn a_partition_lets_no_culprit_back_in_once_a_player_has_had_time_to_collect() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a suspension lapsed")]
 fn a_partition_straight_after_the_log_entry_lets_no_culprit_back_in() {
-    assert!(!lets_a_culprit_in_again(cut_off_after(1)), "known issue: a suspension lapsed");
+    assert!(!lets_a_culprit_in_again(cut_off_after(1)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a suspension lapsed")]
+fn nor_does_one_while_the_line_is_full_of_blocks() {
+    let rig = cut_off_while(1, |rig| rig.give(Input::DownlinkFull));
+    assert!(!lets_a_culprit_in_again(rig), "known issue: a suspension lapsed");
+}
+
+/// The line carries twenty proofs in an interval, and nothing is lost by asking: they come unasked.
+/// The culprits must be shut out within two intervals, and the line is cut just after that.
+#[test]
+#[should_panic(expected = "known issue: a suspension lapsed")]
+fn nor_does_one_that_comes_before_the_line_could_carry_the_proofs() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    assert!(rig.link(ORIGIN));
+    rig.list(ORIGIN, 60..CULPRITS.end);
+    for culprit in 60..CULPRITS.start {
+        let proof = rig.proof_against(culprit);
+        rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+        rig.wait(INTERVAL / 20);
+    }
+    rig.hang_up(ORIGIN);
+    assert!(!lets_a_culprit_in_again(rig), "known issue: a suspension lapsed");
+}
+
+#[test]
+fn a_collector_that_pretends_to_have_each_proof_at_once_gets_few_more() {
+    let mut rig = holder();
+    for culprit in CULPRITS.cycle().take(100) {
+        rig.say(TAKER, Message::CollectProofs(vec![id(culprit)]));
+    }
+    assert!((2..=17).contains(&proofs_sent(&mut rig, TAKER)));
 }
 
 #[test]
@@ -126,10 +163,15 @@ fn collected_beside(meddle: impl Fn(&mut Rig)) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one neighbour takes the share for collectors")]
 fn a_neighbour_that_keeps_asking_a_holder_for_proofs_does_not_stop_others_collecting() {
     assert_eq!(collected_beside(|_| {}), CULPRITS.len());
     let asks = Message::GetProofs(CULPRITS.take(2).map(id).collect());
     let collected = collected_beside(|holder| holder.say(ATTACKER, asks.clone()));
-    assert!(collected > 0, "known issue: one neighbour takes the share for collectors");
+    assert_eq!(collected, CULPRITS.len());
+}
+
+#[test]
+fn nor_does_one_that_keeps_collecting() {
+    let wish = Message::CollectProofs(CULPRITS.map(id).collect());
+    assert_eq!(collected_beside(|holder| holder.say(ATTACKER, wish.clone())), CULPRITS.len());
 }

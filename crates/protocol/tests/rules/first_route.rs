@@ -22,7 +22,7 @@ fn a_lonely_peer_beside_an_origin_keeps_calling_a_contact_that_is_not_up_yet() {
 fn a_peer_whose_clock_is_disputed_does_not_leave_the_origins_to_its_many_neighbours() {
     let dials = |ahead_ms: u64| {
         let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
-        for name in 10..34 {
+        for name in 10..80 {
             rig.link(name);
             let wall_ms = rig.now.wall_ms + ahead_ms;
             rig.say(name, Message::Status(Status { wall_ms, ..rig.plain_status() }));

@@ -1,5 +1,7 @@
 //! Peers that reach no origin are told of a way out, and are called by those who may be one.
 
+use std::ops::Range;
+
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Address, Contact, Hello, Message};
 
@@ -61,4 +63,158 @@ fn an_isolated_peer_goes_round_a_dozen_silent_contacts_in_under_two_intervals() 
     rig.dials.clear();
     rig.wait(INTERVAL * 3 / 2);
     assert!((10..14).chain(50..58).all(|name| rig.dials.contains_key(&id(name))));
+}
+
+fn news(names: impl IntoIterator<Item = Name>) -> Message {
+    Message::Stranded { is_isolated: false, contacts: names.into_iter().map(contact).collect() }
+}
+
+fn news_for(rig: &mut Rig, name: Name) -> Vec<Contact> {
+    let told = rig.take(name, |message| match message {
+        Message::Stranded { contacts, .. } => Some(contacts.clone()),
+        _ => None,
+    });
+    told.concat()
+}
+
+fn link_isolated(rig: &mut Rig, name: Name, dialled: bool) {
+    rig.connect(name, dialled);
+    let hello = Hello { isolated: true, ..rig.hello(Some(rig.launch.ticket(name)), false) };
+    rig.say(name, Message::Hello(hello));
+}
+
+/// It has no other reason to dial.
+fn crowded_seeder() -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    (100..250).for_each(|name| assert!(rig.link(name)));
+    assert!(rig.link(ORIGIN) && rig.link(HONEST));
+    rig.key_round(ORIGIN);
+    rig
+}
+
+#[test]
+fn a_neighbour_is_told_unasked_and_once_of_each_that_is_or_becomes_isolated() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(HONEST) && rig.link(ATTACKER));
+    link_isolated(&mut rig, TAKER, false);
+    rig.wait(INTERVAL / 4);
+    assert_eq!(news_for(&mut rig, HONEST), [contact(TAKER)]);
+    rig.say(ATTACKER, Message::Stranded { is_isolated: true, contacts: Vec::new() });
+    rig.wait(INTERVAL / 4);
+    assert_eq!(news_for(&mut rig, HONEST), [contact(ATTACKER)]);
+}
+
+#[test]
+fn a_peer_with_no_use_for_more_links_calls_one_that_is_said_to_be_stranded_once() {
+    let mut rig = crowded_seeder();
+    rig.say(HONEST, news([50]));
+    (0..4).for_each(|_| rig.key_round(ORIGIN));
+    assert_eq!(rig.dials.get(&id(50)), Some(&1));
+}
+
+#[test]
+fn news_of_the_stranded_aims_no_more_at_a_third_party_than_other_gossip() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(ATTACKER));
+    let victim = |name| Contact { peer: id(name), ..contact(50) };
+    let contacts = (50..70).map(victim).collect();
+    rig.say(ATTACKER, Message::Stranded { is_isolated: false, contacts });
+    (0..4).for_each(|_| rig.key_round(ORIGIN));
+    assert_eq!(
+        (50..70).filter_map(|name| rig.dials.get(&id(name)).copied()).collect::<Vec<_>>(),
+        [1]
+    );
+}
+
+#[test]
+fn what_an_origin_hands_on_is_dialled_once_however_much_the_origin_sends() {
+    let mut rig = keyed_player(1);
+    rig.say(ORIGIN, news([50]));
+    (0..30).for_each(|_| rig.key_round(ORIGIN));
+    assert_eq!(rig.dials.get(&id(50)), Some(&1));
+}
+
+/// How many of these newcomers an origin tells of a stranded peer, after its one reporter has gone.
+fn newcomers_told(newcomers: Range<Name>) -> usize {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    assert!(rig.link(HONEST));
+    rig.say(HONEST, news([50]));
+    rig.hang_up(HONEST);
+    newcomers.clone().for_each(|name| assert!(rig.link(name)));
+    rig.wait(INTERVAL / 4);
+    newcomers.filter(|&name| news_for(&mut rig, name) == [contact(50)]).count()
+}
+
+#[test]
+fn an_origin_hands_on_the_news_of_a_peer_that_has_gone_as_far_as_that_has_paid() {
+    assert_eq!([10..11, 10..30].map(newcomers_told), [1, 1]);
+}
+
+/// Any of them may be the only one that can call it. But the report may as well be a liar's.
+#[test]
+#[should_panic(expected = "known issue: a path was not looked for")]
+fn every_newcomer_that_might_reach_a_stranded_peer_is_told_of_it() {
+    assert_eq!(newcomers_told(10..30), 20, "known issue: a path was not looked for");
+}
+
+#[test]
+fn an_isolated_neighbour_that_falls_silent_is_called_again_and_again() {
+    let mut rig = crowded_seeder();
+    link_isolated(&mut rig, 50, true);
+    for _ in 0..10 {
+        for name in (100..250).chain([ORIGIN]) {
+            rig.say(name, Message::Status(rig.plain_status()));
+        }
+        rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+        rig.idle(INTERVAL);
+    }
+    assert!(rig.dials.get(&id(50)).is_some_and(|&dials| dials >= 4));
+}
+
+/// None of its neighbours may be able to reach one, however many they are.
+#[test]
+fn in_a_small_swarm_an_isolated_peer_calls_an_origin_about_once_an_interval() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    (10..34).for_each(|name| assert!(rig.link(name)));
+    rig.wait(INTERVAL * 8);
+    assert!(rig.dials[&id(ORIGIN)] >= 7, "{:?}", rig.dials);
+}
+
+/// The cut may have ended just now. But the address may as well be that of a liar's victim.
+#[test]
+#[should_panic(expected = "known issue: a path was not looked for")]
+fn an_address_that_is_only_hearsay_is_tried_however_long_a_cut_lasts() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    rig.connect(HONEST, true);
+    rig.greet(HONEST);
+    rig.say(HONEST, Message::Peers(vec![contact(50)]));
+    rig.hang_up(HONEST);
+    rig.wait(INTERVAL * 5);
+    assert!(rig.dials.remove(&id(50)).is_some());
+    rig.wait(INTERVAL * 2);
+    assert!(rig.dials.contains_key(&id(50)), "known issue: a path was not looked for");
+}
+
+#[test]
+fn an_isolated_neighbour_is_told_unasked_of_those_that_take_calls() {
+    let mut rig = keyed_player(1);
+    link_isolated(&mut rig, TAKER, false);
+    assert!(rig.link(ATTACKER));
+    rig.connect(HONEST, true);
+    rig.greet(HONEST);
+    rig.wait(INTERVAL / 4);
+    assert_eq!(news_for(&mut rig, TAKER), [contact(HONEST)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a path was found late")]
+fn an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    (10..58).for_each(|name| assert!(rig.link(name)));
+    rig.restart();
+    rig.wait(INTERVAL * 6);
+    rig.dials.clear();
+    rig.wait(INTERVAL * 2);
+    let all = (10..58).all(|name| rig.dials.contains_key(&id(name)));
+    assert!(all, "known issue: a path was found late");
 }

@@ -280,10 +280,15 @@ impl Links {
         self.network.shutdown().await;
     }
 
-    fn is_dialled_seeder(&self, link: u64, hello: &wire::Hello) -> bool {
+    /// A neighbour that we have dialled may put our calls through when the origins cannot.
+    fn met(&self, link: u64, hello: &wire::Hello) {
         let dialled = self.network.connection(link).filter(|it| it.side().is_client());
-        let peer = dialled.map(|it| PeerId(*it.remote_id().as_bytes()));
-        peer.is_some_and(|peer| is_seeder(&self.manifest, &peer, hello))
+        let Some(peer) = dialled.map(|it| PeerId(*it.remote_id().as_bytes())) else { return };
+        if is_seeder(&self.manifest, &peer, hello) {
+            self.network.met_seeder(link);
+        } else if hello.home.is_none() && hello.ticket.is_some() {
+            self.network.met_public_player(link);
+        }
     }
 
     fn translate(&mut self, event: net::Event) -> Input {
@@ -305,9 +310,8 @@ impl Links {
                         if let Message::Shortfall { blocks, .. } = message {
                             self.network.expect(link, -isize::from(blocks));
                         }
-                        if matches!(&message, Message::Hello(hello) if self.is_dialled_seeder(link, hello))
-                        {
-                            self.network.met_seeder(link);
+                        if let Message::Hello(hello) = &message {
+                            self.met(link, hello);
                         }
                         Input::Message(LinkId(link), message)
                     }

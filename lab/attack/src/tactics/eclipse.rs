@@ -56,6 +56,9 @@ impl Tactic for Eclipse {
     fn say(&mut self, stage: &mut Stage, _: LinkId, message: Message) -> Option<Message> {
         match message {
             Message::Peers(_) => Some(Message::Peers(colluders(stage))),
+            Message::Stranded { is_isolated, .. } => {
+                Some(Message::Stranded { is_isolated, contacts: colluders(stage) })
+            }
             _ => Some(message),
         }
     }

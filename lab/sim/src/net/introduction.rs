@@ -1,10 +1,11 @@
 //! What introducers and peers send each other to arrange a meeting.
 
 use patchswarm_protocol::LinkId;
+use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::PeerId;
 
 pub(super) enum Signal {
-    Offer { number: LinkId, callee: PeerId, home: u8, may_scan: bool },
+    Offer { number: LinkId, callee: PeerId, home: u8, may_scan: bool, landlords: Vec<PeerIndex> },
     Permit { number: LinkId, home: u8, way: Way },
 }
 
@@ -13,6 +14,8 @@ pub(super) enum Way {
     Punch,
     /// The probe that hits, if any does.
     Scan(Option<usize>),
+    /// It would take a scan or a relay, which the introducer cannot give.
+    Closed,
     /// It would take a scan, and one end has no room for that now.
     Busy,
     Relay,

@@ -33,6 +33,7 @@ pub(super) struct Link {
     pub(super) remote: LinkId,
     /// Whether it goes through a relay, which hides the addresses.
     pub(super) relayed: bool,
+    pub(super) dialled: bool,
     /// When a packet last came, or the handshake began.
     pub(super) heard: Nanos,
     pub(super) outgoing: [Outgoing; 3],
@@ -57,6 +58,7 @@ impl Link {
             host,
             remote: LinkId(0),
             relayed: false,
+            dialled: state == State::Calling,
             heard: now,
             outgoing: Default::default(),
             incoming: Default::default(),

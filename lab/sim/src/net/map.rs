@@ -29,8 +29,9 @@ pub(crate) struct Map {
     /// Each host's place in `paths`.
     sites: Vec<usize>,
     paths: Vec<Vec<Path>>,
-    /// For each origin: its host, and the times at which it starts or stops running.
-    origins: Vec<(PeerIndex, Vec<(Nanos, bool)>)>,
+    origins: Vec<PeerIndex>,
+    /// For each host: the times at which the plan starts or stops it.
+    running: Vec<Vec<(Nanos, bool)>>,
     /// Whom the relays know. A key is entered before any packet can name it, so what a host finds
     /// here does not depend on the order in which hosts run.
     directory: RwLock<BTreeMap<PeerId, PeerIndex>>,
@@ -55,9 +56,10 @@ impl Map {
         };
         let paths_from = |&a: &PeerIndex| residents.iter().map(|&b| path(a, b)).collect();
         let paths = residents.iter().map(paths_from).collect();
-        let origins = plan.origins().map(|host| (host, running_times(&plan, host))).collect();
+        let origins = plan.origins().collect();
+        let running = (0..plan.peers.len()).map(|host| running_times(&plan, host)).collect();
         let addresses = (0..plan.peers.len()).map(|host| address(&plan, host)).collect();
-        Self { plan, addresses, sites, paths, origins, directory: RwLock::default() }
+        Self { plan, addresses, sites, paths, origins, running, directory: RwLock::default() }
     }
 
     pub(crate) fn address(&self, host: PeerIndex) -> SocketAddr {
@@ -104,7 +106,7 @@ impl Map {
     }
 
     pub(super) fn origin_host(&self, origin: u8) -> PeerIndex {
-        self.origins[usize::from(origin)].0
+        self.origins[usize::from(origin)]
     }
 
     /// How much longer the way from `a` to `b` is through this origin, if it runs and both reach it.
@@ -115,18 +117,31 @@ impl Map {
         b: PeerIndex,
         at: Nanos,
     ) -> Option<Nanos> {
-        let host = self.relay(origin, a, at).and(self.relay(origin, b, at))?;
-        Some(
-            (self.path(a, host).delay + self.path(host, b).delay)
-                .saturating_sub(self.path(a, b).delay),
-        )
+        self.detour_via(a, *self.origins.get(usize::from(origin))?, b, at)
+    }
+
+    /// The same for any host.
+    pub(super) fn detour_via(
+        &self,
+        a: PeerIndex,
+        host: PeerIndex,
+        b: PeerIndex,
+        at: Nanos,
+    ) -> Option<Nanos> {
+        let by_host = self.path(a, host).delay + self.path(host, b).delay;
+        (self.answers(host, a, at) && self.answers(host, b, at))
+            .then(|| by_host.saturating_sub(self.path(a, b).delay))
+    }
+
+    fn answers(&self, host: PeerIndex, client: PeerIndex, at: Nanos) -> bool {
+        let times = &self.running[host];
+        let latest = times[..times.partition_point(|&(since, _)| since <= at)].last();
+        latest.is_some_and(|&(_, running)| running) && self.connects(client, host, at)
     }
 
     /// The host of this origin's relay, if it runs and `client` can reach it.
     pub(super) fn relay(&self, origin: u8, client: PeerIndex, at: Nanos) -> Option<PeerIndex> {
-        let (host, times) = self.origins.get(usize::from(origin))?;
-        let &(_, running) = times[..times.partition_point(|&(since, _)| since <= at)].last()?;
-        (running && self.connects(client, *host, at)).then_some(*host)
+        self.origins.get(usize::from(origin)).copied().filter(|&it| self.answers(it, client, at))
     }
 
     /// The nearest origin whose relay `client` can use.

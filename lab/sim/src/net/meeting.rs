@@ -77,8 +77,11 @@ impl Net {
         self.agenda.add(now + CALL_MAX, Due::Unanswered(number));
         if let Some(host) = self.map.host_of(&peer).filter(|&host| host != self.host) {
             let may_scan = self.may_scan(Side::Caller, now);
-            let offer = Signal::Offer { number, callee: peer, home: home.origin, may_scan };
-            self.transmit(host, Body::Meeting(Box::new(offer)), SIGNAL_LEN, 0, now);
+            let landlords = self.lodging.landlords.clone();
+            let len = SIGNAL_LEN * (1 + landlords.len());
+            let offer =
+                Signal::Offer { number, callee: peer, home: home.origin, may_scan, landlords };
+            self.transmit(host, Body::Meeting(Box::new(offer)), len, 0, now);
         }
     }
 
@@ -89,7 +92,17 @@ impl Net {
         now: Nanos,
     ) -> Option<()> {
         match signal {
-            Signal::Offer { number, callee, home: asked, may_scan } => {
+            Signal::Offer { number, callee, home, landlords, .. } if self.home_relay.is_none() => {
+                let detour = self.detour_by_landlord(from, &landlords, now);
+                let detour = detour.filter(|_| self.holds_key(&callee))?;
+                let way = match self.way_to(from, false, now) {
+                    Way::Punch if !self.shuns(from, now) => Way::Punch,
+                    _ => Way::Closed,
+                };
+                let permit = Body::Meeting(Box::new(Signal::Permit { number, home, way }));
+                self.transmit(from, permit, SIGNAL_LEN, 2 * detour, now);
+            }
+            Signal::Offer { number, callee, home: asked, may_scan, .. } => {
                 let home = self.home_relay.filter(|_| self.holds_key(&callee))?;
                 let detour = self.map.detour(from, home, self.host, now)?;
                 let way = if self.shuns(from, now) {
@@ -133,6 +146,7 @@ impl Net {
             Way::Scan(Some(hit)) => {
                 return (time_for_probes(hit) + round_trip, Some(Route::Punched));
             }
+            Way::Closed => return (0, None),
             Way::Scan(None) => Some(SCAN_MAX),
             Way::Busy => Some(0),
             Way::Relay => None,
@@ -208,12 +222,15 @@ impl Net {
 
     /// A peer behind a NAT keeps its home while that answers, and otherwise takes the nearest.
     pub(super) fn keep_home(&mut self, now: Nanos) {
+        self.keep_lodgings(now);
         if self.map.nat(self.host) == Nat::None {
             return;
         }
         let kept = self.home_relay.filter(|&home| self.map.relay(home, self.host, now).is_some());
-        let home = kept.or_else(|| self.map.nearest_relay(self.host, now));
-        if std::mem::replace(&mut self.home_relay, home) != home {
+        self.home_relay = kept.or_else(|| self.map.nearest_relay(self.host, now));
+        // A lodger still names a home, since that makes callers ask for it.
+        let home = self.home_relay.or(self.is_lodged().then_some(0));
+        if std::mem::replace(&mut self.said_home, home) != home {
             let peer = &self.map.plan.peers[self.host];
             let symmetric = peer.nat == Nat::Symmetric && peer.port_mapping.is_none();
             let home = home.map(|origin| Home { origin, symmetric, ipv6: peer.ipv6 });

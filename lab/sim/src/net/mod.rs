@@ -8,6 +8,7 @@ mod introduction;
 mod lane;
 mod line;
 mod link;
+mod lodging;
 mod many_keys;
 mod map;
 mod meeting;
@@ -51,6 +52,9 @@ pub(crate) struct Net {
     /// What callers' handshakes have taken of the uplink: in all, and from each address.
     callers: (Bucket<Time>, BTreeMap<std::net::IpAddr, Bucket<Time>>),
     home_relay: Option<u8>,
+    lodging: lodging::Lodging,
+    /// What the peer was last told of its home.
+    said_home: Option<u8>,
     meetings: meeting::Meetings,
     relaying: relay::Relaying,
     uplink: Uplink,
@@ -130,6 +134,8 @@ impl Net {
             shunned: Default::default(),
             callers: Default::default(),
             home_relay: None,
+            lodging: Default::default(),
+            said_home: None,
             meetings: meeting::Meetings::new(peer.up_mbit),
             relaying: Default::default(),
             uplink: Uplink::new(peer.up_mbit),

@@ -19,8 +19,6 @@ const PROBE_TIME: Duration = Duration::from_millis(1);
 const SCANS_SAVED: Duration = Duration::from_secs(16);
 /// Cheaper requests may go this much further, so that scans never shut them out.
 const SMALL_SAVED: Duration = Duration::from_secs(24);
-/// Addresses in debt at once. Beyond this, new ones are refused until the next sweep.
-const ADDRESSES_MAX: usize = 500_000;
 
 #[derive(Clone, Copy)]
 pub(super) enum Cost {
@@ -33,20 +31,27 @@ pub(super) enum Cost {
 }
 
 /// The addresses that are in debt.
-#[derive(Default)]
-pub(super) struct Rations(HashMap<IpAddr, Bucket<Instant>>);
+pub(super) struct Rations {
+    debts: HashMap<IpAddr, Bucket<Instant>>,
+    /// Beyond so many, new ones are refused until the next sweep.
+    most: usize,
+}
 
 impl Rations {
+    pub(super) fn new(most: usize) -> Self {
+        Self { debts: HashMap::new(), most }
+    }
+
     pub(super) fn has_room(&self, now: Instant, address: IpAddr, cost: Cost) -> bool {
         self.after(now, address, cost).is_some()
     }
 
     pub(super) fn take(&mut self, now: Instant, address: IpAddr, cost: Cost) -> bool {
-        self.after(now, address, cost).map(|bucket| self.0.insert(address, bucket)).is_some()
+        self.after(now, address, cost).map(|bucket| self.debts.insert(address, bucket)).is_some()
     }
 
     pub(super) fn sweep(&mut self, now: Instant) {
-        self.0.retain(|_, bucket| !bucket.debt(now).is_zero());
+        self.debts.retain(|_, bucket| !bucket.debt(now).is_zero());
     }
 
     /// The address's bucket once it has been charged, if it can be.
@@ -56,9 +61,9 @@ impl Rations {
             Cost::Opened => (PORTS, SCANS_SAVED),
             Cost::Scanned => (SCANNED_MAX, SCANS_SAVED),
         };
-        let mut bucket = match self.0.get(&address) {
+        let mut bucket = match self.debts.get(&address) {
             Some(&bucket) => bucket,
-            None if self.0.len() < ADDRESSES_MAX => Bucket::new(now),
+            None if self.debts.len() < self.most => Bucket::new(now),
             None => return None,
         };
         bucket.charge(now, PROBE_TIME * probes as u32);

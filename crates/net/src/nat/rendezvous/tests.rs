@@ -44,7 +44,7 @@ impl Player {
 impl Rig {
     fn new() -> Self {
         let now = Instant::now();
-        Self { rendezvous: Rendezvous::new(true, [7; 32], now), now }
+        Self { rendezvous: Rendezvous::new(Keeper::Origin, [7; 32], now), now }
     }
 
     fn send(&mut self, from: &Player, cookie: Cookie, request: Request) -> Answer {
@@ -163,11 +163,21 @@ fn a_peer_that_stops_renewing_is_forgotten() {
     assert!(rig.rendezvous.entries_at.is_empty());
 }
 
+#[test]
+fn a_player_permits_a_punch_and_nothing_else() {
+    let mut rig = Rig::new();
+    rig.rendezvous = Rendezvous::new(Keeper::Player, [7; 32], rig.now);
+    let callee = player(1, 1, Kind::Cone);
+    rig.register(&callee);
+    let callers = [player(2, 2, Kind::Cone), player(3, 3, Kind::Symmetric)];
+    assert_eq!(callers.map(|it| rig.meet(&it, &callee)), [Some(Way::Punch), Some(Way::Busy)]);
+}
+
 /// At a seeder, whose register is small enough to fill in a test.
 #[test]
 fn strangers_who_fill_the_register_displace_only_themselves() {
     let mut rig = Rig::new();
-    rig.rendezvous = Rendezvous::new(false, [7; 32], rig.now);
+    rig.rendezvous = Rendezvous::new(Keeper::Seeder, [7; 32], rig.now);
     let [early, late, caller] = [1, 2, 3].map(|number| player(number, number, Kind::Cone));
     rig.register(&early);
     for number in 0..2 * ENTRIES_MAX.1 as u16 {

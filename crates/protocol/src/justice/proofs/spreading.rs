@@ -35,8 +35,8 @@ impl Proofs {
     ) {
         self.wanted.remove(&culprit);
         self.errands.done(&culprit);
-        if from.is_some() {
-            self.collection.downlink.charge(cx);
+        if let Some(link) = from {
+            self.collection.received(cx, link, culprit);
         }
         (self.got_at, self.has_news) = (cx.now, true);
         let is_listed = culprits.is_listed(&culprit);

@@ -149,8 +149,12 @@ impl Download {
 
     /// Whether blocks are coming, and the downlink has not been full for an interval.
     pub(crate) fn has_room(&self, cx: &Context) -> bool {
-        self.outlook.speed.rate() > 0.0
-            && self.outlook.full_at.is_none_or(|at| cx.now - at > cx.interval)
+        self.outlook.speed.rate() > 0.0 && !self.is_full(cx)
+    }
+
+    /// Whether the downlink has been full within an interval.
+    pub(crate) fn is_full(&self, cx: &Context) -> bool {
+        self.outlook.full_at.is_some_and(|at| cx.now - at <= cx.interval)
     }
 
     /// How long the whole patch takes on our full downlink, or zero if we do not know.

@@ -1,0 +1,103 @@
+//! Giving proofs to those who collect them. They take turns, so asking more often gains nothing.
+
+use std::collections::VecDeque;
+
+use patchswarm_trust::PeerId;
+
+use super::Proofs;
+use super::collecting::WISHES_MAX;
+use super::share::Share;
+use crate::context::Context;
+use crate::justice::Culprits;
+use crate::time::Allowance;
+use crate::{LinkId, Output, Time};
+
+/// Proofs in an interval that an idle uplink sends beyond its share. A collector can pretend that
+/// each has come at once.
+const SPARE_PER_INTERVAL: u32 = 16;
+
+#[derive(Default)]
+pub(super) struct Collectors {
+    /// The latest wish of each, in the order of their turns.
+    wishes: VecDeque<Wish>,
+    uplink: Share,
+    last_sent: Option<(LinkId, PeerId)>,
+    spare: Allowance,
+    /// Until then proofs that are waited for may be on the line, so it has nothing to spare.
+    needed_until: Time,
+}
+
+struct Wish {
+    link: LinkId,
+    names: VecDeque<PeerId>,
+    made_at: Time,
+}
+
+impl Collectors {
+    pub(super) fn unlinked(&mut self, link: LinkId) {
+        self.wishes.retain(|wish| wish.link != link);
+    }
+
+    /// One of so many `neighbours` is sent a proof that it waits for. That uses up the share, but
+    /// only its `own_part` of it.
+    pub(super) fn yield_to(&mut self, cx: &Context, own_part: &mut Allowance, neighbours: usize) {
+        self.needed_until = cx.now + cx.interval / 2;
+        if own_part.spend(cx.now, self.uplink.gap(cx) * neighbours as u32, cx.interval) {
+            self.uplink.charge(cx);
+        }
+    }
+
+    pub(super) fn serve(&mut self, cx: &mut Context) {
+        while !self.wishes.is_empty()
+            && self.uplink.room(cx) > 0
+            && let Some(mut wish) = self.wishes.pop_front()
+            && let Some(name) = wish.names.pop_front()
+        {
+            self.uplink.charge(cx);
+            self.send(cx, wish.link, name);
+            // An old wish keeps its turn, but by now others may have been asked for the rest.
+            if !wish.names.is_empty() && cx.now - wish.made_at < cx.interval / 2 {
+                self.wishes.push_back(wish);
+            }
+        }
+    }
+
+    fn send(&mut self, cx: &mut Context, link: LinkId, name: PeerId) {
+        self.last_sent = Some((link, name));
+        cx.outputs.push_back(Output::SendProof(link, name));
+    }
+}
+
+impl Proofs {
+    /// A neighbour collects these proofs. Our uplink has lately carried so many `blocks` in an interval.
+    pub(crate) fn wished_for(
+        &mut self,
+        cx: &mut Context,
+        link: LinkId,
+        names: &[PeerId],
+        culprits: &Culprits,
+        (blocks, is_uplink_busy): (u32, bool),
+    ) {
+        let collectors = &mut self.collectors;
+        collectors.uplink.set_carried(cx, blocks);
+        let held = names.iter().copied().filter(|name| culprits.is_proven(name));
+        let mut held: VecDeque<_> = held.take(WISHES_MAX).collect();
+        let is_idle =
+            !is_uplink_busy && self.to_send.is_empty() && cx.now >= collectors.needed_until;
+        // The last proof has crossed, so the next makes no queue on however slow a line.
+        let has_crossed =
+            collectors.last_sent.is_some_and(|(to, name)| to == link && !names.contains(&name));
+        if (has_crossed && is_idle)
+            && collectors.spare.take(cx.now, SPARE_PER_INTERVAL, cx.interval)
+            && let Some(name) = held.pop_front()
+        {
+            collectors.send(cx, link, name);
+        }
+        let wish = Wish { link, names: held, made_at: cx.now };
+        match collectors.wishes.iter_mut().find(|old| old.link == link) {
+            _ if wish.names.is_empty() => {}
+            Some(old) => *old = wish,
+            None => collectors.wishes.push_back(wish),
+        }
+    }
+}
