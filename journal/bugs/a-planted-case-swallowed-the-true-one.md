@@ -12,4 +12,5 @@ Found as J9. Severity S2. Mended.
 
 **Cost.** Protocol: one more byte in an `Inquiry`.
 
-**Independent check.** The code was read for variants of the attack, and none was found. No new case was run.
+**Independent check.** Sixteen cases of other signers, planted with one hop, still pushed the true one out of a forwarder. The case with the fewest hops left now makes way, so a planted one must have
+hops enough to convict its own signer: `cases_planted_with_one_hop_do_not_push_out_a_true_one`.

@@ -1,6 +1,6 @@
 # Without keys, polluters could have their bad blocks dropped to make room
 
-Found as C3, J13, K16. Severity S2. Partly mended.
+Found as C3, J13, K16. Severity S2. No fix is possible.
 
 **How it showed.** Of ten polluters that each spoiled the last block of a refetch, six were never convicted. Fifty accomplices with two useless blocks each had a polluter's one bad block dropped.
 
@@ -8,6 +8,14 @@ Found as C3, J13, K16. Severity S2. Partly mended.
 
 **Fix.** [Audits](no-deadline-without-keys.md) convict the signers of bad blocks within an interval, which also frees their room. Nothing that was asked for is dropped unless the download has had no
 room to go on for a whole interval, beside a neighbour with blocks to offer. By then the likeliest holders have been asked. What goes is drawn by lot.
+
+That mends every case with a key or an honest holder in reach. With [neither](no-key-and-no-holder.md), the ways to drop nothing all fail.
+
+- *Keep everything.* Promise 6b caps unchecked bytes, on disk too, whatever the number of attackers.
+- *Keep less of each block.* A proof needs the signed chunk in which the block is wrong. Let each polluter send a set of 32 random blocks. For all that the player knows, any of those sets may be the
+  true generation but for one byte, in any chunk. So it needs every chunk of every set, and random bytes do not compress.
+- *Ask for no more once the memory is full,* until an audit has freed it. Then polluters say that they hold half of the generation each, so that no audit can be expected of them. Two honest neighbours with a half each, who
+  are linked only through this player, look just the same, and nobody else may ever come. To refuse them is to let a few tickets stop three downloads for good. Finishing comes first.
 
 **Test.** `a_bad_block_outlasts_the_useless_blocks_of_any_number_of_accomplices` and `twenty_polluters_that_each_spoil_a_whole_set_are_all_convicted_while_a_holder_is_in_reach` in
 `crates/protocol/tests/rules/room_for_evidence.rs`.
@@ -18,4 +26,4 @@ room to go on for a whole interval, beside a neighbour with blocks to offer. By 
 [Liars can delay an audit](liars-slow-an-audit.md) beyond the time for which a block is safe, so a bad one could be drawn though an honest holder is in reach. We did not reproduce that.
 
 **Still open.** If neither a key nor an honest holder is in reach, and polluters send more than fits in memory (48 MiB at blocks of 256 KiB), some of their blocks are dropped and they may go free.
-No fix is possible with bounded memory. The expected failure is `so_are_any_number_when_the_holder_comes_later`.
+The expected failure is `so_are_any_number_when_the_holder_comes_later`.

@@ -22,6 +22,7 @@ mod pool;
 mod proofs;
 mod reviews;
 mod surplus;
+mod suspects;
 
 pub(crate) use accusations::{Accusations, Holders};
 pub(crate) use audit_relay::AuditRelay;
@@ -35,3 +36,4 @@ pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;
 pub(crate) use proofs::{Proofs, Urgency};
 pub(crate) use reviews::Reviews;
+pub(crate) use suspects::Suspects;

@@ -93,7 +93,7 @@ impl Node {
             }
             Message::Pages(pages) => self.gate.stirred |= self.pages.received(cx, link, pages),
 
-            Message::Suspect(suspect) => self.on_suspect(link, *suspect),
+            Message::Suspect(suspect) => self.on_suspect(link, neighbour.peer, *suspect),
             Message::Inquiry { signer, sketch, hops_left } => {
                 self.on_inquiry(link, (neighbour.peer, signer), *sketch, hops_left)
             }

@@ -71,6 +71,54 @@ fn repeating_a_suspect_with_no_hops_left_costs_the_link_too() {
     assert!(taken < 1000, "{taken} copies were verified in no time, and cost their sender nothing");
 }
 
+/// With one hop, they convict nobody unless a holder is beside the forwarder.
+fn planted_cases(rig: &mut Rig, signers: Range<Name>) -> Vec<Message> {
+    let plant = |signer| {
+        let block = rig.mix(signer, 0, Flaw::Bit(0));
+        let suspect = Suspect { hops_left: 1, ..rig.launch.suspect(signer, block, false) };
+        Message::Suspect(Box::new(suspect))
+    };
+    signers.map(plant).collect()
+}
+
+fn is_cut_off_for_repeating(mut rig: Rig, suspects: &[Message]) -> bool {
+    assert!(rig.link(ATTACKER));
+    suspects.iter().cycle().take(5000).any(|suspect| {
+        rig.say(ATTACKER, suspect.clone());
+        rig.link_to(ATTACKER).is_none()
+    })
+}
+
+#[test]
+fn so_does_going_round_more_cases_than_a_forwarder_keeps() {
+    let mut rig = keyed_player(1);
+    let suspects = planted_cases(&mut rig, 100..117);
+    assert!(is_cut_off_for_repeating(rig, &suspects));
+}
+
+#[test]
+fn so_does_repeating_a_good_block_to_a_holder_with_a_rotten_page() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    let block = rig.mix(HONEST, 0, Flaw::None);
+    let suspect = Message::Suspect(Box::new(rig.launch.suspect(HONEST, block, true)));
+    assert!(is_cut_off_for_repeating(rig, &[suspect]));
+}
+
+#[test]
+fn cases_planted_with_one_hop_do_not_push_out_a_true_one() {
+    let mut rig = forwarder();
+    let true_case = suspect(&mut rig, 16);
+    rig.say(TAKER, true_case);
+    assert!(rig.link(ATTACKER));
+    planted_cases(&mut rig, 100..132).into_iter().for_each(|it| rig.say(ATTACKER, it));
+    rig.sent.clear();
+    rig.say(HONEST, Message::GetSuspect(id(INJECTOR)));
+    rig.wait(INTERVAL / 4);
+    let is_passed_on =
+        |it: &Message| matches!(it, Message::Suspect(it) if it.signer == id(INJECTOR));
+    assert!(rig.sent.iter().any(|(to, it)| *to == HONEST && is_passed_on(it)));
+}
+
 fn forwarder() -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     rig.referee.guilty.insert(id(INJECTOR));
