@@ -84,7 +84,8 @@ impl Mesh {
         let is_new = |link: &Link| link.role.is_some() && cx.now - link.opened_at < cx.interval;
         let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
         if let Some(id) = crossed.map(|(id, _)| id) {
-            self.update(id, |link| link.chosen = true);
+            let is_choice = self.dialler.want_of(&peer) != Some(Want::Stranded);
+            self.update(id, |link| link.chosen |= is_choice);
             return Some(CloseReason::Rewiring);
         }
         if !dialled && !self.make_room_for_caller(cx, &peer) {

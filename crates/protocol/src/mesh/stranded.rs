@@ -10,11 +10,16 @@ use patchswarm_trust::PeerId;
 
 use super::{Link, Mesh};
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::{Contact, Message};
 use crate::{LinkId, Role, Time};
 
 /// The most that a peer names, and that it takes from one neighbour at once or in two intervals.
 const STRANDED_MAX: usize = 24;
+
+/// Names that we send to all neighbours together: so many at once, and again in so many intervals.
+/// A neighbour can change its word as often as it likes, and each change is news for all the others.
+const TOLD_MAX: (u32, u32) = (768, 12);
 
 /// How many an origin remembers, and how many of those it names to one newcomer.
 const REPORTS_MAX: usize = 64;
@@ -25,6 +30,7 @@ pub(super) struct Stranded {
     /// At an origin: those that it has been told of, newest first.
     reports: VecDeque<Report>,
     tell_at: Time,
+    told: Allowance,
 }
 
 struct Report {
@@ -94,8 +100,11 @@ impl Mesh {
         for (&id, link) in self.links.iter_mut().filter(|(_, link)| link.role.is_some()) {
             let useful = if link.isolated { &ways_out } else { &stranded };
             link.told_of.retain(|peer| useful.iter().any(|it| it.peer == *peer));
+            let told = &mut self.stranded.told;
+            let may_tell = |_: &&Contact| told.take(cx.now, TOLD_MAX.0, cx.interval * TOLD_MAX.1);
             let is_news = |it: &&Contact| it.peer != link.peer && !link.told_of.contains(&it.peer);
-            let contacts: Vec<Contact> = useful.iter().filter(is_news).copied().collect();
+            let contacts: Vec<Contact> =
+                useful.iter().filter(is_news).take_while(may_tell).copied().collect();
             link.told_of.extend(contacts.iter().map(|it| it.peer));
             let has_changed =
                 std::mem::replace(&mut link.said_isolated, is_isolated) != is_isolated;

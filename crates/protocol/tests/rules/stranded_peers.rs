@@ -218,3 +218,18 @@ fn an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals() {
     let all = (10..58).all(|name| rig.dials.contains_key(&id(name)));
     assert!(all, "known issue: a path was found late");
 }
+
+#[test]
+fn neighbours_that_keep_changing_their_word_draw_only_so_much_news() {
+    let mut rig = keyed_player(1);
+    (10..30).for_each(|name| assert!(rig.link(name)));
+    let mut told = 0;
+    for step in 0..48 {
+        for name in 10..20 {
+            rig.say(name, Message::Stranded { is_isolated: step % 2 == 0, contacts: Vec::new() });
+        }
+        rig.wait(INTERVAL / 4);
+        told += (10..30).map(|name| news_for(&mut rig, name).len()).sum::<usize>();
+    }
+    assert!((100..=2 * 768).contains(&told), "{told}");
+}
