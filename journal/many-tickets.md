@@ -59,7 +59,7 @@ saved across a restart came back as the launcher's. Both are closed. A third par
 
 | | what stops it | what is left |
 | --- | --- | --- |
-| take the seeders' uplinks by really downloading | ranks keep honest players in; a key that has had a whole patch from a seeder goes last there | they share the places that honest players leave free, about a third, and get that share of the uplink. Serving by rank would close it |
+| take the seeders' uplinks by really downloading | ranks keep honest players in; a key that has had a whole patch from a seeder goes last there | they share the places that honest players leave free, about a third, and get [about a fifth of the uplink](bugs/attackers-that-download-take-a-third.md) since seeders serve by rank |
 | hold the places of players (`hoard-all`) | idle time, as at sources; links that a player dialled are never given up | a leech that keeps asking keeps its place, though it is served last |
 | hold the 16 places for peers that no origin answers | a queue | 1,024 tickets fill one peer's queue. That peer's guests must then find another way in |
 | make handshakes, to use up a slow uplink | only the transport's pacing: a key is known only after its handshake | 20 calls a second fill 0.5 Mbit/s. This needs no ticket either |

@@ -1,18 +1,20 @@
-# Attackers that really download can take a third of the seeders' uplink
+# Attackers that really download can take much more than their share of the seeders' uplink
 
-Found as K19 (j). Severity S3. Open.
+Found as K19 (j). Severity S3. Partly mended.
 
-**How it showed.** By reasoning, in [What thousands of tickets can do](../many-tickets.md). On the rig, attackers that hold a third of a seeder's busy places get 150 of its 460 blocks.
+**How it showed.** By reasoning, in [What thousands of tickets can do](../many-tickets.md). On the rig, attackers that held a third of a seeder's busy places got 150 of its 460 blocks.
 It has not been run in a full launch, where the model's margin on two hours is 5%.
 
-**Cause.** One ticket may call every seeder, and no seeder can see that. Ranks keep honest players in, but the attackers take the places that are left, and each place gets the same share.
+**Cause.** One ticket may call every seeder, and no seeder can see that. Ranks keep honest players in, but the attackers take the places that are left, and each place got the same share.
 
-**Fix.** None has been tried. A seeder could serve by rank, since the players that an origin sends to it rank far better there than most attackers. That needs measuring,
-since it would also slow an honest player that found the seeder by gossip.
+**Fix.** A seeder whose takers mostly rank near the top gives less to those beyond twice their median, down to an eighth. Those attackers now get 41 of 460 blocks. If they use
+their best tickets at each seeder, they get 93. Ranks cannot do much better: a ticket that ranks as well as an honest player's looks like one, and an origin may send a player to any of fourteen seeders
+where most use four. Seeders would have to add up what each key has had from them all, with receipts so that none could lie. That has not been tried.
 
 **Test.** `busy_attackers_who_call_every_seeder_get_little_of_its_uplink` in `crates/protocol/tests/rules/many_tickets.rs`.
 
-**Cost.** None.
+**Cost.** In a launch with over a hundred seeders, an honest player gets less from a busy seeder that it found by gossip. One simulated launch of 150 seeders and 800 players scored 1.263, against 1.266 before.
+Attackers that are most of a seeder's takers, all with very good ranks, can cut the others' shares to an eighth.
 
-**Still open.** Attackers with thousands of tickets that download from every seeder can take about a third of the seeders' uplink, which could make a full launch miss its two hours.
-The expected failure is `busy_attackers_who_call_every_seeder_get_little_of_its_uplink`.
+**Still open.** Attackers with thousands of tickets that download from every seeder can take about a fifth of the seeders' uplink, which could make a full launch miss its two hours.
+The expected failure is `busy_attackers_who_use_their_best_tickets_at_each_seeder_get_little_of_its_uplink`.

@@ -78,6 +78,8 @@ pub(crate) struct Neighbour {
     pub(crate) round_trip: Duration,
     /// See [`crate::wire::Hello::payload`].
     pub(crate) payload: u8,
+    /// At a source, the part of all tickets that have a better claim to a place.
+    pub(crate) rank: f64,
 }
 
 impl Mesh {
@@ -123,6 +125,7 @@ impl Mesh {
             is_local: link.is_local,
             round_trip: link.round_trip,
             payload: link.payload,
+            rank: link.priority.rank(),
         })
     }
 

@@ -54,6 +54,11 @@ impl Priority {
         }
         Self(mixed ^ (mixed >> 31))
     }
+
+    /// The part of all tickets that have a better one.
+    pub(super) fn rank(self) -> f64 {
+        self.0 as f64 / u64::MAX as f64
+    }
 }
 
 impl Role {

@@ -140,7 +140,7 @@ impl Node {
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
         self.download.linked(&self.cx, link, neighbour);
-        self.upload.linked(&mut self.cx, link, neighbour.peer);
+        self.upload.linked(&mut self.cx, link, neighbour.peer, neighbour.rank);
         self.routes.linked(link, neighbour);
         self.announcer.greet(&mut self.cx, link, &self.inventory);
         self.send_status_on(link, self.status());

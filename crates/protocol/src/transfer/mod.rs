@@ -15,6 +15,7 @@ mod meter;
 mod overdue;
 mod partial;
 mod picker;
+mod ranks;
 mod recent;
 mod shares;
 mod supplier;

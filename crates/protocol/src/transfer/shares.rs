@@ -10,8 +10,9 @@ use patchswarm_trust::PeerId;
 use super::FULL;
 use super::lag::{self, Forecast, SHARES, Usual};
 use super::meter::Meter;
+use super::ranks::Cutoff;
 use crate::context::Context;
-use crate::{LinkId, Output, Time};
+use crate::{LinkId, Output, Role, Time};
 
 /// Whatever a neighbour says and does, its turn comes round.
 const SHARE_MIN: f64 = 1.0 / 256.0;
@@ -29,10 +30,12 @@ pub(crate) struct Shares {
     meter: Meter,
     /// Among the neighbours that lack something.
     usual: Option<Usual>,
+    cutoff: Cutoff,
 }
 
 struct Taker {
     peer: PeerId,
+    rank: f64,
     whole: bool,
     /// The wait that it expects, and when it said so.
     stated_wait: Option<(Duration, Time)>,
@@ -50,10 +53,17 @@ impl Taker {
 }
 
 impl Shares {
-    pub(super) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
+    pub(super) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId, rank: f64) {
         self.takers.insert(
             link,
-            Taker { peer, whole: false, stated_wait: None, solo_wait: Duration::ZERO, share: 1.0 },
+            Taker {
+                peer,
+                rank,
+                whole: false,
+                stated_wait: None,
+                solo_wait: Duration::ZERO,
+                share: 1.0,
+            },
         );
         self.update(cx, link, false);
     }
@@ -103,6 +113,11 @@ impl Shares {
         let is_heard = |taker: &&Taker| !taker.whole && doubted_share(cx, taker).is_none();
         let heard = self.takers.values().filter(is_heard);
         self.usual = Usual::among(&Vec::from_iter(heard.filter_map(|it| it.forecast(cx.now))));
+        // Where tickets are free, attackers could fetch them until they had the best ranks.
+        if cx.role == Role::Seeder && !cx.manifest.terms().open {
+            let heard = self.takers.values().filter(is_heard);
+            self.cutoff = Cutoff::among(heard.map(|it| it.rank).collect());
+        }
         for link in self.takers.keys().copied().collect::<Vec<_>>() {
             self.update(cx, link, can_be_repaid);
         }
@@ -121,7 +136,7 @@ impl Shares {
             let grace = self.blocks_in(cx.interval / 2);
             let standing =
                 if can_be_repaid { cx.conduct.standing(&taker.peer, grace) } else { 1.0 };
-            share * standing
+            share * standing * self.cutoff.part_for(taker.rank)
         };
         let share = match cx.manifest.origin_index(&taker.peer) {
             Some(_) => ORIGIN_SHARE,

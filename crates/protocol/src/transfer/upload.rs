@@ -75,8 +75,8 @@ impl Upload {
         }
     }
 
-    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId) {
-        self.shares.linked(cx, link, peer);
+    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId, rank: f64) {
+        self.shares.linked(cx, link, peer, rank);
         self.outlets.insert(link, Outlet::new(cx, link, peer));
         self.hint(cx, link);
     }

@@ -8,7 +8,7 @@ use patchswarm_protocol::wire::{Address, Contact, Message};
 use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::PeerId;
 
-use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id};
 use crate::{ATTACKER, HONEST, keyed_player};
 
 /// What a real dial that nobody answers sends, and what a real greeting costs.
@@ -98,15 +98,13 @@ fn busy_attackers_who_call_every_seeder_keep_out_nobody_that_an_origin_sent_ther
     assert!(players.iter().all(|&name| seeder.link_to(name).is_some()));
 }
 
-/// They hold a third of the places that are in use. A twentieth of the tickets are theirs, and
-/// twice that share of the uplink would be fair enough.
-#[test]
-#[should_panic(expected = "known issue: attackers that download take a third of a seeder")]
-fn busy_attackers_who_call_every_seeder_get_little_of_its_uplink() {
+/// How many of a seeder's blocks go to attackers that hold a third of its busy places, and how many
+/// there are. They `choose` so many of their tickets, which are a twentieth of all.
+fn blocks_taken_by_attackers(choose: impl Fn(&Launch, usize) -> Vec<Name>) -> (usize, usize) {
     let launch = Launch::of_generations(1);
     let players = players_sent_here(&launch);
-    let attackers = 100..100 + players.len() as Name / 2;
-    let takers = Vec::from_iter(attackers.clone().chain(players));
+    let attackers = choose(&launch, players.len() / 2);
+    let takers = [&attackers[..], &players].concat();
     let mut seeder = Rig::new(&launch, Role::Seeder);
     for &name in &takers {
         seeder.connect(name, false);
@@ -116,10 +114,37 @@ fn busy_attackers_who_call_every_seeder_get_little_of_its_uplink() {
     let steps = takers.len() * 10;
     let served = seeder.serve(&takers, steps);
     assert_eq!(served.len(), steps);
-    let taken = served.iter().filter(|name| attackers.contains(name)).count();
+    (served.iter().filter(|name| attackers.contains(name)).count(), steps)
+}
+
+/// Twice their share of the tickets would be fair enough.
+#[test]
+fn busy_attackers_who_call_every_seeder_get_little_of_its_uplink() {
+    let (taken, all) = blocks_taken_by_attackers(|_, count| (100..).take(count).collect());
+    assert!(taken * 10 <= all, "{taken} of {all} blocks");
+}
+
+/// As `Priority::of` has it, which attackers can work out as well as the seeder.
+fn priority_here(launch: &Launch, name: Name) -> u64 {
+    let first = |bytes: &[u8]| u64::from_le_bytes(bytes[..8].try_into().unwrap());
+    let mut mixed = first(&launch.player_ticket(name).signature.0) ^ first(&id(OWN_PEER).0);
+    for multiplier in [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb] {
+        mixed = (mixed ^ (mixed >> 30)).wrapping_mul(multiplier);
+    }
+    mixed ^ (mixed >> 31)
+}
+
+#[test]
+#[should_panic(expected = "known issue: attackers' best tickets take much of a seeder")]
+fn busy_attackers_who_use_their_best_tickets_at_each_seeder_get_little_of_its_uplink() {
+    let (taken, all) = blocks_taken_by_attackers(|launch, count| {
+        let mut names = Vec::from_iter(100..200);
+        names.sort_by_cached_key(|&name| priority_here(launch, name));
+        names[..count].to_vec()
+    });
     assert!(
-        taken * 10 <= steps,
-        "known issue: attackers that download take a third of a seeder: {taken} of {steps} blocks"
+        taken * 10 <= all,
+        "known issue: attackers' best tickets take much of a seeder: {taken} of {all} blocks"
     );
 }
 
