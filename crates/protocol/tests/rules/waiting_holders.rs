@@ -80,6 +80,10 @@ fn a_polluter_cannot_keep_the_safe_place_by_sending_one_block_in_each_turn() {
     let (mut owed, mut has_sent) = (Vec::new(), false);
     let finishes = finishes_in_a_crowd(rig, millis(200), (16, INTERVAL * 3), |rig| {
         if is_time_for(rig, INTERVAL / 2) {
+            if rig.link_to(ATTACKER).is_none() {
+                (owed, has_sent) = (Vec::new(), false);
+                rig.link_holder(ATTACKER);
+            }
             say_serving(rig, ATTACKER, true);
         }
         for Request { generation, blocks, .. } in rig.requests(ATTACKER) {
