@@ -83,7 +83,7 @@ impl Model {
         for (link, (rate, sender)) in rates.iter().zip(&self.senders).enumerate() {
             let lost = if link == 0 { self.lost.floor() } else { 0.0 };
             self.lost -= lost;
-            let chatters = self.chatter > 0.0 && (self.caps.len() + 37 * link) % 200 == 0;
+            let chatters = self.chatter > 0.0 && (self.caps.len() + 37 * link).is_multiple_of(200);
             if self.chatter > 0.0 && !chatters && *rate == 0.0 {
                 continue;
             }
