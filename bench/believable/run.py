@@ -31,6 +31,9 @@ def arguments():
     parser.add_argument("--count", type=int, default=20, help="how many launches to run")
     parser.add_argument("--skip", type=int, default=0, help="pass over so many launches first")
     parser.add_argument("--gap", type=float, help="start one every so many seconds, side by side")
+    # Gains a check of the simulator against real launches. Off because it lengthens the run, by a
+    # time that was not measured. Turn it on before trusting simulated waits. See
+    # journal/fair-waits.md.
     parser.add_argument("--simulate", action="store_true", help="simulate each launch afterwards")
     parser.add_argument("--programs", type=Path, default=ROOT / "target/quick")
     parser.add_argument("--reports", type=Path, help="keep the scenarios and reports here")

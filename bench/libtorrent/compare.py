@@ -28,6 +28,8 @@ def parse_arguments():
     add("scenario", nargs="?", type=Path, default=ROOT / "scenarios/launch-100.toml")
     add("--runs", type=int, default=3, metavar="N", help="runs of each side (default 3)")
     add("--only", choices=["libtorrent", "patchswarm"], help="run one side alone")
+    # Gains a comparison of plain downloads. Off because the brief's launch has attackers. Turn it
+    # on to compare speeds alone. journal/earlier-measurements.md has the figures with and without.
     add("--no-attacks", action="store_true", help="make the attackers honest")
     add("--seed", type=int, metavar="N", help="use this seed instead of the scenario's")
     add("--tuning", nargs="+", choices=TUNINGS, default=[BEST], help=f"default: {BEST}")

@@ -79,9 +79,13 @@ def measure(folder, args):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
+    # Gains 0.3 ms more ping, not 27 to 54. Off so that the plain run is the control. Turn it on for
+    # the other half of the comparison. See journal/playing-mode.md.
     parser.add_argument("--playing", action="store_true")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--programs", type=Path, default=PROGRAM.parent)
+    # Gains the time of each peak; not measured. Off because it prints much. Turn it on to explain a
+    # bad p99. See journal/playing-mode.md.
     parser.add_argument("--series", action="store_true", help="also print each second's worst ping")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory("", "patchswarm-") as folder:

@@ -60,6 +60,8 @@ def measure(launch, args):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--players", type=int, default=100)
+    # Gains the case with no origin: the last player exited after 2.26 s, not 0.54. Off because a
+    # studio tells its origins. Turn it on to repeat that row of journal/statements.md.
     parser.add_argument("--dead-origin", action="store_true", help="tell one player instead")
     args = parser.parse_args()
     with Launch() as launch:

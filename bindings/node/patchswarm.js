@@ -20,6 +20,8 @@ const OPTIONS = {
   ...all("const char *", "manifest publisher path state ticket listen mirrors"),
   ...all("uint64_t", "linger_s up_bits_per_s down_bits_per_s upload_budget_bytes"),
   ...all("uint64_t", "deadline_s least_bits_per_s disk_max_bytes"),
+  // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
+  // off, when to turn it on, and its journal entry.
   ...all("bool", "playing map_port correct_clock repair allow_older"),
 };
 const Options = koffi.struct("Options", OPTIONS);

@@ -20,6 +20,8 @@ struct Args {
     /// Use this seed instead of the scenario's
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    // Gains a comparison of plain downloads. Off because the brief's launch has attackers. Turn it
+    // on to compare speeds alone. journal/earlier-measurements.md has the figures with and without.
     /// Make the attackers honest
     #[arg(long)]
     no_attacks: bool,

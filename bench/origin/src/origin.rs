@@ -43,9 +43,14 @@ struct Args {
     /// Threads for the generator's forwarders, and as many for its newcomers
     #[arg(long, value_name = "N", default_value_t = 4)]
     threads: usize,
+    // Gains a control: unbatched, some 80,000 requests a second reached the origin. Off because
+    // seeders batch. Turn it on to repeat that. See journal/origin-under-load.md.
     /// Pass on each child's request for pages by itself, to see what batching saves
     #[arg(long)]
     unbatched: bool,
+    // Gains the time that a mass conviction takes to the foot of a branch: 3.8 s for 12,500
+    // culprits. Off because it needs namespaces, and replaces the usual phases. Turn it on after
+    // changing how expulsions spread. See journal/two-thousand-links.md.
     /// Instead, time one mass conviction down a branch of real seeders and players, five hops deep.
     /// It needs what `patchswarm-lab run --net kernel` does
     #[arg(long)]

@@ -52,14 +52,27 @@ pub struct Options {
     pub least_bits_per_s: u64,
     /// For an update: the most extra disk to use. By default, all that is free.
     pub disk_max_bytes: u64,
+    // Gains a quiet line (0.3 ms more ping, not 27 to 54). Off because it about halves both rates.
+    // Turn it on while somebody plays online. See journal/playing-mode.md.
     /// See `patchswarm_set_playing`.
     pub playing: bool,
+    // Gains direct links behind strict NATs (waits of 12 to 13 s, not 51). Off because it changes
+    // the player's router. Turn it on when the player has agreed. See
+    // journal/other-home-networks.md.
     /// Whether to ask the home router to forward a port, so that more peers can link.
     pub map_port: bool,
+    // Gains a download in spite of a wrong clock; not measured. Off because the brief has such a
+    // clock refused. Turn it on where players cannot be asked to set theirs. See
+    // journal/clocks-by-round-trip.md.
     /// Whether to use the origins' time if this computer's is refused. Its clock is left alone.
     pub correct_clock: bool,
+    // Gains a right patch in the place of an edited one; not measured. Off because it destroys
+    // edits. Turn it on when the user has asked for a repair. See journal/whose-file-is-it.md.
     /// For a download: whether to overwrite a `path` that is there and does not match.
     pub repair: bool,
+    // Gains a way back from a bad release; not measured. Off because a replayed manifest could undo
+    // a fix. Turn it on for the one run that is meant to go back. journal/updates.md has the
+    // updater's design, but no entry weighs this switch.
     /// For an update: whether to go back to an older release.
     pub allow_older: bool,
 }

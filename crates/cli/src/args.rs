@@ -41,6 +41,9 @@ pub(crate) struct SeedArgs {
     /// A seeder's ticket for one of those releases; may be repeated
     #[arg(long, value_name = "FILE")]
     also_ticket: Vec<PathBuf>,
+    // Gains a server that fetches its own copy from the swarm; nothing was measured. Off because a
+    // mistyped PATH would be overwritten, and rot is mended without it. Turn it on to fill a new
+    // server, or when PATH is known to hold nothing worth keeping. See journal/whose-file-is-it.md.
     /// If PATH is missing or does not match, overwrite it from the swarm
     #[arg(long)]
     repair: bool,
@@ -54,9 +57,15 @@ pub struct GetArgs {
     /// Where the patch will appear; until then it is PATH.partial
     #[arg(long, value_name = "PATH")]
     output: PathBuf,
+    // Gains one more uplink for the swarm from each player that stays; that gain was not measured
+    // by itself. Off because the command would not end when the patch is saved. Set it in a
+    // launcher that keeps running anyway. See journal/where-the-wait-goes.md.
     /// How long to go on serving others once the patch is saved
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     linger: Duration,
+    // Gains a right patch in the place of an edited or other one; nothing was measured. Off because
+    // it destroys a player's edits, and rot is mended without it. Turn it on when the player has
+    // asked for a repair. See journal/whose-file-is-it.md.
     /// If PATH exists and does not match, overwrite what the manifest lists, edits included
     #[arg(long)]
     repair: bool,
@@ -85,9 +94,15 @@ pub(crate) struct PeerArgs {
     /// The most to receive, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     down_mbit: Option<u64>,
+    // Gains direct links behind strict NATs: five players behind symmetric ones waited 12 to 13 s,
+    // not 51 (single runs). Off because it changes a setting of the player's router. Turn it on
+    // when the player has agreed to that. See journal/other-home-networks.md.
     /// Ask the home router to forward a port, by PCP, NAT-PMP or UPnP, so that more peers can link
     #[arg(long)]
     map_port: bool,
+    // Gains a quiet line: the download added 0.3 ms to the median ping, not 27 to 54 (one run of
+    // each of three lines). Off because it about halves both rates. Turn it on while somebody plays
+    // online. See journal/playing-mode.md.
     /// Use about half of the line each way, so that a game's ping does not suffer
     #[arg(long)]
     playing: bool,
@@ -97,6 +112,10 @@ pub(crate) struct PeerArgs {
     /// A peer to try besides the origins; may be repeated
     #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_contact)]
     contacts: Vec<Contact>,
+    // Gains a download from the swarm for a player whose clock is wrong; that was not measured. Off
+    // because the brief has such a clock refused, and a corrected peer has no vote on the origins'
+    // clocks. Turn it on where players cannot be asked to set theirs. See "Correcting a clock" in
+    // journal/clocks-by-round-trip.md.
     /// If this computer's clock is refused, use the origins' time instead; the system's clock is
     /// left as it is
     #[arg(long)]
@@ -104,15 +123,26 @@ pub(crate) struct PeerArgs {
     /// A web mirror to use besides those in the manifest; may be repeated
     #[arg(long = "mirror", value_name = "URL", value_parser = parse_mirror)]
     mirrors: Vec<String>,
+    // This and the next gain a bound on the wait: with a deadline of 51 s, the last of 20 players
+    // saved at 48.9 s, where the median was 76.9 s without a mirror (one run; a least rate was not
+    // measured). Off because the studio pays for the mirror, which then sent 38.5% of the bytes.
+    // Set one when the time matters more than that. See journal/web-mirrors.md.
     /// Take from the mirrors whatever the swarm would not deliver within this time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     deadline: Option<Duration>,
     /// Take from the mirrors whatever the swarm falls short of this rate, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     min_mbit: Option<u64>,
+    // Gains events that a program can read; nothing was measured. Off because a person reads the
+    // output by default. Turn it on in a launcher or a script. No entry weighs this switch;
+    // journal/embedding.md has the same events in C.
     /// Print events as lines of JSON on standard output
     #[arg(long)]
     pub(crate) json: bool,
+    // Gains pausing, limits and cancelling while the peer runs; nothing was measured. Off because
+    // the peer then stops when its standard input ends, which under a supervisor is at once. Turn
+    // it on in a launcher that holds that pipe. No entry weighs this switch; journal/embedding.md
+    // has a launcher's other way to steer.
     /// With --json, take commands as lines of JSON on standard input, and stop when it ends
     #[arg(long)]
     pub(crate) commands: bool,

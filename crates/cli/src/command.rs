@@ -55,6 +55,9 @@ pub(crate) enum Command {
         /// The admission.key that `publish` wrote
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        // Gains the holder a place at the origins, and the players' calls; that was not measured by
+        // itself. Off because a player with such a ticket could take the places of real seeders.
+        // Turn it on only for servers that the studio trusts. See journal/what-a-free-key-buys.md.
         /// Vouch that the peer is a seeder, so that origins keep room for it and players seek it
         #[arg(long)]
         seeder: bool,

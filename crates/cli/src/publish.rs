@@ -35,6 +35,9 @@ pub(crate) struct LaunchArgs {
     /// The folder for the manifest and the secret keys
     #[arg(long, value_name = "DIR")]
     pub(crate) out: PathBuf,
+    // Gains a launch with no account service to issue tickets; nothing was measured. Off because
+    // identities are then free, so expulsion keeps nobody out. Turn it on for a trial, or where
+    // players have no accounts. See journal/what-a-free-key-buys.md.
     /// Let origins hand out tickets to anyone; an expelled peer can then return under a new key
     #[arg(long)]
     open: bool,

@@ -53,6 +53,9 @@ pub(crate) struct AmendArgs {
     /// Stop using a web mirror
     #[arg(long, value_name = "URL")]
     remove_mirror: Vec<String>,
+    // Gains an amendment while no peer answers; nothing was measured. Off because one that is built
+    // on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
+    // statement in hand. See journal/bugs/amend-built-on-a-stale-list.md.
     /// Go on if no peer answers; the statement beside the manifest must then be the latest
     #[arg(long)]
     origins_down: bool,

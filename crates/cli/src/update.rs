@@ -25,9 +25,15 @@ pub(crate) struct UpdateArgs {
     /// The game's folder; the updater keeps its own files in DIR/.patchswarm
     #[arg(long, value_name = "DIR")]
     install: PathBuf,
+    // Off as for `get`: args.rs says what it gains and when to set it
+    // (journal/where-the-wait-goes.md).
     /// How long to go on serving others once the game is ready; it may be played meanwhile
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
     linger: Duration,
+    // Gains a way back from a bad release; nothing was measured. Off because anyone who can replay
+    // an old signed manifest could otherwise undo a fix. Turn it on for the one run in which the
+    // studio or the player means to go back. journal/updates.md has the updater's design, but no
+    // entry weighs this switch.
     /// Go back to an older release, which is otherwise refused once the publisher is pinned
     #[arg(long)]
     allow_older: bool,
@@ -35,6 +41,8 @@ pub(crate) struct UpdateArgs {
     /// [default: all that is free]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
     max_disk: Option<u64>,
+    // Gains nothing, so it is off and hidden, and nobody need turn it on. A launcher that passes it
+    // still runs. journal/updates.md says how an update repairs.
     /// Changes nothing, since an update always repairs
     #[arg(long, hide = true)]
     repair: bool,
@@ -50,6 +58,8 @@ pub(crate) struct VerifyArgs {
     /// Refuse a manifest that this key, which `release` printed, did not sign
     #[arg(long, value_name = "KEY")]
     publisher: Option<PeerId>,
+    // Off as for the other commands: args.rs says what it gains and when to turn it on
+    // (journal/embedding.md).
     /// Print lines of JSON on standard output
     #[arg(long)]
     pub(crate) json: bool,

@@ -35,6 +35,9 @@ pub struct Options {
     pub ticket: Option<Ticket>,
     /// The rates to start with.
     pub limits: Limits,
+    // Gains direct links behind strict NATs (waits of 12 to 13 s, not 51). Off because it changes
+    // the player's router. Turn it on when the player has agreed. See
+    // journal/other-home-networks.md.
     /// Whether to ask the home router to forward a port, by PCP, NAT-PMP or UPnP.
     pub map_port: bool,
     /// How to spare the household to start with.
@@ -52,12 +55,22 @@ pub struct Options {
     /// For tests: a file of two little-endian `i64`s, the microseconds to add to the wall clock
     /// and to the monotonic clock. It may be overwritten in place at any time.
     pub clock_shift: Option<PathBuf>,
+    // Gains a download in spite of a wrong clock; not measured. Off because the brief has such a
+    // clock refused. Turn it on where players cannot be asked to set theirs. See
+    // journal/clocks-by-round-trip.md.
     /// Whether a player or seeder that is refused for its clock takes the origins' time instead.
     /// The system's clock is never changed.
     pub correct_clock: bool,
+    // Gains a clean stop with no handler of the caller's; not measured. Off because a library must
+    // not take over its host's signals. Turn it on in a program that is nothing but this peer. See
+    // journal/embedding.md.
     /// Whether Ctrl-C and SIGTERM stop the peer. This takes them over for the whole process, which
     /// is taken to exit with the peer: a slow sync may still hold its locks when it ends.
     pub stop_on_signals: bool,
+    // Gains a count of the swarm: within 4.2% (root mean square) of 1,000 simulated peers, for 75
+    // bytes a second at the median player. Off because that is wasted unless somebody reads it.
+    // Turn it on for an origin with a dashboard, as the command does. See
+    // journal/what-the-dashboard-can-know.md.
     /// Whether an origin counts the swarm, and sends [`Report::Census`](crate::Report::Census).
     pub surveys: bool,
 }
@@ -104,6 +117,8 @@ pub struct Limits {
 /// How a player spares its household's line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Manners {
+    // Gains a quiet line (0.3 ms more ping, not 27 to 54). Off because it about halves both rates.
+    // Turn it on while somebody plays online. See journal/playing-mode.md.
     /// Whether someone is playing. The peer then leaves about half of the line idle each way, so
     /// that the game's packets meet no queue.
     pub playing: bool,

@@ -27,6 +27,9 @@ pub struct Options {
     pub install: PathBuf,
     /// How long to go on serving the download once the game is ready.
     pub linger: Duration,
+    // Gains a way back from a bad release; not measured. Off because a replayed manifest could undo
+    // a fix. Turn it on for the one run that is meant to go back. journal/updates.md has the
+    // updater's design, but no entry weighs this switch.
     /// Whether to go back to an older release of a pinned publisher.
     pub allow_older: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.

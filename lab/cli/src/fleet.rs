@@ -26,6 +26,9 @@ pub(crate) struct FleetArgs {
     /// Put the peers' downloads and state here, on a disk that may lose power
     #[arg(long, value_name = "DIR", requires = "fleet")]
     disks: Option<PathBuf>,
+    // Gains a launch that outlives a machine's power cut; not measured. Off because a new run must
+    // not inherit an old one's state. Turn it on when such a machine is back. See
+    // journal/many-machines.md.
     /// Go on with a share whose machine lost power
     #[arg(long, requires = "fleet")]
     resume: bool,

@@ -53,9 +53,14 @@ struct RunArgs {
     /// Use this seed instead of the scenario's
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    // Gains a control for what attacks cost: `launch-100` scored 1.201 without them and 1.183 with
+    // them (seed 1), which is within the noise. Off because the promises are about launches under
+    // attack. Turn it on for such a comparison. See journal/earlier-measurements.md.
     /// Make the attackers honest
     #[arg(long)]
     no_attacks: bool,
+    // Gains a control for what deltas save: with a change of 8%, the median wait was 19.2 s, not
+    // 3.6. Off because studios ship deltas. Turn it on for that comparison. See journal/updates.md.
     /// Ship the whole game to every player, whatever version they have
     #[arg(long)]
     no_deltas: bool,

@@ -37,6 +37,8 @@ struct Options {
     /// How much an idle link passes at once. Send batches that are larger get split into packets.
     #[arg(long, default_value_t = 5.0)]
     burst_ms: f64,
+    // Gains a control: 15.9 CPU-s/GB without naps, and 10.7 with them. Off because peers nap. Turn
+    // it on to repeat that. See journal/congestion-control.md.
     /// Wakes for every packet, to show what napping saves.
     #[arg(long)]
     no_naps: bool,
@@ -49,12 +51,19 @@ struct Options {
     /// How long to measure, starting one second after the first upload.
     #[arg(long, default_value_t = 8.0)]
     seconds: f64,
+    // Gains a test of the pacer alone, which kept uplinks at 99.4 to 100.0% of their limits. Off
+    // because by default a peer must find its line's speed. Turn it on to repeat that. See
+    // journal/congestion-control.md.
     /// Leaves the links unshaped, and gives the rates to the peers as their limits.
     #[arg(long)]
     limits: bool,
+    // Gains one uplink's figures with no traffic the other way; none are recorded. Off because in a
+    // swarm all upload. Turn it on to study one sender. See journal/congestion-control.md.
     /// Only the first peer uploads.
     #[arg(long)]
     one_uploader: bool,
+    // Gains a view of how we share an uplink with TCP. Off because it disturbs every other figure.
+    // Turn it on to repeat case F of journal/congestion-control.md, which has the figures.
     /// The first peer's household also uploads by TCP Cubic, all the time.
     #[arg(long)]
     tcp: bool,

@@ -63,12 +63,21 @@ pub struct SimArgs {
     /// Give the flow model the sites and links that this fleet file declares
     #[arg(long, value_name = "FILE", requires = "compare")]
     fleet: Option<PathBuf>,
+    // Gains a control for what attacks cost. Off because the promises are about launches under
+    // attack. Turn it on for such a comparison. journal/earlier-measurements.md has one on real
+    // processes; none is recorded for the simulator.
     /// Make every attacker honest
     #[arg(long, conflicts_with = "random")]
     no_attacks: bool,
+    // Gains the rare paths of the random launches for a written scenario; not measured. Off because
+    // the waits are then not those of a real launch. Turn it on to replay a random launch from its
+    // file. See journal/what-the-simulator-found.md.
     /// Run the scenario as --random would: short key chains, stalling jobs, encoded messages
     #[arg(long, conflicts_with = "random")]
     stress: bool,
+    // Gains a check that the stand-in changes no outcome. Off because it is slow: 100 stress
+    // launches took 83 s before the stand-in, and 27 with it. Turn it on if you suspect the
+    // stand-in. See journal/a-faster-simulator.md.
     /// Sign with Ed25519, not with the hash that stands in for it: slower, with the same outcome
     #[arg(long)]
     real_signatures: bool,

@@ -26,27 +26,40 @@ const INTERVALS_ALLOWED: f64 = 30.0;
 /// ...and this long for dead links to time out and shut-out neighbours to be tried again.
 const RECOVERY_S: f64 = 90.0;
 
+// Each switch is off because it changes the launch that a seed stands for. What each gains is
+// coverage, which was not measured.
 /// Departures from the usual draw, which must stay as it is for the seeds' sake.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Variant {
+    // Gains launches like real ones. Turn it on to judge waits. See journal/fair-waits.md.
     /// With --random, draw believable launches of 100 to 2,000 peers, not small and hostile ones
     #[arg(long, conflicts_with_all = ["scenario", "attacks", "shared_address"])]
     believable: bool,
+    // Gains a draw that real processes can repeat. Turn it on for bench/believable. See
+    // journal/fair-waits.md.
     /// Skip the seeds whose launches are too large for real processes on one machine
     #[arg(long, requires = "believable")]
     one_machine: bool,
     /// With --random, draw from these attacks only
     #[arg(long, value_name = "NAME,...", value_delimiter = ',', conflicts_with = "scenario")]
     attacks: Vec<AttackKind>,
+    // Gains honest players at the attackers' address. Turn it on after changing a rule about
+    // addresses. See journal/the-last-percent.md.
     /// With --random, give one IP address to all attackers and to half of the other groups
     #[arg(long, conflicts_with = "scenario")]
     shared_address: bool,
+    // Gains the mirrors' planner, and imports. Turn it on after changing either. See
+    // journal/web-mirrors.md.
     /// With --random, add a good mirror and two bad ones, and give most players a goal
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     mirrors: bool,
+    // Gains launches that the usual draw skips. Turn it on after changing how rot is mended. See
+    // journal/bugs/rot-at-a-lingering-player.md.
     /// With --random, let a player whose disk rots be another's only way to the patch.
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     rotting_carriers: bool,
+    // Gains launches that the usual draw skips. Turn it on after changing how clocks are judged.
+    // See journal/bugs/origins-share-a-wrong-time.md.
     /// With --random, draw only launches that end with several wrong origins, or no right one
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     wrong_origins: bool,
