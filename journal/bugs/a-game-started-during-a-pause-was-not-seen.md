@@ -12,3 +12,6 @@ replaced with exit code 0, or a rewrite in place began and left the game unplaya
 **Test.** `a_game_that_is_started_during_a_pause_is_left_whole` in `crates/cli/tests/commands/update_last_look.rs`.
 
 **Cost.** None.
+
+**Independent check.** A file was opened during a pause at the last look, once before a commit and once before a rewrite in place. Both ended with 6 and left
+the old version whole.

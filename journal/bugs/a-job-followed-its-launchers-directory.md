@@ -12,3 +12,6 @@ had been moved.
 **Test.** `relative_paths_are_fixed_when_the_job_starts` in `bindings/c/src/options.rs`.
 
 **Cost.** Messages and events of such a job name whole paths.
+
+**Independent check.** A Node launcher changed its directory just after it had started an update, with four kinds of relative path. Each game and state folder
+came where it was first named.

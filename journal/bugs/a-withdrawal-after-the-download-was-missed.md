@@ -14,3 +14,6 @@ again until the time is up.
 `a_mirror_that_fails_at_first_to_tell_an_update_is_asked_again` in `crates/cli/tests/commands/update_last_look.rs`.
 
 **Cost.** Each such update makes one more short call to the origins. If none answers it waits 3 s, and up to 3 s more for mirrors.
+
+**Independent check.** Updates that had their whole download ended with 11 and left the old version, on an open and a closed release, and after the origin had
+restarted. The failing mirror and the peer that cannot store were not tried.

@@ -15,3 +15,5 @@ Found as new. Severity S1. Mended.
 
 **Independent check.** The first cases held. But a download that ended during the pause counted as news from after it, and three of seven timings still
 installed the release. No download [stands in for asking](a-withdrawal-after-the-download-was-missed.md) any more.
+Of the present fix: in 56 timings of a pause and a withdrawal, all 38 that paused before the game changed ended with 11 and the old version, and the other 18
+finished.

@@ -12,3 +12,6 @@ and the folders for what is set aside. The error names the folder.
 **Test.** `a_folder_that_may_be_entered_but_not_read_stops_the_update_before_it_begins` in `crates/update/src/install/tests/refusals.rs`.
 
 **Cost.** None.
+
+**Independent check.** As an ordinary user, with the game's folder, one that changes, or `.patchswarm` at mode 0311, `update` ended with 1, named the folder,
+and left the old version whole.

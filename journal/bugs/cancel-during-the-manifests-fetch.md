@@ -11,3 +11,6 @@ Found as new. Severity S3. Mended.
 **Test.** `a_cancel_while_the_manifest_is_being_fetched_deletes_what_earlier_runs_left` in `crates/cli/tests/commands/updates.rs`.
 
 **Cost.** None.
+
+**Independent check.** With a server that never answers, `cancel` made `update` delete the download and the stage, and nothing behind links in their places;
+`stop` kept both. `get` deleted its own partial file and kept a stranger's, but also kept a folder's download, which promise L5 does not allow for.

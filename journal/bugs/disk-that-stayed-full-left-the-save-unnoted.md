@@ -13,3 +13,6 @@ right to anything, so no edit is put at risk.
 
 **Cost.** One more call at each start. A disk that refuses even that, as a full one that copies on write may, keeps nothing at all. Then a rotten output and a file
 that the player has put there look alike, as they do without a state folder, and promise 1f comes first.
+
+**Independent check.** With the state folder on a tmpfs or an ext4 that was full from the middle of the download on, later rot was repaired unasked. An edit
+after that gave 5, and stayed.

@@ -17,3 +17,6 @@ the folder. The tests in `place.rs` try each kind of change.
 
 **Cost.** Two more calls for each folder on the way, at each change and each sync of a file, and up to three more descriptors for each patch. A folder that is
 swapped at the wrong instant ends the run with an error. Wine has no junctions, so the Windows calls have been run only without an attacker.
+
+**Independent check.** A folder and a link were exchanged again and again during 24 runs of `get`, `get --repair` and `seed --repair` on Linux. Nothing changed
+where the link led; five runs ended with 1.

@@ -12,3 +12,6 @@ error.
 **Test.** `the_node_launcher_works_from_the_archive` in `crates/cli/tests/commands/embedding.rs`.
 
 **Cost.** None.
+
+**Independent check.** Another publisher's key was given as a getter, an inherited property, a hidden one, a getter that changes its answer, and through a
+proxy. All five were refused with code 3.

@@ -12,3 +12,5 @@ Found as new. Severity S2. Mended.
 **Test.** `the_node_launcher_works_from_the_archive` in `crates/cli/tests/commands/embedding.rs`.
 
 **Cost.** A launcher that gave 0 or 1 for a switch now gets a `TypeError`.
+
+**Independent check.** Some two dozen wrong or extreme values for texts, switches and numbers each gave an error or a finished update, and none a crash.

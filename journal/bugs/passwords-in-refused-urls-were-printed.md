@@ -13,3 +13,6 @@ cannot be told from a port and a path: a password of digits, followed by a slash
 **Test.** `nor_is_one_in_a_url_that_is_refused` and `nor_does_the_help_show_one_from_a_variable` in `crates/cli/tests/commands/environment.rs`.
 
 **Cost.** None.
+
+**Independent check.** The help hid the passwords in both variables. Errors still showed one with a space, one of digits and then `#` or `?`, one with a slash
+after a user's name with `@`, and the end of one with `@` and then a slash.

@@ -12,3 +12,6 @@ the write waits and is tried again each second. The server warns and serves what
 **Test.** `a_seeder_that_starts_with_rot_on_a_full_disk_serves_on_and_repairs_once_there_is_room` in `crates/cli/tests/commands/get_faults.rs`.
 
 **Cost.** While it waits, the blocks that the server has asked for wait too, and are checked only afterwards.
+
+**Independent check.** On a full tmpfs and a full ext4, seeders of a file and of a folder stayed up, served what was sound, stopped with 0, kept an edit, and
+repaired once there was room. But one whose single file had holes still ended with 8 at every start, asking for room to fill them.

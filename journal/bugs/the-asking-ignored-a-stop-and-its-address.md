@@ -11,3 +11,6 @@ Found as new. Severity S3. Mended.
 **Test.** `the_asking_comes_from_the_address_given_and_ends_at_a_stop` in `crates/cli/tests/commands/update_last_look.rs`.
 
 **Cost.** None.
+
+**Independent check.** With no origin in reach, a stop during the asking ended the update in 0.1 s, with 9 and the old version. The address from which it calls
+was not looked at.

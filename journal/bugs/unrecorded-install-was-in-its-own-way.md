@@ -15,3 +15,4 @@ Found as F22. Severity S3. Mended.
 
 **Independent check.** Exit 5 came again when the guess was wrong: if the old version's files were all modded, or the game had made folders that the new one lists. Now,
 with no record, an empty folder that any version lists is no obstacle. `an_unrecorded_versions_empty_folder_is_no_obstacle_though_its_files_are_modded` shows it.
+Checked again: nested empty folders gave way to a file, with all the old files modded too, and a save in them gave 5 and stayed.

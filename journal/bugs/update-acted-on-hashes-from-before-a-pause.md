@@ -13,3 +13,6 @@ looks for obstacles. A rewrite that is given up puts the record back.
 **Test.** All of `crates/update/src/install/tests/pauses.rs`.
 
 **Cost.** A pause during the last check, or after it, makes the update read the whole game once more.
+
+**Independent check.** Before a commit it held against rot, a deleted stage or download, a mod and a link. A rewrite in place still began after the stage or the
+download had rotted or gone in the pause: the game was then unplayable without the network, and with the stage gone every later run ended with 1.

@@ -20,3 +20,5 @@ opened for writing passes only if it is in that note, which no copy is. Otherwis
 copy, and always on FAT, and a file that the player may not write to gives code 1. There is a new note, `.patchswarm/flushed`. On a volume with no journal of changes, a write that puts all three times back is not seen.
 
 **Independent check.** Of the first fix: a real power cut after a copy loses nothing on ext4. On FUSE [it did](many-files-were-not-synced-on-fuse.md), which is mended.
+Of the second, under Wine: a held file passed once an update had flushed it, and gave 6 in a copy of the game or after a write that kept its time. No power was
+cut.

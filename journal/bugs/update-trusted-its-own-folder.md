@@ -22,3 +22,5 @@ administrator no longer updates a user's install. Each change opens the folders 
 
 **Independent check.** Of the first fix: the planted links of the first report do no harm, and an ordinary user's update coped with read-only files, pipes, and a
 dropped folder that had become a link.
+Of the second: a game's folder that became a link during a pause, and under Wine a `.patchswarm` that became one during the download, changed nothing where they
+led. Five ways to move or replace the install during a pause gave no false success.

@@ -15,3 +15,6 @@ and asks that any hundred take 4 s, where it asked for 2. Between two namespaces
 before, and at most 0.499 after, in spans of 5 s.
 
 **Cost.** Under a limit, mirrors deliver at most 16 times `--up-mbit`. In that run the download fell from 54 Mbit/s to about 9. Without a limit nothing changes.
+
+**Independent check.** Under `--up-mbit 0.2`, a packet counter saw at most 0.07 Mbit/s go to a plain HTTP mirror, for one large file and for 2,000 small ones,
+with no swarm. The new test's bound is stricter than the old one's, but it watches 110 requests and not 1,000.

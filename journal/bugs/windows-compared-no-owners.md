@@ -13,3 +13,5 @@ in a folder, even after it is verified.
 
 **Cost.** On a shared machine, a game that one ordinary user installed gives another exit 5, as on Unix. So does a disk from another machine, until its folder is
 taken over. Access lists are not read: whoever the owner lets write to a game can change it.
+
+**Independent check.** Under Wine, a game's folder and a `.patchswarm` of another user each gave 5, and left the old version whole.
