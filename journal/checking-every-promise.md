@@ -180,3 +180,54 @@ The verdicts in the list are those of build E. A promise that an earlier build b
 At `0a99bfa`, histories 918501 and 918502 held in full, and so did every situation. In 918503 two right clocks were refused within 0.2 s of all three origins thawing (5f).
 After the fix for a game that is started during a pause, 927301 held, and 927304 broke 5f three times in the same way.
 At `5c57b61`, 936103 and 936107 held in full.
+
+## The check at `223af2b`
+
+An independent tester ran it on six cores, three histories at a time, with the cores 35 to 79% busy on average. No history was repeated. A second checker read the same
+records: it computes every block again, and runs the clock of 4a also for peers that are refused, have a troubled disk or have lost UDP. In 686,032 blocks, 1,122 saves and
+354 culprits, no bad block passed or was sent on, no output was wrong, and no honest peer was shut out.
+
+| seed | launch | times | broken, by the judge | by the second checker too |
+| --- | --- | --- | --- | --- |
+| 7300001 | folder | 0.93, 0.93 | none | 4a |
+| 7300002 | file | 0.68, 0.95 | 5f | |
+| 7300003 | release | 1.10, 1.10 | none | 4a |
+| 7300004 | open folder | 0.80, 0.97 | L5 | 4a |
+| 7300005 | file | 1.12, 1.15 | none | 4a; and an injector that ran on for 2.8 s was never shut out |
+| 7300006 | release | 1.07, 1.07 | none | 4a, 5f |
+| 7300007 | folder | 1.02, 1.32 | none | 4a |
+| 7300008 | open file | 1.02, 1.07 | none | 4a |
+| 7300009 | release | 1.17, 1.17 | none | 4a |
+| 7300010 | folder | 1.00, 1.00 | L7 | 4a |
+
+In all ten an origin served with a wrong clock, which breaks 5e in the brief's form. In three a wrong clock passed with no right origin in reach.
+
+| promise | what happened | shown by |
+| --- | --- | --- |
+| 5a, N1 | Players whose site's border drops UDP never try TCP while they have a link to each other, and so never finish. | a set case: 11 players of 11; 7 of 7 controls saved |
+| 4a | A player whose UDP is blocked during a run hears nothing for 8 to 9 s at `T` = 2 s, and took up to 5.0T. With the default interval it took 2.5 to 3.2T. | every 4a in the table; a set case, 8 of 8 |
+| 4a, 4e | A polluter goes free if the only player with its bad block is restarted before the next key, even by SIGTERM. | seed 7300005; a set case, 5 of 5 |
+| 5a, E4 | Only the first address of an origin's name is tried, and IPv6 only if every origin is an IPv6 address. | set cases |
+| 5f | A right clock was refused after an origin's was wrong. With `--correct-clock` it was then set 3 s wrong for 0.4 s. | seeds 7300002 and 7300006 |
+| L5 | After the download was copied or restored, or the state folder wiped, `cancel` keeps it and says that it has deleted it. | seed 7300004; a set case, 8 of 8 |
+| L7 | With a mirror and 8% loss, a player sent up to 0.73 Mbit/s under `--up-mbit 0.5`. | seed 7300010; a set case, 3 of 3 at about 0.6 |
+| T6 | The flaw `tolerates-a-slow-clock` is stale. | the script that first showed stale flaws |
+
+**The situations** held 230 expectations and broke one: `cancel` keeps a folder's download while the manifest has not come (L5), as the launcher's guide now says. K5 was not checked.
+
+**`repeat` failed.** It shared the six cores with three other loads, and asks for eight idle ones. All three launches of `independent` broke 4a, at up to 2.69T, and one broke 5e; in the two late
+players that were traced, the loop itself ran late. The other two launches held. As a control the three ran once more by themselves, and the lab's checker found no violation, at up to 1.74T.
+Of the commands and files, 189 expectations held. One did not: none of 48 kills during staging happened to leave a mixed install, so that state was not tried.
+
+**The scripts that first showed the bugs.** Of 71, 69 found their bug mended, one is the stale flaw, and the write just before a rename again could not be set up. Those for Windows, those that need a
+build of their own, the simulated seeds and the mutated inputs were not run, nor was a crowd.
+
+Eleven more launches on loopback had patches of 1 byte to 300 MB, blocks of up to 1 MiB and intervals of 50 ms to 5 s, and one ran past the end of a key chain. Ten had kills, pauses, wipes and cuts. They gave 284 right
+saves, and one more polluter that a restart let go.
+
+**A fourth reader for the judge** found that `86f18a3` and `e80f527` loosen nothing. The judge still lets these pass:
+
+- 4a and 4c are not judged for a peer whose UDP is blocked, and that excuse is not counted. Nor is an injector that was never shut out among the excuses.
+- 5f is not judged if `refused` and `corrected` carry the same time, as they did in 7300006, nor after a correction.
+- A sent vector is not compared with its inputs' span, and 4b does not look at blocks that are taken from a culprit. Both held under the second checker.
+- In the lab's checker, a player whose disk has ever rotted never counts as a holder again.
