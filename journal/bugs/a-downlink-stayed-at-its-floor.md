@@ -15,3 +15,6 @@ model's line is then full again within 8 s.
 **Test.** `a_speed_that_has_fallen_to_the_floor_recovers_among_links_that_only_chatter` in `crates/pacing/src/downlink/tests.rs`.
 
 **Cost.** On a model line that really is under 1 Mbit/s, with one sender, the longest queue is up to 55 ms longer. The mean is at most 4 ms longer.
+
+**Independent check.** A real player filled its line of 40 Mbit/s again within 3 s, each of three times that it had been cut to 60 kbit/s. On a line of 600 kbit/s with five senders, the mean queue
+in the first 15 s was 336 ms with this fix and 204 ms without it, in five runs each, and as many blocks came.

@@ -13,3 +13,5 @@ sent nothing there, but a relay can draw an answer with every probe. One that to
 The second waits for 80 s.
 
 **Cost.** None.
+
+**Independent check.** A siege of 150 s left the real player with at most 32 descriptors and 19 MiB. Its false seeder offered only six calls, so the limit of 96 was not reached.

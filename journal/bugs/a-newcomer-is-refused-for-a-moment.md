@@ -20,3 +20,5 @@ refuses it for being ahead, keeps the time that it remembers, and holds a new or
 We first waited `T/2` for other callers, and that broke 5e for a peer whose first dial had been lost.
 
 **What is left** is [an origin with only one neighbour](one-wrong-origin-refuses-right-clocks.md), for as long as no second has come. The checker therefore keeps `excused_misled`.
+
+**Independent check.** A real origin was frozen six times, for 1.5 to 5 s, with newcomers calling during and just after each freeze. No right clock was refused, and six newcomers that were 3 s off were each refused about 0.1 s after their first link.

@@ -17,3 +17,6 @@ beside the unchanged draw. All the open launches among seeds 0 to 399 were run s
 
 **Cost.** The protocol changes for open patches: tickets, and so proofs, may name the peer itself as issuer, which older programs refuse. No layout changes. A new identity there used to cost one call to
 an origin and now costs nothing, so attackers can return, or have throwaway keys convicted, while no origin is in reach. A link keeps the worst rank until it ends.
+
+**Independent check.** In two runs on real processes with no origin, five newcomers finished from a seeder, and a polluter with a self-made ticket was convicted by all six and by an origin that came later.
+Such tickets also let a stranger make [70,000 proofs](proofs-filled-disks-on-an-open-patch.md) offline in ten seconds.

@@ -14,3 +14,6 @@ The simulator runs the same code for sources, and in that launch every player no
 `a_caller_that_keeps_hanging_up_does_not_stop_a_slow_origin_from_serving` in `lab/sim/tests/ceaseless_callers.rs`.
 
 **Cost.** A busy source takes a lasting crowd of callers at half the pace. Callers from more than four addresses can fill that half, and an honest one may then have to call several times.
+
+**Independent check.** On real processes, the lab's `redial` attacker left a player half of its rate from an origin of 1.5 Mbit/s. But a stranger at one address that left 32 to 39 handshakes a second unfinished
+cut it from 10.5 blocks a second to under one, since each is priced at 2,700 bytes and costs about 6,300 with its repeats.

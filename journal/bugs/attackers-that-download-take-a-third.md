@@ -16,5 +16,7 @@ where most use four. Seeders would have to add up what each key has had from the
 **Cost.** In a launch with over a hundred seeders, an honest player gets less from a busy seeder that it found by gossip. One simulated launch of 150 seeders and 800 players scored 1.263, against 1.266 before.
 Attackers that are most of a seeder's takers, all with very good ranks, can cut the others' shares to an eighth.
 
+**Independent check.** At a real seeder with twenty takers, the six whose tickets ranked worst got 8 blocks each where the fourteen best got 16 to 19. With ordinary ranks in place of the best, all got 13 to 16.
+
 **Still open.** Attackers with thousands of tickets that download from every seeder can take about a fifth of the seeders' uplink, which could make a full launch miss its two hours.
 The expected failure is `busy_attackers_who_use_their_best_tickets_at_each_seeder_get_little_of_its_uplink`.

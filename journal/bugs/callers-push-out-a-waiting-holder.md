@@ -17,3 +17,6 @@ claim to be holders too and come first. In twenty such crowds, with and without 
 
 **Cost.** Up to 16,384 remembered keys while a download is held up. The wait is bounded, but each attacker's key that called before the honest holder may have the safe place once.
 A holder is forgotten if 16,384 other keys are turned away between two of its calls.
+
+**Independent check.** With no origin, a real player that had 44 `drip` attackers as callers finished 9 s after a seeder called. Among 44 that `stonewall` it had half of its blocks after 100 intervals in one run, and a tenth after 240 in two
+on overloaded cores, where the seeder's link kept ending; the cause was not traced.

@@ -16,3 +16,6 @@ and the three tests after it, in `crates/protocol/tests/rules/limits.rs`.
 
 **Cost.** Two promises conflict: beyond that number, expulsions are no longer swarm-wide or lasting, and their proofs may be lost. On an open patch a culprit
 can return under a new key anyway.
+
+**Independent check.** Real peers that were handed 70,000 proofs against throwaway keys, in two minutes, stayed at about 100 MiB or less. In both runs that followed it up, a polluter that two peers then caught was still
+linked to the origin twelve intervals later, left no proof on any disk, and was let in again by a seeder that restarted.

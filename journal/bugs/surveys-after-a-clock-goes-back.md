@@ -15,3 +15,5 @@ shows no count for that round, and goes on from the later number.
 `crates/protocol/tests/rules/surveys.rs`.
 
 **Cost.** After such a restart the dashboard's first count comes a round later. A `Survey` can now travel upwards; no format changed.
+
+**Independent check.** A real origin was restarted with its clock an hour earlier, and one of two with its clock 30 s earlier. Each time the first count on its dashboard, within 5 s, had all ten players.

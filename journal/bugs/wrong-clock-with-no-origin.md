@@ -39,5 +39,7 @@ It hears the same in both, so it is served. We went through the evidence that is
 | 903455, 5100014, 5101327, 5104121, 5109936, 7400519a, 7402639a, 7403285a, 7403509a, 7503383b | [Open](a-wrong-clock-finds-an-origin-late.md), 10. | A path could be found for only part of the time allowed. No protocol can count on that, but we have not shown that none could manage these. |
 | 501454, 502298, 7301777, 7303382, 7401028a, 7501041b, 7502499b | [Open](a-wrong-clock-finds-an-origin-late.md), 7. | A path could have been found in time. |
 
+**Independent check.** A right player that a wrong origin had refused was left with no neighbour for twelve intervals, on real processes. It was admitted within 0.5 s of the start of a seeder, or of a right origin, and finished.
+
 **Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
 No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.
