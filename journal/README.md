@@ -100,6 +100,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [What the random launches found](what-the-simulator-found.md)
 - [An independent check](an-independent-check.md)
 - [Checking every promise](checking-every-promise.md)
+- [Failing each call, and cutting the power at each step](each-call.md)
 - [Do the tests guard the eleven rules?](the-eleven-rules.md)
 - [A specification that a stranger can follow](a-specification.md)
 - [Attackers](attackers.md)
