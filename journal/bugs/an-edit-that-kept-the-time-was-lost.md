@@ -13,7 +13,7 @@ Origins and seeders do the same.
 **Test.** `an_edit_that_kept_the_time_is_set_aside_before_it_is_repaired` in `crates/runtime/src/patch/tests/repairs.rs`, and `model.rs` beside it.
 
 **Cost.** Each rotten generation leaves a copy until the user deletes it, and with no room for that the repair ends with code 8. The edit still leaves its
-place, and a write in the instant between our read and our write of one slot is not seen. A file's part that holds only zeros is not copied.
+place, and a write in the instant between our read and our write of one slot is not seen.
 
 **Independent check.** That instant included the copy's sync, and [an edit was lost in it](an-edit-during-a-copy-was-lost.md). Whole copies [could take the
 repair's room](a-whole-copy-took-a-repairs-room.md). Both are mended. Then 259 repairs, of `get` on a file and of a seeder on a file and a folder, each met one

@@ -8,7 +8,8 @@ product deleted the installed game, with exit 0.
 **Cause.** The pin lived only in the record, which is first written at the commit and counts as absent if damaged. Products were compared only for the same
 publisher.
 
-**Fix.** The pin is written when a pinned run starts, to two notes of its own. If they and the record are all damaged, `update` asks for `--publisher`. Products
+**Fix.** The pin is written as soon as a pinned run has accepted a manifest, before anything is fetched or changed, to two notes of its own. A run that is refused
+leaves none, or a mistyped key would shut the true publisher out. If they and the record are all damaged, `update` asks for `--publisher`. Products
 are always compared.
 
 **Test.** All of `crates/update/src/install/tests/pins.rs`.

@@ -85,7 +85,9 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let mut screen = Screen::new(&peer, voice);
     let (install, linger, allow_older, disk_max) =
         (install.clone(), *linger, *allow_older, *disk_max);
-    let mut updater = Updater::start(Options { install, linger, allow_older, disk_max, peer })?;
+    let location = Some(args.peer.manifest.clone());
+    let options = Options { install, linger, allow_older, disk_max, location, peer };
+    let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
     while let Some(report) = updater.next_report() {

@@ -33,8 +33,8 @@ pub enum Error {
     #[error("cancelled before the patch was saved, and no unfinished download is left")]
     Cancelled,
     #[error(
-        "cancelled before the manifest had come, and without it {0} is not known to hold only the \
-         download; it is kept, so delete it yourself if nothing in it is yours"
+        "cancelled, but {0} is not known to hold only the download; it is kept, so delete it \
+         yourself if nothing in it is yours"
     )]
     CancelledButKept(PathBuf),
     #[error("{path}: {reason}")]

@@ -98,6 +98,11 @@ pub enum Error {
     NoSpace { install: PathBuf, needed_mib: u64, free_mib: u64 },
     #[error("stopped before the update was done; run the same command again to resume")]
     Stopped,
+    #[error(
+        "cancelled while the game is half updated, so the download is kept; run the same command \
+         again to make the game playable"
+    )]
+    CancelledMidway,
 }
 
 impl Error {
@@ -121,7 +126,7 @@ impl Error {
             | Self::NoLinks(_) => Code::Conflict,
             Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
             Self::NoSpace { .. } => Code::NoSpace,
-            Self::Stopped => Code::Stopped,
+            Self::Stopped | Self::CancelledMidway => Code::Stopped,
         }
     }
 

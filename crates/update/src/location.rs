@@ -4,12 +4,14 @@ use std::path::Path;
 
 use patchswarm_runtime::{self as runtime, Controls, Manifest, PeerId};
 
-use crate::install::pinned_publisher;
+use crate::install::{kept_manifest, pinned_publisher};
 use crate::{Error, updater};
 
 /// Like [`runtime::load_manifest`], for the game in `install`.
 ///
-/// An install that has been pinned once stays so, which also makes plain HTTP safe for it.
+/// An install that has been pinned once stays so, which also makes plain HTTP safe for it. If the
+/// fetch fails while the game is half updated from this very URL, the manifest is the one that came
+/// from it then.
 pub fn load_manifest(
     location: &Path,
     pinned: Option<PeerId>,
@@ -28,6 +30,13 @@ pub fn load_manifest_unless_stopped(
 ) -> Result<Manifest, Error> {
     let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
     let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
+    if let Err(error @ runtime::Error::Fetch { .. }) = &loaded
+        && let Some(kept) = kept_manifest(install, location)?
+        && pinned.or(recorded).is_none_or(|key| key == kept.publisher())
+    {
+        tracing::warn!(%error, "the game is half updated, so the same release is used again");
+        return Ok(kept);
+    }
     loaded.map_err(|error| match error {
         runtime::Error::Stopped if controls.is_cancelled() => {
             updater::cancel(install).err().unwrap_or(Error::Stopped)

@@ -4,7 +4,7 @@ use std::io;
 use std::num::NonZero;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -19,10 +19,8 @@ pub(crate) struct Swarm {
     lingers: bool,
     pace: Pace,
     running: Option<Running>,
-    /// What all peers so far have taken from the swarm, and from mirrors.
-    pub(crate) received: (u64, u64),
-    /// The reason that one of them was given. On a full disk, the state folder does not have it.
-    withdrawn: Arc<OnceLock<String>>,
+    /// What each peer so far has taken from the swarm and from mirrors, by its save or its last report.
+    received: Vec<Arc<Mutex<(u64, u64)>>>,
 }
 
 struct Running {
@@ -35,7 +33,13 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        Self { options, lingers, pace, running: None, received: (0, 0), withdrawn: Arc::default() }
+        Self { options, lingers, pace, running: None, received: Vec::new() }
+    }
+
+    pub(crate) fn received(&self) -> (u64, u64) {
+        let each =
+            self.received.iter().map(|it| *it.lock().unwrap_or_else(PoisonError::into_inner));
+        each.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1))
     }
 
     pub(crate) fn is_running(&self) -> bool {
@@ -48,6 +52,14 @@ impl Swarm {
         controls.stop();
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         Ok(())
+    }
+}
+
+fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
+    match report {
+        &runtime::Report::Saved { swarm_bytes, mirror_bytes } => Some((swarm_bytes, mirror_bytes)),
+        runtime::Report::Progress(it) => Some((it.totals.received_bytes, it.totals.mirror_bytes)),
+        _ => None,
     }
 }
 
@@ -64,7 +76,8 @@ impl Supply for Swarm {
             ..self.options.clone()
         })?;
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
-        let ((ours, reports), withdrawn) = (mpsc::channel(), self.withdrawn.clone());
+        let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
+        self.received.push(received.clone());
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
             let owner = &pace.controls;
@@ -78,7 +91,10 @@ impl Supply for Swarm {
                 scope.spawn(steer);
                 while let Some(report) = peer.next_report() {
                     if let runtime::Report::Withdrawn { reason } = &report {
-                        withdrawn.get_or_init(|| reason.clone());
+                        pace.withdrawn.get_or_init(|| reason.clone());
+                    }
+                    if let Some(bytes) = bytes_in(&report) {
+                        *received.lock().unwrap_or_else(PoisonError::into_inner) = bytes;
                     }
                     match report {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
@@ -102,10 +118,7 @@ impl Supply for Swarm {
         while let Some(running) = self.running.as_ref().filter(|_| !news.is_saved) {
             match running.reports.recv_timeout(std::mem::take(&mut wait)) {
                 Ok(runtime::Report::Decoded { generation }) => news.decoded.push(generation),
-                Ok(runtime::Report::Saved { swarm_bytes, mirror_bytes }) => {
-                    self.received = (self.received.0 + swarm_bytes, self.received.1 + mirror_bytes);
-                    news.is_saved = true;
-                }
+                Ok(runtime::Report::Saved { .. }) => news.is_saved = true,
                 Ok(_) => {}
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => {
@@ -122,7 +135,7 @@ impl Supply for Swarm {
 
     fn withdrawal(&self) -> Result<Option<String>, Error> {
         let manifest = runtime::amended_manifest(&self.options.state, &self.options.manifest)?;
-        Ok(manifest.withdrawal().map(String::from).or_else(|| self.withdrawn.get().cloned()))
+        Ok(manifest.withdrawal().map(String::from).or_else(|| self.pace.withdrawn.get().cloned()))
     }
 
     /// Always, since a download proves nothing of the time after it, nor that its senders would tell.

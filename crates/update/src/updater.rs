@@ -11,7 +11,7 @@ use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
-use crate::install::{Disk, Download, Job, POLL, Pace, Supply, Wishes};
+use crate::install::{Disk, Download, Job, POLL, Pace, Supply, Wishes, place_of};
 use crate::swarm::Swarm;
 use crate::{Error, Release, Report};
 
@@ -34,6 +34,9 @@ pub struct Options {
     pub allow_older: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
+    /// What [`load_manifest`](crate::load_manifest) was given. With it, an update that has begun to
+    /// change the game can end though that URL no longer answers.
+    pub location: Option<PathBuf>,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
     /// updater chooses the part and the selection itself. The install remembers a pin.
     pub peer: runtime::Options,
@@ -52,7 +55,8 @@ impl Options {
     pub fn new(manifest: Manifest, install: PathBuf) -> Self {
         let part = Part::Player { output: install.clone(), linger: Duration::ZERO, repair: true };
         let peer = runtime::Options::new(manifest, part, Self::default_state(&install));
-        Self { install, linger: Duration::ZERO, allow_older: false, disk_max: None, peer }
+        let (linger, disk_max, location) = (Duration::ZERO, None, None);
+        Self { install, linger, allow_older: false, disk_max, location, peer }
     }
 
     /// Where an install's peer keeps its identity and its proofs, unless it is told otherwise.
@@ -74,7 +78,7 @@ impl Updater {
                 sender.try_send(report).ok();
             }
         };
-        let pace = Pace { controls: controls.clone(), tell: Arc::new(tell) };
+        let pace = Pace::new(controls.clone(), Arc::new(tell));
         let thread =
             thread::Builder::new().name("update".into()).spawn(move || run(&options, &pace));
         Ok(Self { controls, reports, thread: Some(thread.map_err(runtime::Error::System)?) })
@@ -124,7 +128,7 @@ fn backlog_max(report: &Report) -> usize {
 }
 
 fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
-    let Options { install, linger, allow_older, disk_max, peer } = options;
+    let Options { install, linger, allow_older, disk_max, location, peer } = options;
     let signer = peer.manifest.publisher();
     if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
@@ -134,7 +138,8 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
     let peer = kept_within(&disk, install, peer);
     runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
-    let wishes = Wishes { is_pinned, allow_older: *allow_older, disk_max };
+    let fetched_from = location.as_deref().filter(|it| runtime::is_url(it)).map(place_of);
+    let wishes = Wishes { is_pinned, allow_older: *allow_older, disk_max, fetched_from };
     let mut job = Job::new(&disk, &release, wishes, pace)?;
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
 
@@ -142,18 +147,28 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
     let mut served = Ok(());
     if updated.is_ok() {
         let (version, (swarm_bytes, mirror_bytes)) =
-            (release.index().version.clone(), swarm.received);
+            (release.index().version.clone(), swarm.received());
         (pace.tell)(Report::Saved { version, swarm_bytes, mirror_bytes });
         served = serve(&job, &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
     if updated.is_ok() {
         // The game is ready all the same, and the next run tries again.
-        job.clear_away().unwrap_or_else(|error| tracing::warn!("{error}"));
-    } else if pace.controls.is_cancelled() {
-        job.clear_away()?;
+        job.clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
+    } else if pace.controls.is_cancelled()
+        && !job.clear_away()?
+        && matches!(updated, Err(Error::Stopped))
+    {
+        return Err(Error::CancelledMidway);
     }
-    updated.and(served).and(ended)
+    updated?;
+    match served.and(ended) {
+        Err(error) if error.code() != runtime::Code::Withdrawn => {
+            tracing::warn!(%error, "the game is ready, but is not served to others");
+            Ok(())
+        }
+        ended => ended,
+    }
 }
 
 /// The download is a file of its own, so the game can run meanwhile.
@@ -185,7 +200,7 @@ pub(crate) fn cancel(install: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let (_lock, disk) = lock(install)?;
-    crate::install::cancel(&disk)
+    crate::install::cancel(&disk)?.then_some(()).ok_or(Error::CancelledMidway)
 }
 
 /// The peer reaches what it has in the updater's folder as the updater does.

@@ -145,6 +145,47 @@ fn a_seeder_that_starts_with_rot_on_a_full_disk_serves_on_and_repairs_once_there
 }
 
 #[test]
+fn a_seeder_whose_file_has_holes_starts_with_rot_on_a_full_disk() {
+    if !can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        return;
+    }
+    let launch = Launch::new(MIB, "--open");
+    launch.write("holed", [launch.read("patch"), vec![0; 4 * MIB]].concat());
+    launch.succeed("publish holed --origin localhost:1 --out holes --open");
+    fs::create_dir(launch.path("disk")).unwrap();
+    let script = "mount -t tmpfs -o size=3m none disk && cp --sparse=always holed disk/out && \
+        \"$0\" get holes/patch.manifest --output disk/out --listen 127.0.0.1:0 >&2 && \
+        touch -r disk/out time && echo rot | dd of=disk/out conv=notrunc && touch -r time disk/out && \
+        exec \"$0\" \"$@\"";
+    let seed =
+        "seed holes/patch.manifest disk/out --state disk/out.state --json --listen 127.0.0.1:0";
+    let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script];
+    let mut seeder = under(&unshare, &launch.command(seed));
+    seeder.expect("progress");
+    seeder.terminate().expect_success();
+}
+
+/// The claim has then replaced the record, though it is not known to be on the disk.
+#[test]
+fn a_seeder_goes_on_with_its_repair_after_a_failed_sync_of_its_state_folder() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(GENERATION, "--open");
+    let _origin = launch.origin();
+    launch.get("out", "").expect_success();
+    launch.rot("out");
+    let state = launch.path("out.state").canonicalize().unwrap();
+    let strace = ["strace", "-D", "-f", "-o", "trace", "-P", state.to_str().unwrap()];
+    let fault = ["-e", "fsync", "-e", "inject=fsync:error=EIO:when=1"];
+    let seed = "seed pub/patch.manifest out --state out.state --json --listen 127.0.0.1:0";
+    let mut seeder = under(&[&strace[..], &fault].concat(), &launch.command(seed));
+    seeder.expect("matched");
+    seeder.terminate().expect_success();
+    launch.assert_is_the_patch("out");
+}
+
+#[test]
 fn one_failed_read_of_the_spare_key_does_not_let_a_rotten_one_replace_it() {
     if !can_run("strace true") {
         return;

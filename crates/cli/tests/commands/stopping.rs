@@ -142,6 +142,27 @@ fn a_cancel_before_the_manifest_has_come_deletes_only_what_is_known_to_be_a_down
         player.terminate().end();
         assert!(cancel(launch, "lost", "it is kept"));
     }
+    folder.write("out.partial/bin/notes", "mine");
     assert!(cancel(&folder, "out.state", "it is kept"));
+    assert!(!folder.has("out.partial/bin/game"));
+    std::fs::remove_file(folder.path("out.partial/bin/notes")).unwrap();
+    assert!(!cancel(&folder, "out.state", "no unfinished download is left"));
     assert!(!cancel(&file, "out.state", "no unfinished download is left"));
+}
+
+#[test]
+fn a_cancel_that_keeps_the_download_says_so() {
+    for launch in [Launch::new(MIB, "--open"), crate::folders::folder_launch(1, "--open")] {
+        let mut player = launch.get("out", "");
+        player.expect("started");
+        player.terminate().end();
+        let line = "get pub/patch.manifest --output out --state lost --json --commands";
+        let ((input, mut orders), mut command) = (io::pipe().unwrap(), launch.command(line));
+        command.args(["--listen", "127.0.0.1:0"]).stdin(input);
+        let mut player = Process::spawn(command);
+        player.expect("started");
+        writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+        player.expect_failure(9, "it is kept");
+        assert!(launch.has("out.partial"));
+    }
 }

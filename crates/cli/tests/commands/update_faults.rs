@@ -244,3 +244,22 @@ pub(crate) fn held_at(launch: &Launch, call: &str, paths: &[&str], options: &str
     }
     updater
 }
+
+#[test]
+fn a_cancel_of_a_half_updated_game_says_that_the_download_is_kept() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    stage_everything(&launch);
+    assert_eq!(failing(&launch, ("renameat2", "data", "error=EIO"), ""), Some(1));
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("https://{}/release.manifest", mute.local_addr().unwrap());
+    let (input, mut orders) = std::io::pipe().unwrap();
+    let mut command = launch.command(&format!("update {url} --install game --json --commands"));
+    command.stdin(input);
+    let mut player = Process::spawn(command);
+    writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+    player.expect_failure(9, "the download is kept");
+    assert!(launch.has("game/.patchswarm/download"));
+}

@@ -161,10 +161,11 @@ impl Driver {
         self.keeper.memos.flush().into_iter().for_each(|report| self.reports.send(report));
         self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
         served.and(recorded).and(kept)?;
-        self.saving.close(self.wishes.borrow().discard)?;
+        let closed = self.saving.close(self.wishes.borrow().discard);
+        let ending = if self.saved_at.is_some() { Ending::Saved } else { Ending::Stopped };
         match withdrawal.filter(|_| self.role == Role::Player) {
             Some(reason) => Err(Error::Withdrawn(reason)),
-            None => Ok(if self.saved_at.is_some() { Ending::Saved } else { Ending::Stopped }),
+            None => closed.map(|()| ending),
         }
     }
 

@@ -146,7 +146,7 @@ impl Saving {
     /// To be called once no job runs any more.
     pub(super) fn close(&self, discard: bool) -> Result<(), Error> {
         match &self.custody {
-            Custody::Download(download) if discard => download.discard(),
+            Custody::Download(download) if discard => download.cancel(),
             Custody::Download(_) => Ok(()),
             Custody::Source(source) => source.close(),
         }

@@ -2,10 +2,11 @@
 //! deleted or replaced.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use patchswarm_protocol::store::Disk;
@@ -23,6 +24,8 @@ pub(crate) struct Aside {
     /// For a server that may write to its file but not beside it.
     spare_folder: Option<Place>,
     promised: AtomicU64,
+    /// Otherwise zeros are taken for room in which nobody has written yet.
+    keeps_zeros: AtomicBool,
     shelves: Mutex<Shelves>,
 }
 
@@ -43,7 +46,13 @@ pub(super) struct Span<'a> {
 impl Aside {
     pub(super) fn beside(place: &Place, spare_folder: Option<Place>) -> Self {
         let folder = place.with_suffix(".set-aside");
-        Self { folder, spare_folder, promised: 0.into(), shelves: Mutex::default() }
+        let (promised, keeps_zeros, shelves) = Default::default();
+        Self { folder, spare_folder, promised, keeps_zeros, shelves }
+    }
+
+    /// The patch has been whole, so even zeros in it may be an edit.
+    pub(super) fn keep_zeros(&self) {
+        self.keeps_zeros.store(true, Ordering::SeqCst);
     }
 
     /// The shelves that have been begun since the last call. It never waits for a copy.
@@ -73,6 +82,10 @@ impl Aside {
         bytes: &[u8],
     ) -> Result<(), Error> {
         if is_blank(bytes) {
+            if self.keeps_zeros.load(Ordering::SeqCst) && !bytes.is_empty() {
+                // As a hole, which takes no room where the disk has those.
+                self.make_copy(name, offset, |copy| copy.set_len(bytes.len() as u64))?;
+            }
             return Ok(());
         }
         let mut whole = self.shelves().wholes.get(name).cloned();
@@ -95,13 +108,22 @@ impl Aside {
         offset: u64,
         mut bytes: impl Read,
     ) -> Result<Place, Error> {
+        self.make_copy(name, offset, |copy| io::copy(&mut bytes, copy).map(drop))
+    }
+
+    fn make_copy(
+        &self,
+        name: &Path,
+        offset: u64,
+        fill: impl FnOnce(&mut File) -> io::Result<()>,
+    ) -> Result<Place, Error> {
         let name = match offset {
             0 => name.to_owned(),
             _ => Path::new(&format!("from-byte-{offset}")).join(name),
         };
         // They may have been for fewer eyes than a new file is.
         let (place, mut file) = self.put(&name, |place| place.open(Access::CreatePrivate))?;
-        let copied = io::copy(&mut bytes, &mut file).and_then(|_| file.sync_all());
+        let copied = fill(&mut file).and_then(|()| file.sync_all());
         // The original is still whole, and half a copy for each try would fill the disk.
         copied.inspect_err(|_| drop(files::remove_if_present(&place))).to("write", &place)?;
         files::sync_folder_of(&place).map(|()| place)

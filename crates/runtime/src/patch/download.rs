@@ -85,6 +85,9 @@ impl Download {
         if past == Past::None {
             names.unmark();
         }
+        if past == Past::Output {
+            aside.keep_zeros();
+        }
         let file = match in_place {
             true => open::output(&names, is_linked, manifest, &aside)?,
             false => open::partial(&names, manifest, past, &aside)?,
@@ -196,6 +199,15 @@ impl Download {
                 self.patch.file.delete(&self.names.partial)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// The same, for a user who has asked for it and must be told if anything stays.
+    pub(crate) fn cancel(&self) -> Result<(), Error> {
+        self.discard()?;
+        match *self.stage() == Stage::Partial && exists(&self.names.partial)? {
+            true => Err(Error::CancelledButKept(self.names.partial.to_path_buf())),
+            false => Ok(()),
         }
     }
 

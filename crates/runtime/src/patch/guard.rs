@@ -20,7 +20,7 @@ use super::scan::GiveUp;
 use super::storage::{Storage, generation_at};
 use crate::Error;
 use crate::files::FileContext;
-use crate::state::{Claim, Ownership, Spell, State};
+use crate::state::{Claim, Fingerprint, Ownership, Spell, State};
 
 /// A file up to this size is hashed before it is served or repaired, in about a second at most. The
 /// unit tests' files are of both kinds.
@@ -58,6 +58,8 @@ struct Repair {
     /// The generations that we may be writing to.
     claimed: BTreeSet<u32>,
     spell: Option<Spell>,
+    /// The file as we left it, while a claim that failed may or may not have replaced the record.
+    before_claim: Option<Fingerprint>,
 }
 
 #[derive(Default, PartialEq)]
@@ -100,7 +102,7 @@ impl Guard {
     /// a write, which has asked the same.
     pub(super) fn is_ours(&self) -> Result<bool, Error> {
         match self.repair.try_lock() {
-            Ok(repair) if repair.activity == Activity::Idle => self.is_as_we_left_it(),
+            Ok(repair) if repair.activity == Activity::Idle => self.is_as_we_left_it(&repair),
             _ => Ok(true),
         }
     }
@@ -146,7 +148,7 @@ impl Guard {
     pub(super) fn change<T>(&self, write: impl FnOnce() -> T) -> Result<T, Refusal> {
         let mut repair = self.repair();
         let is_idle = repair.activity == Activity::Idle;
-        if is_idle && !self.forced && !self.is_as_we_left_it()? {
+        if is_idle && !self.forced && !self.is_as_we_left_it(&repair)? {
             return Err(Error::Mismatch(self.path.clone()).into());
         }
         let mut claimed = repair.claimed.clone();
@@ -164,13 +166,16 @@ impl Guard {
             let may_hide_rot = !self.forced && self.manifest.layout().size() > SMALL_MAX;
             spell = may_hide_rot.then(|| Spell::from_now(version.fingerprint));
             let claim = Claim { files: version.files, generations: claimed.clone(), spell };
+            if is_idle && let Some(left) = self.fingerprint_as_left(&repair) {
+                repair.before_claim = Some(left);
+            }
             // Synced, or after a power cut our own writes would look like an edit.
             self.state
                 .keep_ownership(&self.path, Ownership::Repairing(claim))
                 .map_err(Refusal::Unclaimed)?;
         }
         self.damaged().retain(|it| !claimed.contains(it) && !self.forced);
-        *repair = Repair { activity: Activity::Writing, claimed, spell };
+        *repair = Repair { activity: Activity::Writing, claimed, spell, before_claim: None };
         Ok(write())
     }
 
@@ -212,13 +217,16 @@ impl Guard {
         Ok(())
     }
 
-    fn is_as_we_left_it(&self) -> Result<bool, Error> {
-        Ok(match self.state.ownership_of(&self.path) {
-            Some(Ownership::Left(fingerprint) | Ownership::Paused(fingerprint)) => {
-                self.file.version()?.fingerprint == fingerprint
-            }
-            Some(Ownership::Downloading(_) | Ownership::Repairing(_)) | None => false,
-        })
+    fn is_as_we_left_it(&self, repair: &Repair) -> Result<bool, Error> {
+        let Some(left) = self.fingerprint_as_left(repair) else { return Ok(false) };
+        Ok(self.file.version()?.fingerprint == left)
+    }
+
+    fn fingerprint_as_left(&self, repair: &Repair) -> Option<Fingerprint> {
+        match self.state.ownership_of(&self.path) {
+            Some(Ownership::Left(left) | Ownership::Paused(left)) => Some(left),
+            Some(Ownership::Downloading(_) | Ownership::Repairing(_)) | None => repair.before_claim,
+        }
     }
 
     /// Damage that is not claimed would look like an edit after a kill.

@@ -3,9 +3,10 @@
 use std::io::ErrorKind;
 use std::path::Path;
 
+use super::folder::remove_listed;
 use crate::Error;
 use crate::files::{self, Access, FileContext, Kind, Lock, Place};
-use crate::state::{Fingerprint, Ownership, State, ownership_in};
+use crate::state::{Fingerprint, Known, Ownership, State, known_in};
 
 pub(super) struct Names {
     pub(super) output: Place,
@@ -34,10 +35,10 @@ pub fn cancel_download(output: &Path, state: &Path) -> Error {
     let names = Names::new(output.into());
     let discard = || -> Result<bool, Error> {
         if !exists(&names.partial)? || !exists(state)? {
-            return names.discard_file(None);
+            return names.discard(Known::default());
         }
-        let (_lock, record) = ownership_in(state, output)?;
-        names.discard_file(record)
+        let (_lock, known) = known_in(state, output)?;
+        names.discard(known)
     };
     match discard() {
         Ok(true) => Error::Cancelled,
@@ -71,20 +72,27 @@ impl Names {
         })
     }
 
-    /// Deletes a partial that `record` shows to be a download of ours, and says whether none is left.
-    /// A folder stays, since only its manifest tells our files from the player's.
-    pub(super) fn discard_file(&self, record: Option<Ownership>) -> Result<bool, Error> {
-        if !exists(&self.partial)? {
+    /// Deletes a partial that is `known` to be a download of ours, and says whether none is left. In
+    /// a folder, what the patch does not list stays.
+    fn discard(&self, known: Known) -> Result<bool, Error> {
+        let partial = &self.partial;
+        if !exists(partial)? {
             return Ok(true);
         }
-        let Some(_lock) = self.lock(&self.partial)? else { return Ok(false) };
-        let is_ours = self.partial.kind().to("read", &self.partial)? == Kind::File
-            && !exists(&self.mark)?
-            && record == Some(self.as_download()?);
-        if is_ours {
-            files::remove_if_present(&self.partial).to("delete", &self.partial)?;
+        let Some(_lock) = self.lock(partial)? else { return Ok(false) };
+        if exists(&self.mark)? || known.ownership != Some(self.as_download()?) {
+            return Ok(false);
         }
-        Ok(is_ours)
+        match (partial.kind().to("read", partial)?, known.paths) {
+            (Kind::File, _) => files::remove_if_present(partial).to("delete", partial)?,
+            (Kind::Folder, Some(paths)) => {
+                let root = files::create_own_folder(partial)?;
+                remove_listed(&root, partial, &|path| paths.contains(path))
+                    .to("delete", partial)?;
+            }
+            _ => {}
+        }
+        Ok(!exists(partial)?)
     }
 
     /// Locks what is at `path`, which is the output or will become it. `None` if that is in use.

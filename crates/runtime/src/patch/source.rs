@@ -87,6 +87,8 @@ impl Source {
             claim.is_some() || ownership == Some(Ownership::Paused(found.fingerprint));
         if is_unfinished {
             file.forget_cached(path)?;
+        } else {
+            self.patch.aside.keep_zeros();
         }
         if fits && expected > SMALL_MAX && !self.repair && !is_unfinished {
             return Ok(Some(Stored::Everything));
@@ -111,6 +113,9 @@ impl Source {
         self.allow_repair(None)?;
         self.careful.keep_tails()?;
         match self.guard.change(|| file.reserve(expected)) {
+            // Only its holes lack room, and a write to one of those waits until there is some.
+            Ok(Err(Error::NoSpace { .. } | Error::DiskFull { .. }))
+                if has_our_shape && !self.repair => {}
             Ok(reserved) => reserved?,
             // The first write claims it, and waits until it can.
             Err(Refusal::Unclaimed(_)) => {}

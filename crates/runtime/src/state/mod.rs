@@ -28,7 +28,7 @@ use crate::{Error, platform};
 pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 pub use moving::move_records;
-pub(crate) use noting::ownership_in;
+pub(crate) use noting::{Known, known_in};
 pub(crate) use ownership::{Claim, Fingerprint, Ownership, Spell};
 pub(crate) use resume::Resume;
 pub use statements::{amended_manifest, remember_withdrawal};

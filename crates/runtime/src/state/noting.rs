@@ -1,10 +1,13 @@
 //! Keeps the record of [ownership](Ownership) in the state folder, on a full disk too.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{MutexGuard, PoisonError};
+
+use serde::{Deserialize, Serialize};
 
 use super::ownership::{self, KeptOwnership, Ownership};
 use super::{Labelled, State, lock, read_labelled};
@@ -12,11 +15,27 @@ use crate::Error;
 use crate::files::{self, Access, Lock, Place, Readers};
 
 const OWNERSHIP: &str = "file.json";
+const PATHS: &str = "paths.json";
 
-/// What a state folder knows of `path`, for whichever patch. It stays true while the lock is held.
-pub(crate) fn ownership_in(state: &Path, path: &Path) -> Result<(Lock, Option<Ownership>), Error> {
+#[derive(Serialize, Deserialize)]
+struct KeptPaths {
+    paths: BTreeSet<String>,
+}
+
+/// What a state folder knows of a download, for whichever patch.
+#[derive(Default)]
+pub(crate) struct Known {
+    pub(crate) ownership: Option<Ownership>,
+    /// Those that the same patch lists.
+    pub(crate) paths: Option<BTreeSet<String>>,
+}
+
+/// It stays true while the lock is held.
+pub(crate) fn known_in(state: &Path, path: &Path) -> Result<(Lock, Known), Error> {
     let (lock, folder) = lock(state.into())?;
-    Ok((lock, read_ownership(&folder, path).map(|kept| kept.content)))
+    let Some(kept) = read_ownership(&folder, path) else { return Ok((lock, Known::default())) };
+    let paths = read_labelled::<KeptPaths>(&folder, PATHS).filter(|it| it.patch == kept.patch);
+    Ok((lock, Known { ownership: Some(kept.content), paths: paths.map(|it| it.content.paths) }))
 }
 
 /// So that a disk which is full by the time of the first record has room for it.
@@ -54,7 +73,15 @@ impl State {
         written.inspect_err(|error| tracing::warn!(%error, "a repair may need --repair")).is_ok()
     }
 
-    /// The same, but it survives a power cut once this returns.
+    /// For a cancel that comes before the manifest. If this fails, that cancel only deletes less.
+    pub(crate) fn note_paths(&self) {
+        if let Some(listing) = self.manifest.listing() {
+            let paths = listing.entries().iter().map(|entry| entry.path.to_string()).collect();
+            self.write(PATHS, &self.json(&KeptPaths { paths })).ok();
+        }
+    }
+
+    /// Like [`note_ownership`](Self::note_ownership), but it survives a power cut once this returns.
     pub(crate) fn keep_ownership(&self, path: &Path, ownership: Ownership) -> Result<(), Error> {
         let mut unwritten = self.unwritten_ownership();
         *unwritten = None;

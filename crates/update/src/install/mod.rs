@@ -11,6 +11,7 @@ mod disk;
 mod download;
 mod flushes;
 mod found;
+mod kept_manifest;
 mod mapping;
 mod obstacles;
 mod pace;
@@ -33,6 +34,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use disk::Disk;
 pub(crate) use download::{Download, News, Supply};
+pub(crate) use kept_manifest::{kept_manifest, place_of};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use pin::Pin;
@@ -72,6 +74,8 @@ pub(crate) struct Wishes {
     pub(crate) is_pinned: bool,
     pub(crate) allow_older: bool,
     pub(crate) disk_max: u64,
+    /// The [place](place_of) on the web that gave the manifest.
+    pub(crate) fetched_from: Option<patchswarm_trust::Digest>,
 }
 
 impl<'a> Job<'a> {
@@ -96,6 +100,7 @@ impl<'a> Job<'a> {
 
     /// Returns once the install is verified and synced. The supply may still be serving.
     pub(crate) fn run(&mut self, supply: &mut dyn Supply) -> Result<(), Error> {
+        self.pace.heed_withdrawals(!self.has_begun());
         self.disk.check_own_folders()?;
         self.disk.sync_shelves()?;
         self.admit()?;
@@ -129,10 +134,11 @@ impl<'a> Job<'a> {
             if plans == PLANS_MAX {
                 return Err(Error::NeverMatches);
             }
-            plans += 1;
-            if !is_complete {
-                self.carry_out(self.make_room(&mut survey)?, &survey, supply)?;
-            }
+            let counts = is_complete || {
+                let fitted = self.make_room(&mut survey)?;
+                self.carry_out(fitted, &survey, supply)?
+            };
+            plans += usize::from(counts);
         }
         // Not left for after the lingering. If it fails, `clear_away` tries again and says why.
         self.disk.remove_own(&self.disk.stage()).ok();
@@ -145,20 +151,22 @@ impl<'a> Job<'a> {
         Ok(Download::begun(self.disk, self.release.manifest())?.filter(|_| is_there))
     }
 
-    pub(crate) fn clear_away(&self) -> Result<(), Error> {
+    pub(crate) fn clear_away(&self) -> Result<bool, Error> {
         clear_away(self.disk, self.record.as_ref())
     }
 
     /// A withdrawn release is not installed, even if all of it is here. But once the game has begun
     /// to change, finishing is the only way to a version that can be played.
     fn heed_withdrawal(&self, supply: &dyn Supply) -> Result<(), Error> {
-        let installed = self.record.as_ref().map(|record| &record.installed);
-        let has_begun =
-            installed.is_some_and(|it| !it.ready && it.release == self.release.manifest().id());
-        match supply.withdrawal()?.filter(|_| !has_begun) {
+        match supply.withdrawal()?.filter(|_| !self.has_begun()) {
             Some(reason) => Err(patchswarm_runtime::Error::Withdrawn(reason).into()),
             None => Ok(()),
         }
+    }
+
+    fn has_begun(&self) -> bool {
+        let installed = self.record.as_ref().map(|record| &record.installed);
+        installed.is_some_and(|it| !it.ready && it.release == self.release.manifest().id())
     }
 
     /// Before the game begins to change. A check or a repair of the installed release waits for nobody.
@@ -184,12 +192,13 @@ impl<'a> Job<'a> {
         })
     }
 
+    /// Returns false if it was only a pause that kept a rewrite from beginning.
     fn carry_out(
         &mut self,
         Fitted { plan, schedule, download, disk_bytes }: Fitted,
         survey: &Survey,
         supply: &mut dyn Supply,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let (disk, index) = (self.disk, self.release.index());
         let in_place = plan.in_place.iter().map(|&file| plan.files[file as usize].path.clone());
         (self.pace.tell)(Report::Planned {
@@ -204,14 +213,18 @@ impl<'a> Job<'a> {
             let rewrite = Rewrite::new(&plan, schedule, (&index.build, survey), download);
             // Asked early too, so that the game stays playable while the next plan is made.
             if !rewrite.may_begin(disk)? {
-                return Ok(());
+                return Ok(true);
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
             self.sync_staying(survey)?.keep([]);
             self.take_a_last_look(&self.changes(survey)?, survey, supply)?;
+            // There is no way back, so the stage and the download must have been seen since.
+            if survey.is_stale(self.pace) {
+                return Ok(false);
+            }
             self.rewrite(&rewrite, survey)?;
         }
-        Ok(())
+        Ok(true)
     }
 
     fn rewrite(&mut self, rewrite: &Rewrite, survey: &Survey) -> Result<(), Error> {
@@ -255,15 +268,20 @@ impl<'a> Job<'a> {
 }
 
 /// [`Job::clear_away`], for whoever has no release.
-pub(crate) fn cancel(disk: &Disk) -> Result<(), Error> {
+pub(crate) fn cancel(disk: &Disk) -> Result<bool, Error> {
     clear_away(disk, Record::read(disk)?.as_ref())
 }
 
-/// Deletes the download and the stage, unless the game needs them to be whole again.
-fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<(), Error> {
-    if record.is_none_or(|record| record.installed.ready) {
+/// Deletes the download and the stage, unless the game needs them to be whole again. Says
+/// whether it did.
+fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<bool, Error> {
+    let is_playable = record.is_none_or(|record| record.installed.ready);
+    if is_playable {
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
+        if reading::is_present(&disk.own(kept_manifest::NAME))? {
+            disk.remove(&disk.own(kept_manifest::NAME))?;
+        }
     }
-    Ok(())
+    Ok(is_playable)
 }

@@ -1,8 +1,8 @@
 //! What an update tells its owner, and how it hears that it should pause or stop.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,10 @@ pub enum Phase {
 pub(crate) struct Pace {
     pub(crate) controls: Controls,
     pub(crate) tell: Arc<dyn Fn(Report) + Send + Sync>,
+    /// The reason that one of the update's peers was given. On a full disk, the state folder does
+    /// not have it.
+    pub(crate) withdrawn: Arc<OnceLock<String>>,
+    heeds_withdrawals: Arc<AtomicBool>,
 }
 
 /// One phase's progress, which any thread may add to.
@@ -69,17 +73,28 @@ pub(super) struct Meter<'a> {
 }
 
 impl Pace {
+    pub(crate) fn new(controls: Controls, tell: Arc<dyn Fn(Report) + Send + Sync>) -> Self {
+        Self { controls, tell, withdrawn: Arc::default(), heeds_withdrawals: Arc::default() }
+    }
+
     /// For work that nobody watches or stops.
     pub(crate) fn unwatched() -> Self {
-        Self {
-            controls: Controls::new(Limits::default(), Manners::default()),
-            tell: Arc::new(drop),
-        }
+        Self::new(Controls::new(Limits::default(), Manners::default()), Arc::new(drop))
+    }
+
+    /// Whether a withdrawal ends a pause, and the update with it.
+    pub(super) fn heed_withdrawals(&self, heeds: bool) {
+        self.heeds_withdrawals.store(heeds, Ordering::SeqCst);
     }
 
     /// Waits out a pause, and fails if the owner has said to stop.
     pub(crate) fn go_on(&self) -> Result<(), Error> {
         while self.controls.is_paused() && !self.controls.is_stopped() {
+            if let Some(reason) = self.withdrawn.get()
+                && self.heeds_withdrawals.load(Ordering::SeqCst)
+            {
+                return Err(patchswarm_runtime::Error::Withdrawn(reason.clone()).into());
+            }
             thread::sleep(POLL);
         }
         if self.controls.is_stopped() { Err(Error::Stopped) } else { Ok(()) }

@@ -133,6 +133,11 @@ impl Rewrite {
         let stashed: Option<usize> = disk.recall(POSITION)?;
         // The run that wrote the position may have died before it synced the name.
         disk.sync_way_to(&disk.own(FOLDER))?;
+        // Somebody may have cleaned it away, and no run could then get past the journal.
+        if !reading::is_present(&disk.stage())? {
+            disk.make_own_folder(&disk.stage())?;
+            disk.sync_way_to(&disk.stage())?;
+        }
         if stashed.is_none() && !self.take_files(disk)? {
             return Ok(false);
         }

@@ -108,7 +108,10 @@ impl Job<'_> {
 
     fn measure(&self, survey: &Survey, in_place: &BTreeSet<&str>) -> Result<Fitted, Error> {
         let (manifest, build) = (self.release.manifest(), &self.release.index().build);
-        let plan = Plan::new(self.release, survey, in_place, &self.failed)?;
+        // What has been staged since may make another payload look cheaper than the one that is here.
+        let begun = self.leftover_download()?.filter(|_| self.guess.is_none());
+        let begun = begun.map(|it| it.generations).unwrap_or_default();
+        let plan = Plan::new(self.release, survey, in_place, &self.failed, &begun)?;
         let schedule = Schedule::new(&plan, build.piece_len());
         let download = Download::for_plan(self.disk, manifest, &plan)?;
         let growth =

@@ -37,7 +37,7 @@ pub enum Problem {
 /// Files that no version lists are no concern of it.
 pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let (disk, pace) = (Disk::new(install)?, Pace::unwatched());
-    let wishes = Wishes { is_pinned: false, allow_older: false, disk_max: 0 };
+    let wishes = Wishes { is_pinned: false, allow_older: false, disk_max: 0, fetched_from: None };
     let job = Job::new(&disk, release, wishes, &pace)?;
     let survey = job.survey().map_err(Error::told_as_in_use)?;
     let (mut changes, has_modes) = (job.changes(&survey)?, job.recall_modes()?);
@@ -72,7 +72,7 @@ pub(crate) fn pinned_publisher(install: &Path) -> Result<Option<PeerId>, Error> 
     Ok(Pin::read(&disk, Record::read(&disk)?.as_ref())?.map(|pin| pin.publisher))
 }
 
-fn existing(install: &Path) -> Result<Option<Disk>, Error> {
+pub(super) fn existing(install: &Path) -> Result<Option<Disk>, Error> {
     let found = if_present(install.metadata()).to("read", install)?;
     found.filter(|found| found.is_dir()).map(|_| Disk::new(install)).transpose()
 }

@@ -12,6 +12,9 @@ impl Download {
     pub(super) fn examine_partial(&self, past: Past) -> Result<Found, Error> {
         if past.is_ours() {
             self.state.note_ownership(&self.names.output, self.names.as_download()?);
+            if self.patch.selected.is_none() {
+                self.state.note_paths();
+            }
         } else {
             self.beware();
         }

@@ -101,6 +101,18 @@ fn an_edit_that_kept_the_time_is_set_aside_before_it_is_repaired() {
     assert!(kept == edited[2048..4096]);
 }
 
+#[test]
+fn an_edit_that_blanks_a_file_and_keeps_its_time_is_set_aside_too() {
+    for run in [Home::get, Home::seed] {
+        let patch = game();
+        let home = saved(&patch);
+        home.edit("game/a.ini", 0, &[0; 99], true);
+        run(&home, &patch, false, &mut || false).unwrap();
+        assert!(home.holds(&patch));
+        assert_eq!(fs::read(home.path("game.set-aside/1/a.ini")).unwrap(), [0; 99]);
+    }
+}
+
 /// The disk is just as if those bytes had rotted and a backup had then linked the file, which must
 /// be repaired with no manual step.
 #[test]

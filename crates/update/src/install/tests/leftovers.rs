@@ -52,3 +52,35 @@ fn what_was_fetched_for_one_plan_is_not_fetched_again_for_the_next() {
     assert_eq!(player.update(&made).unwrap().generations, 8);
     player.assert_holds(&[&new]);
 }
+
+#[test]
+fn a_whole_download_is_not_given_up_for_a_payload_that_has_become_cheaper() {
+    let pak = noise(1, 200 * PIECE);
+    let changed = [&pak[..50 * PIECE], &noise(2, 20 * PIECE), &pak[70 * PIECE..]].concat();
+    let build = |pak, exe| tree([("pak", Node::File(pak)), ("game", file(exe, 3 * PIECE + 9))]);
+    let (old, new) = (build(pak, 3), build(changed, 4));
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.wishes.disk_max = 100 * PIECE as u64;
+    player.kill_at("installed.new");
+    player.update(&made).unwrap_err();
+
+    let run = player.update(&made).unwrap();
+    assert_eq!(run.plan(), (Some("v0"), &["pak".to_string()][..]));
+    player.assert_holds(&[&new]);
+}
+
+#[test]
+fn a_rewrite_whose_stage_was_cleaned_away_ends_with_the_networks_help() {
+    let (old, new) = paks(200, 0);
+    for place in ["unjudged/data", "stash", "position.new"] {
+        let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+        player.wishes.disk_max = 150 * PIECE as u64;
+        player.kill_at(place);
+        player.update(&made).unwrap_err();
+        fs::remove_dir_all(player.path(".patchswarm/stage")).unwrap();
+
+        player.wishes.disk_max = u64::MAX;
+        player.update(&made).unwrap();
+        player.assert_holds(&[&new]);
+    }
+}

@@ -77,3 +77,40 @@ fn no_number_of_pauses_makes_an_update_give_up() {
     player.update(&release(&new, &[&old])).unwrap();
     player.assert_holds(&[&new]);
 }
+
+#[test]
+fn no_rewrite_begins_on_what_was_staged_or_fetched_before_a_pause() {
+    let acts: [fn(&Disk); 3] = [
+        |disk| fs::remove_dir_all(disk.stage()).unwrap(),
+        |disk| fs::write(disk.staged("game"), [0; 100]).unwrap(),
+        |disk| fs::remove_file(Download::file(disk)).unwrap(),
+    ];
+    let (old, new) = paks(200, 0);
+    for act in acts {
+        let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+        player.wishes.disk_max = 150 * PIECE as u64;
+        pause(&mut player, 1, act);
+        // Just after the rewrite has begun, from when it must need no network.
+        player.kill_at("position.new");
+        assert!(player.update(&made).unwrap_err().to_string().contains("killed"));
+        player.is_offline = true;
+        player.update(&made).unwrap();
+        player.assert_holds(&[&new]);
+    }
+}
+
+#[test]
+fn no_number_of_pauses_makes_a_rewrite_give_up() {
+    let (old, new) = paks(200, 0);
+    let (mut player, mut asked) = (Player::with(&old), 0);
+    player.wishes.disk_max = 150 * PIECE as u64;
+    player.while_asking = Some(Box::new(move |controls| {
+        asked += 1;
+        if asked % 2 == 1 && asked < 4 * PLANS_MAX {
+            controls.pause();
+            controls.resume();
+        }
+    }));
+    player.update(&release(&new, &[&old])).unwrap();
+    player.assert_holds(&[&new]);
+}

@@ -1,0 +1,89 @@
+//! How an update ends when its web server, its peer or its release goes away under it.
+
+use std::io::Write;
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use patchswarm_runtime::files;
+
+use crate::harness::{Launch, Process};
+use crate::update_faults::{can_run, copy, held_at, under, update};
+use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::web::{reply, scripted};
+
+#[test]
+fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let (manifest, is_up) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(true)));
+    let serves = is_up.clone();
+    let url = scripted(move |path, caller| match serves.load(Ordering::SeqCst) {
+        true if path == "/release" => reply(caller, 200, &manifest),
+        _ => reply(caller, 404, b""),
+    });
+    let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
+    let line = |name: &str| {
+        format!("update {url}/{name} --install game --publisher {pin} --max-disk 5MiB")
+    };
+    let origin = updates::origin(&launch, "");
+    let fault = "strace -f -o trace -P position.new -e openat -e inject=openat:error=EIO";
+    let first = launch.command(&format!("{} --listen 127.0.0.1:0", line("release")));
+    assert_eq!(under(&fault.split(' ').collect::<Vec<_>>(), &first).end().0, Some(1));
+    assert!(!launch.has("game/data/pak"));
+
+    drop(origin);
+    is_up.store(false, Ordering::SeqCst);
+    launch.start(&line("another")).expect_failure(7, "404");
+    launch.start(&line("release")).expect_success();
+    assert_holds(&launch, "game", "v2");
+    launch.start(&line("release")).expect_failure(7, "404");
+}
+
+#[test]
+fn a_withdrawal_ends_a_paused_update() {
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "");
+    let (input, mut orders) = std::io::pipe().unwrap();
+    let mut command = update(&launch, "--down-mbit 0.032 --json --commands");
+    command.stdin(input);
+    let mut player = Process::spawn(command);
+    while player.expect("progress")["links"] == 0 {}
+    writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
+    player.expect("accepted");
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+    player.expect_failure(11, "withdrawn");
+    assert_holds(&launch, "game", "v1");
+}
+
+/// The record says `v1`, so the delta is fetched ahead. The check then finds that none of it is needed.
+fn updated_by_hand() -> Launch {
+    let launch = released("--open");
+    updates::release(&launch, "v1", "--out pub1 --open");
+    launch.start("update pub1/public/release.manifest --install game").expect_success();
+    copy(&launch, "v2/data", "game/data");
+    copy(&launch, "v2/added", "game/added");
+    launch
+}
+
+#[test]
+fn a_ready_game_is_a_success_though_a_peer_that_was_not_needed_has_failed() {
+    let (launch, taken) = (updated_by_hand(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let listen = taken.local_addr().unwrap();
+    launch.succeed(&format!("update {MANIFEST} --install game --listen {listen}"));
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_peer_that_is_given_up_counts_too() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = updated_by_hand();
+    let _origin = updates::origin(&launch, "");
+    let mut player = held_at(&launch, "statx", &["dropped"], "--json --down-mbit 0.032");
+    while player.expect("progress")["totals"]["received_bytes"] == 0 {}
+    assert_ne!(player.kill().expect("saved")["swarm_bytes"], 0);
+}

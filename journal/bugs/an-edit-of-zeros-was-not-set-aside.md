@@ -1,0 +1,16 @@
+# An edit that blanked a file and kept its time left no trace
+
+Found as new. Severity S3. Mended.
+
+**Found by.** A developer, while checking that [such edits](an-edit-that-keeps-its-time-is-moved-aside.md) lose nothing.
+
+**How it showed.** A file of a saved folder was filled with zeros, and its time put back. It was repaired, and no copy showed what it had been.
+
+**Cause.** Zeros were never copied, since an unfinished download is mostly those.
+
+**Fix.** In a patch that has been whole they are kept too, as a file with a hole. The exception is a server that restarts in a repair, where they may be room that
+`--repair` had not filled yet.
+
+**Test.** `an_edit_that_blanks_a_file_and_keeps_its_time_is_set_aside_too` in `crates/runtime/src/patch/tests/repairs.rs`.
+
+**Cost.** On a file system with no holes, such a copy takes its full length.
