@@ -92,6 +92,8 @@ pub struct Excuses {
     pub witness_halted: u64,
     /// The receiver had no path to a running origin or a sound holder of the generation (4f).
     pub no_key: u64,
+    /// It had one only to holders whose disks a fault had rotted, perhaps in another generation.
+    pub holder_rotted: u64,
     /// The injector's process ended.
     pub injector_left: u64,
     /// The run ended.
@@ -127,6 +129,8 @@ pub struct Proofs {
     pub source_wait_max_intervals: f64,
     /// The most that a peer needed of the time which its other proofs added to a deadline.
     pub extension_max_intervals: f64,
+    /// Waits that needed any of it.
+    pub extensions: u64,
     /// Suspensions that lapsed for want of a proof.
     pub lapses: u64,
     /// Suspensions that went on after the harness had erased the last honest copy of their proof.

@@ -55,7 +55,8 @@ pub(crate) struct Conduct {
     pub(crate) links: BTreeMap<Name, Vec<Span>>,
     pub(crate) neighbours: BTreeMap<Name, Dealings>,
     pub(crate) injections: Vec<Injection>,
-    /// From when each process of a player had a whole generation, by the generation.
+    /// Each time that a generation matched the manifest, by the generation. For an origin or a seeder,
+    /// only once its disk has rotted.
     pub(crate) generations: BTreeMap<u32, Vec<Time>>,
     /// The blocks that it, an origin, sent more than a key interval into a doubt of its clock.
     pub(crate) sent_in_doubt: u64,

@@ -108,6 +108,20 @@ def mixed_unchecked(history, records):
     edit(records, "check", lambda line: True)
 
 
+def input_left_off(history, records):
+    edit(records, "send", lambda line: line.update(inputs=line["inputs"][1:]), lambda line: len(line["inputs"]) > 1)
+
+
+def one_bad_block_sent(history, records):
+    once = iter([True])
+    edit(records, "send", lambda line: line["blocks"][0].update(hash="00" * 32), lambda line: next(once, False), role="seeder")
+
+
+def taken_from_a_culprit(history, records):
+    culprit = events(history, "expelled", "origin")[0]["answer"]["culprit"]
+    edit(records, "recv", lambda line: line.update({"from": culprit}))
+
+
 def stale_key(history, records):
     edit(records, "check", lambda line: line["gate"]["mac"].update(index=1), lambda line: isinstance(line["gate"], dict))
 
@@ -158,6 +172,9 @@ ALTERATIONS = [
     (bad_block_sent, "2b"),
     (bad_block_passed, "2c"),
     (mixed_unchecked, "2a"),
+    (input_left_off, "2a"),
+    (one_bad_block_sent, "2b"),
+    (taken_from_a_culprit, "4b"),
     (stale_key, "2d"),
     (false_key, "2g"),
     (never_refused, "5e"),

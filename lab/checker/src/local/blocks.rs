@@ -26,8 +26,8 @@ pub(super) struct Flow<'a> {
     /// How many blocks of each generation each neighbour was asked for and has not sent. No request
     /// lapses here, since the peer could otherwise take one back to excuse a drop.
     owed: BTreeMap<(Name, u32), u32>,
-    /// Since when it has held each of these generations.
-    whole: BTreeMap<u32, Time>,
+    /// Each time that one of these generations matched the manifest.
+    whole: BTreeMap<u32, Vec<Time>>,
     /// For each generation being recoded, the last inputs used and all that they can make.
     mixable: BTreeMap<u32, (Vec<Arrival>, Span)>,
     unchecked_bytes: u64,
@@ -149,7 +149,7 @@ impl<'a> Flow<'a> {
     }
 
     pub(super) fn complete(&mut self, time: Time, generation: u32) {
-        self.whole.entry(generation).or_insert(time);
+        self.whole.entry(generation).or_default().push(time);
         self.mixable.remove(&generation);
     }
 
@@ -208,25 +208,29 @@ impl<'a> Flow<'a> {
             }
         }
         out.conduct.injections.extend(injections.into_values());
-        if self.case.plan.peers[self.case.peer].role == Role::Player {
-            for (generation, since) in self.whole {
-                out.conduct.generations.entry(generation).or_default().push(since);
+        let is_player = self.case.plan.peers[self.case.peer].role == Role::Player;
+        for (generation, mut times) in self.whole {
+            times.retain(|&time| is_player || self.case.rotted_by(time));
+            if !times.is_empty() {
+                out.conduct.generations.entry(generation).or_default().extend(times);
             }
         }
     }
 
     fn injection(&self, block: &Received) -> Injection {
         let case = &self.case;
-        let whole = match case.plan.peers[case.peer].role {
-            Role::Player => self.whole.get(&block.generation).copied().unwrap_or(NEVER),
-            Role::Seeder | Role::Origin | Role::Mirror => DAWN,
+        let from_the_start = (case.plan.peers[case.peer].role != Role::Player).then_some(DAWN);
+        let matched = self.whole.get(&block.generation).into_iter().flatten().copied();
+        let is_sound = |&whole: &Time| {
+            let needed =
+                spans::Span::new(whole, whole.max(block.arrived) + 2 * case.key_interval() + 1);
+            !case.life.rots.iter().any(|&at| needed.contains(at))
         };
-        let could_compare = whole.max(block.arrived);
-        let is_sound = !case.rotted_by(could_compare + 2 * case.key_interval());
+        let whole = from_the_start.into_iter().chain(matched).find(is_sound);
         Injection {
             from: block.from.into(),
             time: block.arrived,
-            could_compare: if is_sound { could_compare } else { NEVER },
+            could_compare: whole.map_or(NEVER, |whole| whole.max(block.arrived)),
             generations: [(block.generation, block.arrived)].into(),
         }
     }

@@ -181,6 +181,7 @@ impl Excuses {
             (self.witness_finished, "witness finished"),
             (self.witness_halted, "witness halted"),
             (self.no_key, "no key"),
+            (self.holder_rotted, "holder rotted"),
             (self.injector_left, "injector left"),
             (self.run_ended, "run ended"),
             (self.no_findable_path.len() as u64, "pairs with no findable path"),

@@ -14,15 +14,21 @@ pub struct Excused(BTreeMap<(Promise, &'static str), u64>);
 impl Report {
     /// The excuses on which the verdict rests.
     pub fn excused(&self) -> Excused {
-        use Promise::{ExpelledInTime, RightClockIsServed, StaysExpelled, WrongClockIsRefused};
+        use Promise::{
+            ExpelledInTime, ExpulsionHasProof, RightClockIsServed, StaysExpelled,
+            WrongClockIsRefused,
+        };
         let (late, clocks) = (&self.expulsion_excuses, &self.clocks);
         let counts = [
+            (ExpulsionHasProof, "deadline extended", self.proofs.extensions),
+            (ExpulsionHasProof, "last copy erased", self.proofs.last_copy_erased),
             (ExpelledInTime, "dropped unchecked", late.dropped_unchecked),
             (ExpelledInTime, "block rotted", late.block_rotted),
             (ExpelledInTime, "witness died", late.witness_died),
             (ExpelledInTime, "witness finished", late.witness_finished),
             (ExpelledInTime, "witness halted", late.witness_halted),
             (ExpelledInTime, "no key", late.no_key),
+            (ExpelledInTime, "holder rotted", late.holder_rotted),
             (ExpelledInTime, "no findable path", late.no_findable_path.len() as u64),
             (StaysExpelled, "suspension lapsed", self.proofs.lapses),
             (WrongClockIsRefused, "too close to the limit", clocks.excused_too_close),

@@ -5,6 +5,7 @@
 //! the injector has a process, and the peer has not shut it out. No such stretch may be longer than
 //! two key intervals. That one rule gives 4a, 4c and the restarts of 4f.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_scenario::timeline::Ending;
@@ -20,8 +21,10 @@ use crate::violation::Breaches;
 
 /// Judges every key from which an honest peer received a bad block. The slowest come first.
 pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuses) {
-    let judge = Judge::new(swarm, &swarm.findable);
-    let stricter = (swarm.allowed != swarm.findable).then(|| Judge::new(swarm, &swarm.allowed));
+    let judge = Judge::new(swarm, &swarm.findable, Rot::SpoilsAll);
+    let but_for_rot = LazyCell::new(|| Judge::new(swarm, &swarm.findable, Rot::SpoilsNothing));
+    let stricter = (swarm.allowed != swarm.findable)
+        .then(|| Judge::new(swarm, &swarm.allowed, Rot::SpoilsAll));
     let mut excuses = Excuses::default();
     for (_, peer) in swarm.honest() {
         excuses.dropped_unchecked += peer.conduct.blocks.dropped_bad;
@@ -30,7 +33,7 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
     let mut injectors = Vec::new();
     for (&name, case) in &gather(swarm) {
         let waits = judge.waits(case);
-        judge.count_excuses(case, &mut excuses);
+        judge.count_excuses(case, || &but_for_rot, &mut excuses);
         judge.desertions(name, case, out);
         injectors.push(judge.injector(name, case, &waits, out));
         let by_any_path = stricter.iter().flat_map(|stricter| stricter.waits(case));
@@ -99,12 +102,28 @@ impl Case<'_> {
     }
 }
 
-/// When a player had the whole generation, and its disk had not rotted.
-fn holding(peer: &PeerSummary, generation: u32) -> Spans {
-    let rot = peer.life.rots.first().copied().unwrap_or(NEVER);
+/// When a peer had the whole generation: from each time that it matched the manifest until one of `rots`.
+fn holding(peer: &PeerSummary, generation: u32, rots: &[Time]) -> Spans {
     let times = peer.conduct.generations.get(&generation).into_iter().flatten();
-    let until = |since| Some(peer.life.process_at(since)?.span.until.min(rot));
+    let rot = |since| rots.iter().copied().find(|&rot| rot >= since).unwrap_or(NEVER);
+    let until = |since| Some(peer.life.process_at(since)?.span.until.min(rot(since)));
     times.filter_map(|&since| Some(Span::new(since, until(since)?))).collect()
+}
+
+/// The harness does not know which bytes it has rotted.
+#[derive(Clone, Copy)]
+enum Rot {
+    SpoilsAll,
+    SpoilsNothing,
+}
+
+impl Rot {
+    fn times(self, peer: &PeerSummary) -> &[Time] {
+        match self {
+            Self::SpoilsAll => &peer.life.rots,
+            Self::SpoilsNothing => &[],
+        }
+    }
 }
 
 /// The longest stretch for which one peer's clock ran.
@@ -120,19 +139,19 @@ struct Judge<'a> {
     origins: Company<'a>,
     /// Those whose copies have not rotted.
     seeders: Company<'a>,
-    /// The players that had each generation of which a bad block came, likewise.
+    /// The others that had each generation of which a bad block came, likewise.
     holders: BTreeMap<u32, Company<'a>>,
     limit: Time,
 }
 
 impl<'a> Judge<'a> {
-    fn new(swarm: &'a Swarm<'a>, islands: &'a Islands) -> Self {
+    fn new(swarm: &'a Swarm<'a>, islands: &'a Islands, rot: Rot) -> Self {
         let sound = |role| {
             let peers =
                 swarm.honest().filter(move |&(peer, _)| swarm.plan.peers[peer].role == role);
             islands.company(peers.map(move |(peer, summary)| {
                 // An origin's keys do not rot.
-                let rot = summary.life.rots.first().filter(|_| role != Role::Origin);
+                let rot = rot.times(summary).first().filter(|_| role != Role::Origin);
                 (peer, Span::new(DAWN, rot.copied().unwrap_or(NEVER)).into())
             }))
         };
@@ -140,7 +159,9 @@ impl<'a> Judge<'a> {
         let injections = swarm.honest().flat_map(|(_, peer)| &peer.conduct.injections);
         let spoiled: BTreeSet<_> = injections.flat_map(|it| it.generations.keys()).collect();
         let holders = spoiled.into_iter().map(|&generation| {
-            let held = swarm.honest().map(|(index, peer)| (index, holding(peer, generation)));
+            let held = swarm
+                .honest()
+                .map(|(index, peer)| (index, holding(peer, generation, rot.times(peer))));
             (generation, islands.company(held))
         });
         let holders = holders.collect();
@@ -252,7 +273,12 @@ impl<'a> Judge<'a> {
     }
 
     /// Counts each injection whose clock stopped early and with no proof made, until one ran.
-    fn count_excuses(&self, case: &Case, excuses: &mut Excuses) {
+    fn count_excuses(
+        &self,
+        case: &Case,
+        but_for_rot: impl Fn() -> &'a Self,
+        excuses: &mut Excuses,
+    ) {
         let first_proof = case.proofs().min().unwrap_or(NEVER);
         for &(injection, witness) in &case.injections {
             let time = injection.time;
@@ -269,6 +295,9 @@ impl<'a> Judge<'a> {
                 _ if stopped >= process_end => &mut excuses.witness_died,
                 _ if stopped == present => &mut excuses.witness_halted,
                 _ if stopped == stays => &mut excuses.injector_left,
+                _ if but_for_rot().witnessing(injection, witness).lasts_from(time) > stopped => {
+                    &mut excuses.holder_rotted
+                }
                 _ => &mut excuses.no_key,
             };
             *excuse += 1;

@@ -227,6 +227,7 @@ impl Judge<'_> {
         }
         let used = self.swarm.in_intervals(deadline.min(wait.until) - plain);
         self.report.extension_max_intervals = self.report.extension_max_intervals.max(used);
+        self.report.extensions += u64::from(deadline > plain);
         deadline
     }
 

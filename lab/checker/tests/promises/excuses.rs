@@ -132,7 +132,22 @@ fn a_witness_that_is_linked_to_a_player_with_the_generation_needs_no_key() {
     launch.say(BOB, 2.0, Event::Whole { generation: 0 });
     launch.breaks(&["4a"]);
     launch.see(BOB, 3.5, timeline::Event::Rot { saved_output: false });
-    launch.breaks(&[]);
+    let excuses = launch.breaks(&[]).expulsion_excuses;
+    assert_eq!((excuses.holder_rotted, excuses.no_key), (1, 0));
+}
+
+#[test]
+fn rot_excuses_nothing_once_the_generation_has_matched_again() {
+    for holder in [ANN, BOB, SEEDER] {
+        let mut launch = without_keys();
+        for peer in [ANN, BOB, SEEDER] {
+            launch.see(peer, 2.6, timeline::Event::Rot { saved_output: false });
+        }
+        launch.inject(ANN, 3.0, 2);
+        launch.breaks(&[]);
+        launch.say(holder, 2.8, Event::Whole { generation: 0 });
+        launch.breaks(&["4a"]);
+    }
 }
 
 #[test]

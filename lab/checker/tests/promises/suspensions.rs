@@ -184,7 +184,9 @@ fn other_proofs_extend_the_deadline_only_if_they_were_owed() {
         }
         (50..50 + owed).for_each(|other| ask(&mut launch, ANN, 5.0, other));
         launch.expel(ANN, expelled, EVE);
-        assert!(launch.breaks(broken).proofs.extension_max_intervals > 0.04);
+        let report = launch.breaks(broken);
+        assert!(report.proofs.extension_max_intervals > 0.04);
+        assert!(report.excused().to_string().contains("3b, deadline extended"));
     }
 }
 
@@ -200,6 +202,7 @@ fn no_run_ends_with_a_suspension_whose_last_proof_was_erased() {
     ask(&mut launch, ANN, 11.0, EVE);
     reprieve(&mut launch, 26.5);
     assert_eq!(launch.breaks(&[]).proofs.last_copy_erased, 1);
+    assert!(launch.report().to_string().contains("3b, last copy erased: 1"));
 }
 
 #[test]

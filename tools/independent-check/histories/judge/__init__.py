@@ -12,8 +12,9 @@ from .history import History, load
 # `blocks` finds the injections and `evidence` who was shut out, so they come before the checks that need those.
 CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, monitoring
 EXAMPLES = 4
+HELD, BROKEN, EXCUSED = 0, 1, 3
 # The figures that count what is less than the brief's words, and is let through.
-EXCUSES = "5e, not judged", "ended by a failed system call", "suspensions that lapsed"
+EXCUSES = "4a, not judged", "4e, not judged", "5e, not judged", "ended by a failed system call", "suspensions that lapsed"
 
 
 def judge(kept, entries, records, hashes=None):
@@ -49,5 +50,7 @@ def report(kept):
             busy = max([it["busy"] for it in h.machine if t <= it["t"] <= t + 2 * h.T + 1], default=0)
             print(f"    {name} at {t - h.zero:.2f} s, cores {busy:.0%} busy: {str(detail)[:400]}")
     excused = "; ".join(f"{figure}: {dict(+h.figures[figure])}" for figure in EXCUSES if +h.figures.get(figure, Counter()))
-    print("Something did not hold." if groups else f"Nothing broke, but these were excused. {excused}" if excused else "Everything held.")
-    return int(bool(groups))
+    if excused:
+        print(f"Less than the brief asks was let through. {excused}")
+    print("Something did not hold." if groups else "Nothing else broke." if excused else "Everything held.")
+    return BROKEN if groups else EXCUSED if excused else HELD

@@ -1,11 +1,10 @@
 """Promise 2, from the peers' records.
 
-All blocks that attackers sent, all that failed a check, and a sample of the others are computed again from the patch.
+Every block that an honest peer sent or received is computed again from the patch.
 """
 
 import multiprocessing
 import os
-import zlib
 from collections import Counter, defaultdict
 from math import inf
 
@@ -17,21 +16,18 @@ inherited = {}  # By the workers, which are forked.
 
 def good_hashes(job):
     generation, vectors = job
-    rows, hashes = inherited["manifest"].source_blocks(inherited["patch"], generation), []
+    mix, hashes = maths.combiner(inherited["manifest"].source_blocks(inherited["patch"], generation)), []
     for at in range(0, len(vectors), 256):
-        hashes += maths.blake3_many([maths.combine(bytes.fromhex(it), rows) for it in vectors[at : at + 256]])
+        hashes += maths.blake3_many([mix(bytes.fromhex(it)) for it in vectors[at : at + 256]])
     return {(generation, vector): it.hex() for vector, it in zip(vectors, hashes)}
 
 
 def compute_again(h):
     wanted = defaultdict(set)
     for run in h.runs:
-        failed = {it for line in run.recorded("check") if line["verdict"] == "fail" for it in line["arrivals"]}
         for line in run.recorded("send", "recv"):
-            suspect = "from" in line and (line["arrival"] in failed or not h.is_honest(line["from"]))
             for block in line.get("blocks") or [line["block"]]:
-                drawn = zlib.crc32(block["coefficients"].encode()) % (4 if line.get("inputs") else 40) == 0
-                if (suspect or drawn) and (block["generation"], block["coefficients"]) not in h.hashes:
+                if (block["generation"], block["coefficients"]) not in h.hashes:
                     wanted[block["generation"]].add(block["coefficients"])
     inherited.update(manifest=h.manifest, patch=h.patch)
     with multiprocessing.get_context("fork").Pool(min(4, len(os.sched_getaffinity(0))), os.nice, (19,)) as pool:
@@ -40,8 +36,19 @@ def compute_again(h):
 
 
 def is_good(h, block):
-    """A block that was not computed again is one from an honest peer, which no receiver faulted."""
-    return h.hashes.get((block["generation"], block["coefficients"]), block["hash"]) == block["hash"]
+    return h.hashes[block["generation"], block["coefficients"]] == block["hash"]
+
+
+def is_mix_of(inputs, block, spans):
+    """Otherwise a peer could mix an unchecked block and leave it off the list. `spans` has each generation's last."""
+    vectors = {it["coefficients"] for it in inputs if it["generation"] == block["generation"]}
+    known, span = spans.get(block["generation"], (None, None))
+    if known is None or not known <= vectors:
+        known, span = set(), maths.Span()
+    for vector in vectors - known:
+        span.add(bytes.fromhex(vector))
+    spans[block["generation"]] = vectors, span
+    return bytes.fromhex(block["coefficients"]) in span
 
 
 def key_name(line):
@@ -70,6 +77,7 @@ def verdict(h, node, line, block, disclosed):
         rotted = any(rot["t"] < t for rot in node.rots)
         return h.check("3d", not block["good"] or gate == "hash" or rotted, node, t, "a good block failed a check", gate)
     h.check("2c", block["good"], node, t, "a bad block passed")
+    block["passed"] = line["verdict"] == "pass" or block.get("passed")
     block["checked"] = block.get("checked") or gate != "hash"
     if isinstance(gate, dict):
         h.tried["7d"] += 1
@@ -79,7 +87,7 @@ def verdict(h, node, line, block, disclosed):
 
 def trade(h, run, disclosed):
     """Follows each block from its arrival, and notes the bad ones in `h.injections`."""
-    node, arrivals, whole, owed = run.node, {}, set(), Counter()
+    node, arrivals, whole, owed, spans = run.node, {}, set(), Counter(), {}
     for line in run.record:
         t, event = line["t"], line["event"]
         if event == "up":
@@ -106,11 +114,16 @@ def trade(h, run, disclosed):
             has_whole = node.role != "player" or line["blocks"][0]["generation"] in whole
             has = all(arrivals.get(it, {}).get("checked") for it in line["inputs"]) if line["inputs"] else has_whole
             h.check("2a" if run is node.runs[0] else "2e", has, node, t, "it mixed from unchecked data")
+            if inputs := [arrivals[it]["block"] for it in line["inputs"] if it in arrivals]:
+                h.check("2a", all(is_mix_of(inputs, it, spans) for it in line["blocks"]), node, t, "a block is no mix of its inputs")
             h.check("2b", all(is_good(h, it) for it in line["blocks"]), node, t, "an honest peer sent a bad block")
 
 
 def contamination(h):
-    """Promise 6a is promise 2 while ten colluders send at once. It has no deadline, so a starved machine tries it the harder."""
+    """Promise 6a is promise 2 while ten colluders send at once. It has no deadline, so a starved machine tries it the harder.
+
+    This finds no breach of its own. It says whether the history put promise 2 under that load.
+    """
     sent = sorted((line["at"], line["from"]) for _, line in h.injections)
     at_once = [len({key for at, key in sent if since <= at < since + 2 * h.T}) for since, _ in sent]
     h.figures["most injectors within two intervals"] = max(at_once, default=0)

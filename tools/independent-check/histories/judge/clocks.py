@@ -1,5 +1,7 @@
 """Promise 5: wrong clocks are refused, and right ones are not."""
 
+from math import inf
+
 from .history import STEP, stretches
 
 ROUND_TRIP = 0.3  # With a full queue of about 60 ms at each of four shapers.
@@ -60,13 +62,19 @@ def refusals(h, run):
         untold = [it for it in stretches(run.start, end, lambda t: passes(t) and not can_be_told(t)) if it[1] - it[0] > grace]
         h.count("5e, not judged", "wrong clocks with no right origin in reach", len(untold))
     lasts_at_most(grace, "5g", "a right clock stayed refused", lambda t: abs(node.clock(t)) <= h.S and node.refused(t))
-    for t, event in run.said("refused"):
+    corrections = [(-inf, 0)]
+    # In the order in which they were said, since a refusal and its correction come at the same time.
+    for t, event in run.said("refused", "corrected"):
+        if event["event"] == "corrected":
+            corrections.append((t, event["by_ms"] / 1000))
+            continue
         start = t - grace
         while not all(node.awake.over(start, start + grace)) and start > run.start:
             start -= STEP  # What it says just after a pause may be about the time before.
-        if t < run.first("corrected"):
-            detail = f"told {event['error_ms']} ms, truly {1000 * node.clock(t):.0f}"
-            h.check("5f", was_wrong(h, node, start, t), node, t, "a right clock was refused" + circumstance(h, t), detail)
+        spans = zip(corrections, [since for since, _ in corrections[1:]] + [t])
+        errors = [it + by for (since, by), until in spans if until >= start for it in node.clock.over(max(since, start), until)]
+        detail = f"told {event['error_ms']} ms, truly {1000 * errors[-1]:.0f}"
+        h.check("5f", any(abs(it) > h.S for it in errors), node, t, "a right clock was refused" + circumstance(h, t), detail)
 
 
 def check(h):

@@ -43,7 +43,8 @@ def longest_wait(h, node, key, start, end):
     """The longest span in which it lacked a proof that an origin in its reach had."""
 
     def waits(t):
-        return node.works(t) and not node.has_proof(key, t) and any(it.has_proof(key, t) for it in h.origins_in_reach(node, t))
+        origins = h.origins_in_reach(node, t, by_tcp=True)
+        return node.works(t) and not node.has_proof(key, t) and any(it.has_proof(key, t) for it in origins)
 
     end = min([end] + [it for it in node.proved.get(key, ()) if it > start])
     return max(stretches(start, end, waits), key=lambda it: it[1] - it[0], default=(start, start))

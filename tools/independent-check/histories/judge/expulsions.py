@@ -1,7 +1,8 @@
 """Promise 4: an injector is shut out by everyone within two key intervals, and stays so."""
 
 from collections import defaultdict
-from math import inf
+from functools import cache
+from math import ceil, inf
 
 from .history import STEP
 
@@ -10,6 +11,8 @@ WITH_ORIGIN = "with an origin in reach"
 LINKED = "with no origin in reach, over open links to a peer that had shut it out"
 BESIDE_HOLDER = "with no origin in reach, beside a peer that had the patch"
 WAYS = WITH_ORIGIN, LINKED, BESIDE_HOLDER
+# The brief asks only that the culprit stays connected. What is late by that alone is counted, with what was missing.
+NO_WITNESS, NO_JUDGE = "injectors whose bad blocks no peer in reach still had", "injectors with no origin or holder in reach"
 
 
 def has_shut_out(node, key, t):
@@ -22,40 +25,72 @@ def is_witness(run, line, t):
     return run.node.run(t) is run and line["at"] <= t and (t < line["until"] or line["asked"] and not rotted)
 
 
-def running_clocks(h, key, blocks, t, saved_at):
-    """Each peer that has not shut the culprit out and could have, with the way in which it could."""
-    culprit = h.owner[key]
-    present = {it for it in h.honest if it.works(t) and not it.refused(t) and h.together(it, culprit, t) and it.run(t).is_on_line(t)}
-    shut = {it for it in present if has_shut_out(it, key, t)}
-    witnesses = shut | {run.node for run, line in blocks if is_witness(run, line, t)} & present
-    clocks, regions, with_origin = set(), [], bool(h.origins_in_reach(culprit, t))
-    for node in present - shut if witnesses else ():
-        near = present if with_origin else next((it for it in regions if node in it), None)
-        if near is None:
-            regions.append(near := h.neighbourhood(node, t, present))
-        has_holder = any(it.role != "player" or saved_at[it.run(t)] <= t for it in near)
-        holds = with_origin, bool(near & shut), bool(near & witnesses) and has_holder
-        clocks |= {(node.run(t), way) for way, it in zip(WAYS, holds) if it}
+def scene(h, t):
+    """For each side of the cut: who runs there, whether an origin is among them, and the peers that each is linked to.
+
+    A refused clock, a full or failing disk and blocked UDP excuse nobody.
+    """
+    running, sides = {it for it in h.honest if it.up(t) and it.run(t).is_on_line(t)}, []
+    apart = {it for it in running if it.place in h.side(t)}
+    for present in filter(None, (apart, running - apart)):
+        with_origin, near = any(it.role == "origin" and not it.facts["added"] for it in present), {}
+        for node in present:
+            if node not in near:
+                region = present if with_origin else h.neighbourhood(node, t, present)
+                near |= dict.fromkeys(region, region)
+        sides.append((present, with_origin, near))
+    return sides
+
+
+def running_clocks(h, key, blocks, t, saved_at, sides):
+    """Each peer that has not shut the culprit out, with the ways in which it could have, and with its excuse."""
+    culprit, clocks = h.owner[key], set()
+    for present, with_origin, near in sides:
+        shut = {it for it in present if has_shut_out(it, key, t)}
+        if shut == present:
+            continue
+        witnesses = shut | {run.node for run, line in blocks if is_witness(run, line, t)} & present
+        for node in present - shut:
+            has_holder = any(it.role != "player" or saved_at[it.run(t)] <= t for it in near[node])
+            holds = with_origin and bool(witnesses), bool(near[node] & shut), bool(near[node] & witnesses) and has_holder
+            clocks |= {(node.run(t), way) for way, it in zip(WAYS, holds) if it}
+            if culprit.up(t) and h.together(node, culprit, t, by_tcp=True):
+                clocks.add((node.run(t), None))
+                if not any(holds):
+                    clocks.add((node.run(t), NO_JUDGE if witnesses else NO_WITNESS))
     return clocks
 
 
-def deadline(h, key, blocks, saved_at):
+def troubles(h, node, culprit, start, end):
+    had = {"blocked UDP": node.no_udp, "a refused clock": node.refused, "a full disk": node.full, "a failing disk": node.failing}
+    words = [f", with {name}" for name, steps in had.items() if any(steps.over(start, end))]
+    return "".join(words) + ", though the culprit had gone" * (culprit.run(start + 2 * h.T) is None)
+
+
+def deadline(h, key, blocks, saved_at, scenes):
     """Returns the longest that anyone took with an origin in reach, and without."""
     culprit, since, longest = h.owner[key], {}, {}
-    t = injected = min(line["at"] for _, line in blocks)
-    end = h.live_until(culprit.runs[0])
+    injected = min(line["at"] for _, line in blocks)
     if not any(key in it.shut for it in h.honest):
-        h.figures.setdefault("injectors never shut out", []).append(f"{culprit.name}, which ran on for {end - t:.1f} s")
-    while t < end:
-        since = {clock: since.get(clock, t) for clock in running_clocks(h, key, blocks, t, saved_at)}
+        stayed = h.live_until(culprit.runs[0]) - injected
+        h.figures.setdefault("injectors never shut out", []).append(f"{culprit.name}, which ran on for {stayed:.1f} s")
+        h.count("4a, not judged", "injectors that were never shut out")
+    for t in [injected, *(step * STEP for step in range(ceil(injected / STEP), ceil(h.withdrawn_at / STEP)))]:
+        since = {clock: since.get(clock, t) for clock in running_clocks(h, key, blocks, t, saved_at, scenes(t))}
         for clock, start in since.items():
             longest[clock] = max(longest.get(clock, (0, 0)), (t - start, start))
-        t += STEP
+    excuses = set()
     for run in {run for run, _ in longest}:
         spans = [(way, *longest[run, way]) for way in WAYS if (run, way) in longest]
-        way, span, start = next((it for it in spans if it[1] > 2 * h.T), spans[0])
-        detail = f"{span / h.T:.2f} T for {culprit.name} ({culprit.facts['attack']}, {key[:8]})"
-        h.check("4a" if start <= injected + STEP else "4c", span <= 2 * h.T, run.node, start, "late to shut a culprit out, " + way, detail)
+        if longest.get((run, None), (0,))[0] > 2 * h.T and all(it[1] <= 2 * h.T for it in spans):
+            excuses.add(max((NO_JUDGE, NO_WITNESS), key=lambda it: longest.get((run, it), (0, 0))))
+        if spans:
+            way, span, start = next((it for it in spans if it[1] > 2 * h.T), spans[0])
+            label = "late to shut a culprit out, " + way + troubles(h, run.node, culprit, start, start + span)
+            detail = f"{span / h.T:.2f} T for {culprit.name} ({culprit.facts['attack']}, {key[:8]})"
+            h.check("4a" if start <= injected + STEP else "4c", span <= 2 * h.T, run.node, start, label, detail)
+    for excuse in excuses:
+        h.count("4a, not judged", excuse)
     return [max([span for (_, it), (span, _) in longest.items() if it in ways], default=0) for ways in ([WITH_ORIGIN], WAYS)]
 
 
@@ -68,8 +103,9 @@ def stays_shut_out(h, run):
         since_then = [it for it in node.shut.get(key, ()) if it > lapsed]
         return node.has_proof(key, t, 0.5) or node.still_knows(since_then, t, 0.5)
 
-    for line in run.recorded("linked", "send", "asked"):
-        key, t = line.get("peer") or line["to"], line["t"]
+    taken = [line for line in run.recorded("recv") if line.get("passed")]
+    for line in run.recorded("linked", "send", "asked") + taken:
+        key, t = line.get("peer") or line.get("to") or line["from"], line.get("at", line["t"])
         if key in node.shut or key in run.verified:
             barred = is_barred(key, t) or run.verified.get(key, inf) < t - 0.5 and len(run.recorded("up")) == 1
             h.check("4b", not barred, node, t, "it dealt with a peer that it had shut out" + after_a_cut(node, t), line["event"])
@@ -100,6 +136,8 @@ def gets_a_verdict(h, run, line):
         h.check(
             "4e", was_shut or rotted or not line["asked"], node, line["until"], "it dropped a bad block that it had asked for", line["why"]
         )
+        if not was_shut and (rotted or not line["asked"]):
+            h.count("4e, not judged", "bad blocks that rotted" if rotted else "bad blocks that nobody had asked for")
     elif run.code == 0 and run.how is None and line["at"] < run.end - 0.5 and run.end < h.withdrawn_at:
         h.check("4e", judged, node, line["at"], "it left without judging a bad block")
 
@@ -109,7 +147,8 @@ def check(h):
     for run, line in h.injections:
         received[line["from"]].append((run, line))
         gets_a_verdict(h, run, line)
-    spans = [deadline(h, key, blocks, saved_at) for key, blocks in received.items()]
+    scenes = cache(lambda t: scene(h, t))
+    spans = [deadline(h, key, blocks, saved_at, scenes) for key, blocks in received.items()]
     h.figures["injectors"] = len(received)
     h.figures["slowest shutting out, T (with an origin, in all)"] = [round(max(it) / h.T, 2) for it in zip(*spans)]
     for run in h.runs:

@@ -243,12 +243,12 @@ class History:
         return self.is_honest(key) or key in self.owner and t < self.owner[key].facts["turns"]
 
     def together(self, a, b, t, by_tcp=False):
-        """A cut in one direction counts as a cut. So does the loss of UDP, for all but the download itself."""
+        """A cut in one direction counts as a cut. So does the loss of UDP, unless TCP will do."""
         return (a.place in self.side(t)) == (b.place in self.side(t)) and (by_tcp or not (a.no_udp(t) or b.no_udp(t)))
 
-    def origins_in_reach(self, node, t):
+    def origins_in_reach(self, node, t, by_tcp=False):
         """The working origins that the manifest lists and the network lets it reach."""
-        return [it for it in self.origins if not it.facts["added"] and it.works(t) and self.together(node, it, t)]
+        return [it for it in self.origins if not it.facts["added"] and it.works(t) and self.together(node, it, t, by_tcp)]
 
     def neighbourhood(self, node, t, present):
         """The honest peers that it reaches over links that are open at both ends."""
