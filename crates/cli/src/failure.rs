@@ -20,6 +20,8 @@ pub(crate) enum Failure {
     Publish { path: PathBuf, reason: ManifestError },
     #[error("{0} is not a file or a folder; give the patch as one of those")]
     NotAFile(PathBuf),
+    #[error("{} changed while it was being read; publish it again once it has stopped changing", .0.display())]
+    PatchChanged(PathBuf),
     #[error("{0} is inside the patch, where its keys could be published; choose another --out")]
     OutInsidePatch(PathBuf),
     #[error("{0} is a secret key, which every player would get; move it out of the patch")]
@@ -86,7 +88,8 @@ impl Failure {
             Self::Publish {
                 reason: ManifestError::Read(_) | ManifestError::SizeChanged(_),
                 ..
-            } => Code::System,
+            }
+            | Self::PatchChanged(_) => Code::System,
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
             Self::SecretInPatch(_) => Code::Usage,
             Self::OutInUse(_) => Code::InUse,

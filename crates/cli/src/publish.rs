@@ -205,7 +205,21 @@ fn refuse_secrets(root: &Path) -> Result<(), Failure> {
     Ok(())
 }
 
+/// Reads the patch twice, since one pass over a file that is being written sees a mix of versions.
 fn hash_and_sign(
+    path: &Path,
+    block_len: Option<usize>,
+    terms: Terms,
+    publisher: &Identity,
+) -> Result<Manifest, Failure> {
+    let first = sign_as_read(path, block_len, terms.clone(), publisher)?;
+    match sign_as_read(path, block_len, terms, publisher)?.id() == first.id() {
+        true => Ok(first),
+        false => Err(Failure::PatchChanged(path.into())),
+    }
+}
+
+fn sign_as_read(
     path: &Path,
     block_len: Option<usize>,
     terms: Terms,

@@ -7,7 +7,7 @@ use clap::Args;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::files::{self, Readers};
 use patchswarm_runtime::{
-    Exchange, exchange_statements, is_url, load_manifest, statement_location,
+    Exchange, exchange_statements, is_url, load_manifest, statement_location, without_password,
 };
 use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
 
@@ -168,7 +168,7 @@ impl StatementArgs {
             print(format_args!("{outcome} {address}"));
         }
         for url in &latest.terms().mirrors {
-            let copy = statement_location(Path::new(url));
+            let copy = statement_location(Path::new(&without_password(url)));
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
         }
         match (informed.is_empty(), answered.is_empty()) {

@@ -28,6 +28,15 @@ pub struct Client(reqwest::Client);
 #[derive(Clone, Debug, Default)]
 pub struct LazyClient(Arc<OnceCell<Client>>);
 
+/// What [`Client::get_small`] brings.
+#[derive(Debug)]
+pub struct SmallFile {
+    /// The whole file.
+    pub bytes: Vec<u8>,
+    /// Where it lies, if the server redirected us.
+    pub moved_to: Option<String>,
+}
+
 /// Why a fetch failed. Each message completes a sentence about the server.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
@@ -85,15 +94,22 @@ impl Client {
     }
 
     /// Fetches a whole file of at most `len_max` bytes.
-    pub async fn get_small(&self, url: &str, len_max: usize) -> Result<Vec<u8>, FetchError> {
-        let mut body = Body::of(self.0.get(url)).await?;
+    pub async fn get_small(&self, url: &str, len_max: usize) -> Result<SmallFile, FetchError> {
+        let url = Url::parse(url).map_err(|error| FetchError::Unreachable(error.to_string()))?;
+        let mut body = Body::of(self.0.get(url.clone())).await?;
         let mut bytes = Vec::new();
         while body.read(&mut bytes, len_max + 1).await? > 0 {
             if bytes.len() > len_max {
                 return Err(FetchError::TooLong);
             }
         }
-        Ok(bytes)
+        let mut found = body.response.url().clone();
+        // A redirect within one site keeps the login, which the answer's URL leaves out.
+        if found.origin() == url.origin() {
+            found.set_username(url.username()).and(found.set_password(url.password())).ok();
+        }
+        found.set_fragment(url.fragment());
+        Ok(SmallFile { bytes, moved_to: (found != url).then(|| found.into()) })
     }
 
     async fn append(

@@ -18,7 +18,7 @@ mod ranges;
 mod throttle;
 mod uplink;
 
-pub use client::{Client, FetchError, LazyClient};
+pub use client::{Client, FetchError, LazyClient, SmallFile};
 pub use need::{Goal, Reason};
 pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};

@@ -16,6 +16,8 @@ pub(crate) struct Board {
     pub(crate) manifest: Manifest,
     /// Origins only, since no other peer has a dashboard.
     pub(crate) release: Option<Release>,
+    /// How many origins the latest statement lists.
+    pub(crate) origins: usize,
     pub(crate) role: Role,
     state: PathBuf,
     pub(crate) started_at: Instant,
@@ -46,6 +48,7 @@ impl Board {
         Self {
             manifest: options.manifest.clone(),
             release: is_origin.then(|| Release::new(options.manifest.clone()).ok()).flatten(),
+            origins: options.manifest.terms().origins.len(),
             role: options.part.role(),
             state: options.state.clone(),
             started_at: now,
@@ -67,6 +70,11 @@ impl Board {
             Report::Started { peer, .. } => {
                 self.peer = Some(*peer);
                 self.recall_expulsions();
+                if let Ok(amended) =
+                    patchswarm_runtime::amended_manifest(&self.state, &self.manifest)
+                {
+                    self.origins = amended.terms().origins.len();
+                }
             }
             Report::Progress(status) => {
                 let before = self.status.map_or(0, |(status, _)| status.totals.keys_disclosed);
@@ -82,6 +90,7 @@ impl Board {
             }
             Report::Doubted { error_ms } => self.doubted_ms = Some(*error_ms),
             Report::Admitted => self.doubted_ms = None,
+            Report::Amended { origins, .. } => self.origins = origins.len(),
             Report::Withdrawn { .. } => self.withdrawn = true,
             Report::TurnedAway { .. } => self.turned_away = true,
             _ => {}

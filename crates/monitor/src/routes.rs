@@ -87,7 +87,7 @@ fn launch(board: &Board, now: Instant) -> Value {
         "patch_bytes": manifest.layout().size(),
         "release": board.release.as_ref().map(release),
         "open": terms.open,
-        "origins": terms.origins.len(),
+        "origins": board.origins,
         "origin": board.peer.and_then(|peer| manifest.origin_index(&peer)),
         "key_interval_s": terms.key_interval.as_secs_f64(),
         "max_skew_s": terms.max_skew.as_secs_f64(),

@@ -6,20 +6,24 @@ use std::time::Duration;
 
 use patchswarm_mirror::LazyClient;
 use patchswarm_net::{self as net, Event, Events, Network};
-use patchswarm_protocol::wire::{Lane, Message};
+use patchswarm_protocol::wire::{Contact, Lane, Message};
 use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::driver::{base_config, joined, look_up};
 use crate::location::enquire;
+use crate::state::remembered_contacts;
 use crate::{Controls, Error, Options, amended_manifest};
 
 /// Time for two dials, since an origin in a crowd may ignore one.
 const EXCHANGE_MAX: Duration = Duration::from_secs(7);
 
 /// How long a player waits for the origins, and then for the mirrors. It may well be offline.
-const ASKING_MAX: Duration = Duration::from_secs(3);
+pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
+
+/// How many of the neighbours that it remembers a player asks, besides the origins.
+const NEIGHBOURS_ASKED: usize = 16;
 
 /// So that a peer that refuses us at once is not called in a loop.
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -41,19 +45,30 @@ pub struct Exchange {
 /// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for a few seconds at most; not for asynchronous code.
 pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exchange, Error> {
-    block_on(Exchange::with(manifest, None, peers, peers.len(), EXCHANGE_MAX))?
+    let has_everyone =
+        |exchange: &Exchange| peers.iter().all(|peer| exchange.is_done_with(manifest, &peer.key));
+    block_on(Exchange::with(manifest, None, peers, has_everyone, EXCHANGE_MAX))?
 }
 
-/// The manifest under the latest statement that an origin has or, if none answers, a mirror. For a
-/// player that is about to act on what it has. Blocks likewise, or until `controls` are stopped.
+/// The manifest under the latest statement that an origin has or, if none answers, a peer that we
+/// know of or a mirror. For a player that is about to act on what it has. Blocks likewise, or until
+/// `controls` are stopped.
 pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
     let manifest = amended_manifest(&options.state, &options.manifest)?;
     // On any port, since a peer of ours may be serving on the one that is named.
     let from = options.listen.map(|listen| SocketAddr::new(listen.ip(), 0));
+    let origins = &manifest.terms().origins;
+    let peers = [origins.clone(), known_peers(options)].concat();
+    // A withdrawal is signed, so anyone may bring it. Only an origin can say that there is none.
+    let is_settled = |exchange: &Exchange| {
+        exchange.manifest.withdrawal().is_some()
+            || origins.iter().any(|origin| exchange.answered.contains(&origin.key))
+    };
     let ask = async {
-        match Exchange::with(&manifest, from, &manifest.terms().origins, 1, ASKING_MAX).await {
-            Ok(exchange) if !exchange.answered.is_empty() => exchange.manifest,
-            _ => ask_mirrors(&manifest, &options.mirrors).await,
+        match Exchange::with(&manifest, from, &peers, is_settled, ASKING_MAX).await {
+            Ok(exchange) if is_settled(&exchange) => exchange.manifest,
+            Ok(exchange) => ask_mirrors(&exchange.manifest, &options.mirrors).await,
+            Err(_) => ask_mirrors(&manifest, &options.mirrors).await,
         }
     };
     block_on(async {
@@ -62,6 +77,20 @@ pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Mani
             () = controls.stopped() => manifest.clone(),
         }
     })
+}
+
+/// Those that the user has named, and some from the last run, seeders first.
+fn known_peers(options: &Options) -> Vec<Origin> {
+    let mut remembered = remembered_contacts(&options.state, &options.manifest);
+    remembered.retain(|contact| contact.address.home.is_none());
+    remembered.sort_by_key(|contact| !contact.seeder);
+    remembered.truncate(NEIGHBOURS_ASKED);
+    let as_callee = |contact: &Contact| {
+        let is_origin = options.manifest.origin_index(&contact.peer).is_some();
+        let address = contact.address.direct.filter(|_| !is_origin)?;
+        Some(Origin { key: contact.peer, address: address.to_string() })
+    };
+    remembered.iter().chain(&options.contacts).filter_map(as_callee).collect()
 }
 
 async fn ask_mirrors(manifest: &Manifest, own_mirrors: &[String]) -> Manifest {
@@ -96,12 +125,12 @@ fn block_on<T>(work: impl Future<Output = T>) -> Result<T, Error> {
 }
 
 impl Exchange {
-    /// Ends once `enough` of the peers have done their part, or the time is up.
+    /// Ends once it `is_enough`, or the time is up.
     async fn with(
         manifest: &Manifest,
         from: Option<SocketAddr>,
         peers: &[Origin],
-        enough: usize,
+        is_enough: impl Fn(&Self) -> bool,
         time: Duration,
     ) -> Result<Self, Error> {
         let mut config = base_config(manifest, rand::random());
@@ -109,7 +138,7 @@ impl Exchange {
         let (network, events) = Network::bind(config).await?;
         let (answered, informed) = (BTreeSet::new(), BTreeSet::new());
         let mut exchange = Self { manifest: manifest.clone(), answered, informed };
-        timeout(time, exchange.run(&network, events, peers, enough)).await.ok();
+        timeout(time, exchange.run(&network, events, peers, is_enough)).await.ok();
         network.shutdown().await;
         Ok(exchange)
     }
@@ -119,20 +148,19 @@ impl Exchange {
         network: &Network,
         mut events: Events,
         peers: &[Origin],
-        enough: usize,
+        is_enough: impl Fn(&Self) -> bool,
     ) -> Option<()> {
-        let ours = self.manifest.statement().cloned();
+        let ours = self.manifest.clone();
         let mut awaited: BTreeMap<_, _> = peers.iter().map(|peer| (peer.key, peer)).collect();
         let (mut links, mut dials) = (BTreeMap::new(), JoinSet::new());
         for &peer in awaited.values() {
             dials.spawn(dial(network.clone(), peer.clone(), Duration::ZERO));
         }
-        let spare = awaited.len().saturating_sub(enough);
-        while awaited.len() > spare {
+        while !is_enough(self) {
             let lost = match events.recv().await? {
                 Event::Linked { link, peer, .. } => {
                     links.insert(link, PeerId(peer));
-                    if let Some(ours) = ours.clone() {
+                    if let Some(ours) = ours.statement().cloned() {
                         let frame = Message::Statement(Box::new(ours)).encode();
                         network.send(link, net::Lane::Control, frame);
                     }
@@ -141,9 +169,7 @@ impl Exchange {
                 Event::Frame { link, bytes, .. } => {
                     let peer = *links.get(&link)?;
                     self.hear(peer, &bytes);
-                    if self.informed.contains(&peer)
-                        || (ours.is_none() && self.answered.contains(&peer))
-                    {
+                    if self.is_done_with(&ours, &peer) {
                         awaited.remove(&peer);
                     }
                     None
@@ -157,6 +183,12 @@ impl Exchange {
             }
         }
         Some(())
+    }
+
+    /// Whether the peer has shown its statement, and confirmed any that we `brought`.
+    fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
+        self.informed.contains(peer)
+            || (brought.statement().is_none() && self.answered.contains(peer))
     }
 
     /// A peer sends its statement before anything else, and again once it has taken a better one.

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Client, LazyClient, without_password};
+use patchswarm_mirror::{Client, LazyClient, SmallFile, without_password};
 use patchswarm_trust::{Manifest, PeerId, Statement};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -13,7 +13,8 @@ use crate::{Controls, Error, workers};
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 /// Reads and checks the manifest at a path or an `http://` or `https://` URL, blocking meanwhile.
-/// If the publisher's [statement](statement_location) lies beside it, that is applied.
+/// If the publisher's [statement](statement_location) lies beside it, or beside the file to which
+/// it redirects or links, that is applied.
 ///
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
@@ -27,18 +28,21 @@ pub fn load_manifest_unless_stopped(
     pinned: Option<PeerId>,
     controls: &Controls,
 ) -> Result<Manifest, Error> {
-    let manifest = match as_url(location) {
+    let (manifest, found_at) = match as_url(location) {
         Some(url) => fetch_manifest(url, pinned.is_some(), controls)?,
-        None => files::read_manifest(location)?,
+        None => (files::read_manifest(location)?, behind_link(location)?),
     };
     if let Some(pinned) = pinned.filter(|&pinned| pinned != manifest.publisher()) {
         return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
     }
-    let beside = statement_location(location);
-    let statements = match as_url(&beside) {
-        Some(url) => fetch_statements(url, controls)?,
-        None => read_statements(beside)?,
-    };
+    // A name such as `latest.manifest` often leads to the release's own folder.
+    let mut statements = Vec::new();
+    for beside in std::iter::once(location).chain(found_at.as_deref()).map(statement_location) {
+        statements.extend(match as_url(&beside) {
+            Some(url) => fetch_statements(url, controls)?,
+            None => read_statements(beside)?,
+        });
+    }
     Ok(manifest.amended_by_any(&statements))
 }
 
@@ -53,6 +57,7 @@ pub fn statement_location(beside: &Path) -> PathBuf {
     let Some(url) = as_url(beside) else {
         return files::with_suffix(beside, ".statement");
     };
+    let url = url.split_once('#').map_or(url, |(url, _fragment)| url);
     let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
     let path = path.trim_end_matches('/');
     let is_host_only = path.matches('/').count() == 2;
@@ -63,13 +68,21 @@ pub fn statement_location(beside: &Path) -> PathBuf {
 pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Statement>> {
     let url = statement_location(mirror.as_ref());
     match client.get().await.ok()?.get_small(url.to_str()?, Statement::LEN_MAX).await {
-        Ok(bytes) => Some(Statement::from_file(&bytes).unwrap_or_default()),
+        Ok(file) => Some(Statement::from_file(&file.bytes).unwrap_or_default()),
         Err(error) => error.means_absent().then(Vec::new),
     }
 }
 
 fn as_url(location: &Path) -> Option<&str> {
     location.to_str().filter(|_| is_url(location))
+}
+
+/// Where a link leads. One to a pipe, such as `/dev/stdin`, leads nowhere.
+fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
+    match path.is_symlink() {
+        true => files::if_present(path.canonicalize()).to("read", path),
+        false => Ok(None),
+    }
 }
 
 fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
@@ -84,22 +97,34 @@ fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// have a withdrawal.
 fn fetch_statements(url: &str, controls: &Controls) -> Result<Vec<Statement>, Error> {
     match get(url, false, Statement::LEN_MAX, controls) {
-        Ok(bytes) => Ok(Statement::from_file(&bytes).unwrap_or_default()),
+        Ok(file) => Ok(Statement::from_file(&file.bytes).unwrap_or_default()),
         Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
         Err(error) => Err(error),
     }
 }
 
-fn fetch_manifest(url: &str, is_pinned: bool, controls: &Controls) -> Result<Manifest, Error> {
+/// Also returns the URL at which it lay, if that is another.
+fn fetch_manifest(
+    url: &str,
+    is_pinned: bool,
+    controls: &Controls,
+) -> Result<(Manifest, Option<PathBuf>), Error> {
     if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
-    Manifest::from_bytes(&get(url, !is_pinned, SMALL_FILE_MAX as usize, controls)?)
-        .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })
+    let file = get(url, !is_pinned, SMALL_FILE_MAX as usize, controls)?;
+    let manifest = Manifest::from_bytes(&file.bytes)
+        .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })?;
+    Ok((manifest, file.moved_to.map(PathBuf::from)))
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.
-fn get(url: &str, https_only: bool, len_max: usize, controls: &Controls) -> Result<Vec<u8>, Error> {
+fn get(
+    url: &str,
+    https_only: bool,
+    len_max: usize,
+    controls: &Controls,
+) -> Result<SmallFile, Error> {
     let get = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::System)?;

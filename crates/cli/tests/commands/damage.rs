@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use crate::harness::{Launch, MIB, SLOWLY};
+use crate::http::Site;
 
 #[test]
 fn rot_in_decoded_data_never_reaches_the_output() {
@@ -207,4 +208,21 @@ fn rot_is_repaired_unasked_though_the_save_could_not_be_noted_at_first() {
     launch.rot("out");
     launch.get("out", "").expect_success();
     launch.assert_is_the_patch("out");
+}
+
+#[test]
+fn rot_that_a_server_finds_at_its_start_is_reported() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    launch.write("copy", &launch.bytes);
+    let mut seeder = launch.seed("copy", "");
+    seeder.expect("progress");
+    seeder.terminate().expect_success();
+    launch.rot("copy");
+
+    let mut seeder = launch.seed("copy", "--http 127.0.0.1:0");
+    let site = Site::of(&mut seeder);
+    seeder.expect("matched");
+    assert_eq!(seeder.count("damaged"), 2);
+    site.wait_until(|site| site.metric("generations_damaged_total") == Some(2.0));
 }

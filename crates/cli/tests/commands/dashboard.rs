@@ -9,9 +9,10 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::evidence::convict;
-use crate::harness::{Launch, MIB, Process};
+use crate::harness::{Launch, MIB, Process, free_port};
 use crate::http::Site;
 use crate::mutation::mutate;
+use crate::statements::announce;
 
 /// An origin that has expelled one peer, and has counted a player that has finished.
 fn small_launch() -> (Launch, String, Site, [Process; 2]) {
@@ -110,4 +111,17 @@ fn a_browser_shows_it() {
         assert!(page.contains(wanted), "no {wanted} in:\n{page}\n{log}");
     }
     assert!(!log.contains(":CONSOLE"), "the browser complained:\n{log}");
+}
+
+#[test]
+fn it_counts_an_origin_that_was_added_also_after_a_restart() {
+    let launch = Launch::new(MIB, "--open");
+    let mut origin = launch.origin();
+    let site = Site::of(&mut origin);
+    announce(&launch, "amend", &format!("--add-origin localhost:{}", free_port()));
+    site.wait_until(|site| site.json("/api/launch")["origins"] == 2);
+
+    drop(origin);
+    let mut origin = launch.origin();
+    Site::of(&mut origin).wait_until(|site| site.json("/api/launch")["origins"] == 2);
 }

@@ -18,7 +18,7 @@ const WITHDRAW: &str =
     "withdraw pub/patch.manifest --publisher-key pub/publisher.key --reason crashes";
 
 /// The file of a withdrawal that nobody has been told of.
-fn withdrawal(launch: &Launch) -> Vec<u8> {
+pub(crate) fn withdrawal(launch: &Launch) -> Vec<u8> {
     withdrawal_of(launch, "pub/patch.manifest", "pub/publisher.key")
 }
 

@@ -89,6 +89,14 @@ impl Mirrors {
         self.urls.clone().iter().for_each(|url| self.enquire(url));
     }
 
+    /// Holds up the save as if each mirror had supplied a part.
+    pub(super) fn await_every_word(&mut self) {
+        for url in &self.urls {
+            self.throttle.uplink.count_request(url);
+            self.enquiries.note_use(url, &self.client);
+        }
+    }
+
     pub(super) fn stop(&mut self) {
         self.tasks.abort_all();
     }

@@ -24,7 +24,7 @@ use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use patchswarm_protocol::store::{Job, Outcome};
-use patchswarm_protocol::{Event, Input, Machine, Role, Time};
+use patchswarm_protocol::{Event, Input, Machine, Role, Stored, Time};
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
 use tokio::task::JoinError;
@@ -64,6 +64,7 @@ pub(crate) struct Driver {
     reports: Reports,
     controls: Controls,
     wishes: watch::Receiver<Wishes>,
+    peer: PeerId,
     role: Role,
     budget: Budget,
     audience: statements::Audience,
@@ -76,7 +77,7 @@ pub(crate) struct Driver {
     /// The present turn's time.
     at: Reading,
     next_tick: Time,
-    /// The machine has asked for a save, which waits for a mirror's word on a withdrawal.
+    /// The machine has asked for a save, which may have to wait for word of a withdrawal.
     wants_save: bool,
     /// When the output was saved.
     saved_at: Option<Time>,
@@ -105,7 +106,12 @@ impl Driver {
         let budget = Budget::new(state.resume().sent_bytes);
         let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
-        Ok(Self {
+        // An update asks for itself, just before it changes the game.
+        let is_resumed = role == Role::Player
+            && settings.stored == Stored::Unknown
+            && options.selected.is_none();
+        let rotten = custody.rotten_at_start().to_vec();
+        let mut driver = Self {
             workers: workers.map_err(Error::System)?,
             mirrors: Mirrors::new(options, custody.patch().wanted_bytes(), at.now.monotonic),
             saving: Saving::new(custody, settings.stored, verified),
@@ -117,6 +123,7 @@ impl Driver {
             reports,
             controls: controls.clone(),
             wishes: controls.watch(),
+            peer,
             role,
             budget,
             audience: statements::Audience::default(),
@@ -140,7 +147,13 @@ impl Driver {
             .collect(),
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
-        })
+        };
+        if is_resumed {
+            driver.ask_before_saving();
+        }
+        driver.totals.generations_damaged = rotten.len() as u64;
+        driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
+        Ok(driver)
     }
 
     pub(crate) async fn run(mut self) -> Result<Ending, Error> {
@@ -237,7 +250,7 @@ impl Driver {
         self.give_receipts();
         self.mind_budget();
         self.use_mirrors()?;
-        if !self.mirrors.enquiries.hold_the_save() && std::mem::take(&mut self.wants_save) {
+        if self.may_save() && std::mem::take(&mut self.wants_save) {
             self.saving.ask();
         }
         if self.next_tick <= now.monotonic {

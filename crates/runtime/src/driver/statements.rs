@@ -8,11 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_protocol::{Input, LinkId, Role, Time};
-use patchswarm_trust::{Change, Statement, StatementError};
+use patchswarm_trust::{Change, PeerId, Statement, StatementError};
+use tokio::time::MissedTickBehavior;
 
 use super::Driver;
+use crate::courier::ASKING_MAX;
 use crate::{Error, Report};
 
 /// How long a neighbour has to answer a withdrawal with its own copy, before its link is closed.
@@ -24,9 +26,16 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How many of its old neighbours a server calls with a withdrawal that it is started with.
 const CALLS_MAX: usize = 16;
 
+/// How often a server with a withdrawal calls the origins. One that comes back with an empty state
+/// folder knows nobody to ask, and serves newcomers until it is told.
+const CALL_ORIGINS_EVERY: Duration = Duration::from_secs(1);
+
 /// The open links, strangers' too.
 #[derive(Default)]
 pub(super) struct Audience {
+    origins: BTreeMap<LinkId, PeerId>,
+    /// Until when a save waits for an origin to speak.
+    awaits_origin_until: Option<Time>,
     /// When each was last sent our statement.
     told_at: BTreeMap<LinkId, Time>,
     owed_receipts: BTreeSet<LinkId>,
@@ -39,6 +48,7 @@ pub(super) struct Audience {
 impl Audience {
     fn forget(&mut self, link: LinkId) {
         self.told_at.remove(&link);
+        self.origins.remove(&link);
         for links in [&mut self.owed_receipts, &mut self.given_receipts, &mut self.withdrawn] {
             links.remove(&link);
         }
@@ -48,8 +58,20 @@ impl Audience {
 impl Driver {
     /// Sees each input before the machine does, and returns what the machine is to have.
     pub(super) fn screen(&mut self, input: Input) -> Option<Input> {
+        // Its statement would have come first on this lane.
+        if let Input::Message(link, message) = &input
+            && message.lane() == Lane::Control
+            && self.audience.origins.contains_key(link)
+        {
+            self.audience.awaits_origin_until = None;
+        }
         match &input {
-            Input::Linked { link, .. } => self.tell(*link),
+            Input::Linked { link, peer, .. } => {
+                if self.links.manifest().origin_index(peer).is_some() {
+                    self.audience.origins.insert(*link, *peer);
+                }
+                self.tell(*link);
+            }
             Input::Closed(link) => self.audience.forget(*link),
             Input::Message(link, Message::Statement(statement)) => {
                 if self.adopt(statement).is_err() {
@@ -85,6 +107,18 @@ impl Driver {
         Ok(())
     }
 
+    /// A download that is resumed may be whole already, and so be saved with no word from anyone. Any
+    /// mirror may have supplied it.
+    pub(super) fn ask_before_saving(&mut self) {
+        self.audience.awaits_origin_until = Some(self.at.now.monotonic + ASKING_MAX);
+        self.mirrors.await_every_word();
+    }
+
+    pub(super) fn may_save(&self) -> bool {
+        self.audience.awaits_origin_until.is_none_or(|until| until <= self.at.now.monotonic)
+            && !self.mirrors.enquiries.hold_the_save()
+    }
+
     /// To be called at every turn.
     pub(super) fn give_receipts(&mut self) {
         if !self.keeper.statements.are_synced() {
@@ -111,13 +145,13 @@ impl Driver {
         self.mirrors.stop();
         // A server that was started with the withdrawal may be the only one to know.
         if self.role != Role::Player && self.audience.told_at.is_empty() {
-            let origins = self.links.manifest().terms().origins.len() as u8;
-            (0..origins).for_each(|index| self.links.dial_origin(index));
             for contact in self.machine.node().contacts().into_iter().take(CALLS_MAX) {
                 self.links.dial(contact.peer, contact.address);
             }
         }
         let (since, mut looks) = (self.at.now.monotonic, tokio::time::interval(LOOK_EVERY));
+        let mut calls = tokio::time::interval(CALL_ORIGINS_EVERY);
+        calls.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             self.give_receipts();
             self.links.flush();
@@ -133,6 +167,7 @@ impl Driver {
             tokio::select! {
                 input = self.links.next() => drop(self.screen(input)),
                 result = self.keeper.finished() => result?,
+                _ = calls.tick(), if self.role != Role::Player => self.call_origins(),
                 _ = looks.tick() => {
                     self.at = self.clock.read();
                     let now = self.at.now.monotonic;
@@ -142,6 +177,15 @@ impl Driver {
                         self.links.close(link);
                     }
                 }
+            }
+        }
+    }
+
+    fn call_origins(&mut self) {
+        for (index, origin) in (0..).zip(self.links.manifest().terms().origins.clone()) {
+            let is_linked = self.audience.origins.values().any(|&key| key == origin.key);
+            if !is_linked && origin.key != self.peer {
+                self.links.dial_origin(index);
             }
         }
     }

@@ -94,6 +94,13 @@ impl Patch {
 }
 
 impl Custody {
+    pub(crate) fn rotten_at_start(&self) -> &[u32] {
+        match self {
+            Self::Source(source) => &source.rotten_at_start,
+            Self::Download(_) => &[],
+        }
+    }
+
     pub(crate) fn patch(&self) -> &Patch {
         match self {
             Self::Download(download) => &download.patch,

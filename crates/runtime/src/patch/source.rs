@@ -26,6 +26,8 @@ pub(crate) struct Source {
     careful: Arc<Careful>,
     /// Whether the file is served on trust: this state folder has not seen it match as it is now.
     unconfirmed: bool,
+    /// The generations that were found to have rotted while no peer ran.
+    pub(super) rotten_at_start: Vec<u32>,
     /// Held while a save truncates, which must not cut into a later repair.
     truncating: Mutex<()>,
 }
@@ -54,7 +56,7 @@ impl Source {
         let guard =
             Guard::new(file.clone(), careful.clone(), manifest, path.into(), repair, state.clone());
         let guard = Arc::new(guard);
-        let source = Self {
+        let mut source = Self {
             path: path.into(),
             repair,
             state: state.clone(),
@@ -62,12 +64,13 @@ impl Source {
             patch: Patch::new(file, guard.clone(), None, aside, manifest, identity),
             guard,
             careful,
+            rotten_at_start: Vec::new(),
             truncating: Mutex::new(()),
         };
         Ok(source.examine(give_up)?.map(|stored| (source, stored)))
     }
 
-    fn examine(&self, give_up: GiveUp) -> Result<Option<Stored>, Error> {
+    fn examine(&mut self, give_up: GiveUp) -> Result<Option<Stored>, Error> {
         let (file, path, layout) = (&self.patch.file, &self.path, self.patch.layout);
         let (found, expected) = (file.version()?, layout.size());
         let (fits, ownership) = (found.fits(expected), self.state.ownership_of(path));
@@ -107,6 +110,10 @@ impl Source {
             };
             if claim.is_some_and(is_unedited) {
                 self.state.keep_ownership(path, Ownership::Paused(found.fingerprint))?;
+            }
+            // What a repair has yet to fetch says nothing about the disk.
+            if !self.repair && !is_unfinished {
+                self.rotten_at_start.clone_from(&damaged);
             }
             self.guard.note_damage(damaged);
         }

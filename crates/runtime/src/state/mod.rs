@@ -19,6 +19,7 @@ use std::sync::mpsc::Sender;
 use std::sync::{Mutex, PoisonError};
 
 use patchswarm_protocol::Memo;
+use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{Identity, Manifest, PatchId, PeerId, Ticket};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,11 @@ pub fn share_identity(from: &Path, to: &Path) -> Result<(), Error> {
 pub fn proofs(state: &Path, manifest: &Manifest) -> Result<Vec<(PeerId, PathBuf)>, Error> {
     let files = Evidence::at(&Place::named_folder(state), manifest).files()?;
     Ok(files.into_iter().map(|(culprit, place)| (culprit, place.to_path_buf())).collect())
+}
+
+/// The peers that the last run for this patch knew of.
+pub(crate) fn remembered_contacts(state: &Path, manifest: &Manifest) -> Vec<Contact> {
+    read_resume(&Place::named_folder(state), manifest).contacts
 }
 
 /// A state folder that no other peer can open meanwhile.
@@ -138,7 +144,7 @@ impl State {
     }
 
     pub(crate) fn resume(&self) -> Resume {
-        self.read_json(RESUME).or_else(|| self.read_json(RESUME_SYNCED)).unwrap_or_default()
+        read_resume(&self.folder, &self.manifest)
     }
 
     /// Not synced, so a power cut may leave it empty.
@@ -151,11 +157,6 @@ impl State {
         files::write_durably(self.folder.join(RESUME_SYNCED), &self.json(resume), Readers::Anyone)
     }
 
-    fn read_json<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
-        let labelled = read_labelled(&self.folder, name)?;
-        (labelled.patch == self.manifest.id()).then_some(labelled.content)
-    }
-
     fn json(&self, content: &impl Serialize) -> Vec<u8> {
         serde_json::to_vec(&Labelled { patch: self.manifest.id(), content }).expect("plain data")
     }
@@ -165,6 +166,11 @@ impl State {
         let _writing = self.lock.lock().unwrap_or_else(PoisonError::into_inner);
         files::write_whole(&path, &path.with_suffix(".new"), bytes)
     }
+}
+
+fn read_resume(folder: &Place, manifest: &Manifest) -> Resume {
+    let read = |name| read_labelled(folder, name).filter(|it| it.patch == manifest.id());
+    read(RESUME).or_else(|| read(RESUME_SYNCED)).map(|it| it.content).unwrap_or_default()
 }
 
 fn read_labelled<T: DeserializeOwned>(folder: &Place, name: &str) -> Option<Labelled<T>> {

@@ -1,0 +1,129 @@
+//! A withdrawal reaches those who were away when it was made, or who look in another place.
+
+use std::io::Write;
+use std::os::unix::fs::symlink;
+use std::time::Duration;
+use std::{fs, thread};
+
+use crate::harness::{Launch, MIB, SLOWLY};
+use crate::statements::{STATEMENT, announce};
+use crate::updates::{self, MANIFEST};
+use crate::web::{reply, scripted};
+use crate::withdrawals::withdrawal;
+
+/// As a `get` leaves it that is stopped during its last hash.
+fn leave_a_whole_download(launch: &Launch) {
+    let _origin = launch.origin();
+    let mut player = launch.get("out", SLOWLY);
+    player.expect_verified(MIB / 2);
+    player.terminate().end();
+    launch.write("out.partial", &launch.bytes);
+    assert!(!launch.has("out"));
+}
+
+#[test]
+fn a_resumed_download_that_is_whole_asks_the_mirrors_before_it_is_saved() {
+    let launch = Launch::new(16 * MIB, "--open");
+    leave_a_whole_download(&launch);
+    let statement = withdrawal(&launch);
+    let url = scripted(move |_, caller| {
+        thread::sleep(Duration::from_secs(4));
+        reply(caller, 200, &statement);
+    });
+    launch.get("out", &format!("--mirror {url}/patch")).expect_failure(11, "crashes");
+    assert!(!launch.has("out"));
+}
+
+#[test]
+fn a_resumed_download_that_is_whole_waits_a_moment_for_an_origin() {
+    let launch = Launch::new(16 * MIB, "--open");
+    leave_a_whole_download(&launch);
+    let mut origin = launch.origin();
+    announce(&launch, "withdraw", "--reason crashes");
+
+    origin.signal(rustix::process::Signal::STOP);
+    let mut player = launch.get("out", "");
+    player.expect("started");
+    thread::sleep(Duration::from_millis(500));
+    origin.signal(rustix::process::Signal::CONT);
+    player.expect_failure(11, "crashes");
+    assert!(!launch.has("out"));
+}
+
+#[test]
+fn a_resumed_download_that_is_whole_is_saved_though_nobody_answers() {
+    let launch = Launch::new(16 * MIB, "--open");
+    leave_a_whole_download(&launch);
+    launch.get("out", "").expect_success();
+    launch.assert_is_the_patch("out");
+}
+
+/// The files are in place already, and one is left to delete.
+#[test]
+fn an_update_that_needs_no_download_hears_of_it_from_a_seeder() {
+    let launch = updates::released("--open");
+    fs::copy(launch.path("v2/data/pak"), launch.path("game/data/pak")).unwrap();
+    launch.write("game/added", "added");
+    let seed = format!("seed {MANIFEST} pub2/public --state seeder.state");
+    let mut seeder = launch.start(&seed);
+    let contact = seeder.contact();
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key {contact}"));
+    fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
+
+    let mut update = launch.start(&format!("update {MANIFEST} --install game {contact}"));
+    update.expect_failure(11, "withdrawn");
+    assert!(launch.has("game/dropped"));
+}
+
+#[test]
+fn it_is_found_beside_the_manifest_to_which_a_url_or_a_link_leads() {
+    let launch = Launch::new(MIB, "--open");
+    let (manifest, statement) = (launch.read("pub/patch.manifest"), withdrawal(&launch));
+    launch.write(STATEMENT, &statement);
+    let pin = patchswarm_trust::Manifest::from_bytes(&manifest).unwrap().publisher();
+    let url = scripted(move |path, caller| match path {
+        "/latest" => {
+            let head = "HTTP/1.1 302 \r\nLocation: /2/manifest\r\nConnection: close\r\n\r\n";
+            caller.write_all(head.as_bytes()).ok();
+        }
+        "/2/manifest" => reply(caller, 200, &manifest),
+        "/2/manifest.statement" => reply(caller, 200, &statement),
+        _ => reply(caller, 404, b""),
+    });
+    symlink("pub/patch.manifest", launch.path("latest")).unwrap();
+
+    let places = [format!("{url}/latest"), format!("{url}/2/manifest#1.2"), "latest".into()];
+    for (index, place) in places.iter().enumerate() {
+        let line = format!("get {place} --publisher {pin} --output patch --state {index}.state");
+        launch.start(&line).expect_failure(11, "crashes");
+    }
+}
+
+#[test]
+fn a_seeder_tells_each_origin_that_comes_back_with_an_empty_state_folder() {
+    let launch = Launch::new(MIB, "--open");
+    let mut seeder = launch.seed("patch", "");
+    announce(&launch, "withdraw", &format!("--reason crashes {}", seeder.contact()));
+    for _ in 0..2 {
+        let mut origin = launch.origin();
+        origin.expect("withdrawn");
+        launch.get("out", "").expect_failure(11, "crashes");
+        drop(origin);
+        for state in ["pub/origin-0.key.state", "out.state"] {
+            fs::remove_dir_all(launch.path(state)).unwrap();
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: nobody is left to tell the origin")]
+fn an_origin_that_was_down_learns_of_it_though_all_who_knew_have_exited() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player = launch.get("early", "");
+    announce(&launch, "withdraw", &format!("--reason crashes {}", player.contact()));
+    player.expect_failure(11, "crashes");
+
+    let _origin = launch.origin();
+    let code = launch.get("late", "").end().0;
+    assert_eq!(code, Some(11), "known issue: nobody is left to tell the origin");
+}

@@ -1,0 +1,19 @@
+# An origin with an empty state folder served a withdrawn patch, beside seeders that knew
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** The origin's machine died, and the patch was withdrawn through a seeder. The origin was started again on an empty state folder, and
+nine newcomers of nine saved the patch.
+
+**Cause.** A source with a withdrawal only waited to be called, and a new origin knows nobody to call.
+
+**Fix.** Such a source dials every origin once a second, for as long as it runs. [With no such source](nobody-is-left-to-tell-an-origin.md), nobody
+can.
+
+**Test.** `a_seeder_tells_each_origin_that_comes_back_with_an_empty_state_folder` in `crates/cli/tests/commands/withdrawals_missed.rs`.
+
+**Cost.** After a withdrawal, each origin has one handshake a second from each source that is left running.
+
+**Independent check.** The tester's script passes in both of its modes that have a seeder.
