@@ -72,6 +72,11 @@ pub(crate) enum Failure {
     NobodyAsked,
     #[error("another statement was made meanwhile, and it stands; run this again")]
     Outranked,
+    #[error(
+        "this amendment is in force, but it has replaced another that was made meanwhile; make that \
+         one again, and start no origin with a key that it wrote"
+    )]
+    ReplacedAnother,
 }
 
 impl Failure {
@@ -97,7 +102,7 @@ impl Failure {
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
-            Self::OriginKeyTaken(_) | Self::Outranked => Code::Conflict,
+            Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
             Self::NobodyTold(_) | Self::NobodySaved | Self::NobodyAsked => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::Proof { .. } => Code::BadProof,

@@ -1,11 +1,12 @@
 //! `patchswarm withdraw` and `patchswarm amend`: the publisher's word during a launch.
 
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
 
 use clap::Args;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_runtime::files::{self, Readers};
+use patchswarm_runtime::files::{self, Lock, Readers};
 use patchswarm_runtime::{
     Exchange, exchange_statements, is_url, load_manifest, statement_location, without_password,
 };
@@ -15,6 +16,10 @@ use crate::args::parse_contact;
 use crate::failure::Failure;
 use crate::payloads::mirror_urls;
 use crate::screen::print;
+
+/// Time for two commands that wait in vain for an origin.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
+const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Args)]
 struct StatementArgs {
@@ -62,13 +67,15 @@ pub(crate) struct AmendArgs {
 }
 
 pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
+    let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open()?;
     let change = Change::Withdrawal { reason: args.reason.clone() };
     let peers = args.common.peers(&manifest.terms().origins);
-    args.common.announce(&sign(&manifest, &publisher, change)?, &peers)
+    args.common.announce(&sign(&manifest, &publisher, change)?, &peers).map(drop)
 }
 
 pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
+    let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open()?;
     // A statement replaces whole lists, so it must build on the latest, wherever that was made.
     let before = exchange_statements(&manifest, &args.common.peers(&manifest.terms().origins))?;
@@ -98,7 +105,11 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
             true => old.clone(),
             false => new.clone(),
         });
-    args.common.announce(&new, &args.common.peers(&running.collect::<Vec<_>>()))
+    let replaced = args.common.announce(&new, &args.common.peers(&running.collect::<Vec<_>>()))?;
+    match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
+        true => Err(Failure::ReplacedAnother),
+        false => Ok(()),
+    }
 }
 
 impl AmendArgs {
@@ -127,6 +138,19 @@ impl AmendArgs {
 }
 
 impl StatementArgs {
+    /// Waits for any other command that uses this key's folder, since each builds on what the last
+    /// one wrote. Without the lock it goes on: nothing may keep a patch from being withdrawn.
+    fn take_turn(&self) -> Option<Lock> {
+        let key = std::path::absolute(&self.publisher_key).ok()?;
+        let began = Instant::now();
+        loop {
+            match Lock::on_folder(key.parent()?).ok()? {
+                None if began.elapsed() < TURN_WAIT_MAX => sleep(TURN_LOOK_EVERY),
+                lock => return lock,
+            }
+        }
+    }
+
     fn open(&self) -> Result<(Manifest, Identity), Failure> {
         let publisher = files::read_key(&self.publisher_key)?;
         Ok((load_manifest(&self.manifest, Some(publisher.id()))?, publisher))
@@ -140,7 +164,12 @@ impl StatementArgs {
     }
 
     /// The file comes first: with it, the statement takes effect even if nobody answers now.
-    fn announce(&self, manifest: &Manifest, peers: &[Origin]) -> Result<(), Failure> {
+    /// Returns the statement that it has replaced.
+    fn announce(
+        &self,
+        manifest: &Manifest,
+        peers: &[Origin],
+    ) -> Result<Option<Statement>, Failure> {
         let path = statement_location(&match self.manifest.file_name() {
             Some(name) if is_url(&self.manifest) => self.publisher_key.with_file_name(name),
             _ => self.manifest.clone(),
@@ -151,7 +180,7 @@ impl StatementArgs {
         write(manifest)?;
         print(format_args!("public     {}", path.display()));
 
-        let Exchange { manifest: latest, answered, informed } =
+        let Exchange { manifest: latest, replaced, answered, informed } =
             exchange_statements(manifest, peers)?;
         if !latest.statements().eq(manifest.statements()) {
             write(&latest)?;
@@ -172,7 +201,7 @@ impl StatementArgs {
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
         }
         match (informed.is_empty(), answered.is_empty()) {
-            (false, _) => Ok(()),
+            (false, _) => Ok(replaced),
             (true, false) => Err(Failure::NobodySaved),
             (true, true) => Err(Failure::NobodyTold(path)),
         }

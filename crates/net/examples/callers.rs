@@ -27,7 +27,7 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let Args { patch, victim, third_party } = Args::parse();
     let patch = data_encoding::HEXLOWER.decode(patch.as_bytes())?;
-    let victim = &Victim { address: victim, alpn: [b"patchswarm/1/", &patch[..]].concat() };
+    let victim = &Victim { address: victim, alpn: [b"patchswarm/2/", &patch[..]].concat() };
     let stall = || {
         Caller::stall(victim);
         println!("stalled handshakes");

@@ -36,6 +36,8 @@ const MIRROR_PAUSE: Duration = Duration::from_millis(500);
 pub struct Exchange {
     /// With the best statement that anyone held.
     pub manifest: Manifest,
+    /// The best statement that anyone showed which ours has replaced.
+    pub replaced: Option<Statement>,
     /// Those who showed what they hold.
     pub answered: BTreeSet<PeerId>,
     /// Those who have synced our statement, or one that outranks it.
@@ -137,7 +139,7 @@ impl Exchange {
         config.listen = from.unwrap_or(config.listen);
         let (network, events) = Network::bind(config).await?;
         let (answered, informed) = (BTreeSet::new(), BTreeSet::new());
-        let mut exchange = Self { manifest: manifest.clone(), answered, informed };
+        let mut exchange = Self { manifest: manifest.clone(), replaced: None, answered, informed };
         timeout(time, exchange.run(&network, events, peers, is_enough)).await.ok();
         network.shutdown().await;
         Ok(exchange)
@@ -185,6 +187,15 @@ impl Exchange {
         Some(())
     }
 
+    fn note_if_replaced(&mut self, theirs: Statement) {
+        if self.manifest.statement() != Some(&theirs)
+            && theirs.outranks(self.replaced.as_ref())
+            && self.manifest.is_signed(&theirs)
+        {
+            self.replaced = Some(theirs);
+        }
+    }
+
     /// Whether the peer has shown its statement, and confirmed any that we `brought`.
     fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
         self.informed.contains(peer)
@@ -195,7 +206,10 @@ impl Exchange {
     fn hear(&mut self, peer: PeerId, frame: &[u8]) {
         match Message::decode(Lane::Control, frame) {
             Ok(Message::Statement(theirs)) => match self.manifest.amended(&theirs) {
-                Ok(manifest) => self.manifest = manifest,
+                Ok(manifest) => {
+                    self.manifest = manifest;
+                    self.note_if_replaced(*theirs);
+                }
                 Err(_) => return,
             },
             Ok(Message::Receipt) => _ = self.informed.insert(peer),

@@ -34,7 +34,7 @@ impl Stall {
         match self {
             Self::ClockRefused => "this computer's clock is wrong",
             Self::TurnedAway => "an origin turned this peer away",
-            Self::OtherPatch => "the origin serves another patch",
+            Self::OtherPatch => "the origin serves another patch or protocol version",
             Self::UdpBlocked => "UDP is blocked",
             Self::OriginDown => "no origin answers",
             Self::NameUnknown => "the origin's name is unknown",
@@ -50,7 +50,8 @@ impl Stall {
             Self::ClockRefused => "set it right, or run this command with --correct-clock",
             Self::TurnedAway => "ask the publisher for a new ticket",
             Self::OtherPatch => {
-                "this manifest may be out of date, so get it again from the publisher"
+                "this manifest may be out of date, so get it again from the publisher, or else \
+                 update this program"
             }
             Self::UdpBlocked => "allow UDP to that port in your firewall, or use another network",
             Self::OriginDown => {

@@ -1,6 +1,9 @@
 //! `amend` refuses what would harm a launch, before it signs or writes anything.
 
-use crate::harness::{Launch, MIB};
+use patchswarm_runtime::{exchange_statements, files};
+use patchswarm_trust::{Change, Statement};
+
+use crate::harness::{Launch, MIB, Process};
 use crate::statements::{AS_PUBLISHER, STATEMENT};
 use crate::updates::{self, MANIFEST};
 
@@ -42,4 +45,44 @@ fn a_releases_mirror_is_named_by_its_public_folder() {
     launch.succeed(&format!("amend {MANIFEST} --publisher-key pub2/publisher.key {mirrors}"));
     let expected = serde_json::json!(["http://localhost:1/new/release.payloads"]);
     assert_eq!(origin.expect("amended")["mirrors"], expected);
+}
+
+#[test]
+fn amendments_that_are_started_together_all_take_effect() {
+    let launch = Launch::new(MIB, "--open");
+    let mut origin = launch.origin();
+    let amend =
+        |port| launch.command(&format!("amend {AS_PUBLISHER} --add-origin localhost:{port}"));
+    let commands = [1, 3].map(|port| Process::spawn(amend(port)));
+    commands.into_iter().for_each(|mut command| command.expect_success());
+    origin.expect("amended");
+    assert_eq!(origin.expect("amended")["origins"].as_array().unwrap().len(), 3);
+    assert!(launch.has("pub/origin-1.key") && launch.has("pub/origin-2.key"));
+}
+
+/// The slow one has read the list, and is held at its first write while the other runs.
+#[test]
+fn one_that_replaces_an_amendment_from_another_machine_says_so() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let mut slow = launch.command(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1"));
+    let held_once = r#"int fsync(int file) {
+        if (access("held", F_OK)) for (creat("held", 0600); access("go", F_OK);) usleep(10000);
+        return 0;
+    }"#;
+    launch.preload(&mut slow, held_once);
+    let mut slow = Process::spawn(slow);
+    while !launch.has("held") {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+
+    let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
+    let origins = &manifest.terms().origins;
+    let addresses = vec![origins[0].address.clone(), "localhost:1".into()];
+    let change = Change::Servers { serial: 1, origins: addresses, mirrors: Vec::new() };
+    let other = manifest.amended(&Statement::issue(&manifest, &publisher, change)).unwrap();
+    assert_eq!(exchange_statements(&other, origins).unwrap().informed.len(), 1);
+    launch.write("go", "");
+    slow.expect_failure(5, "has replaced another");
 }

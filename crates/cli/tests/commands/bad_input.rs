@@ -180,22 +180,14 @@ fn a_closed_pipe_is_no_failure_but_a_ticket_that_cannot_be_written_is() {
 fn a_patch_that_is_overwritten_while_it_is_read_is_not_signed() {
     let launch = Launch::new(MIB, "");
     let meddler = r#"
-        #include <fcntl.h>
-        #include <sys/syscall.h>
-        #include <unistd.h>
         ssize_t read(int file, void *into, size_t len) {
             ssize_t count = syscall(SYS_read, file, into, len);
             if (count == 0 && lseek(file, 0, SEEK_CUR) == 1 << 20)
                 write(open("patch", O_WRONLY), "another build", 13);
             return count;
         }"#;
-    launch.write("meddler.c", meddler);
-    let mut compiler = std::process::Command::new("cc");
-    compiler.args(["-w", "-shared", "-fPIC", "meddler.c", "-o", "meddler.so"]);
-    assert!(compiler.current_dir(launch.path("")).status().unwrap().success());
-
     let mut publish = launch.command("publish patch --origin localhost:7000 --out again");
-    publish.env("LD_PRELOAD", launch.path("meddler.so"));
+    launch.preload(&mut publish, meddler);
     crate::harness::Process::spawn(publish).expect_failure(1, "changed while it was being read");
     assert!(!launch.has("again/patch.manifest"));
 }

@@ -157,6 +157,16 @@ impl Launch {
         origin
     }
 
+    /// Has these functions, in C, take the place of the system's in that command.
+    pub(crate) fn preload(&self, command: &mut Command, functions: &str) {
+        let headers = ["fcntl", "sys/syscall", "unistd"].map(|it| format!("#include <{it}.h>\n"));
+        self.write("preloaded.c", headers.concat() + functions);
+        let mut compiler = Command::new("cc");
+        compiler.args(["-w", "-shared", "-fPIC", "preloaded.c", "-o", "preloaded.so"]);
+        assert!(compiler.current_dir(&self.folder).status().unwrap().success());
+        command.env("LD_PRELOAD", self.path("preloaded.so"));
+    }
+
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.current_dir(&self.folder).args(line.split_whitespace());

@@ -59,7 +59,7 @@ fn a_missing_key_or_ticket_is_a_fault_of_credentials() {
 
 #[test]
 fn a_statement_is_announced_without_a_mirrors_password() {
-    let launch = Launch::new(MIB, "--open --mirror http://me:hunter2@127.0.0.1:1/patch");
+    let launch = Launch::new(1000, "--open --mirror http://me:hunter2@127.0.0.1:1/patch");
     let _origin = launch.origin();
     let said = launch.succeed("withdraw pub/patch.manifest --publisher-key pub/publisher.key");
     assert!(said.contains("to upload") && !said.contains("hunter2"), "{said}");

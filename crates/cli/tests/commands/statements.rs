@@ -124,12 +124,10 @@ fn a_player_that_slept_through_a_withdrawal_stops_when_it_wakes() {
     expect_withdrawn(player.signal(Signal::CONT));
 }
 
-/// Says this to the origin as a stranger, and waits until it hangs up.
-fn say_to_origin(launch: &Launch, message: &Message) {
-    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
-    let config = Config {
+fn stranger(alpn: Vec<u8>) -> Config {
+    Config {
         secret: rand::random(),
-        alpn: wire::alpn(&manifest),
+        alpn,
         listen: ([127, 0, 0, 1], 0).into(),
         up_limit: None,
         down_limit: None,
@@ -138,7 +136,13 @@ fn say_to_origin(launch: &Launch, message: &Message) {
         fills_wide_links: false,
         relays: Vec::new(),
         serve_relay: None,
-    };
+    }
+}
+
+/// Says this to the origin as a stranger, and waits until it hangs up.
+fn say_to_origin(launch: &Launch, message: &Message) {
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let config = stranger(wire::alpn(&manifest));
     let origin = manifest.terms().origins[0].key.0;
     let address = Address { direct: Some(([127, 0, 0, 1], launch.port).into()), home: None };
     let call = async {
@@ -155,6 +159,28 @@ fn say_to_origin(launch: &Launch, message: &Message) {
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { tokio::time::timeout(PATIENCE, call).await }).unwrap();
+}
+
+/// It would take a receipt for garbage, and cut the link.
+#[test]
+fn a_peer_of_the_first_version_does_not_link() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let config = stranger([b"patchswarm/1/".as_slice(), &manifest.id().0].concat());
+    let address = Address { direct: Some(([127, 0, 0, 1], launch.port).into()), home: None };
+    let call = async {
+        let (network, mut events) = Network::bind(config).await.unwrap();
+        network.dial(manifest.terms().origins[0].key.0, address);
+        loop {
+            match events.recv().await.unwrap() {
+                Event::Linked { .. } => panic!("it linked"),
+                Event::DialFailed { .. } => return,
+                _ => {}
+            }
+        }
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(call);
 }
 
 #[test]

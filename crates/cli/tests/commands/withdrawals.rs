@@ -1,6 +1,5 @@
 //! A withdrawal is never forgotten, outrun or confirmed too soon.
 
-use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 use std::{fs, thread};
@@ -63,16 +62,27 @@ fn it_is_confirmed_only_once_it_is_on_the_disk() {
 #[test]
 fn an_origin_that_has_said_withdrawn_has_it_on_the_disk() {
     let launch = Launch::new(MIB, "--open");
-    launch.write("slow.c", "#include <unistd.h>\nint fsync(int file) { return usleep(500000); }");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "slow.c", "-o", "slow.so"]).current_dir(launch.path(""));
-    assert!(compiler.status().unwrap().success());
     launch.write(STATEMENT, withdrawal(&launch));
     let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json --no-http";
     let mut origin = launch.command(&format!("{line} --listen 127.0.0.1:0"));
-    origin.env("LD_PRELOAD", launch.path("slow.so"));
+    launch.preload(&mut origin, "int fsync(int file) { return usleep(500000); }");
     Process::spawn(origin).expect("withdrawn");
     assert!(launch.has(&kept_by_origin(&launch)));
+}
+
+#[test]
+fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player =
+        launch.command("get pub/patch.manifest --output out --json --listen 127.0.0.1:0");
+    let slow_once = r#"int fsync(int file) { return unlink("slow") ? 0 : sleep(3); }"#;
+    launch.preload(&mut player, slow_once);
+    let mut player = Process::spawn(player);
+    let contact = player.contact();
+    player.expect("progress");
+    launch.write("slow", "");
+    launch.succeed(&format!("{WITHDRAW} {contact}"));
+    player.expect_failure(11, "crashes");
 }
 
 #[test]

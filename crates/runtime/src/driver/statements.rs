@@ -172,7 +172,12 @@ impl Driver {
                     self.at = self.clock.read();
                     let now = self.at.now.monotonic;
                     self.keeper.statements.tick(now);
-                    let is_overdue = |_: &LinkId, at: &mut Time| now - *at > ANSWER_MAX;
+                    // A slow disk of ours is not the fault of those who wait for a receipt.
+                    let owed = &self.audience.owed_receipts;
+                    let is_writing = self.keeper.statements.is_writing();
+                    let is_overdue = |link: &LinkId, at: &mut Time| {
+                        now - *at > ANSWER_MAX && !(is_writing && owed.contains(link))
+                    };
                     for (link, _) in self.audience.told_at.extract_if(.., is_overdue) {
                         self.links.close(link);
                     }

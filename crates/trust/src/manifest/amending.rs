@@ -43,6 +43,11 @@ impl Manifest {
         Ok(Self(self.0.clone(), Some(Arc::new(amendment))))
     }
 
+    /// Whether the publisher made this statement for this patch, whatever has outranked it since.
+    pub fn is_signed(&self, statement: &Statement) -> bool {
+        statement.verify(self.id(), self.publisher()).is_ok()
+    }
+
     /// The same, under each of these that is valid. The rest may be left over from another patch.
     pub fn amended_by_any<'a>(&self, statements: impl IntoIterator<Item = &'a Statement>) -> Self {
         let amend = |manifest: Self, statement| manifest.amended(statement).unwrap_or(manifest);
