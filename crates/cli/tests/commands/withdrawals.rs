@@ -85,6 +85,15 @@ fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {
     player.expect_failure(11, "crashes");
 }
 
+/// For its first moment, a player of an open patch has no ticket, and turns callers away.
+#[test]
+fn a_player_that_has_hung_up_on_the_publisher_still_confirms_it() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player = launch.get("out", "");
+    launch.succeed(&format!("{WITHDRAW} {}", player.contact()));
+    player.expect_failure(11, "crashes");
+}
+
 #[test]
 fn one_that_came_in_a_file_outlasts_the_file() {
     let launch = Launch::new(MIB, "--open");

@@ -27,7 +27,7 @@ impl Driver {
                 }
                 Output::Share(link, share) => self.links.set_share(link, share),
                 Output::Recall(link) => self.links.recall(link),
-                Output::Close(link) => self.links.close(link),
+                Output::Close(link) => self.hang_up(link),
                 Output::Shun(address) => self.links.shun(address),
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {

@@ -43,12 +43,17 @@ pub(super) struct Audience {
     given_receipts: BTreeSet<LinkId>,
     /// Those that have sent the withdrawal themselves, and so need nothing more but a receipt.
     withdrawn: BTreeSet<LinkId>,
+    /// Those that the machine has closed, and that can carry no receipt.
+    closing: BTreeSet<LinkId>,
+    /// Whether one of those brought the withdrawal. Its sender will call again.
+    awaits_a_call: bool,
 }
 
 impl Audience {
     fn forget(&mut self, link: LinkId) {
         self.told_at.remove(&link);
         self.origins.remove(&link);
+        self.closing.remove(&link);
         for links in [&mut self.owed_receipts, &mut self.given_receipts, &mut self.withdrawn] {
             links.remove(&link);
         }
@@ -82,6 +87,7 @@ impl Driver {
                 }
                 if matches!(statement.change, Change::Withdrawal { .. }) {
                     self.audience.withdrawn.insert(*link);
+                    self.audience.awaits_a_call |= self.audience.closing.contains(link);
                 }
             }
             _ => {}
@@ -133,6 +139,13 @@ impl Driver {
             .for_each(|it| self.links.close(it));
     }
 
+    pub(super) fn hang_up(&mut self, link: LinkId) {
+        if self.audience.told_at.contains_key(&link) {
+            self.audience.closing.insert(link);
+        }
+        self.links.close(link);
+    }
+
     pub(super) fn is_withdrawn(&self) -> bool {
         self.links.manifest().withdrawal().is_some()
     }
@@ -158,8 +171,8 @@ impl Driver {
             // Like a save, it is declared once no power cut can undo it, unless the disk has failed.
             self.news.extend(untold.take_if(|_| !self.keeper.statements.is_writing()));
             self.news.drain(..).for_each(|report| self.reports.send(report));
-            let is_done =
-                self.audience.told_at.is_empty() || self.at.now.monotonic - since > ANSWER_MAX;
+            let is_done = (self.audience.told_at.is_empty() && !self.audience.awaits_a_call)
+                || self.at.now.monotonic - since > ANSWER_MAX;
             let may_end = self.controls.is_stopped() || (self.role == Role::Player && is_done);
             if may_end && untold.is_none() {
                 return Ok(());
