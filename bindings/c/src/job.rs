@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, TryLockError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Controls, Error, Limits, Manners};
+use patchswarm_runtime::{Controls, Error};
 
 use crate::bugs::{self, Fuse};
 use crate::event::{Event, Kind, Told};
@@ -57,11 +57,10 @@ impl Owner {
 
 impl Job {
     pub(crate) fn start(
-        limits: Limits,
-        manners: Manners,
+        controls: Controls,
         work: impl FnOnce(&Owner) -> Result<(), Failure> + Send + 'static,
     ) -> Result<Self, Failure> {
-        let fuse = Fuse::new(Controls::new(limits, manners));
+        let fuse = Fuse::new(controls);
         let (sender, events) = mpsc::sync_channel(EVENTS_MAX);
         let owner = Owner { fuse: fuse.clone(), events: sender };
         let run = move || {
@@ -156,7 +155,7 @@ mod tests {
             work(owner);
             Ok(())
         };
-        bugs::catch(|| Job::start(Limits::default(), Manners::default(), work)).unwrap().unwrap()
+        bugs::catch(|| Job::start(Controls::default(), work)).unwrap().unwrap()
     }
 
     fn ending(job: &Job) -> (Code, String) {
@@ -181,7 +180,7 @@ mod tests {
 
     #[test]
     fn a_poll_does_not_wait_for_another_threads_wait() {
-        let job = Job::start(Limits::default(), Manners::default(), |_| Ok(())).unwrap();
+        let job = Job::start(Controls::default(), |_| Ok(())).unwrap();
         let _waiting = job.inbox.lock().unwrap();
         assert!(job.next_event(Duration::ZERO).is_none());
     }

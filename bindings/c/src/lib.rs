@@ -67,7 +67,7 @@ unsafe fn start(options: *const Options, job: *mut *mut Job, work: work::Work) -
         unsafe {
             job.write(ptr::null_mut());
             let request = Request::read(options)?;
-            let started = Job::start(request.limits, request.manners, move |to| work(request, to))?;
+            let started = Job::start(request.controls(), move |to| work(request, to))?;
             job.write(Box::into_raw(Box::new(started)));
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
-use patchswarm_runtime::{self as runtime, Code, Goal, Limits, Manners, PeerId, Ticket};
+use patchswarm_runtime::{self as runtime, Code, Controls, Goal, Limits, Manners, PeerId, Ticket};
 
 use crate::failure::Failure;
 use crate::text;
@@ -83,8 +83,8 @@ pub(crate) struct Request {
     pub(crate) publisher: Option<PeerId>,
     pub(crate) path: PathBuf,
     pub(crate) linger: Duration,
-    pub(crate) limits: Limits,
-    pub(crate) manners: Manners,
+    limits: Limits,
+    manners: Manners,
     pub(crate) mirrors: Vec<String>,
     pub(crate) disk_max: Option<u64>,
     pub(crate) repair: bool,
@@ -134,6 +134,11 @@ impl Request {
                 correct_clock: options.correct_clock,
             })
         }
+    }
+
+    /// What the launcher steers by until the peer has started.
+    pub(crate) fn controls(&self) -> Controls {
+        Controls::new(self.limits, self.manners, self.goal)
     }
 
     /// Sets all that a download and an update have in common.

@@ -249,7 +249,7 @@ impl PeerArgs {
             manners: self.manners(),
             relay_limit: Options::RELAY_LIMIT,
             contacts: self.contacts.clone(),
-            goal: Goal { deadline: self.deadline, least_rate: self.min_mbit },
+            goal: self.goal(),
             record: self.record.clone(),
             clock_shift: self.clock_shift.clone(),
             correct_clock: self.correct_clock,
@@ -260,6 +260,10 @@ impl PeerArgs {
 
     pub(crate) fn limits(&self) -> Limits {
         Limits { up: self.up_mbit, down: self.down_mbit }
+    }
+
+    pub(crate) fn goal(&self) -> Goal {
+        Goal { deadline: self.deadline, least_rate: self.min_mbit }
     }
 
     pub(crate) fn manners(&self) -> Manners {

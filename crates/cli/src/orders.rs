@@ -36,7 +36,8 @@ pub(crate) struct Steering(Arc<Mutex<Vec<Controls>>>);
 impl Steering {
     /// Listens from now on, on threads that end with the process.
     pub(crate) fn start(args: &PeerArgs) -> Result<Self, Error> {
-        let steering = Self(Arc::new(vec![Controls::new(args.limits(), args.manners())].into()));
+        let stand_in = Controls::new(args.limits(), args.manners(), args.goal());
+        let steering = Self(Arc::new(vec![stand_in].into()));
         let (for_signals, for_orders) = (steering.clone(), steering.clone());
         on_stop_signal(move || for_signals.stop()).map_err(Error::System)?;
         if args.commands {

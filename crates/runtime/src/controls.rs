@@ -1,6 +1,7 @@
 //! How the owner of a running peer changes its mind.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
@@ -22,28 +23,32 @@ pub(crate) struct Wishes {
     pub(crate) uploading: bool,
     pub(crate) limits: Limits,
     pub(crate) manners: Manners,
-    /// A goal to replace the one in the options, and a number that tells it from the last.
-    pub(crate) goal: Option<(Goal, u64)>,
+    /// The goal, and the moment from which its deadline counts.
+    pub(crate) goal: (Goal, Instant),
+    /// How much of the deadline the owner needs for itself, after the download.
+    pub(crate) time_after: Duration,
     pub(crate) stop: bool,
     pub(crate) discard: bool,
 }
 
 impl Default for Controls {
     fn default() -> Self {
-        Self::new(Limits::default(), Manners::default())
+        Self::new(Limits::default(), Manners::default(), Goal::default())
     }
 }
 
 impl Controls {
-    /// Controls for something that runs peers in turn; see [`copy_to`](Self::copy_to).
-    pub fn new(limits: Limits, manners: Manners) -> Self {
+    /// Controls for something that runs peers in turn; see [`copy_to`](Self::copy_to). The
+    /// deadline counts from now, for all of them.
+    pub fn new(limits: Limits, manners: Manners, goal: Goal) -> Self {
         let wishes = Wishes {
             paused: false,
             pauses_ended: 0,
             uploading: true,
             limits,
             manners,
-            goal: None,
+            goal: (goal, Instant::now()),
+            time_after: Duration::ZERO,
             stop: false,
             discard: false,
         };
@@ -96,9 +101,12 @@ impl Controls {
 
     /// Replaces the goal that web mirrors help to meet. Its deadline counts from now.
     pub fn set_goal(&self, goal: Goal) {
-        self.0.send_modify(|wishes| {
-            wishes.goal = Some((goal, wishes.goal.map_or(0, |(_, number)| number + 1)));
-        });
+        self.0.send_modify(|wishes| wishes.goal = (goal, Instant::now()));
+    }
+
+    /// Has the download end this long before any deadline, for work that must follow it.
+    pub fn leave_time_after_download(&self, time: Duration) {
+        self.0.send_modify(|wishes| wishes.time_after = time);
     }
 
     /// Ends the peer. A later start resumes the download.
@@ -133,9 +141,13 @@ impl Controls {
 
     /// Makes `other` wish what these do. A peer that has been stopped stays so.
     pub fn copy_to(&self, other: &Self) {
-        let (ours, culprits) = (self.wishes(), std::mem::take(&mut *self.wanted_proofs()));
+        let (mut ours, culprits) = (self.wishes(), std::mem::take(&mut *self.wanted_proofs()));
         culprits.into_iter().for_each(|culprit| other.fetch_proof(culprit));
-        other.0.send_if_modified(|theirs| !theirs.stop && std::mem::replace(theirs, ours) != ours);
+        other.0.send_if_modified(|theirs| {
+            // An update may have worked that out before its owner takes over.
+            ours.time_after = ours.time_after.max(theirs.time_after);
+            !theirs.stop && std::mem::replace(theirs, ours) != ours
+        });
     }
 
     /// Takes over Ctrl-C and SIGTERM for the whole process, and has them [`stop`](Self::stop).

@@ -42,7 +42,7 @@ impl Peer {
         build: impl FnOnce(Settings, Now, &Network) -> M + Send + 'static,
     ) -> Result<Self, Error> {
         let build: Build = Box::new(|settings, now, net| Box::new(build(settings, now, net)));
-        let controls = Controls::new(options.limits, options.manners);
+        let controls = Controls::new(options.limits, options.manners, options.goal);
         let (sender, reports) = Reports::new();
         let own_controls = controls.clone();
         let run = move || {

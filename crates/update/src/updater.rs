@@ -68,7 +68,7 @@ impl Options {
 impl Updater {
     /// Returns at once. Bad options, like every later failure, come out of [`wait`](Self::wait).
     pub fn start(options: Options) -> Result<Self, Error> {
-        let controls = Controls::new(options.peer.limits, options.peer.manners);
+        let controls = Controls::new(options.peer.limits, options.peer.manners, options.peer.goal);
         if options.peer.stop_on_signals {
             controls.stop_on_signals().map_err(runtime::Error::System)?;
         }

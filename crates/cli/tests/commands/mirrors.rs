@@ -39,7 +39,7 @@ fn saved(launch: &Launch, player: &mut Process, output: &str) -> (usize, usize) 
     (bytes("swarm_bytes"), bytes("mirror_bytes"))
 }
 
-fn wait_for_reason(player: &mut Process, reason: &str) {
+pub(crate) fn wait_for_reason(player: &mut Process, reason: &str) {
     while player.expect("mirror_used")["reason"] != reason {}
 }
 

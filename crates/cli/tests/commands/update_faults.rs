@@ -38,7 +38,11 @@ pub(crate) fn update(launch: &Launch, options: &str) -> Command {
 }
 
 /// Starts an update under strace, which does `what` to this call on these paths of the game.
-fn meddled(launch: &Launch, (call, paths, what): (&str, &[&str], &str), options: &str) -> Process {
+pub(crate) fn meddled(
+    launch: &Launch,
+    (call, paths, what): (&str, &[&str], &str),
+    options: &str,
+) -> Process {
     let game = launch.path("game").canonicalize().unwrap();
     let paths: Vec<_> = paths.iter().map(|path| game.join(path)).collect();
     let inject = format!("inject={call}:{what}");

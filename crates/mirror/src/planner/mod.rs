@@ -22,6 +22,10 @@ const WINDOW: (usize, usize) = (3, 8);
 /// A fetch that takes longer goes on, but the swarm or another mirror may overtake it.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// Slow fetches get more company while each takes at most this many times as long as a lone one.
+/// Then the limit is on each connection. If it were on the link, two would take twice as long.
+const SLOWDOWN_MAX: f64 = 1.5;
+
 /// A mirror rests after a failure, twice as long each time. It is never given up, since it may be
 /// the player's only source.
 const REST: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
@@ -62,8 +66,7 @@ pub struct Planner {
     layout: Layout,
     needs: Needs,
     mirrors: BTreeMap<String, Mirror>,
-    /// When each began, or `None` once it is overdue.
-    fetches: BTreeMap<Fetch, Option<Time>>,
+    fetches: BTreeMap<Fetch, Flight>,
     window_max: usize,
     reason: Option<Reason>,
     rng: ChaCha8Rng,
@@ -73,8 +76,18 @@ pub struct Planner {
 struct Mirror {
     /// How many fetches it may have. It earns more by finishing them in good time.
     window: usize,
+    /// How long the last fetch took that had it to itself.
+    lone_time: Duration,
     rest: Duration,
     rests_until: Time,
+}
+
+/// A fetch that is under way.
+#[derive(Clone, Copy)]
+struct Flight {
+    began: Time,
+    is_alone: bool,
+    is_overdue: bool,
 }
 
 impl View {
@@ -120,7 +133,12 @@ impl Planner {
     pub fn set_mirrors(&mut self, urls: &[String]) {
         self.mirrors.retain(|url, _| urls.contains(url));
         for url in urls {
-            let new = Mirror { window: 1, rest: REST.0, rests_until: Time::ZERO };
+            let new = Mirror {
+                window: 1,
+                lone_time: Duration::ZERO,
+                rest: REST.0,
+                rests_until: Time::ZERO,
+            };
             self.mirrors.entry(url.clone()).or_insert(new);
         }
     }
@@ -152,7 +170,8 @@ impl Planner {
         };
         self.reason = need.map(|need| need.reason);
         while let Some(fetch) = need.and_then(|need| self.next_fetch(now, need, view)) {
-            self.fetches.insert(fetch.clone(), Some(now));
+            let is_alone = self.mirrors[&fetch.url].window == 1;
+            self.fetches.insert(fetch.clone(), Flight { began: now, is_alone, is_overdue: false });
             self.actions.extend([Action::Reserve(fetch.generation, true), Action::Start(fetch)]);
         }
         std::mem::take(&mut self.actions)
@@ -160,11 +179,18 @@ impl Planner {
 
     /// A fetch has brought the true generation, or has failed.
     pub fn finished(&mut self, now: Time, fetch: &Fetch, succeeded: bool) {
-        let in_time = self.end(fetch);
+        let Some(flight) = self.end(fetch) else { return };
         let Some(mirror) = self.mirrors.get_mut(&fetch.url) else { return };
         if succeeded {
             mirror.rest = REST.0;
-            mirror.window = self.window_max.min(mirror.window + usize::from(in_time));
+            let took = now - flight.began;
+            if flight.is_alone {
+                mirror.lone_time = took;
+            }
+            mirror.window = match took <= PATIENCE.max(mirror.lone_time.mul_f64(SLOWDOWN_MAX)) {
+                true => self.window_max.min(mirror.window + 1),
+                false => mirror.window.div_ceil(2),
+            };
         } else if mirror.rests_until <= now {
             // One outage fails every fetch at once, and counts once.
             (mirror.window, mirror.rests_until) = (1, now + mirror.rest);
@@ -172,27 +198,29 @@ impl Planner {
         }
     }
 
-    /// Says whether the fetch was not overdue yet.
-    fn end(&mut self, fetch: &Fetch) -> bool {
-        let in_time = self.fetches.remove(fetch).flatten().is_some();
-        self.actions.extend(in_time.then_some(Action::Reserve(fetch.generation, false)));
-        in_time
+    fn end(&mut self, fetch: &Fetch) -> Option<Flight> {
+        let flight = self.fetches.remove(fetch)?;
+        if !flight.is_overdue {
+            self.actions.push(Action::Reserve(fetch.generation, false));
+        }
+        Some(flight)
     }
 
     /// Ends the fetches that are no longer wanted, and stops counting on the slow ones.
     fn review(&mut self, now: Time, view: &View) {
-        for (fetch, began) in self.fetches.clone() {
+        for (fetch, flight) in self.fetches.clone() {
+            let is_wanted = view.lacking.contains_key(&fetch.generation);
             let mirror = self.mirrors.get_mut(&fetch.url);
-            let Some(mirror) = mirror.filter(|_| view.lacking.contains_key(&fetch.generation))
-            else {
+            if !is_wanted || mirror.is_none() {
+                // One that is always overtaken would otherwise keep the window that it once earned.
+                if let Some(mirror) = mirror.filter(|_| flight.is_overdue) {
+                    mirror.window = mirror.window.div_ceil(2);
+                }
                 self.end(&fetch);
                 self.actions.push(Action::Abort(fetch));
-                continue;
-            };
-            if began.is_some_and(|began| now - began > PATIENCE) {
-                mirror.window = mirror.window.div_ceil(2);
+            } else if !flight.is_overdue && now - flight.began > PATIENCE {
                 self.end(&fetch);
-                self.fetches.insert(fetch, None);
+                self.fetches.insert(fetch, Flight { is_overdue: true, ..flight });
             }
         }
     }
@@ -202,7 +230,7 @@ impl Planner {
             let absent = FULL - view.lacking.get(&generation).unwrap_or(&FULL);
             f64::from(absent) * self.layout.block_len_of(generation) as f64
         };
-        let expected = self.fetches.iter().filter(|(_, began)| began.is_some());
+        let expected = self.fetches.iter().filter(|(_, flight)| !flight.is_overdue);
         let coming = expected.clone().map(|(fetch, _)| gain(fetch.generation)).sum::<f64>()
             + (view.imports * self.layout.padded_len(0)) as f64;
         if coming >= need.bytes || expected.count() + view.imports >= self.window_max {
@@ -233,7 +261,7 @@ impl Planner {
         let costs = useful.filter_map(|(&generation, &blocks)| {
             let mut rivals = self.fetches.iter().filter(|(it, _)| it.generation == generation);
             let is_overdue = rivals.clone().next().is_some();
-            let is_free = rivals.all(|(fetch, began)| began.is_none() && fetch.url != url);
+            let is_free = rivals.all(|(fetch, flight)| flight.is_overdue && fetch.url != url);
             is_free.then_some(((is_overdue, blocks), generation))
         });
         costs.min_by_key(|&(cost, _)| cost).map(|(_, generation)| generation)

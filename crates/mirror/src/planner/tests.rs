@@ -110,3 +110,25 @@ fn a_mirror_that_is_taken_off_the_list_is_hung_up_on() {
     assert!(bench.plan(Duration::ZERO).contains(&Action::Abort(fetch)));
     assert!(bench.planner.is_unused());
 }
+
+/// How many fetches run at once in each round, if that many take this long.
+fn rounds(seconds: impl Fn(u64) -> u64) -> Vec<usize> {
+    let mut bench = Bench::new(&["a"]);
+    let round = |_| {
+        let fetches = bench.started(Duration::ZERO);
+        assert_eq!(bench.started(Duration::from_secs(seconds(fetches.len() as u64))), []);
+        fetches.iter().for_each(|fetch| bench.succeed(fetch));
+        fetches.len()
+    };
+    (0..4).map(round).collect()
+}
+
+#[test]
+fn a_mirror_that_is_slow_on_each_connection_gets_more_connections() {
+    assert_eq!(rounds(|_| 6), [1, 2, 4, 8]);
+}
+
+#[test]
+fn a_slow_link_is_not_split_among_many_fetches() {
+    assert_eq!(rounds(|fetches| 6 * fetches), [1, 2, 1, 2]);
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_mirror::{
     Action, Fetch, FetchError, Goal, LazyClient, Planner, Reason, Throttle, View, without_password,
@@ -29,7 +29,8 @@ pub(super) struct Mirrors {
     enquire_at: Time,
     planner: Planner,
     plan_at: Time,
-    goal_number: Option<u64>,
+    /// What [`take_goal`](Self::take_goal) was last given.
+    goal: Option<((Goal, Instant), Duration)>,
     client: LazyClient,
     pub(super) throttle: Arc<Throttle>,
     bytes_seen: u64,
@@ -56,7 +57,7 @@ impl Mirrors {
             enquire_at: now,
             planner: Planner::new(&options.manifest, now, rand::random()),
             plan_at: now,
-            goal_number: None,
+            goal: None,
             client: LazyClient::default(),
             throttle: Arc::default(),
             bytes_seen: 0,
@@ -70,7 +71,6 @@ impl Mirrors {
         mirrors.throttle.set_limit(options.limits.down);
         mirrors.throttle.uplink.set_limit(options.limits.up);
         mirrors.set_urls(&options.manifest.terms().mirrors);
-        mirrors.planner.set_goal(now, options.goal, wanted_bytes);
         mirrors
     }
 
@@ -101,11 +101,12 @@ impl Mirrors {
         self.tasks.abort_all();
     }
 
-    pub(super) fn take_goal(&mut self, now: Time, goal: Option<(Goal, u64)>) {
-        if let Some((goal, number)) = goal
-            && self.goal_number.replace(number) != Some(number)
-        {
-            self.planner.set_goal(now, goal, self.wanted_bytes);
+    /// The deadline may have been set long before this peer started, and work may follow the save.
+    pub(super) fn take_goal(&mut self, now: Time, goal: (Goal, Instant), time_after: Duration) {
+        if self.goal.replace((goal, time_after)) != Some((goal, time_after)) {
+            let (goal, taken) = (goal.0, goal.1.elapsed().saturating_add(time_after));
+            let deadline = goal.deadline.map(|time| time.saturating_sub(taken));
+            self.planner.set_goal(now, Goal { deadline, ..goal }, self.wanted_bytes);
         }
     }
 

@@ -295,10 +295,10 @@ impl Driver {
     }
 
     fn take_wishes(&mut self) {
-        let Wishes { limits, manners, goal, .. } = *self.wishes.borrow_and_update();
+        let Wishes { limits, manners, goal, time_after, .. } = *self.wishes.borrow_and_update();
         self.links.network().set_limits(limits.up, limits.down);
         self.links.network().set_playing(manners.playing);
-        self.mirrors.take_goal(self.at.now.monotonic, goal);
+        self.mirrors.take_goal(self.at.now.monotonic, goal, time_after);
         self.limit_mirrors();
         let allow = self.allow();
         self.inputs.push(allow);

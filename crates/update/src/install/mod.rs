@@ -7,6 +7,7 @@
 mod aside;
 mod changes;
 mod commit;
+mod deadline;
 mod disk;
 mod download;
 mod flushes;
@@ -207,6 +208,7 @@ impl<'a> Job<'a> {
             disk_bytes,
             in_place: in_place.collect(),
         });
+        self.pace.controls.leave_time_after_download(deadline::time_after_download(&plan, survey));
         disk.make_own_folder(&disk.stage())?;
         self.trim_staged(&plan, survey)?;
         if self.stage(&plan, &download, supply)? && !plan.in_place.is_empty() {

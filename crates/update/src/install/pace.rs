@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{Controls, Limits, Manners};
+use patchswarm_runtime::Controls;
 use serde::Serialize;
 
 use crate::Error;
@@ -79,7 +79,7 @@ impl Pace {
 
     /// For work that nobody watches or stops.
     pub(crate) fn unwatched() -> Self {
-        Self::new(Controls::new(Limits::default(), Manners::default()), Arc::new(drop))
+        Self::new(Controls::default(), Arc::new(drop))
     }
 
     /// Whether a withdrawal ends a pause, and the update with it.
