@@ -2,23 +2,28 @@
 
 /// A URL, or a message that may quote some, as it may be shown.
 pub fn without_password(text: &str) -> String {
-    let words = text.split_inclusive(char::is_whitespace);
-    words.map(|word| hidden(word).unwrap_or_else(|| word.into())).collect()
+    // A password may hold spaces, so a URL is taken to last until the next, or the end of its line.
+    let parts = text.split_inclusive('\n').flat_map(|line| {
+        let is_url = std::iter::once(false).chain(std::iter::repeat(true));
+        line.split_inclusive("://").zip(is_url)
+    });
+    let shown = |(part, is_url): (&str, bool)| {
+        is_url.then(|| hidden(part)).flatten().unwrap_or_else(|| part.into())
+    };
+    parts.map(shown).collect()
 }
 
-/// Errors quote malformed URLs most of all, so any scheme counts, and a password may hold a slash.
-fn hidden(word: &str) -> Option<String> {
-    let (scheme, rest) = word.split_once("://")?;
-    let authority = rest.split(['/', '?', '#']).next()?;
-    let (login, _) = match authority.rsplit_once(':') {
-        _ if authority.contains('@') => authority.rsplit_once('@')?,
-        Some((_, port)) if port.parse::<u16>().is_err() && !port.ends_with(']') => {
-            rest.rsplit_once('@')?
-        }
-        _ => return None,
-    };
-    let (user, _) = login.split_once(':')?;
-    Some(format!("{scheme}://{user}:***{}", &rest[login.len()..]))
+/// Errors quote malformed URLs most of all, in which a password may hold anything. So unless what
+/// follows the scheme plainly has none, all from the first `:` to the last `@` is hidden.
+fn hidden(rest: &str) -> Option<String> {
+    let authority = rest.split('/').next()?;
+    let (login, host) = authority.rsplit_once('@').unwrap_or(("", authority));
+    let is_port = |(_, port): (&str, &str)| port.parse::<u16>().is_ok() || port.ends_with(']');
+    if !login.contains(':') && host.rsplit_once(':').is_none_or(is_port) {
+        return None;
+    }
+    let (login, place) = rest.rsplit_once('@')?;
+    Some(format!("{}:***@{place}", login.split_once(':')?.0))
 }
 
 #[cfg(test)]
@@ -28,7 +33,17 @@ mod tests {
     #[test]
     fn passwords_are_hidden_even_in_malformed_urls() {
         let shown = without_password("see htp://me:a@b@c/d@e and 'http://me:a/b@c/d'\n");
-        assert_eq!(shown, "see htp://me:***@c/d@e and 'http://me:***@c/d'\n");
+        assert_eq!(shown, "see htp://me:***@e and 'http://me:***@c/d'\n");
+    }
+
+    #[test]
+    fn a_password_may_hold_spaces_and_the_marks_that_divide_a_url() {
+        for user in ["me", "me@example.com"] {
+            for password in ["my secret", "12#secret", "12?secret", "a@b/secret", "a/secret"] {
+                let shown = without_password(&format!("at http://{user}:{password}@a:1/b: no"));
+                assert_eq!(shown, format!("at http://{user}:***@a:1/b: no"));
+            }
+        }
     }
 
     #[test]
