@@ -26,8 +26,9 @@ const REQUEST: usize = 100 + 30 + 2 * PACKET_HEADERS;
 const CONNECTION: usize = 4 * PACKET_HEADERS;
 const TLS_HANDSHAKE: usize = 500 + 4 * PACKET_HEADERS;
 
-/// One for every second packet is usual, which is a fortieth. After a loss there is one for each.
-const RECEIVED_PER_ACKNOWLEDGEMENT_BYTE: usize = 32;
+/// One for every second packet is usual, which is a fortieth. But on a line that loses packets there
+/// is one for each, with 28 bytes that say what is missing, and we cannot tell which line we have.
+const RECEIVED_PER_ACKNOWLEDGEMENT_BYTE: usize = 14;
 
 /// Counts the bytes that go to mirrors, and says when more may. With no limit it does nothing.
 #[derive(Debug)]
@@ -142,8 +143,16 @@ mod tests {
 
         let since = Instant::now();
         uplink.set_limit(Some(800_000));
-        tokio::join!(uplink.acknowledge(160_000), uplink.acknowledge(160_000));
+        tokio::join!(uplink.acknowledge(70_000), uplink.acknowledge(70_000));
         assert!(since.elapsed() >= Duration::from_millis(199));
         assert_eq!([uplink.take_sent(), uplink.take_sent()], [10_000, 0]);
+    }
+
+    #[tokio::test]
+    async fn there_is_room_to_acknowledge_every_packet_as_after_a_loss() {
+        let uplink = Uplink::default();
+        uplink.set_limit(Some(1_000_000_000));
+        uplink.acknowledge(1500 - PACKET_HEADERS).await;
+        assert!(uplink.take_sent() >= PACKET_HEADERS + 28);
     }
 }

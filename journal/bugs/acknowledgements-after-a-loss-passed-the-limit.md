@@ -1,0 +1,16 @@
+# On a line that lost packets, acknowledgements to a mirror passed `--up-mbit`
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent tester of the promises.
+
+**How it showed.** With 8% loss, a mirror and a limit of 0.5 Mbit/s, a player sent 0.59 to 0.73 over 5 s.
+
+**Cause.** [The estimate](what-is-sent-to-a-mirror-is-not-counted.md) was one byte sent for 32 received. After a loss TCP acknowledges every packet, and lists what is missing.
+
+**Fix.** The estimate is that worst case: 100 bytes for a full packet, or one for 14.
+
+**Test.** `there_is_room_to_acknowledge_every_packet_as_after_a_loss` in `crates/mirror/src/uplink.rs`. The test beside it now receives 70,000 bytes for
+the same 5,000 sent.
+
+**Cost.** Under a limit, mirrors deliver at most 7 times `--up-mbit`, where it was 16, on any line. Without a limit nothing changes.
