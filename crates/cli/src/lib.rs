@@ -3,6 +3,7 @@
 //! docs/commands.md is its manual.
 
 mod args;
+mod blocking;
 mod command;
 mod environment;
 mod failure;

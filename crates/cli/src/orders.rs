@@ -1,6 +1,6 @@
 //! How a command is steered: by signals and, with `--commands`, by a launcher through standard input.
 
-use std::io::{BufRead, stdin};
+use std::io::{BufRead, BufReader, stdin};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::args::{PeerArgs, bits_per_second};
+use crate::blocking::Blocking;
 use crate::outlet::{self, EVENTS};
 
 /// One line of input. docs/launcher.md describes each.
@@ -70,7 +71,7 @@ impl Steering {
     }
 
     fn follow_orders(&self) {
-        for line in stdin().lock().split(b'\n').map_while(Result::ok) {
+        for line in BufReader::new(Blocking(stdin())).split(b'\n').map_while(Result::ok) {
             if line.trim_ascii().is_empty() {
                 continue;
             }

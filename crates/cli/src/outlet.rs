@@ -9,8 +9,10 @@ use std::sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-pub(crate) static EVENTS: Outlet = Outlet::new(|line| stdout().write_all(line));
-pub(crate) static REMARKS: Outlet = Outlet::new(|line| stderr().write_all(line));
+use crate::blocking::Blocking;
+
+pub(crate) static EVENTS: Outlet = Outlet::new(|line| write(stdout(), line));
+pub(crate) static REMARKS: Outlet = Outlet::new(|line| write(stderr(), line));
 
 /// Beyond this many lines a sender waits, so that reports pile up in the peer, which knows which of
 /// them to leave out.
@@ -34,6 +36,13 @@ struct Queue {
     lines: VecDeque<Vec<u8>>,
     /// `None` until the command is told to stop.
     give_up_at: Option<Instant>,
+    /// The last line has been sent.
+    is_closed: bool,
+}
+
+fn write(stream: impl Write, line: &[u8]) -> io::Result<()> {
+    let mut stream = Blocking(stream);
+    stream.write_all(line).and_then(|()| stream.flush())
 }
 
 /// From now on, a reader that takes nothing is not waited for.
@@ -53,22 +62,33 @@ pub(crate) fn drain() {
 
 impl Outlet {
     const fn new(write: fn(&[u8]) -> io::Result<()>) -> Self {
-        let queue = Mutex::new(Queue { lines: VecDeque::new(), give_up_at: None });
+        let queue =
+            Mutex::new(Queue { lines: VecDeque::new(), give_up_at: None, is_closed: false });
         Self { write, queue, changed: Condvar::new(), has_thread: OnceLock::new() }
     }
 
     /// Waits while the reader is behind.
     pub(crate) fn send(&'static self, line: &str) {
-        self.push(self.wait_for_fewer_than(BACKLOG), format!("{line}\n").into());
+        self.push(&mut self.wait_for_fewer_than(BACKLOG), format!("{line}\n").into());
+    }
+
+    /// The same, and nothing follows it, whatever other threads still have to say.
+    pub(crate) fn send_last(&'static self, line: &str) {
+        let mut queue = self.wait_for_fewer_than(BACKLOG);
+        self.push(&mut queue, format!("{line}\n").into());
+        queue.is_closed = true;
     }
 
     /// Never waits. The line comes before any that is sent while `make` runs.
     pub(crate) fn offer(&'static self, make: impl FnOnce() -> Vec<u8>) {
-        let queue = self.queue();
-        self.push(queue, make());
+        let mut queue = self.queue();
+        self.push(&mut queue, make());
     }
 
-    fn push(&'static self, mut queue: MutexGuard<'_, Queue>, line: Vec<u8>) {
+    fn push(&'static self, queue: &mut Queue, line: Vec<u8>) {
+        if queue.is_closed {
+            return;
+        }
         let start = || thread::Builder::new().name("output".into()).spawn(|| self.run()).is_ok();
         if !self.has_thread.get_or_init(start) {
             (self.write)(&line).ok();

@@ -81,7 +81,6 @@ impl Screen {
             #[serde(skip_serializing_if = "Option::is_none")]
             patch: Option<PatchId>,
         }
-        // Only a path that is not Unicode can fail, and that loses one line.
         if self.voice.json
             && let Ok(line) = serde_json::to_string(&Line { event, patch: self.patch })
         {
@@ -273,7 +272,7 @@ pub(crate) fn show_failure(failure: &Failure, voice: Voice) {
 
 pub(crate) fn show_error_event(code: u8, message: &str) {
     let line = serde_json::json!({ "event": "error", "code": code, "message": message });
-    EVENTS.send(&line.to_string());
+    EVENTS.send_last(&line.to_string());
 }
 
 pub(crate) fn bar_style() -> ProgressStyle {

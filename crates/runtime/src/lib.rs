@@ -78,7 +78,7 @@ pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use peer::Peer;
-pub use report::{Ending, Report, Status};
+pub use report::{Ending, Report, Status, serialize_path};
 pub use stall::Stall;
 pub use state::{
     amended_manifest, move_records, peer_key, proofs, remember_withdrawal, share_identity,

@@ -1,7 +1,7 @@
 //! What a running peer tells its owner.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_protocol::{Census, Progress, Role, Time};
@@ -59,13 +59,20 @@ pub enum Report {
     Changed { generation: u32 },
     /// What was in the way of a download or a repair, and may be somebody's work, is kept in this
     /// new folder. Nothing there is ever deleted.
-    SetAside { to: PathBuf },
+    SetAside {
+        #[serde(serialize_with = "serialize_path")]
+        to: PathBuf,
+    },
     /// An origin's or a seeder's whole file has been hashed, and matches the manifest.
     Matched,
     /// Stored data has rotted, and is being fetched again.
     Damaged { generation: u32 },
     /// A peer is shut out for good, on the proof in this file.
-    Expelled { culprit: PeerId, proof: PathBuf },
+    Expelled {
+        culprit: PeerId,
+        #[serde(serialize_with = "serialize_path")]
+        proof: PathBuf,
+    },
     /// An origin says that it holds proofs against these peers, so they are shut out.
     /// [`Controls::fetch_proof`](crate::Controls::fetch_proof) hurries for such a proof.
     Suspended { culprits: Vec<PeerId> },
@@ -80,6 +87,11 @@ pub enum Report {
     Admitted,
     /// An origin will not let us in: we are `expelled`, or else it does not accept our ticket.
     TurnedAway { expelled: bool },
+}
+
+/// Writes a path in a report. What is not Unicode becomes U+FFFD, or the whole report would be lost.
+pub fn serialize_path<S: serde::Serializer>(path: &Path, to: S) -> Result<S::Ok, S::Error> {
+    to.serialize_str(&path.to_string_lossy())
 }
 
 /// How a peer ended, if not with an error.

@@ -28,7 +28,11 @@ pub enum Report {
     /// result turns out wrong, as when a file is changed meanwhile, another plan follows.
     Planned { from: Option<String>, download_bytes: u64, disk_bytes: u64, in_place: Vec<String> },
     /// The file at a listed path was in no known version, so it has been moved here and not deleted.
-    SetAside { path: String, to: PathBuf },
+    SetAside {
+        path: String,
+        #[serde(serialize_with = "patchswarm_runtime::serialize_path")]
+        to: PathBuf,
+    },
     /// The install is verified and synced, and the game may be started. The bytes are this run's.
     Saved { version: String, swarm_bytes: u64, mirror_bytes: u64 },
     /// From the peer that fetches the payload, and serves it afterwards.
