@@ -63,6 +63,6 @@ of the gain is the margin's.
 
 ## What is not done
 
-- A request is for one generation, so a folder of small files costs a round trip for each file, with at most eight under way.
+- A request is for one generation, so a folder of small files costs a round trip for each file, with at most 32 under way.
 - Requests are plain TCP, and fill the downlink's queue as any download does.
 - The simulator's mirror has no limit on its uplink, and takes only what the swarm leaves of a downlink.

@@ -10,7 +10,9 @@
 //! | [`Throttle`] | keeps mirrors and swarm together under the user's limit | the clock |
 //! | [`Uplink`] | does the same for requests and acknowledgements | the clock |
 
+mod body;
 mod client;
+mod error;
 mod need;
 mod passwords;
 mod planner;
@@ -18,7 +20,8 @@ mod ranges;
 mod throttle;
 mod uplink;
 
-pub use client::{Client, FetchError, LazyClient, SmallFile};
+pub use client::{Client, Delivery, LazyClient, SmallFile};
+pub use error::FetchError;
 pub use need::{Goal, Reason};
 pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};

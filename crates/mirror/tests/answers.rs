@@ -66,14 +66,14 @@ fn no_mutated_answer_to_a_fetch_causes_a_panic() {
     let (publisher, layout) = (Identity::from_bytes(&[1; 32]), Layout::new(64, 64).unwrap());
     let manifest =
         Manifest::publish(&PATCH[..], layout, Terms::example(publisher.id()), &publisher);
-    let (manifest, client) = (manifest.unwrap(), Client::new(false).unwrap());
+    let (manifest, client) = (manifest.unwrap(), Client::new().unwrap());
     let (url, throttle) = (format!("http://{site}/patch"), Throttle::default());
     let fetch = async {
         let mut whole = [0; 2];
         for _ in 0..400 {
-            whole[0] += u32::from(client.get_small(&url, 100).await.is_ok());
+            whole[0] += u32::from(client.get_small(&url, 100, &throttle).await.is_ok());
             whole[1] += u32::from(client.generation(&manifest, &url, 0, &throttle).await.is_ok());
-            client.get_small(&format!("https://{site}/patch"), 100).await.unwrap_err();
+            client.get_small(&format!("https://{site}/patch"), 100, &throttle).await.unwrap_err();
         }
         whole
     };

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Client, LazyClient, SmallFile, without_password};
+use patchswarm_mirror::{Client, LazyClient, SmallFile, Throttle, without_password};
 use patchswarm_trust::{Manifest, PeerId, Statement};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -67,7 +67,8 @@ pub fn statement_location(beside: &Path) -> PathBuf {
 /// A mirror's statements, unchecked. `None` if it has not said whether it has any.
 pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Statement>> {
     let url = statement_location(mirror.as_ref());
-    match client.get().await.ok()?.get_small(url.to_str()?, Statement::LEN_MAX).await {
+    let (client, unlimited) = (client.get().await.ok()?, Throttle::default());
+    match client.get_small(url.to_str()?, Statement::LEN_MAX, &unlimited).await {
         Ok(file) => Some(Statement::from_file(&file.bytes).unwrap_or_default()),
         Err(error) => error.means_absent().then(Vec::new),
     }
@@ -96,7 +97,7 @@ fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// Whatever a web server sends for a missing file counts as none. But one that fails to answer may
 /// have a withdrawal.
 fn fetch_statements(url: &str, controls: &Controls) -> Result<Vec<Statement>, Error> {
-    match get(url, false, Statement::LEN_MAX, controls) {
+    match get(url, Statement::LEN_MAX, controls) {
         Ok(file) => Ok(Statement::from_file(&file.bytes).unwrap_or_default()),
         Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
         Err(error) => Err(error),
@@ -112,33 +113,39 @@ fn fetch_manifest(
     if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
-    let file = get(url, !is_pinned, SMALL_FILE_MAX as usize, controls)?;
+    let file = get(url, SMALL_FILE_MAX as usize, controls)?;
     let manifest = Manifest::from_bytes(&file.bytes)
         .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })?;
     Ok((manifest, file.moved_to.map(PathBuf::from)))
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.
-fn get(
-    url: &str,
-    https_only: bool,
-    len_max: usize,
-    controls: &Controls,
-) -> Result<SmallFile, Error> {
+fn get(url: &str, len_max: usize, controls: &Controls) -> Result<SmallFile, Error> {
     let get = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::System)?;
-        let fetch = async { Client::new(https_only)?.get_small(url, len_max).await };
+        let throttle = Throttle::default();
+        let fetch = async { Client::new()?.get_small(url, len_max, &throttle).await };
         let bytes = runtime.block_on(async {
             tokio::select! {
+                biased;
+                () = limit_until_stopped(&throttle, controls) => Err(Error::Stopped),
                 bytes = fetch => {
                     bytes.map_err(|reason| Error::Fetch { url: without_password(url), reason })
                 }
-                () = controls.stopped() => Err(Error::Stopped),
             }
         });
         runtime.shutdown_timeout(LOOKUP_WAIT);
         bytes
     };
     std::thread::scope(|scope| workers::join(scope.spawn(get)))
+}
+
+async fn limit_until_stopped(throttle: &Throttle, controls: &Controls) {
+    let mut wishes = controls.watch();
+    while wishes.changed().await.is_ok() && !controls.is_stopped() {
+        let limits = controls.wishes().limits;
+        throttle.set_limit(limits.down);
+        throttle.uplink.set_limit(limits.up);
+    }
 }

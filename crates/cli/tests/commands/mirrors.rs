@@ -25,7 +25,7 @@ fn mirrored(size: usize) -> Option<(Launch, Nginx)> {
     Some((launch, nginx))
 }
 
-fn start_with(launch: &Launch, line: &str, variables: &[(&str, &str)]) -> Process {
+pub(crate) fn start_with(launch: &Launch, line: &str, variables: &[(&str, &str)]) -> Process {
     let mut command = launch.command(&format!("{line} --json --listen 127.0.0.1:0"));
     command.envs(variables.iter().copied());
     Process::spawn(command)

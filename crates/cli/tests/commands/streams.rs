@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -39,7 +40,8 @@ fn an_output_that_does_not_block_loses_no_line_when_it_is_full() {
     const ORDERS: usize = 10_000;
     let (launch, (events, output)) = (Launch::new(1, "--open"), unblocked_pair());
     let (input, mut orders) = std::io::pipe().unwrap();
-    let mut player = launch.command(GET).stdin(input).stdout(output).spawn().unwrap();
+    let mut player =
+        launch.command(GET).stdin(input).stdout(output).stderr(Stdio::null()).spawn().unwrap();
     orders.write_all(&PAUSE.repeat(ORDERS)).unwrap();
     thread::sleep(Duration::from_secs(1));
     drop(orders);

@@ -84,6 +84,13 @@ fn serve(program: &str, args: &[&str], port: u16) -> Option<Process> {
 /// A web server on loopback whose every answer is up to `answer`, which is given the path and the
 /// caller. Returns its URL. It runs until the tests end.
 pub(crate) fn scripted(answer: impl Fn(&str, &mut TcpStream) + Send + Sync + 'static) -> String {
+    scripted_by_head(move |path, _, caller| answer(path, caller))
+}
+
+/// The same, for an `answer` that is given the lines of the request too.
+pub(crate) fn scripted_by_head(
+    answer: impl Fn(&str, &[String], &mut TcpStream) + Send + Sync + 'static,
+) -> String {
     let (listener, answer) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(answer));
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -93,7 +100,7 @@ pub(crate) fn scripted(answer: impl Fn(&str, &mut TcpStream) + Send + Sync + 'st
                 let lines = BufReader::new(&caller).lines().map_while(Result::ok);
                 let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
                 if let Some(path) = head.first().and_then(|line| line.split(' ').nth(1)) {
-                    answer(path, &mut caller);
+                    answer(path, &head, &mut caller);
                 }
             });
         }

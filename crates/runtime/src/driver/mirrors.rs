@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use patchswarm_mirror::{
-    Action, Fetch, FetchError, Goal, LazyClient, Planner, Reason, Throttle, View, without_password,
+    Action, Delivery, Fetch, FetchError, Goal, LazyClient, Planner, Reason, Throttle, View,
+    without_password,
 };
 use patchswarm_protocol::{Input, Node, Time};
-use patchswarm_trust::{Generation, Manifest};
+use patchswarm_trust::Manifest;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::enquiries::Enquiries;
@@ -39,12 +40,14 @@ pub(super) struct Mirrors {
     /// What the user has been told: reasons, and the mirrors that are failing.
     told_reasons: Vec<Reason>,
     told_failures: BTreeSet<String>,
+    /// Mirrors that have failed a request and then delivered all the same. That is told only once.
+    told_setbacks: BTreeSet<String>,
     /// For the driver to take.
     pub(super) inputs: Vec<Input>,
     pub(super) news: Vec<Report>,
 }
 
-pub(super) type Fetched = (Fetch, Result<Generation, FetchError>);
+pub(super) type Fetched = (Fetch, Result<Delivery, FetchError>);
 
 impl Mirrors {
     pub(super) fn new(options: &Options, wanted_bytes: u64, now: Time) -> Self {
@@ -65,6 +68,7 @@ impl Mirrors {
             running: BTreeMap::new(),
             told_reasons: Vec::new(),
             told_failures: BTreeSet::new(),
+            told_setbacks: BTreeSet::new(),
             inputs: Vec::new(),
             news: Vec::new(),
         };
@@ -173,19 +177,20 @@ impl Mirrors {
     pub(super) fn take(&mut self, now: Time, (fetch, result): Fetched) -> Option<Input> {
         self.planner.finished(now, &fetch, result.is_ok());
         self.hurry();
-        match &result {
-            Ok(_) => {
+        let failure = match &result {
+            Ok(Delivery { setback, .. }) => {
                 self.enquiries.note_use(&fetch.url, &self.client);
                 self.told_failures.remove(&fetch.url);
+                setback.as_ref().filter(|_| self.told_setbacks.insert(fetch.url.clone()))
             }
-            Err(error) if self.told_failures.insert(fetch.url.clone()) => {
-                let url = without_password(&fetch.url);
-                let message = format!("the mirror {url} {error}; it will be tried again");
-                self.news.push(Report::MirrorFailed { url, message });
-            }
-            Err(_) => {}
+            Err(error) => self.told_failures.insert(fetch.url.clone()).then_some(error),
+        };
+        if let Some(error) = failure {
+            let url = without_password(&fetch.url);
+            let message = format!("the mirror {url} {error}; it will be tried again");
+            self.news.push(Report::MirrorFailed { url, message });
         }
-        result.ok().map(Input::Import)
+        result.ok().map(|delivery| Input::Import(delivery.generation))
     }
 
     fn enquire(&mut self, url: &str) {
