@@ -2,17 +2,19 @@
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
-    Error, Manifest, Options, Part, amended_manifest, load_manifest, move_records,
+    Error, Manifest, Options, Part, amended_manifest, load_manifest, move_records, read_statements,
 };
+use patchswarm_trust::Statement;
 use patchswarm_update::Release;
 
-/// A server is given a release's public folder, in which the patch is one file.
+/// A server is given a release's public folder, in which the patch is one file, or else that file.
 pub(crate) fn find_payloads(options: &mut Options) {
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part
         && options.manifest.index().is_some()
         && !path.ends_with(Release::PAYLOADS)
+        && !path.is_file()
     {
         path.push(Release::PAYLOADS);
     }
@@ -21,8 +23,10 @@ pub(crate) fn find_payloads(options: &mut Options) {
 /// What a seeder's state folder lies beside, so that its secret is never inside what is published:
 /// the file or folder by its own name, or the public folder that holds these payloads.
 pub(crate) fn served(path: &Path) -> Result<PathBuf, Error> {
-    let is_public =
-        path.ends_with(Release::PAYLOADS) && path.with_file_name(Release::MANIFEST).exists();
+    // A seeder that has had its identity beside the payloads keeps it, since its ticket names it.
+    let is_public = path.ends_with(Release::PAYLOADS)
+        && (path.with_file_name(Release::MANIFEST).exists()
+            || !files::with_suffix(path, ".seed-state").exists());
     let path = if is_public { path.with_file_name(".") } else { path.into() };
     match path.file_name() {
         Some(_) => Ok(path),
@@ -57,9 +61,38 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
         for state in [&top, &inner] {
             options.manifest = amended_manifest(state, &options.manifest)?;
         }
+        if let Some(note) = withdrawal_note(options) {
+            options.manifest =
+                options.manifest.amended_by_any(&read_statements(note).unwrap_or_default());
+        }
         move_records(elsewhere, &options.state, &options.manifest)?;
     }
     Ok(all)
+}
+
+/// Where a server notes that a release is withdrawn: beside its public folder. The default state
+/// folder is named after the first release or its key, so the next run may well have another.
+fn withdrawal_note(options: &Options) -> Option<PathBuf> {
+    let (Part::Origin { path, .. } | Part::Seeder { path, .. }) = &options.part else {
+        return None;
+    };
+    let public = path.ends_with(Release::PAYLOADS).then(|| path.with_file_name("."))?;
+    Some(files::with_suffix(&public.canonicalize().ok()?, ".withdrawn"))
+}
+
+/// To be called once the peer has reported a withdrawal, which its state folder then has.
+pub(crate) fn note_withdrawal(options: &Options) {
+    let Some(note) = withdrawal_note(options) else { return };
+    let write = || {
+        let manifest = amended_manifest(&options.state, &options.manifest)?;
+        if manifest.withdrawal().is_none() {
+            return Ok(());
+        }
+        files::write_durably(&note, &Statement::to_file(manifest.statements()), Readers::Anyone)
+    };
+    if let Err(error) = write() {
+        tracing::warn!(%error, "only this state folder knows of the withdrawal; keep it with --state");
+    }
 }
 
 fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {

@@ -38,17 +38,20 @@ pub(crate) fn run(
     for (place, mut options) in all.into_iter().enumerate() {
         let monitor = args.http.start_nth(&mut options, place)?;
         let screen = Screen::new(&options, voice).naming(is_shared.then(|| options.manifest.id()));
-        peers.push((Peer::start(options)?, monitor, screen));
+        peers.push((Peer::start(options.clone())?, monitor, screen, options));
     }
     steering.hand_over(peers.iter().map(|(peer, ..)| peer.controls().clone()).collect());
 
     let failure = Mutex::new(None);
     thread::scope(|scope| {
-        for (mut peer, monitor, mut screen) in peers {
+        for (mut peer, monitor, mut screen, options) in peers {
             let (steering, failure) = (&steering, &failure);
             scope.spawn(move || {
                 let mut has_started = false;
                 while let Some(report) = peer.next_report() {
+                    if let Report::Withdrawn { .. } = report {
+                        crate::payloads::note_withdrawal(&options);
+                    }
                     monitor.iter().for_each(|monitor| monitor.observe(&report));
                     screen.show(&report);
                     if let Report::Started { .. } = report {

@@ -8,7 +8,8 @@ use clap::Args;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::files::{self, Lock, Readers};
 use patchswarm_runtime::{
-    Exchange, exchange_statements, is_url, load_manifest, statement_location, without_password,
+    Exchange, exchange_statements, is_url, load_manifest, read_statements, statement_location,
+    without_password,
 };
 use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
 
@@ -71,7 +72,7 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     let (manifest, publisher) = args.common.open()?;
     let change = Change::Withdrawal { reason: args.reason.clone() };
     let peers = args.common.peers(&manifest.terms().origins);
-    args.common.announce(&sign(&manifest, &publisher, change)?, &peers).map(drop)
+    args.common.announce(&manifest, &sign(&manifest, &publisher, change)?, &peers).map(drop)
 }
 
 pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
@@ -105,7 +106,8 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
             true => old.clone(),
             false => new.clone(),
         });
-    let replaced = args.common.announce(&new, &args.common.peers(&running.collect::<Vec<_>>()))?;
+    let peers = args.common.peers(&running.collect::<Vec<_>>());
+    let replaced = args.common.announce(&before.manifest, &new, &peers)?;
     match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
         true => Err(Failure::ReplacedAnother),
         false => Ok(()),
@@ -153,7 +155,28 @@ impl StatementArgs {
 
     fn open(&self) -> Result<(Manifest, Identity), Failure> {
         let publisher = files::read_key(&self.publisher_key)?;
-        Ok((load_manifest(&self.manifest, Some(publisher.id()))?, publisher))
+        let manifest = load_manifest(&self.manifest, Some(publisher.id()))?;
+        // What the last command wrote may not have been uploaded yet.
+        Ok((manifest.amended_by_any(&read_statements(self.statement_path(&manifest))?), publisher))
+    }
+
+    /// For a manifest on the web it lies beside the key, which may have signed many of one name.
+    fn statement_path(&self, manifest: &Manifest) -> PathBuf {
+        statement_location(&match is_url(&self.manifest) {
+            true => self.publisher_key.with_file_name(format!("{:.16}", manifest.id())),
+            false => self.manifest.clone(),
+        })
+    }
+
+    /// The URLs beside which players may look for a statement. One that has heard of no amendment,
+    /// or not of this one, asks mirrors that have been removed since.
+    fn urls(&self, old: &Manifest, new: &Manifest) -> Vec<String> {
+        let own = self.manifest.to_str().filter(|_| is_url(&self.manifest));
+        let mut urls = Vec::from_iter(own.map(String::from));
+        for mirrors in [&new.terms().mirrors[..], &old.terms().mirrors, new.published_mirrors()] {
+            add_missing(&mut urls, mirrors);
+        }
+        urls
     }
 
     fn peers(&self, origins: &[Origin]) -> Vec<Origin> {
@@ -167,15 +190,17 @@ impl StatementArgs {
     /// Returns the statement that it has replaced.
     fn announce(
         &self,
+        old: &Manifest,
         manifest: &Manifest,
         peers: &[Origin],
     ) -> Result<Option<Statement>, Failure> {
-        let path = statement_location(&match self.manifest.file_name() {
-            Some(name) if is_url(&self.manifest) => self.publisher_key.with_file_name(name),
-            _ => self.manifest.clone(),
-        });
+        let path = self.statement_path(manifest);
         let write = |manifest: &Manifest| {
-            files::write_durably(&path, &Statement::to_file(manifest.statements()), Readers::Anyone)
+            files::write_durably(
+                &path,
+                &Statement::to_file(manifest.statements()),
+                Readers::Everyone,
+            )
         };
         write(manifest)?;
         print(format_args!("public     {}", path.display()));
@@ -196,7 +221,7 @@ impl StatementArgs {
             };
             print(format_args!("{outcome} {address}"));
         }
-        for url in &latest.terms().mirrors {
+        for url in &self.urls(old, &latest) {
             let copy = statement_location(Path::new(&without_password(url)));
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
         }

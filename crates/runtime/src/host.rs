@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
 use patchswarm_net::{BindError, Config, Events, Network};
 use patchswarm_protocol::wire::Lane;
-use patchswarm_trust::{Manifest, PeerId};
+use patchswarm_trust::{Change, Manifest, PeerId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
 
@@ -26,6 +27,8 @@ pub struct Host(Arc<Shared>);
 struct Shared {
     manifests: Vec<Manifest>,
     network: Mutex<Option<Network>>,
+    /// How many peers have joined it, and may have left since.
+    joined: AtomicUsize,
     banned_from_relay: Arc<RwLock<BTreeSet<PeerId>>>,
     /// The network's tasks must outlive whichever peer started them.
     runtime: Arc<Runtime>,
@@ -41,6 +44,7 @@ impl Host {
         Ok(Self(Arc::new(Shared {
             manifests,
             network: Mutex::default(),
+            joined: AtomicUsize::new(0),
             banned_from_relay: Arc::default(),
             runtime: Arc::new(network_threads().map_err(Error::System)?),
         })))
@@ -56,16 +60,28 @@ impl Host {
     }
 
     /// The manifest that says where the origins are. A withdrawn patch can no longer be amended, so
-    /// it may name a port that has been left since.
+    /// it may name a port that has been left since. Of such patches, the last to be amended knows best.
     pub(crate) fn leading_manifest(&self) -> &Manifest {
         let manifests = &self.0.manifests;
-        manifests.iter().find(|it| it.withdrawal().is_none()).unwrap_or(&manifests[0])
+        let serial = |manifest: &&Manifest| {
+            manifest.statements().find_map(|statement| match statement.change {
+                Change::Servers { serial, .. } => Some(serial),
+                Change::Withdrawal { .. } => None,
+            })
+        };
+        let latest = || manifests.iter().rev().max_by_key(serial);
+        manifests
+            .iter()
+            .find(|it| it.withdrawal().is_none())
+            .or_else(latest)
+            .unwrap_or(&manifests[0])
     }
 
     /// The first peer binds the port, with room for all, and the others join it.
     pub(crate) async fn bind(&self, config: Config) -> Result<(Network, Events), BindError> {
         let mut shared = self.0.network.lock().await;
         if let Some(network) = &*shared {
+            self.0.joined.fetch_add(1, Ordering::Relaxed);
             return Ok(network.join(config.alpn));
         }
         let manifests = &self.0.manifests;
@@ -78,7 +94,17 @@ impl Host {
         })
         .await?;
         *shared = Some(network.clone());
+        self.0.joined.fetch_add(1, Ordering::Relaxed);
         Ok((network, events))
+    }
+
+    /// The last to leave closes the port, but not while a peer is still opening its patch.
+    pub(crate) async fn leave(&self, network: &Network) {
+        let _no_one_joins = self.0.network.lock().await;
+        match self.0.joined.load(Ordering::Relaxed) < self.0.manifests.len() {
+            true => network.leave(),
+            false => network.shutdown().await,
+        }
     }
 }
 

@@ -71,7 +71,9 @@ pub use courier::{Exchange, ask_for_statements, exchange_statements};
 pub use driver::backlog::Backlog;
 pub use error::Error;
 pub use host::Host;
-pub use location::{is_url, load_manifest, load_manifest_unless_stopped, statement_location};
+pub use location::{
+    is_url, load_manifest, load_manifest_unless_stopped, read_statements, statement_location,
+};
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{Selected, cancel_download};
 pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};

@@ -43,6 +43,11 @@ pub fn load_manifest_unless_stopped(
             None => read_statements(beside)?,
         });
     }
+    if !statements.iter().all(|statement| manifest.is_signed(statement)) {
+        tracing::warn!(
+            "ignoring a statement beside the manifest: it is damaged, or another patch's"
+        );
+    }
     Ok(manifest.amended_by_any(&statements))
 }
 
@@ -86,7 +91,8 @@ fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
     }
 }
 
-fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
+/// The statements in a file, unchecked, or none if there is no such file.
+pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
     if !path.try_exists().to("read", &path)? {
         return Ok(Vec::new());
     }

@@ -51,6 +51,16 @@ fn a_seeder_keeps_its_key_out_of_the_public_folder() {
 }
 
 #[test]
+fn it_does_so_though_the_manifest_lies_elsewhere() {
+    let launch = with_a_build();
+    launch.succeed("release build --origin 127.0.0.1:1 --out new --open");
+    std::fs::rename(launch.path("new/public/release.manifest"), launch.path("manifest")).unwrap();
+    let public = tree(&launch.path("new/public"));
+    launch.start("seed manifest new/public/release.payloads").expect("started");
+    assert!(tree(&launch.path("new/public")) == public);
+}
+
+#[test]
 fn a_missing_key_or_ticket_is_a_fault_of_credentials() {
     let launch = Launch::new(1, "");
     launch.fail("origin pub/patch.manifest patch --key absent", 4, "no key or ticket");

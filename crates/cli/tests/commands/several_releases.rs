@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use patchswarm_coding::Coefficients;
-use patchswarm_runtime::files;
+use patchswarm_runtime::{Host, Options, Part, Peer, Report, files};
 use patchswarm_trust::{Block, Identity, Proof, Ticket};
 
 use crate::harness::{Launch, Process, free_port};
@@ -61,6 +61,7 @@ fn a_withdrawn_release_stays_so_in_any_place() {
         launch.succeed(&format!("withdraw {} --reason crashes", as_publisher("pub1")));
         fs::remove_file(launch.path("pub1/public/release.manifest.statement")).unwrap();
         drop(first);
+        _ = fs::remove_file(launch.path("pub1/public.withdrawn"));
 
         let _origin = origin(&launch, launch.port, &after);
         let update = |name: &str| {
@@ -95,4 +96,90 @@ fn it_restarts_after_each_release_is_amended() {
     }
     let _origin = origin(&launch, port, &["pub2", "pub1"]);
     launch.start("update pub1/public/release.manifest --install one").expect_success();
+}
+
+fn update(launch: &Launch, release: &str) -> Process {
+    launch.start(&format!("update {release}/public/release.manifest --install {release}.game"))
+}
+
+/// Leaves the withdrawal with the origin alone.
+fn withdraw(launch: &Launch, release: &str, origin: &mut Process) {
+    launch.succeed(&format!("withdraw {} --reason crashes", as_publisher(release)));
+    fs::remove_file(launch.path(&format!("{release}/public/release.manifest.statement"))).unwrap();
+    origin.expect("withdrawn");
+}
+
+#[test]
+fn a_withdrawn_release_stays_so_when_the_default_state_folder_changes() {
+    let launch = two_releases();
+    let line = "origin pub1/public/release.manifest pub1/public --key pub1/origin-0.key --json";
+    let line = format!("{line} --no-http --listen 127.0.0.1:{}", launch.port);
+    let mut first = Process::spawn(launch.command(&line));
+    first.expect("started");
+    withdraw(&launch, "pub1", &mut first);
+    drop(first);
+    let _origin = origin(&launch, launch.port, &["pub2", "pub1"]);
+    update(&launch, "pub1").expect_failure(11, "crashes");
+}
+
+#[test]
+fn a_withdrawn_release_needs_no_payloads_to_tell_latecomers() {
+    let launch = two_releases();
+    withdraw(&launch, "pub1", &mut origin(&launch, launch.port, &["pub2", "pub1"]));
+    fs::remove_file(launch.path("pub1/public/release.payloads")).unwrap();
+    let _origin = origin(&launch, launch.port, &["pub2", "pub1"]);
+    update(&launch, "pub1").expect_failure(11, "crashes");
+    update(&launch, "pub2").expect_success();
+}
+
+#[test]
+fn with_all_releases_withdrawn_an_origin_stays_on_the_port_to_which_it_was_moved() {
+    let (launch, port) = (two_releases(), free_port());
+    let mut first = origin(&launch, launch.port, &["pub1", "pub2"]);
+    withdraw(&launch, "pub1", &mut first);
+    launch.succeed(&format!("amend {} --move-origin 0=localhost:{port}", as_publisher("pub2")));
+    drop(first);
+    withdraw(&launch, "pub2", &mut origin(&launch, port, &["pub1", "pub2"]));
+    let line = "origin pub1/public/release.manifest pub1/public --also pub2/public --no-http";
+    let line = format!("{line} --key pub2/origin-0.key --json");
+    let started = Process::spawn(launch.command(&line)).expect("started");
+    assert!(started["listen"].as_str().unwrap().ends_with(&format!(":{port}")), "{started}");
+}
+
+#[test]
+fn the_port_stays_open_for_a_release_that_starts_after_another_has_ended() {
+    let launch = two_releases();
+    let path = |release: &str, name: &str| launch.path(&format!("{release}/public/release.{name}"));
+    let manifest = |release| files::read_manifest(&path(release, "manifest")).unwrap();
+    let host = Host::new(vec![manifest("pub1"), manifest("pub2")]).unwrap();
+    let start = |release| {
+        let key = Box::new(files::read_key(&launch.path("pub2/origin-0.key")).unwrap());
+        let part = Part::Origin { key, path: path(release, "payloads"), repair: false };
+        let options =
+            Options::new(manifest(release), part, launch.path(&format!("{release}.state")));
+        let (host, listen) = (Some(host.clone()), Some(([127, 0, 0, 1], launch.port).into()));
+        let mut peer = Peer::start(Options { host, listen, ..options }).unwrap();
+        while !matches!(peer.next_report().unwrap(), Report::Started { .. }) {}
+        peer
+    };
+    let first = start("pub1");
+    first.controls().stop();
+    first.wait().unwrap();
+    let _second = start("pub2");
+    update(&launch, "pub2").expect_success();
+}
+
+#[test]
+fn a_release_is_served_from_files_with_the_names_that_the_units_give() {
+    let launch = two_releases();
+    fs::rename(launch.path("pub2/public/release.payloads"), launch.path("patch.bin")).unwrap();
+    launch.start("seed pub2/public/release.manifest patch.bin").expect("started");
+}
+
+#[test]
+fn the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards() {
+    let unit = include_str!("../../../../deploy/patchswarm-seeder@.service");
+    let port =
+        unit.lines().find_map(|it| it.strip_prefix("Environment=PATCHSWARM_HTTP=127.0.0.1:"));
+    assert!(port.unwrap().parse::<u16>().unwrap() <= 7480 - 8);
 }

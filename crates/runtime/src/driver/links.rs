@@ -40,6 +40,7 @@ const LOG_FRAMES_MAX: NonZeroUsize = NonZeroUsize::new(128).unwrap();
 
 pub(super) struct Links {
     network: Network,
+    host: Option<Host>,
     events: Events,
     manifest: Manifest,
     /// Held back until the events that came before them are on record.
@@ -109,6 +110,7 @@ impl Links {
         }
         Ok(Self {
             network,
+            host: options.host.clone(),
             events,
             manifest,
             actions: Vec::new(),
@@ -277,7 +279,10 @@ impl Links {
     }
 
     pub(super) async fn shutdown(&self) {
-        self.network.shutdown().await;
+        match &self.host {
+            Some(host) => host.leave(&self.network).await,
+            None => self.network.shutdown().await,
+        }
     }
 
     /// A neighbour that we have dialled may put our calls through when the origins cannot.

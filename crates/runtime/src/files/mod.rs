@@ -30,6 +30,8 @@ const HELD_OPEN_MAX: Duration = Duration::from_secs(10);
 pub enum Readers {
     /// Whoever the system's defaults allow.
     Anyone,
+    /// All, whatever the umask: for what a web server must not fail to show.
+    Everyone,
     /// For secrets.
     OwnerOnly,
 }
@@ -214,9 +216,12 @@ fn write_draft(draft: &Place, bytes: &[u8], readers: Readers) -> io::Result<File
     // A draft that a crash left may have other permissions, so it is never reused.
     remove_if_present(draft)?;
     let mut file = match readers {
-        Readers::Anyone => draft.open(Access::CreateNew)?,
+        Readers::Anyone | Readers::Everyone => draft.open(Access::CreateNew)?,
         Readers::OwnerOnly => draft.open(Access::CreatePrivate)?,
     };
+    if readers == Readers::Everyone {
+        crate::platform::let_all_read(&file);
+    }
     file.write_all(bytes)?;
     Ok(file)
 }

@@ -9,6 +9,7 @@ use patchswarm_trust::{Identity, Manifest};
 
 use super::aside::Aside;
 use super::careful::Careful;
+use super::file::PatchFile;
 use super::guard::{Guard, Refusal, SMALL_MAX};
 use super::scan::GiveUp;
 use super::storage::ranges_of;
@@ -42,13 +43,18 @@ impl Source {
         state: &Arc<State>,
         give_up: GiveUp,
     ) -> Result<Option<(Self, Stored)>, Error> {
+        let is_withdrawn = manifest.withdrawal().is_some();
         // So that nothing is set aside inside a folder that was given as `.`.
         let named: Place = match path.file_name() {
             Some(_) => path.into(),
             None => path.canonicalize().to("read", path)?.into(),
         };
         let aside = Arc::new(Aside::beside(&named, Some(state.spare_aside())));
-        let file = open::source(path, manifest, repair, &aside)?;
+        // A withdrawn source stays only to say so. It serves no block, and its file may be gone.
+        let file = match is_withdrawn {
+            true => Arc::new(PatchFile::read_only(state.lock_file(), None)?),
+            false => open::source(path, manifest, repair, &aside)?,
+        };
         let careful = Arc::new(Careful::new(file.clone(), aside.clone(), manifest.layout()));
         if !repair {
             careful.turn_on();
@@ -60,14 +66,16 @@ impl Source {
             path: path.into(),
             repair,
             state: state.clone(),
-            unconfirmed: !guard.is_ours()? && manifest.layout().size() > SMALL_MAX,
+            unconfirmed: !is_withdrawn && !guard.is_ours()? && manifest.layout().size() > SMALL_MAX,
             patch: Patch::new(file, guard.clone(), None, aside, manifest, identity),
             guard,
             careful,
             rotten_at_start: Vec::new(),
             truncating: Mutex::new(()),
         };
-        Ok(source.examine(give_up)?.map(|stored| (source, stored)))
+        let stored =
+            if is_withdrawn { Some(Stored::Everything) } else { source.examine(give_up)? };
+        Ok(stored.map(|stored| (source, stored)))
     }
 
     fn examine(&mut self, give_up: GiveUp) -> Result<Option<Stored>, Error> {

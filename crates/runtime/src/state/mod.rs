@@ -143,6 +143,11 @@ impl State {
         self.folder.join("set-aside")
     }
 
+    /// A file that is always there, for a source that will read nothing. Making one could fail.
+    pub(crate) fn lock_file(&self) -> Place {
+        self.folder.join("lock")
+    }
+
     pub(crate) fn resume(&self) -> Resume {
         read_resume(&self.folder, &self.manifest)
     }

@@ -70,6 +70,11 @@ impl Manifest {
         &self.0.body.terms.origins
     }
 
+    /// The same for mirrors.
+    pub fn published_mirrors(&self) -> &[String] {
+        &self.0.body.terms.mirrors
+    }
+
     /// The publisher's reason, if it has withdrawn the patch.
     pub fn withdrawal(&self) -> Option<&str> {
         match &self.statement()?.change {
