@@ -144,6 +144,7 @@ impl Request {
     /// Sets all that a download and an update have in common.
     pub(crate) fn over(&self, defaults: runtime::Options) -> runtime::Options {
         runtime::Options {
+            location: Some(self.manifest.clone()),
             publisher: self.publisher,
             state: self.state.clone().unwrap_or(defaults.state),
             listen: self.listen,

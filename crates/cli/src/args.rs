@@ -236,6 +236,7 @@ impl PeerArgs {
         Ok(Options {
             mirrors: payloads::mirror_urls(&manifest, &self.mirrors),
             manifest,
+            location: Some(self.manifest.clone()),
             publisher: self.publisher,
             part,
             selected: None,

@@ -77,6 +77,8 @@ pub(crate) enum Failure {
          one again, and start no origin with a key that it wrote"
     )]
     ReplacedAnother,
+    #[error("this is the very patch that was withdrawn; change it, or leave out --keys")]
+    SameAsWithdrawn,
 }
 
 impl Failure {
@@ -102,7 +104,10 @@ impl Failure {
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
-            Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
+            Self::OriginKeyTaken(_)
+            | Self::Outranked
+            | Self::ReplacedAnother
+            | Self::SameAsWithdrawn => Code::Conflict,
             Self::NobodyTold(_) | Self::NobodySaved | Self::NobodyAsked => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::Proof { .. } => Code::BadProof,

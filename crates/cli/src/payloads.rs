@@ -105,6 +105,7 @@ fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
     let state = inner_state(&first.state, &manifest);
     let mut options = Options { manifest, state, ticket: None, record: None, ..first.clone() };
     options.mirrors.clear();
+    options.location = None;
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {
         *path = public.join(Release::PAYLOADS);
     }

@@ -9,6 +9,7 @@ use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
+use patchswarm_runtime::load_manifest;
 use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, Terms};
 
 use crate::failure::Failure;
@@ -80,6 +81,9 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
     let launch = Launch::prepare(&args.launch, manifest_path, &[&args.path])?;
     let (block_len, terms) = (args.launch.block_len(), launch.terms.clone());
     let manifest = hash_and_sign(&args.path, block_len, terms, &launch.publisher)?;
+    if let Some(earlier) = &args.launch.keys {
+        refuse_if_withdrawn(&manifest, &earlier.join("patch.manifest"))?;
+    }
     launch.write(&manifest)?;
     answer(format_args!(
         "patch      {} ({})",
@@ -180,6 +184,16 @@ impl Drop for Out {
     fn drop(&mut self) {
         self.lock.take();
         self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    }
+}
+
+/// A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
+fn refuse_if_withdrawn(manifest: &Manifest, earlier: &Path) -> Result<(), Failure> {
+    match load_manifest(earlier, None) {
+        Ok(earlier) if earlier.id() == manifest.id() && earlier.withdrawal().is_some() => {
+            Err(Failure::SameAsWithdrawn)
+        }
+        _ => Ok(()),
     }
 }
 

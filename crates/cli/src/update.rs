@@ -85,8 +85,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let mut screen = Screen::new(&peer, voice);
     let (install, linger, allow_older, disk_max) =
         (install.clone(), *linger, *allow_older, *disk_max);
-    let location = Some(args.peer.manifest.clone());
-    let options = Options { install, linger, allow_older, disk_max, location, peer };
+    let options = Options { install, linger, allow_older, disk_max, peer };
     let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));

@@ -91,7 +91,11 @@ impl Board {
             Report::Doubted { error_ms } => self.doubted_ms = Some(*error_ms),
             Report::Admitted => self.doubted_ms = None,
             Report::Amended { origins, .. } => self.origins = origins.len(),
-            Report::Withdrawn { .. } => self.withdrawn = true,
+            // No later report comes, and there are no neighbours any more.
+            Report::Withdrawn { .. } => {
+                (self.withdrawn, self.swarm) = (true, None);
+                self.status.iter_mut().for_each(|(status, _)| status.detail.links = 0);
+            }
             Report::TurnedAway { .. } => self.turned_away = true,
             _ => {}
         }

@@ -69,8 +69,8 @@ pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Mani
     let ask = async {
         match Exchange::with(&manifest, from, &peers, is_settled, ASKING_MAX).await {
             Ok(exchange) if is_settled(&exchange) => exchange.manifest,
-            Ok(exchange) => ask_mirrors(&exchange.manifest, &options.mirrors).await,
-            Err(_) => ask_mirrors(&manifest, &options.mirrors).await,
+            Ok(exchange) => ask_mirrors(&exchange.manifest, options).await,
+            Err(_) => ask_mirrors(&manifest, options).await,
         }
     };
     block_on(async {
@@ -95,9 +95,11 @@ fn known_peers(options: &Options) -> Vec<Origin> {
     remembered.iter().chain(&options.contacts).filter_map(as_callee).collect()
 }
 
-async fn ask_mirrors(manifest: &Manifest, own_mirrors: &[String]) -> Manifest {
+/// And the manifest's server.
+async fn ask_mirrors(manifest: &Manifest, options: &Options) -> Manifest {
     let (client, mut answers) = (LazyClient::default(), JoinSet::new());
-    for mirror in [&manifest.terms().mirrors, own_mirrors].concat() {
+    let mirrors = manifest.terms().mirrors.iter().chain(&options.mirrors).cloned();
+    for mirror in mirrors.chain(options.manifest_url()) {
         answers.spawn(timeout(ASKING_MAX, ask_until_answered(mirror, client.clone())));
     }
     let mut manifest = manifest.clone();

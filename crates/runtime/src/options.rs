@@ -9,6 +9,7 @@ use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket};
 
 use crate::files::Place;
+use crate::location::as_url;
 use crate::{Host, Selected};
 
 /// How to run a [`Peer`](crate::Peer).
@@ -16,6 +17,10 @@ use crate::{Host, Selected};
 pub struct Options {
     /// The patch.
     pub manifest: Manifest,
+    /// Where the manifest came from. If that is a URL, a peer that is cut off from the origins looks
+    /// there for a statement, as it does on the mirrors. An update that has begun to change the game
+    /// can also finish while that URL is out of reach.
+    pub location: Option<PathBuf>,
     /// The key that must have signed the manifest. Anyone can sign one, so a launcher sets this.
     pub publisher: Option<PeerId>,
     /// What the peer does, and with which file or folder.
@@ -136,6 +141,7 @@ impl Options {
     pub fn new(manifest: Manifest, part: Part, state: PathBuf) -> Self {
         Self {
             manifest,
+            location: None,
             publisher: None,
             part,
             selected: None,
@@ -157,6 +163,10 @@ impl Options {
             stop_on_signals: false,
             surveys: false,
         }
+    }
+
+    pub(crate) fn manifest_url(&self) -> Option<String> {
+        self.location.as_deref().and_then(as_url).map(String::from)
     }
 
     /// How the state folder or the output is reached.

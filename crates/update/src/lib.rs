@@ -10,7 +10,7 @@
 //! let manifest = load_manifest(url.as_ref(), publisher, "game".as_ref())?;
 //! let mut options = Options::new(manifest, "game".into());
 //! options.peer.publisher = publisher;
-//! options.location = Some(url.into());
+//! options.peer.location = Some(url.into());
 //!
 //! let mut updater = Updater::start(options)?;
 //! while let Some(report) = updater.next_report() {

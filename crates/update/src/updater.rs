@@ -34,9 +34,6 @@ pub struct Options {
     pub allow_older: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
-    /// What [`load_manifest`](crate::load_manifest) was given. With it, an update that has begun to
-    /// change the game can end though that URL no longer answers.
-    pub location: Option<PathBuf>,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
     /// updater chooses the part and the selection itself. The install remembers a pin.
     pub peer: runtime::Options,
@@ -55,8 +52,7 @@ impl Options {
     pub fn new(manifest: Manifest, install: PathBuf) -> Self {
         let part = Part::Player { output: install.clone(), linger: Duration::ZERO, repair: true };
         let peer = runtime::Options::new(manifest, part, Self::default_state(&install));
-        let (linger, disk_max, location) = (Duration::ZERO, None, None);
-        Self { install, linger, allow_older: false, disk_max, location, peer }
+        Self { install, linger: Duration::ZERO, allow_older: false, disk_max: None, peer }
     }
 
     /// Where an install's peer keeps its identity and its proofs, unless it is told otherwise.
@@ -128,7 +124,8 @@ fn backlog_max(report: &Report) -> usize {
 }
 
 fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
-    let Options { install, linger, allow_older, disk_max, location, peer } = options;
+    let Options { install, linger, allow_older, disk_max, peer } = options;
+    let location = peer.location.clone();
     let signer = peer.manifest.publisher();
     if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use crate::harness::{Launch, MIB, SLOWLY};
+use crate::http::Site;
 use crate::statements::{STATEMENT, announce};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
@@ -97,6 +98,59 @@ fn it_is_found_beside_the_manifest_to_which_a_url_or_a_link_leads() {
         let line = format!("get {place} --publisher {pin} --output patch --state {index}.state");
         launch.start(&line).expect_failure(11, "crashes");
     }
+}
+
+/// Serves `pub/`, and gives the options with which a player takes its manifest from there.
+fn manifest_on_the_web(launch: &Launch) -> String {
+    let folder = launch.path("pub");
+    let url = scripted(move |path, caller| match fs::read(folder.join(&path[1..])) {
+        Ok(bytes) => reply(caller, 200, &bytes),
+        Err(_) => reply(caller, 404, b""),
+    });
+    let manifest = patchswarm_trust::Manifest::from_bytes(&launch.read("pub/patch.manifest"));
+    format!("{url}/patch.manifest --publisher {}", manifest.unwrap().publisher())
+}
+
+#[test]
+fn a_running_player_that_is_cut_off_looks_beside_its_manifests_url() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player = launch.start(&format!("get {} --output out", manifest_on_the_web(&launch)));
+    player.expect("started");
+    launch.write(STATEMENT, withdrawal(&launch));
+    player.expect_failure(11, "crashes");
+}
+
+#[test]
+fn one_with_a_flipped_bit_is_not_taken_for_another_patchs() {
+    let launch = Launch::new(MIB, "--open");
+    let mut statement = withdrawal(&launch);
+    statement[60] ^= 1;
+    launch.write(STATEMENT, statement);
+    for manifest in ["pub/patch.manifest".into(), manifest_on_the_web(&launch)] {
+        let (code, errors) = launch.start(&format!("get {manifest} --output patch")).end();
+        assert!(code != Some(0) && errors.contains("not a whole patchswarm statement"), "{errors}");
+    }
+}
+
+#[test]
+fn the_withdrawn_patch_is_not_published_again_by_mistake() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write(STATEMENT, withdrawal(&launch));
+    let origin = format!("--origin localhost:{} --key-interval 500ms --open", launch.port);
+    launch.fail(&format!("publish patch {origin} --keys pub --out again"), 5, "was withdrawn");
+    launch.publish("patch", "again", "--open");
+}
+
+#[test]
+fn a_withdrawn_origin_counts_no_neighbours() {
+    let launch = Launch::new(MIB, "--open");
+    let mut origin = launch.origin();
+    let site = Site::of(&mut origin);
+    let _seeder = launch.seed("patch", "");
+    site.wait_until(|site| site.metric("links") == Some(1.0));
+    announce(&launch, "withdraw", "--reason crashes");
+    site.wait_until(|site| site.metric("links") == Some(0.0));
+    assert_eq!(site.metric("swarm_seeders"), None);
 }
 
 #[test]

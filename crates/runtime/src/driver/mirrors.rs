@@ -26,6 +26,7 @@ pub(super) struct Mirrors {
     /// The user's own, which no statement replaces.
     own_urls: Vec<String>,
     urls: Vec<String>,
+    manifest_url: Option<String>,
     pub(super) enquiries: Enquiries,
     enquire_at: Time,
     planner: Planner,
@@ -56,6 +57,7 @@ impl Mirrors {
             wanted_bytes,
             own_urls: options.mirrors.clone(),
             urls: Vec::new(),
+            manifest_url: options.manifest_url(),
             enquiries: Enquiries::default(),
             enquire_at: now,
             planner: Planner::new(&options.manifest, now, rand::random()),
@@ -84,13 +86,16 @@ impl Mirrors {
         self.planner.set_mirrors(&self.urls);
     }
 
-    /// For a peer that no origin's word reaches. It asks each mirror about once a key interval.
+    /// For a peer that no origin's word reaches. It asks each mirror, and the manifest's server,
+    /// about once a key interval.
     pub(super) fn ask_for_statement(&mut self, now: Time) {
         if now < self.enquire_at {
             return;
         }
         self.enquire_at = now + self.manifest.terms().key_interval * 3 / 4;
-        self.urls.clone().iter().for_each(|url| self.enquire(url));
+        for url in self.urls.clone().iter().chain(&self.manifest_url.clone()) {
+            self.enquire(url);
+        }
     }
 
     /// Holds up the save as if each mirror had supplied a part.
