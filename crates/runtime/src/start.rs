@@ -144,6 +144,9 @@ fn credentials(options: &Options, state: &State) -> Result<(Identity, Option<Tic
         }
         return Ok((Identity::clone(key), None));
     }
+    if options.root.as_ref().is_some_and(|root| options.state.starts_with(&**root)) {
+        state.tie_to_this_place(options.ticket.as_ref())?;
+    }
     let identity = state.identity()?;
     let peer: PeerId = identity.id();
     let ticket = options.ticket.clone().or_else(|| state.ticket(&peer));

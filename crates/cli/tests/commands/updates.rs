@@ -251,3 +251,27 @@ fn a_cancel_while_the_manifest_is_being_fetched_deletes_what_earlier_runs_left()
     assert!(!left.iter().any(|folder| launch.has(folder)) && !launch.has("absent"));
     assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn a_copy_of_a_game_is_another_peer_and_the_game_itself_stays_the_same() {
+    let launch = released("--open");
+    let _origin = origin(&launch, "--no-http");
+    let key = |install| launch.succeed(&format!("identity --state {install}/.patchswarm/state"));
+    let fetch = |install| {
+        launch.write(&format!("{install}/data/pak"), "damaged");
+        let mut player = update(&launch, install, "");
+        let peer = player.expect("started")["peer"].as_str().unwrap().to_owned();
+        player.expect_success();
+        peer
+    };
+    let first = fetch("game");
+    for copy in ["copy", "asked"] {
+        let mut command = std::process::Command::new("cp");
+        command.args(["-a", "game", copy]).current_dir(launch.path(""));
+        assert!(command.status().unwrap().success());
+    }
+    assert_ne!(fetch("copy"), first);
+    let asked = key("asked");
+    assert!(asked != first && fetch("asked") == asked);
+    assert!(key("game") == first && fetch("game") == first);
+}

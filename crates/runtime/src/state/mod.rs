@@ -4,6 +4,7 @@
 //! another patch, counts as absent.
 
 mod evidence;
+mod home;
 mod identity;
 mod journal;
 mod moving;
@@ -41,11 +42,13 @@ const RESUME_SYNCED: &str = "resume-synced.json";
 
 /// The key of the peer that uses this state folder, made now if there is none yet.
 pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
-    // An identity never changes, so it may be read while its peer runs.
-    if let Some(identity) = identity::read(&Place::named_folder(state))? {
+    // An identity changes only before its peer starts, so it may be read while that runs.
+    let folder = Place::named_folder(state);
+    if let Some(identity) = identity::read(&folder)?.filter(|_| !home::is_elsewhere(&folder)) {
         return Ok(identity.id());
     }
     let (_lock, state) = lock(state.into())?;
+    home::settle(&state)?;
     Ok(identity::read_or_make(&state)?.id())
 }
 
@@ -108,6 +111,20 @@ impl State {
     /// The channel closes once nothing uses the folder any more.
     pub(crate) fn watched_by(self, watcher: Sender<Infallible>) -> Self {
         Self { _watcher: Some(watcher), ..self }
+    }
+
+    /// For a folder that is copied along with a game. Its identity stays if the ticket is for that.
+    pub(crate) fn tie_to_this_place(&self, ticket: Option<&Ticket>) -> Result<(), Error> {
+        let fits = |identity: Identity| {
+            ticket.is_some_and(|it| it.verify(&self.manifest, &identity.id()).is_ok())
+        };
+        if !identity::read(&self.folder).ok().flatten().is_some_and(fits) {
+            home::settle(&self.folder)?;
+        }
+        if let Err(error) = home::note(&self.folder) {
+            tracing::warn!(%error, "a copy of this game would not be told from it");
+        }
+        Ok(())
     }
 
     pub(crate) fn identity(&self) -> Result<Identity, Error> {

@@ -1,0 +1,49 @@
+//! Tells a state folder that lies inside a game from a copy of it.
+//!
+//! A peer keeps one link for a key. So two copies of a game that kept their identity would close each
+//! other's links to every source.
+
+use super::identity;
+use crate::files::{self, FileContext, Place, Readers};
+use crate::{Error, platform};
+
+/// A hash of the computer's name and the folder's path, twice, so that rot is not taken for a move.
+const HOME: &str = "home";
+
+/// Whether the folder was noted at another place. One that was never noted may go anywhere.
+pub(super) fn is_elsewhere(folder: &Place) -> bool {
+    let noted = files::read_own(folder.join(HOME)).ok().flatten().unwrap_or_default();
+    let (first, second) = noted.split_at(noted.len() / 2);
+    let is_sound = first.len() == blake3::OUT_LEN && first == second;
+    is_sound && here(folder).is_some_and(|here| here != noted)
+}
+
+/// Only for whoever holds the folder's lock, like the next.
+pub(super) fn note(folder: &Place) -> Result<(), Error> {
+    let path = folder.join(HOME);
+    match here(folder) {
+        Some(here) if files::read_own(&path).ok().flatten().as_ref() != Some(&here) => {
+            files::write_durably(path, &here, Readers::Anyone)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Gives a copy an identity of its own.
+pub(super) fn settle(folder: &Place) -> Result<(), Error> {
+    if !is_elsewhere(folder) {
+        return Ok(());
+    }
+    let (old, kept) = (folder.join(identity::IDENTITY), folder.join("identity-copied.key"));
+    files::remove_if_present(&kept).to("delete", &kept)?;
+    files::if_present(old.move_to(&kept)).to("rename", &old)?;
+    identity::read_or_make(folder)?;
+    note(folder)
+}
+
+fn here(folder: &Place) -> Option<Vec<u8>> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&platform::computer_name()).update(&[0]);
+    hasher.update(folder.canonicalize().ok()?.as_os_str().as_encoded_bytes());
+    Some(hasher.finalize().as_bytes().repeat(2))
+}

@@ -1,0 +1,18 @@
+# Two copies of one game closed each other's links, and crawled
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** A game's folder was copied, and both copies were updated at once. After 100 s they had 8 to 20 MiB of 32, and four copies had 3 to
+8. Without the state folder they took 15 s.
+
+**Cause.** The identity lies inside the game and was copied with it. A peer keeps one link for a key, the newer.
+
+**Fix.** Such a state folder notes its computer's name and its path. Found elsewhere, it makes a new identity, both when its key is asked for and when
+an update starts without a ticket for the old one.
+
+**Test.** `a_copy_of_a_game_is_another_peer_and_the_game_itself_stays_the_same` in `crates/cli/tests/commands/updates.rs`.
+
+**Cost.** A game that is merely moved, or whose computer is renamed, also becomes a new peer, and its launcher must ask for a new ticket. Clones with
+the same name and path, or that are given the same ticket, are still one peer.
