@@ -9,8 +9,7 @@ that was fetched ahead was given up, and its bytes were not counted.
 
 **Cause.** The end of the last peer decided the update's result. Only peers that had saved were counted.
 
-**Fix.** Once the game is ready, a peer's failure is a warning. A withdrawal still gives 11. A peer that is given up counts with the bytes of its last `progress`, which
-may be a second old.
+**Fix.** Once the game is ready, a peer's failure is a warning. A withdrawal still gives 11. A peer that is given up counts with the bytes of its last `progress`, which it now gives as it ends. Each reason for using a mirror is told once.
 
 **Test.** `a_ready_game_is_a_success_though_a_peer_that_was_not_needed_has_failed` in `crates/cli/tests/commands/update_endings.rs`, and
 `a_peer_that_is_given_up_counts_too` beside it.

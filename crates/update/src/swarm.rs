@@ -21,6 +21,8 @@ pub(crate) struct Swarm {
     running: Option<Running>,
     /// What each peer so far has taken from the swarm and from mirrors, by its save or its last report.
     received: Vec<Arc<Mutex<(u64, u64)>>>,
+    /// Each is told once, whichever peer gives it.
+    mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
 }
 
 struct Running {
@@ -33,7 +35,8 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        Self { options, lingers, pace, running: None, received: Vec::new() }
+        let (received, mirror_reasons) = Default::default();
+        Self { options, lingers, pace, running: None, received, mirror_reasons }
     }
 
     pub(crate) fn received(&self) -> (u64, u64) {
@@ -53,6 +56,13 @@ impl Swarm {
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
         Ok(())
     }
+}
+
+fn is_new(reason: runtime::MirrorReason, told: &Mutex<Vec<runtime::MirrorReason>>) -> bool {
+    let mut told = told.lock().unwrap_or_else(PoisonError::into_inner);
+    let is_new = !told.contains(&reason);
+    told.extend(is_new.then_some(reason));
+    is_new
 }
 
 fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
@@ -78,6 +88,7 @@ impl Supply for Swarm {
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
         let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
         self.received.push(received.clone());
+        let reasons = self.mirror_reasons.clone();
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
             let owner = &pace.controls;
@@ -100,6 +111,7 @@ impl Supply for Swarm {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
                             ours.send(report).ok();
                         }
+                        runtime::Report::MirrorUsed { reason } if !is_new(reason, &reasons) => {}
                         _ => (pace.tell)(Report::Peer(Box::new(report))),
                     }
                 }

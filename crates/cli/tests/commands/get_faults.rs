@@ -165,6 +165,28 @@ fn a_seeder_whose_file_has_holes_starts_with_rot_on_a_full_disk() {
     seeder.terminate().expect_success();
 }
 
+/// A power cut would leave it empty, and the half repaired file would then be taken for another.
+#[test]
+fn no_record_of_a_seeders_repair_gets_its_name_before_it_is_synced() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(GENERATION, "--open");
+    let _origin = launch.origin();
+    launch.get("out", "").expect_success();
+    launch.rot("out");
+    let strace = ["strace", "-D", "-f", "-y", "-o", "trace", "-e", "fsync,/^rename"];
+    let seed = "seed pub/patch.manifest out --state out.state --json --listen 127.0.0.1:0";
+    let mut seeder = under(&strace, &launch.command(seed));
+    seeder.expect("matched");
+    seeder.terminate().expect_success();
+    let trace = String::from_utf8(launch.read("trace")).unwrap();
+    let steps: Vec<_> = trace.lines().filter(|it| it.contains("file.json.new")).collect();
+    let is_safe = |pair: &[&str]| pair[0].contains("fsync(") && pair[1].contains("rename");
+    assert!(steps.len() >= 4 && steps.len() % 2 == 0 && steps.chunks(2).all(is_safe), "{steps:#?}");
+    assert!(trace.lines().any(|it| it.contains("fsync(") && it.contains("/out>")));
+}
+
 /// The claim has then replaced the record, though it is not known to be on the disk.
 #[test]
 fn a_seeder_goes_on_with_its_repair_after_a_failed_sync_of_its_state_folder() {

@@ -165,6 +165,11 @@ impl Driver {
         self.saving.give_up();
         self.at = self.clock.read();
         self.sample();
+        // An update counts the bytes of a peer that it gives up.
+        if self.saved_at.is_none() && self.saving.patch().selected.is_some() {
+            let last = self.news.drain(..).filter(|it| matches!(it, Report::Progress(_)));
+            last.for_each(|report| self.reports.send(report));
+        }
         let recorded = self.record.flush();
         let contacts = self.machine.node().contacts();
         self.keeper.sent_bytes = self.sent_in_all();
@@ -263,7 +268,7 @@ impl Driver {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));
             }
-            self.saving.tick(self.machine.node())?;
+            self.saving.tick(self.machine.node());
             self.keeper.sent_bytes = self.sent_in_all();
             self.keeper.tick(now, || self.machine.node().contacts());
         }

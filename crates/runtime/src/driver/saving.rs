@@ -17,6 +17,7 @@ pub(super) struct Saving {
     found: Option<Verified>,
     save: Option<Background<Attempt>>,
     first_check: Option<Background<bool>>,
+    source_tick: Option<Background<()>>,
     /// Whether the machine waits for an answer.
     asked: bool,
     /// Whether an origin's or a seeder's file is being written to.
@@ -47,7 +48,7 @@ impl Saving {
             _ => None,
         };
         let repairing = matches!(custody, Custody::Source(_)) && stored != Stored::Everything;
-        Self { custody, found, save: None, first_check, asked: false, repairing }
+        Self { custody, found, save: None, first_check, source_tick: None, asked: false, repairing }
     }
 
     pub(super) fn patch(&self) -> &Patch {
@@ -64,14 +65,15 @@ impl Saving {
 
     /// Only players ask to save, but a repaired file needs trimming and syncing too. The machine
     /// is answered as if it had asked, and so learns of any damage that it has not come across.
-    pub(super) fn tick(&mut self, node: &Node) -> Result<(), Error> {
-        let Custody::Source(source) = &self.custody else { return Ok(()) };
-        source.tick()?;
+    pub(super) fn tick(&mut self, node: &Node) {
+        let Custody::Source(source) = self.custody.clone() else { return };
+        if self.source_tick.is_none() && source.is_active() {
+            self.source_tick = Some(Background::start(move |_| source.tick()));
+        }
         if self.repairing && node.progress().verified_bytes == self.patch().layout.size() {
             self.repairing = false;
             self.ask();
         }
-        Ok(())
     }
 
     /// Whether the machine is owed an answer, which the caller must now give.
@@ -84,7 +86,15 @@ impl Saving {
         if let Some(verified) = self.found.take() {
             return Ok(Finished::Saved(verified));
         }
+        let ticking = async {
+            loop {
+                if let Err(error) = Background::result(&mut self.source_tick).await {
+                    return error;
+                }
+            }
+        };
         let finished = tokio::select! {
+            error = ticking => return Err(error),
             attempt = Background::result(&mut self.save) => match attempt? {
                 Attempt::Saved(verified) => Some(Finished::Saved(verified)),
                 Attempt::Matched => Some(Finished::Repaired),

@@ -6,6 +6,7 @@
 //! notices an edit, and so does the run after a kill.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -179,7 +180,12 @@ impl Guard {
         Ok(write())
     }
 
-    /// To be called about once a second. It never waits for a write.
+    /// Whether [`tick`](Self::tick) has anything to do.
+    pub(super) fn is_active(&self) -> bool {
+        self.repair.try_lock().is_ok_and(|repair| repair.activity != Activity::Idle)
+    }
+
+    /// To be called about once a second. It never waits for a write, but may for a sync.
     pub(super) fn tick(&self) -> Result<(), Error> {
         let Ok(mut repair) = self.repair.try_lock() else { return Ok(()) };
         match repair.activity {
@@ -204,17 +210,37 @@ impl Guard {
             && self.state.ownership_of(&self.path) == paused
         {
             repair.claimed.clear();
-            self.state.note_ownership(&self.path, Ownership::Left(fingerprint));
+            self.replace_record(Ownership::Left(fingerprint));
         }
     }
 
     fn pause(&self, repair: &mut Repair) -> Result<(), Error> {
         let fingerprint = self.file.version()?.fingerprint;
-        // On a full disk the claim stands, and this is tried again at the next tick.
-        if self.state.note_ownership(&self.path, Ownership::Paused(fingerprint)) {
+        if !self.forced {
+            self.sync_with_times();
+        }
+        // On a failing disk the claim stands, and this is tried again at the next tick.
+        if self.replace_record(Ownership::Paused(fingerprint)) {
             repair.activity = Activity::Idle;
         }
         Ok(())
+    }
+
+    /// The state folder may be on another disk, and must not outlast a power cut with a time that
+    /// the file then lacks. A failure is remembered, and ends the save.
+    fn sync_with_times(&self) {
+        let is_synced = self.file.sync().is_ok();
+        // A file's own sync leaves its times out.
+        if is_synced && cfg!(unix) && self.manifest.listing().is_none() {
+            File::open(&self.path).and_then(|file| file.sync_all()).ok();
+        }
+    }
+
+    /// A power cut could leave a record that is only noted empty, and a half repaired file would then
+    /// need `--repair`. Whoever gave that option gives it again anyway.
+    fn replace_record(&self, ownership: Ownership) -> bool {
+        (!self.forced && self.state.keep_ownership(&self.path, ownership.clone()).is_ok())
+            || self.state.note_ownership(&self.path, ownership)
     }
 
     fn is_as_we_left_it(&self, repair: &Repair) -> Result<bool, Error> {

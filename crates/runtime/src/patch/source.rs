@@ -170,7 +170,12 @@ impl Source {
         self.patch.file.allow_writes(&self.path)
     }
 
-    /// To be called about once a second.
+    /// Whether [`tick`](Self::tick) has anything to do.
+    pub(crate) fn is_active(&self) -> bool {
+        self.guard.is_active()
+    }
+
+    /// To be called about once a second, off the loop.
     pub(crate) fn tick(&self) -> Result<(), Error> {
         self.guard.tick()
     }
