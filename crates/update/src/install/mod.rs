@@ -29,6 +29,7 @@ mod survey;
 mod taking;
 #[cfg(test)]
 mod tests;
+mod untouched;
 mod verify;
 
 use std::collections::BTreeSet;
@@ -106,8 +107,7 @@ impl<'a> Job<'a> {
         self.disk.sync_shelves()?;
         self.admit()?;
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
-            self.check_paths_unused(rewrite.paths())?;
-            rewrite.finish(self.disk, self.pace)?;
+            self.finish_or_give_up(&rewrite, supply)?;
         }
         self.judge_taken()?;
         self.put_back_staged()?;
@@ -117,6 +117,8 @@ impl<'a> Job<'a> {
         let mut plans = 0;
         loop {
             let mut survey = self.survey()?;
+            self.take_back_if_untouched(&survey)?;
+            self.heed_withdrawal(supply)?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;
             let is_staged = |entry: &&crate::format::Entry| {
@@ -124,7 +126,6 @@ impl<'a> Job<'a> {
             };
             let is_complete = changes.placed.iter().all(is_staged);
             if is_complete {
-                self.heed_withdrawal(supply)?;
                 if self.commit(changes, &survey, supply)? {
                     break;
                 }
@@ -281,8 +282,8 @@ fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<bool, Error> {
     if is_playable {
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
-        if reading::is_present(&disk.own(kept_manifest::NAME))? {
-            disk.remove(&disk.own(kept_manifest::NAME))?;
+        for note in [kept_manifest::NAME, untouched::NAME] {
+            disk.remove(&disk.own(note))?;
         }
     }
     Ok(is_playable)

@@ -40,17 +40,11 @@ pub(super) struct Record {
     pub(super) builds: Vec<Build>,
 }
 
-type Kept = (Installed, Vec<(u32, Vec<Arc<Entry>>)>);
+pub(super) type Kept = (Installed, Vec<(u32, Vec<Arc<Entry>>)>);
 
 impl Record {
     pub(super) fn read(disk: &Disk) -> Result<Option<Self>, Error> {
-        Ok(disk.recall::<Kept>(NAME)?.and_then(|(installed, builds)| {
-            let checked = |(piece_len, entries)| Build::new(entries, piece_len).ok();
-            Some(Self {
-                installed,
-                builds: builds.into_iter().map(checked).collect::<Option<_>>()?,
-            })
-        }))
+        Ok(disk.recall(NAME)?.and_then(Self::from_kept))
     }
 
     pub(super) fn path(disk: &Disk) -> PathBuf {
@@ -58,10 +52,20 @@ impl Record {
     }
 
     pub(super) fn write(record: Option<&Self>, disk: &Disk) -> Result<(), Error> {
-        let Some(Self { installed, builds }) = record else { return disk.forget(NAME) };
-        let builds = builds.iter().map(|build| (build.piece_len(), build.entries().to_vec()));
-        let kept: Kept = (installed.clone(), builds.collect());
-        disk.keep(NAME, &kept)
+        match record {
+            Some(record) => disk.keep(NAME, &record.to_kept()),
+            None => disk.forget(NAME),
+        }
+    }
+
+    pub(super) fn from_kept((installed, builds): Kept) -> Option<Self> {
+        let checked = |(piece_len, entries)| Build::new(entries, piece_len).ok();
+        Some(Self { installed, builds: builds.into_iter().map(checked).collect::<Option<_>>()? })
+    }
+
+    pub(super) fn to_kept(&self) -> Kept {
+        let builds = self.builds.iter().map(|build| (build.piece_len(), build.entries().to_vec()));
+        (self.installed.clone(), builds.collect())
     }
 }
 

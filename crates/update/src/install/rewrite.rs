@@ -116,6 +116,16 @@ impl Rewrite {
         })
     }
 
+    /// For one that [is undone](Self::is_undone). Returns false if it has overwritten something
+    /// all the same, and the paths hold somebody else's files.
+    pub(super) fn give_up(&self, disk: &Disk) -> Result<bool, Error> {
+        if reading::is_present(&disk.own(POSITION))? {
+            return Ok(false);
+        }
+        mapping::put_back_last_byte(disk)?;
+        drop_journal(disk).map(|()| true)
+    }
+
     pub(super) fn begin(&self, disk: &Disk) -> Result<(), Error> {
         disk.remove_own(&disk.own(FOLDER))?;
         disk.make_own_folder(&disk.own(FOLDER))?;

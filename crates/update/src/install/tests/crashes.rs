@@ -168,6 +168,23 @@ fn swapped_halves_are_rewritten_in_place_from_every_change_without_the_network()
 }
 
 #[test]
+fn a_withdrawal_keeps_a_release_out_wherever_a_crash_has_left_the_game_untouched() {
+    for (case, is_recorded) in [(in_place(0), true), (Case::new(versions(), u64::MAX), false)] {
+        let case = Case { is_recorded, ..case };
+        let before = (read_tree(case.player().root()), installed(case.player().root()).unwrap());
+        case.sweep(|mut player, _| {
+            // A cut may leave the pak under both names, and that counts as its having left.
+            let is_taken = Disk::new(player.root()).unwrap().staged("data/pak").exists();
+            if read_tree(player.root()) == before.0 && !is_taken {
+                let error = player.refusal(&Made { is_withdrawn: true, ..case.made.clone() });
+                assert!(error.to_string().contains("withdrawn"), "{error}");
+                assert_eq!(installed(player.root()).unwrap(), before.1);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_pak_that_is_shortened_to_see_whether_it_is_mapped_is_whole_again_after_any_crash() {
     let case = Case { sight: Sight::AllButMappings, ..in_place(0) };
     case.sweep(|player, _| case.finish_in_place(player));
