@@ -57,8 +57,10 @@ fn a_kept_proof_reaches_later_arrivals_and_survives_their_restart() {
     let origin = launch.origin();
     let mut player = Steered::start(&launch, "--linger 1h");
     assert_eq!(player.process.expect("suspended")["culprits"][0], culprit);
-    let expelled =
-        player.order("fetch_proof", &format!(r#","culprit":"{culprit}""#)).expect("expelled");
+    let asked = player.order("fetch_proof", &format!(r#","culprit":"{culprit}""#));
+    // The proof may have come unasked, before the order was accepted.
+    let told = asked.seen.iter().find(|it| it["event"] == "expelled").cloned();
+    let expelled = told.unwrap_or_else(|| asked.expect("expelled"));
     assert_eq!(expelled["culprit"], culprit);
     let proof = expelled["proof"].as_str().unwrap();
     launch.succeed(&format!("evidence verify pub/patch.manifest {proof}"));

@@ -74,7 +74,10 @@ fn every_change_is_to_one_name_in_a_folder_that_is_open() {
 
         let signs = "O_CREAT O_WRONLY O_RDWR mkdir rmdir rename unlink symlink chmod truncate";
         let trace = String::from_utf8_lossy(&launch.read("trace")).into_owned();
-        let is_change = |line: &&str| signs.split(' ').any(|sign| line.contains(sign));
+        // Not within quotes, where the names of other programs' open files come by.
+        let is_change = |line: &&str| {
+            line.split('"').step_by(2).any(|part| signs.split(' ').any(|sign| part.contains(sign)))
+        };
         let changes: Vec<_> = trace.lines().filter(is_change).collect();
         assert!(changes.len() > 20);
         for line in changes.into_iter().filter(|line| !line.contains("resumed>")) {
