@@ -16,3 +16,6 @@ after 2 s, even if its receipt was still waiting for our own sync. A source is c
 `crates/cli/tests/commands/withdrawals.rs`.
 
 **Cost.** Such a player exits 2 s later.
+
+**Independent check.** An independent tester named 20 players that had just started, one in each `withdraw`. Every command exited with 0 and every
+player with 11; a slow disk was not tried.

@@ -14,3 +14,6 @@ the release from the old mirror, and exited with 0.
 **Test.** `a_mirror_that_was_removed_is_named_for_each_upload` in `crates/cli/tests/commands/uploads.rs`.
 
 **Cost.** An upload or two more.
+
+**Independent check.** The first tester's script passes. A second tester replaced the mirror twice, and an update that knew only the second mirror
+read the next list there, did not follow it, and installed the withdrawn release (3 of 3).

@@ -16,4 +16,5 @@ mirror that had supplied every byte. With a small patch it also outran an origin
 **Cost.** One request to each mirror for each resumed download. Its save comes no sooner than 3 s after the start if no origin answers, and 10 s if a
 mirror does not.
 
-**Independent check.** The tester's script passes.
+**Independent check.** The first tester's script passes. A second tester resumed a whole download when only a seeder knew, and when only the successor
+of its mirror did, and it exited with 11 in all 4 runs.

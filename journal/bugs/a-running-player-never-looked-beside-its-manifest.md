@@ -14,3 +14,6 @@ was already downloading waited for ever.
 **Test.** `a_running_player_that_is_cut_off_looks_beside_its_manifests_url` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** While the origins are down, the manifest's server gets a request from each peer about once a key interval, as each mirror does.
+
+**Independent check.** The first tester's script passes. A second tester found that if the URL redirects, a running peer does not look where it leads:
+a player went on waiting for a moved origin, and an update installed a withdrawn release (each 3 of 3).

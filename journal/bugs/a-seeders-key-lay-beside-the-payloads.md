@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `it_does_so_though_the_manifest_lies_elsewhere` in `crates/cli/tests/commands/secrets.rs`.
 
 **Cost.** Such a seeder needs `--state` if it may not write beside that folder.
+
+**Independent check.** The first tester's script passes, as run by a second tester.

@@ -16,4 +16,5 @@ link leads.
 
 **Cost.** One more request after a redirect.
 
-**Independent check.** The tester's script passes.
+**Independent check.** The first tester's script passes, for a redirect and for a fragment. A second tester found that only the look at the start
+follows the redirect: an update that was already running installed a release that was withdrawn there (3 of 3).

@@ -13,3 +13,5 @@ Found as new. Severity S1. Mended.
 **Test.** `a_web_server_can_read_a_statement_whatever_the_umask` in `crates/cli/tests/commands/uploads.rs`.
 
 **Cost.** Other users of the publisher's machine can read it, as every player can.
+
+**Independent check.** The first tester's script passes, as run by a second tester.

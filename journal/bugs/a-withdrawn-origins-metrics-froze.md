@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_withdrawn_origin_counts_no_neighbours` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** None.
+
+**Independent check.** The first tester's script passes, as run by a second tester.

@@ -13,3 +13,6 @@ Found as new. Severity S2. Mended.
 **Test.** `a_withdrawn_release_needs_no_payloads_to_tell_latecomers` in `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** None.
+
+**Independent check.** The first tester's script passes. A second tester deleted the payloads of the first release, whose withdrawal only the state
+folders had: an origin and a seeder started, its player exited with 11, and the other release was installed.

@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `with_all_releases_withdrawn_an_origin_stays_on_the_port_to_which_it_was_moved` in `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** None.
+
+**Independent check.** The first tester's script passes, as run by a second tester.

@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `the_port_stays_open_for_a_release_that_starts_after_another_has_ended` in `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** If a release never starts, the process exits without closing the links, and neighbours notice by their silence.
+
+**Independent check.** The first tester's script passes, as run by a second tester.

@@ -17,3 +17,7 @@ meant doing without those fixes towards anyone who claims to be old.
 
 **Cost.** A change of protocol: programs from before it do not link with later ones at all, and their players have only the mirrors. A server that is
 taken back to such a program may forget a withdrawal that followed an amendment.
+
+**Independent check.** An independent tester saw a new player report `other_patch` at an old origin, and an old origin's withdrawal outlast its
+upgrade. But an old player now hears only through the mirrors, and cannot read the statement's file with its checksum, so it installed a withdrawn
+release (3 of 3).

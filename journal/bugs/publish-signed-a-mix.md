@@ -15,4 +15,5 @@ origin could serve.
 
 **Cost.** `publish` does twice the reading and hashing.
 
-**Independent check.** The tester's script passes.
+**Independent check.** The first tester's script passes. A second tester published a file and its folder while the file was rewritten without a pause,
+and all 8 tries were refused; with pauses, each of 14 manifests that were examined was of one whole version.

@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `the_withdrawn_patch_is_not_published_again_by_mistake` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester saw it refused after a withdrawal by the manifest's path. After one by its URL, whose file lies beside
+the keys under another name, it was published again (3 of 3).

@@ -15,4 +15,4 @@ nobody was told to replace the disk.
 
 **Cost.** None.
 
-**Independent check.** The tester's script passes.
+**Independent check.** The first tester's script passes, also when a second tester ran it on a later build.

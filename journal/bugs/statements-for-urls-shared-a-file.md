@@ -14,3 +14,6 @@ A second `amend` before the upload, with an origin that had lost its state, drop
 **Test.** `two_patches_on_the_web_do_not_share_a_statements_file` and `an_amendment_of_a_patch_on_the_web_builds_on_one_that_was_not_uploaded_yet` in `crates/cli/tests/commands/uploads.rs`.
 
 **Cost.** A script that counted on the old name must read it from the line `public`.
+
+**Independent check.** The first tester's script passes in both of its cases. A second tester found that `amend` by the manifest's path does not see
+an unconfirmed withdrawal that was made by its URL, and names an upload that overwrites it (3 of 3).

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_statement_is_announced_without_a_mirrors_password` in `crates/cli/tests/commands/secrets.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester removed a mirror that had a password, and then withdrew the patch. Neither command printed the password.

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `it_counts_an_origin_that_was_added_also_after_a_restart` in `crates/cli/tests/commands/dashboard.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester added an origin, and `/api/launch` counted 2, also after a kill and a restart.

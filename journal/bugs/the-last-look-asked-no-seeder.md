@@ -16,4 +16,4 @@ only an origin's answer does, since a neighbour's silence proves nothing.
 
 **Cost.** Up to 16 more handshakes for each update. It waits no longer than before.
 
-**Independent check.** The tester's script passes.
+**Independent check.** The first tester's script passes, also when a second tester ran it on a later build (3 of 3).

@@ -17,3 +17,6 @@ With a new state folder it still starts with no culprits, like any server on an 
 the note, so that it still tests the state folder.
 
 **Cost.** One more small file for each withdrawn release.
+
+**Independent check.** The first tester's script passes. A second tester also renamed the withdrawn release's public folder, and it was served again
+(3 of 3).

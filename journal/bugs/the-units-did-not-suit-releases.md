@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_release_is_served_from_files_with_the_names_that_the_units_give` and `the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards` in `crates/cli/tests/commands/several_releases.rs`.
 
 **Cost.** Whoever installs the new unit must scrape the new port.
+
+**Independent check.** The first tester's script passes for the payloads' name, as run by a second tester. The port was not tried.

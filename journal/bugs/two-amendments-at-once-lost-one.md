@@ -18,4 +18,5 @@ before it confirms ours. So the later command sees what it has replaced, says so
 
 **Cost.** A command waits for up to 30 s for another.
 
-**Independent check.** The tester's script passes.
+**Independent check.** The first tester's script passes. A second tester twice started seven at once: the three that exited with 0 were in force with
+keys of their own, and the four that had waited 30 s went on together and all exited with 5.
