@@ -28,7 +28,8 @@ const TLS_HANDSHAKE: usize = 500 + 4 * PACKET_HEADERS;
 
 /// One for every second packet is usual, which is a fortieth. But on a line that loses packets there
 /// is one for each, with 28 bytes that say what is missing, and we cannot tell which line we have.
-const RECEIVED_PER_ACKNOWLEDGEMENT_BYTE: usize = 14;
+/// That is a fourteenth. The rest is for bursts, since the system acknowledges what we cannot read yet.
+const RECEIVED_PER_ACKNOWLEDGEMENT_BYTE: usize = 10;
 
 /// Counts the bytes that go to mirrors, and says when more may. With no limit it does nothing.
 #[derive(Debug)]
@@ -143,7 +144,7 @@ mod tests {
 
         let since = Instant::now();
         uplink.set_limit(Some(800_000));
-        tokio::join!(uplink.acknowledge(70_000), uplink.acknowledge(70_000));
+        tokio::join!(uplink.acknowledge(50_000), uplink.acknowledge(50_000));
         assert!(since.elapsed() >= Duration::from_millis(199));
         assert_eq!([uplink.take_sent(), uplink.take_sent()], [10_000, 0]);
     }
