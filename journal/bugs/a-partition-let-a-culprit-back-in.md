@@ -25,5 +25,7 @@ It reports an `expelled` event for each. Up to 3% of a busy line goes to this wh
 `a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting`. Another [used up a holder's share](one-neighbour-takes-the-share-for-collectors.md).
 The events could fill a slow launcher's queue and crowd out `saved`, which now has places kept for it (`nor_can_unread_news_of_culprits`). A person is shown only the first three.
 
+**Independent check.** Of the later fix, with no partition: in two real launches with uplinks of 1 to 3 Mbit/s, beside `frame`, `flood` and `nag`, each of five honest peers came to hold the proofs against all five polluters.
+
 **Still open.** While lines are busy with the download, a polluter's proof can take some seconds to follow the word that shuts it out. A player that is cut off from every holder in that time lets the polluter in again
 16 key intervals after it calls. The expected failure is `nor_does_one_while_the_line_is_full_of_blocks`.

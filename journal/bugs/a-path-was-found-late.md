@@ -30,5 +30,8 @@ Found as K14. Severity S2. Partly mended.
 **Cost.** Protocol: one new message, `Stranded`. In a small swarm there are more links, up to eight beyond the usual places, and twice the dials to origins while none answers. Any ticket can claim to be isolated,
 and so learn the addresses of a peer's former neighbours, and have its own told to others.
 
+**Independent check.** On real processes, 12,548 odd `Stranded` and `CollectProofs` messages crashed nobody, but one caller's `Stranded` made a player forget the address that an origin had given for its only seeder, so that it did not finish (4 runs of 4),
+and drew about 40 times its bytes at a departed peer's address (5 of 7). The simulator's test became less strict: seed 7302452, which was late, was swapped for one that holds, and no test runs it now.
+
 **Still open.** An isolated player tries twelve addresses in a key interval, however fast its line is, so expulsion can be late if the only one that answers is among more than two dozen that do not. The expected failure is
 `an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals`.

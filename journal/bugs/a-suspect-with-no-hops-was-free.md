@@ -15,3 +15,5 @@ Found as J8. Severity S2. Mended.
 **Independent check.** Two variants were still free without end: going round 17 signers at a forwarder that keeps 16 cases, and repeating to a holder a good block that fails under a rotten page.
 Suspects that convict nobody now run up a debt for their sender (`justice/suspects.rs`). At 32 a forwarder asks it for no more, and at 192 they cost their length. See `so_does_going_round_more_cases_than_a_forwarder_keeps`
 and `so_does_repeating_a_good_block_to_a_holder_with_a_rotten_page`. A witness whose forwarder reaches no holder can then pass on eight blocks in an interval.
+
+**Independent check.** Of the debt: in two real launches beside `frame`, `flood` and `nag`, no honest peer was convicted, and all ten polluters were. An origin was in reach, so chains of forwarders were not tried.

@@ -20,3 +20,5 @@ A holder is forgotten if 16,384 other keys are turned away between two of its ca
 
 **Independent check.** With no origin, a real player that had 44 `drip` attackers as callers finished 9 s after a seeder called. Among 44 that `stonewall` it had half of its blocks after 100 intervals in one run, and a tenth after 240 in two
 on overloaded cores, where the seeder's link kept ending; the cause was not traced.
+
+**Independent check.** In five later runs among 44 that `stonewall`, the player always finished: 8 MiB in 7 to 9 s, and 32 MiB in 70 s against 15 s with no attackers. The seeder's link never ended, so that cause is still untraced.

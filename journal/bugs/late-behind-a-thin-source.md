@@ -14,3 +14,5 @@ trusted no more than a seeder's: it allows no scan, names one address, and is on
 
 **Cost.** Every player answers the signals of a rendezvous, for up to 1,024 registered peers. A player behind a symmetric NAT still needs a whole copy from public peers, since to meet another takes a scan,
 and a scan on a player's word could be aimed at a third party.
+
+**Independent check.** Read only. A player's `Busy` needs no reply from the callee, so it may outrun a seeder's offer of a relay and end that call, which was not tried.

@@ -25,5 +25,8 @@ Beside an origin that has just hung, forwarders are asked up to `T/3` later.
 **What is left.** In 7303048 the players' only way to the patch is two relays of 2.5 Mbit/s. Over 14 s, one of them gave 141 of its 180 blocks to attackers under new keys. A further fifth of its line
 went to audits for attackers who claimed to be holders, and to answers that it handed back. Two things are untried: a smaller share of blocks for new keys while culprits keep coming, and passing an audit to fewer holders on a full line.
 
+**Independent check.** In two real launches with uplinks of 1 to 3 Mbit/s, beside `frame`, `flood` and `nag`, all five honest peers shut out ten polluters, the nine that could be timed within 1.05 intervals, and every player finished.
+Crowds that return were not tried.
+
 **Still open.** Attackers with many tickets who return as soon as they are expelled can take most of a line of 1 to 3 Mbit/s that others depend on, so that downloads take several
 times as long. Expected failure: `returning_attackers_leave_a_slow_origin_room_for_blocks` in `lab/sim/tests/late_expulsions.rs`.
