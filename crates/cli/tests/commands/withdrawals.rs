@@ -70,12 +70,13 @@ fn an_origin_that_has_said_withdrawn_has_it_on_the_disk() {
     assert!(launch.has(&kept_by_origin(&launch)));
 }
 
+/// The sync ends just after a link would have been closed, and before the next call.
 #[test]
 fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {
     let launch = Launch::new(MIB, "--open");
     let mut player =
         launch.command("get pub/patch.manifest --output out --json --listen 127.0.0.1:0");
-    let slow_once = r#"int fsync(int file) { return unlink("slow") ? 0 : sleep(3); }"#;
+    let slow_once = r#"int fsync(int file) { return unlink("slow") ? 0 : usleep(2130000); }"#;
     launch.preload(&mut player, slow_once);
     let mut player = Process::spawn(player);
     let contact = player.contact();
