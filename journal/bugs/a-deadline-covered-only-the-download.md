@@ -16,3 +16,6 @@ much slower than the first still ends late.
 **Test.** `a_deadline_counts_the_time_that_the_manifest_took` and `an_update_leaves_as_long_for_its_second_check_as_the_first_took` in `crates/cli/tests/commands/deadlines.rs`.
 
 **Cost.** An update with a deadline takes more from its mirrors, and on a quick disk ends early. `Controls::new` takes the goal.
+
+**Independent check.** The first case now ends after 27 s of 30. But the estimate counts bytes and not files: an independent tester's install of 3,000 files, with syncs
+of 10 ms, ended after 88 s of 60 (2 of 2), though it takes 37 s from the mirror alone.

@@ -14,3 +14,6 @@ start repaired it.
 **Test.** `a_seeder_goes_on_with_its_repair_after_a_failed_sync_of_its_state_folder` in `crates/cli/tests/commands/get_faults.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester failed the first, the second, the third and all three of a thread's syncs of the state folder. The seeder stayed up and
+repaired its file, 4 of 4.

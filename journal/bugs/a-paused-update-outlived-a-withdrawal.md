@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_withdrawal_ends_a_paused_update` in `crates/cli/tests/commands/update_endings.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester ran the first case again, once: the paused update ended with 11 by itself.

@@ -15,3 +15,6 @@ the server, and sites whose URLs carry a token for one file give it for every ot
 **Test.** `a_proxy_is_logged_in_to_after_a_redirect_too` and `a_proxy_that_wants_a_login_has_not_said_that_there_is_no_statement` in `crates/cli/tests/commands/web_faults.rs`.
 
 **Cost.** A redirected request has no `Referer`.
+
+**Independent check.** An independent tester ran the first case again (6 of 6 pass), and a 407 for the statement gave 7. With each of the five redirect codes, a site's
+own login followed a redirect within the site and never reached another.

@@ -14,3 +14,6 @@ no network it waited for ever.
 **Test.** `a_whole_download_is_not_given_up_for_a_payload_that_has_become_cheaper` in `crates/update/src/install/tests/leftovers.rs`.
 
 **Cost.** A download that had hardly begun is kept to as well. That fetches no more than the earlier run would have.
+
+**Independent check.** The first case now fetches nothing, offline and online. But the cost can be a whole game: an independent tester stopped a new install before its
+first byte and copied the old version in, and the next run fetched 43 MB where it had fetched 1.1 before the fix.

@@ -16,3 +16,6 @@ the copy is used, under the same pin, with a warning. A Rust launcher sets `Opti
 
 **Cost.** One more synced file during an update. If the URL has meanwhile come to name a newer release and cannot be reached, the run ends with 0 at the older one, which
 `saved` names.
+
+**Independent check.** An independent tester finished 29 of 29 interrupted rewrites while the URL gave 404 or 503. If it gives a web page or an empty file instead, as
+behind a captive portal, the run exits with 3 and the pak stays absent (6 of 6).

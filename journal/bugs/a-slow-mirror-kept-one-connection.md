@@ -15,3 +15,6 @@ and the mirror is back at one. The swarm may still overtake a fetch after 5 s.
 **Test.** `a_mirror_that_is_slow_on_each_connection_gets_more_connections` and `a_slow_link_is_not_split_among_many_fetches` in `crates/mirror/src/planner/tests.rs`.
 
 **Cost.** On a slow link two generations are under way at times, where there was one, so a kill can lose both.
+
+**Independent check.** The first case now ends after 30 s of 40. An independent tester's 15 further runs, with 200 kB/s or more for each connection, generations of 2 and
+8 MiB, and a slow origin or none, all met their deadline.

@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_seeder_whose_file_has_holes_starts_with_rot_on_a_full_disk` in `crates/cli/tests/commands/get_faults.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester ran the first case again, with files and folders on tmpfs and ext4. The seeder stayed up at all 16 starts.

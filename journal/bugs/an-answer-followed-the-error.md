@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `no_answer_to_a_late_order_follows_the_error` in `crates/cli/tests/commands/streams.rs`.
 
 **Cost.** A command that comes after the `error` gets no answer, like one that comes after the exit.
+
+**Independent check.** An independent tester ran the first case again, and the `error` was the last line in 20 runs of 20.

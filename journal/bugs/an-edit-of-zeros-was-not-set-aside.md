@@ -14,3 +14,6 @@ Found as new. Severity S3. Mended.
 **Test.** `an_edit_that_blanks_a_file_and_keeps_its_time_is_set_aside_too` in `crates/runtime/src/patch/tests/repairs.rs`.
 
 **Cost.** On a file system with no holes, such a copy takes its full length.
+
+**Independent check.** An independent tester blanked a file under `get` and under `seed`, and both kept its zeros and repaired it. `--repair` of a deleted or emptied file
+set nothing aside.

@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `an_input_that_does_not_block_has_not_ended` and `an_output_that_does_not_block_loses_no_line_when_it_is_full` in `crates/cli/tests/commands/streams.rs`.
 
 **Cost.** Such an input is looked at every 10 ms.
+
+**Independent check.** An independent tester ran 12 players whose streams did not block and whose output was full. A signal, `stop` and the end of the input each ended
+the run in about 2 s, and a late reader got all 500 answers and then the `error`.

@@ -15,3 +15,6 @@ that was fetched ahead was given up, and its bytes were not counted.
 `a_peer_that_is_given_up_counts_too` beside it.
 
 **Cost.** A launcher learns that lingering has failed only from the log.
+
+**Independent check.** With its port taken, an independent tester's update exited with 0. With a delta given up, `saved` counted 17.7 MB of the 21.6 that the mirror had
+sent, and `mirror_used` still gave one reason twice (one run, before given-up peers were counted in full).

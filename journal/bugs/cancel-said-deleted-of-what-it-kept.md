@@ -16,3 +16,6 @@ deletes just those. Where 1f and L5 conflict, as for a download that nothing pro
 `crates/cli/tests/commands/stopping.rs`, and `a_cancel_of_a_half_updated_game_says_that_the_download_is_kept` in `update_faults.rs` beside it.
 
 **Cost.** In Rust such a cancel is now an error, `CancelledButKept` or `CancelledMidway`. One more file in the state folder.
+
+**Independent check.** An independent tester ran the six first cases again, and eight early cancels of a folder, with a player's file, links, a swapped copy, a damaged
+`paths.json` and a repair. Each message was true and nothing of the player's was deleted; 12 cancels of a half updated game said that the download is kept.

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `what_is_set_aside_is_reported_though_its_path_is_not_unicode` in `crates/cli/tests/commands/streams.rs`.
 
 **Cost.** A launcher that chose such a folder must put its name back into the path.
+
+**Independent check.** An independent tester ran the first case again, and `set_aside` came. `expelled` was not tried.

@@ -14,3 +14,6 @@ Found as new. Severity S3. Mended.
 `a_redirect_keeps_a_login_within_its_site_and_never_leaves_https` in `crates/mirror/src/body.rs`.
 
 **Cost.** A mirror that redirects so can be used only by its `http://` URL.
+
+**Independent check.** An independent tester saw no request over plain HTTP, pinned or not. There is a further cost: a site that redirects missing files to an `http://`
+error page now makes every run exit with 7, over the statement that it lacks.
