@@ -17,5 +17,5 @@ can.
 **Cost.** After a withdrawal, each origin has one handshake a second from each source that is left running.
 
 **Independent check.** An independent tester restarted an origin on an empty state folder beside a seeder that knew, and with the default key interval
-no player saved in 22 runs. But it can take 2 s to hear, in which newcomers saved in 4 runs of 16 with a key interval of 500 ms, and a seeder that had
+no player saved in 23 runs. But it can take 2 s to hear, in which newcomers saved in 4 runs of 16 with a key interval of 500 ms, and a seeder that had
 missed the origin's move never told it (3 of 3).
