@@ -11,7 +11,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode};
 use patchswarm_protocol::Role;
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, Proof};
 use patchswarm_update::Release;
 use serde_json::{Value, json};
 
@@ -134,10 +134,11 @@ fn asset(path: &str) -> Option<Response> {
     Some(reply(StatusCode::OK, kind, content))
 }
 
-/// The request only picks from the list, so it cannot name a file.
+/// The request only picks from the list, so it cannot name a file. One that has rotted is not sent.
 fn proof(board: &Board, path: &str) -> Option<Response> {
     let culprit = path.strip_prefix("/proofs/")?.strip_suffix(".proof")?.parse().ok()?;
     let bytes = std::fs::read(&board.expulsions.get(&culprit)?.proof).ok()?;
+    Proof::from_bytes(&bytes).ok()?.verify(&board.manifest).ok()?;
     Some(reply(StatusCode::OK, "application/octet-stream", bytes))
 }
 

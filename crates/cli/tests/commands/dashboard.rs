@@ -51,6 +51,20 @@ fn it_hands_out_proofs_and_no_other_file() {
 }
 
 #[test]
+fn a_proof_that_rots_is_never_handed_out() {
+    let (launch, culprit, site, _peers) = small_launch();
+    let path = format!("/proofs/{culprit}.proof");
+    let sound = site.request("GET", &path).1;
+    let folder = std::fs::read_dir(launch.path("pub/origin-0.key.state/evidence")).unwrap();
+    let file = folder.map(|it| it.unwrap().path()).next().unwrap();
+    let mut rotten = sound.clone();
+    rotten[sound.len() / 2] ^= 1;
+    std::fs::write(file, rotten).unwrap();
+    let (code, bytes) = site.request("GET", &path);
+    assert!(code == 404 || bytes == sound);
+}
+
+#[test]
 fn no_mutated_request_ends_an_origin() {
     let (_launch, culprit, site, [mut origin, _player]) = small_launch();
     let proof = format!("/proofs/{culprit}.proof");

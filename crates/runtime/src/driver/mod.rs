@@ -271,6 +271,7 @@ impl Driver {
             self.saving.tick(self.machine.node());
             self.keeper.sent_bytes = self.sent_in_all();
             self.keeper.tick(now, || self.machine.node().contacts());
+            self.inputs.extend(self.keeper.proofs.scrub().map(Input::ProofLost));
         }
 
         self.workers.submit(&mut self.jobs);

@@ -3,7 +3,7 @@
 //! A disk that is full or failing ends nobody. The proof then waits in memory, from where it is handed
 //! out, and is not declared synced until a later try has succeeded.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 
@@ -47,6 +47,8 @@ pub(super) struct Proofs {
     syncing_inherited: Chore<Done<PeerId>>,
     /// Since the driver last asked.
     synced: Vec<PeerId>,
+    /// At a source, all that have been synced, in the order in which their files are read again.
+    on_disk: VecDeque<PeerId>,
 }
 
 /// What a chore has done, or else why not and the proofs that must be written again.
@@ -74,6 +76,7 @@ impl Proofs {
             syncing_inherited: Chore::default(),
             syncing: Chore::default(),
             synced: Vec::new(),
+            on_disk: VecDeque::new(),
         }
     }
 
@@ -107,6 +110,20 @@ impl Proofs {
         self.unwritten.append(&mut self.refused);
     }
 
+    /// Reads one file again, since a source hands its proofs out from memory and would never notice rot.
+    /// One that has rotted is written anew, or else its culprit is returned, for the proof to be fetched.
+    pub(super) fn scrub(&mut self) -> Option<PeerId> {
+        let culprit = self.on_disk.pop_front()?;
+        if !matches!(self.evidence.read(&culprit), Ok(None)) {
+            self.on_disk.push_back(culprit);
+            return None;
+        }
+        let held = self.held.get(&culprit).cloned();
+        self.room += usize::from(held.is_none() && self.room < usize::MAX);
+        self.unwritten.extend(held.clone());
+        held.is_none().then_some(culprit)
+    }
+
     /// Ends a turn. Proofs that come while others are being written or synced go together next.
     pub(super) fn flush(&mut self) {
         if self.writing.is_idle() {
@@ -137,6 +154,7 @@ impl Proofs {
 
     /// The culprits whose proofs have become safe from a power cut since the last call.
     pub(super) fn take_synced(&mut self) -> Vec<PeerId> {
+        self.on_disk.extend(self.synced.iter().filter(|_| self.held_max > 0));
         std::mem::take(&mut self.synced)
     }
 

@@ -124,3 +124,16 @@ async fn a_proof_that_cannot_be_read_is_not_deleted_but_a_rotten_one_is() {
     proofs.evidence.culprits().unwrap();
     assert!(unreadable.symlink_metadata().is_ok() && !rotten.exists());
 }
+
+#[tokio::test]
+async fn a_source_writes_a_proof_again_when_its_file_rots_or_else_says_that_it_is_lost() {
+    let folder = TempDir::new().unwrap();
+    let (mut proofs, culprits) = origin_with(2, &folder);
+    proofs.finish().await.unwrap();
+    proofs.take_synced();
+    culprits.iter().for_each(|it| std::fs::write(&*proofs.evidence.path(it), "rot").unwrap());
+    proofs.held.remove(&culprits[1]);
+    assert_eq!(Vec::from_iter((0..4).filter_map(|_| proofs.scrub())), [culprits[1]]);
+    proofs.finish().await.unwrap();
+    assert_eq!(proofs.evidence.culprits().unwrap(), [culprits[0]]);
+}
