@@ -2,6 +2,8 @@
 
 Found as K14. Severity S2. Partly mended.
 
+**Found by.** An independent review, in the stress launches.
+
 **How it showed.** In 19 stress launches, news of a culprit did not cross a cut in time, though some peer could have called across it.
 
 **Cause.** A peer named only its present neighbours, and only when asked. The one that could cross was often behind a NAT, so nobody could call it, and it had an origin and links enough, so it asked nobody.
@@ -12,6 +14,7 @@ Found as K14. Severity S2. Partly mended.
    To the isolated it names the neighbours that it knows to take calls.
 2. An origin hands those names on to newcomers when the peer that gave them has gone. Each dial is charged to that peer, as gossip is.
 3. An isolated peer that knows few others calls an origin every `T`, however many neighbours it has. It was every `2T`, which left no time for anything else.
+4. An isolated peer without a route gives up to half of its uplink to dials, and makes up to 48 in an interval. It was twelve on any line.
 
 | seeds | what was missing | verdict |
 | --- | --- | --- |
@@ -25,13 +28,15 @@ Found as K14. Severity S2. Partly mended.
 | 7300024 | the only holder was known by hearsay, and silent until a cut ended 20 s later | [no fix is possible](a-path-known-only-by-hearsay.md) |
 | 842 | no path: there is no cut. Evidence against returning attackers fills the only origin's 1.5 Mbit/s, and newcomers' handshakes get no answer | fails, as one of `evidence_against_a_crowd_crosses_a_slow_line_in_time` |
 
+When all were last run, with the fourth fix, 7302452 held too, and the other verdicts were as above.
+
 **Test.** The tests in `crates/protocol/tests/rules/stranded_peers.rs`, and `every_path_that_honest_peers_could_find_is_found_in_time` in `lab/sim/tests/late_expulsions.rs`.
 
-**Cost.** Protocol: one new message, `Stranded`. In a small swarm there are more links, up to eight beyond the usual places, and twice the dials to origins while none answers. Any ticket can claim to be isolated,
+**Cost.** Protocol: one new message, `Stranded`. In a small swarm there are more links, up to eight beyond the usual places, twice the dials to origins while none answers, and up to four times the dials to silent contacts while there is no route either. Any ticket can claim to be isolated,
 and so learn the addresses of a peer's former neighbours, and have its own told to others.
 
 **Independent check.** On real processes, 12,548 odd `Stranded` and `CollectProofs` messages crashed nobody, but one caller's `Stranded` made a player forget the address that an origin had given for its only seeder, so that it did not finish (4 runs of 4),
 and drew about 40 times its bytes at a departed peer's address (5 of 7). The simulator's test became less strict: seed 7302452, which was late, was swapped for one that holds, and no test runs it now.
 
-**Still open.** An isolated player tries twelve addresses in a key interval, however fast its line is, so expulsion can be late if the only one that answers is among more than two dozen that do not. The expected failure is
-`an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals`.
+**Still open.** Expulsion can be late if the only address that answers an isolated player is among more silent ones than it can dial in time. Each takes 9 KB, so a slow line cannot carry them, and a peer takes 1.25 key intervals to notice
+that it is cut off. Left to try: noticing sooner, by a key that is overdue. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

@@ -2,6 +2,8 @@
 
 Found as K15, H3. Severity S2. Partly mended.
 
+**Found by.** Independent reviews, in the stress launches and on real processes.
+
 **How it showed.** Behind two tiers of players with uplinks of 0.5 Mbit/s, and with keys every 2 s, expulsion took 2.0 to 2.4 intervals on real processes. Some stress launches in the simulator are late too.
 
 **Cause.** A witness with no holder beside it sent whole blocks to its neighbours, two in every quarter of an interval. That is more than such a line carries, and proofs and tag pages go in the same lane.
@@ -16,6 +18,14 @@ The old program was not run again beside them. Two earlier runs with half of the
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | slowest expulsion, in intervals | 1.39 | 1.18 | 1.58 | 1.29 | 1.47 | 1.32 | 0.82 | 1.24 |
 
+In the simulator, with [the later limits on suspects and proofs](returning-attackers-crowd-out-blocks.md), every promise held in these, which are all the runs. In 7131 one bad block was excused as dropped unchecked.
+
+| seed | 13 | 14 | 17 | 18 | 7131 | 31000001 | 31000002 | 31000003 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| slowest expulsion, in intervals | 1.26 | 1.36 | 1.43 | 1.34 | 1.59 | 1.34 | 1.69 | 1.35 |
+
+`stampede-10k` was started once in the simulator, with `--engine messages`, on a machine whose load was about 150. It was stopped after three minutes, at 2 s of the launch and 4.9 GB, so there is no verdict.
+
 Among colluders it is not enough. [What else was tried](evidence-waits-on-slow-lines.md) made no difference that we could measure.
 
 **Test.** `failed_blocks_take_little_of_a_slow_uplink` and `silent_neighbours_hold_up_a_fast_uplink_only_briefly` in `crates/protocol/tests/rules/slow_lines.rs`, and
@@ -23,5 +33,5 @@ Among colluders it is not enough. [What else was tried](evidence-waits-on-slow-l
 
 **Cost.** On a slow line, the whole block reaches fewer neighbours in an interval.
 
-**Still open.** Among neighbours who nearly all collude, and with keys about twice a second, a polluter can stay for more than two key intervals. The expected failure is
+**Still open.** Among neighbours who nearly all collude, and with keys about twice a second, a polluter can stay for more than two key intervals. Left to try: forwarders that narrow an audit themselves, and so hand back no lies. The expected failure is
 `a_witness_among_colluders_reaches_a_holder_in_time` in `lab/sim/tests/launches.rs`.

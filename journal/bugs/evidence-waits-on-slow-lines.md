@@ -2,6 +2,8 @@
 
 Found as K15. Severity S2. Partly mended.
 
+**Found by.** An independent review, in the stress launches.
+
 **How it showed.** 35 stress launches were late with an expulsion or a proof because of a queue. Most have over 5% attackers and a key interval under a second.
 
 **Cause.** Some of the queues were of our own making: [repeated logs](repeated-requests-for-a-log.md), [requests for every proof](one-request-fetched-every-proof.md)
@@ -22,48 +24,50 @@ is downloading. And pages cannot be put ahead of proofs without a fourth lane.
 `claiming_a_route_buys_one_more_copy_of_a_new_proof_and_not_a_stream_of_them`.
 
 **Run again.** Evidence that can wait [now takes only a share of a line](returning-attackers-crowd-out-blocks.md). Just before that, 25 of the 35 launches broke a promise, and now 23 do. That is within what
-any change reshuffles.
+any change reshuffles. Counting promises 3 and 4 alone, 24 were late before [errands stopped swamping an origin](one-late-proof-was-fetched-by-everyone.md), and 22 after. The table has those last runs.
 
 **None of them is impossible for want of bytes.** If all attackers turn at once, one proof of 2.7 KB for each must cross a line. That is at most 15% of what the slowest honest line carries in `2T`.
 The draws are the usual one, every attack with a shared address (all), the later attacks (extra), and `--mirrors`.
+`patchswarm-lab sim --random 1 --seed N` repeats a row, and with `--write-scenarios DIR` it writes out the lines and the attackers. For (all) add `--shared-address` and `--attacks` with the thirteen that are
+usually drawn and then `nag,squat,tease,pad,stonewall,bury`. For (extra) give `--attacks` those six and then `corrupt`.
 
 | seed | `T`, s | attackers among peers | KB that must cross | KB in `2T` | slowest expulsion, in `T` | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
-| 574 | 1.27 | 17 of 33 | 46 | 328 | 2.20 | open: 3b, 4a |
-| 798 | 0.93 | 8 of 36 | 22 | 328 | 2.88 | open: 4a, 4c |
-| 908024 | 0.96 | 15 of 31 | 40 | 341 | 2.92 | open: 4a |
-| 3005030 | 0.77 | 6 of 36 | 16 | 345 | 3.92 | open: 3b, 4a, 4c |
-| 5100537 | 0.58 | 17 of 36 | 46 | 379 | 3.03 | open: 3b, 4a, 4c |
-| 5103109 | 0.50 | 21 of 40 | 57 | 394 | 3.31 | open: 4a |
-| 5104344 | 0.70 | 15 of 28 | 40 | 369 | 2.68 | open: 4a, 4c |
-| 5106139 | 0.57 | 18 of 39 | 49 | 333 | 2.39 | open: 4c |
-| 5106937 | 0.70 | 10 of 40 | 27 | 329 | 2.15 | open: 4a |
-| 5107144 | 0.50 | 13 of 34 | 35 | 477 | 1.03 | holds |
-| 5107156 | 1.28 | 1 of 13 | 3 | 328 | 1.41 | holds |
-| 5107772 | 0.54 | 8 of 33 | 22 | 340 | 1.80 | holds |
-| 5108466 | 0.50 | 2 of 40 | 5 | 340 | 6.54 | open: 4a |
-| 5109046 | 2.18 | 5 of 38 | 14 | 327 | 5.31 | open: 4a, 4c |
-| 5109562 | 1.40 | 14 of 28 | 38 | 338 | 2.54 | open: 4c |
-| 5109790 | 0.51 | 4 of 25 | 11 | 534 | 1.74 | holds |
-| 5200382 | 0.51 | 17 of 29 | 46 | 332 | 3.19 | open: 3b, 4c |
-| 6004626 | 0.52 | 7 of 28 | 19 | 497 | 2.20 | open: 4a, 4c |
-| 7300058 | 0.61 | 15 of 29 | 40 | 400 | 1.43 | holds |
-| 7301264 | 0.89 | 5 of 35 | 14 | 407 | 0.62 | holds |
-| 7302159 | 0.54 | 15 of 34 | 40 | 347 | 2.13 | open: 4a |
-| 7302488 | 0.70 | 21 of 37 | 57 | 570 | 1.85 | holds |
-| 7302525 | 0.63 | 9 of 39 | 24 | 337 | 2.94 | open: 4c |
-| 7302945 | 0.50 | 7 of 29 | 19 | 328 | 2.27 | open: 4a, 4c |
-| 7302964 | 2.08 | 17 of 37 | 46 | 1929 | 1.08 | holds |
-| 7303048 | 0.58 | 17 of 35 | 46 | 328 | 6.94 | open: 3b, 4a, 4c, 5a |
-| 7303064 | 0.51 | 15 of 37 | 40 | 494 | 1.61 | open: 5e |
-| 7400177 (all) | 1.24 | 18 of 35 | 49 | 679 | 2.47 | open: 4a |
-| 7401072 (all) | 1.16 | 3 of 16 | 8 | 529 | 1.88 | holds |
-| 7401986 (all) | 0.67 | 12 of 26 | 32 | 337 | 2.60 | open: 4a |
-| 7402291 (all) | 0.56 | 5 of 28 | 14 | 422 | 1.17 | holds |
-| 7501984 (extra) | 0.51 | 9 of 24 | 24 | 345 | 3.39 | open: 4a, 4c |
-| 7502236 (extra) | 1.29 | 14 of 29 | 38 | 512 | 1.87 | holds |
-| 7600678 (mirrors) | 1.57 | 11 of 25 | 30 | 353 | 1.18 | holds |
-| 7600783 (mirrors) | 0.51 | 10 of 35 | 27 | 456 | 2.65 | open: 3b, 4c |
+| 574 | 1.27 | 17 of 33 | 46 | 328 | 1.55 | open: 3b |
+| 798 | 0.93 | 8 of 36 | 22 | 328 | 3.40 | open: 4a |
+| 908024 | 0.96 | 15 of 31 | 40 | 341 | 1.97 | holds |
+| 3005030 | 0.77 | 6 of 36 | 16 | 345 | 2.41 | open: 4a |
+| 5100537 | 0.58 | 17 of 36 | 46 | 379 | 2.86 | open: 4c |
+| 5103109 | 0.50 | 21 of 40 | 57 | 394 | 4.65 | open: 3b, 4a, 4c |
+| 5104344 | 0.70 | 15 of 28 | 40 | 369 | 2.97 | open: 4a |
+| 5106139 | 0.57 | 18 of 39 | 49 | 333 | 3.10 | open: 4a, 4c |
+| 5106937 | 0.70 | 10 of 40 | 27 | 329 | 1.66 | holds |
+| 5107144 | 0.50 | 13 of 34 | 35 | 477 | 1.05 | holds |
+| 5107156 | 1.28 | 1 of 13 | 3 | 328 | 1.33 | holds |
+| 5107772 | 0.54 | 8 of 33 | 22 | 340 | 2.89 | open: 4a |
+| 5108466 | 0.50 | 2 of 40 | 5 | 340 | 1.62 | holds |
+| 5109046 | 2.18 | 5 of 38 | 14 | 327 | 6.77 | open: 4c |
+| 5109562 | 1.40 | 14 of 28 | 38 | 338 | 2.19 | open: 4a |
+| 5109790 | 0.51 | 4 of 25 | 11 | 534 | 1.53 | holds |
+| 5200382 | 0.51 | 17 of 29 | 46 | 332 | 3.85 | open: 4a, 4c |
+| 6004626 | 0.52 | 7 of 28 | 19 | 497 | 2.68 | open: 4c |
+| 7300058 | 0.61 | 15 of 29 | 40 | 400 | 1.66 | open: 3b |
+| 7301264 | 0.89 | 5 of 35 | 14 | 407 | 0.89 | holds |
+| 7302159 | 0.54 | 15 of 34 | 40 | 347 | 1.99 | holds |
+| 7302488 | 0.70 | 21 of 37 | 57 | 570 | 1.35 | holds |
+| 7302525 | 0.63 | 9 of 39 | 24 | 337 | 2.70 | open: 4c |
+| 7302945 | 0.50 | 7 of 29 | 19 | 328 | 2.61 | open: 4c |
+| 7302964 | 2.08 | 17 of 37 | 46 | 1929 | 1.24 | open: 3b |
+| 7303048 | 0.58 | 17 of 35 | 46 | 328 | 4.86 | open: 4c |
+| 7303064 | 0.51 | 15 of 37 | 40 | 494 | 1.45 | open: 5e |
+| 7400177 (all) | 1.24 | 18 of 35 | 49 | 679 | 2.02 | open: 4a |
+| 7401072 (all) | 1.16 | 3 of 16 | 8 | 529 | 0.91 | holds |
+| 7401986 (all) | 0.67 | 12 of 26 | 32 | 337 | 2.42 | open: 4a |
+| 7402291 (all) | 0.56 | 5 of 28 | 14 | 422 | 1.35 | holds |
+| 7501984 (extra) | 0.51 | 9 of 24 | 24 | 345 | 3.57 | open: 4c |
+| 7502236 (extra) | 1.29 | 14 of 29 | 38 | 512 | 2.12 | open: 4a |
+| 7600678 (mirrors) | 1.57 | 11 of 25 | 30 | 353 | 1.25 | holds |
+| 7600783 (mirrors) | 0.51 | 10 of 35 | 27 | 456 | 3.24 | open: 3b, 4c |
 
 In the launches that we traced, the time goes on round trips. The key takes up to one interval. Then colluders, who claim to be holders and parents, swallow the first inquiries, audits and proofs,
 and each honest hop waits before it tries others. Also, a new proof is fetched by many neighbours at once from one slow uplink.
@@ -72,5 +76,18 @@ We tried these on the first seconds of 24 such launches, under one or two other 
 asking last those holders whose answers had brought no proof; more sketches at once; a shorter wait before a proof is offered to all; offering it at once to all who are nearer to an origin;
 always passing an audit to the nearest forwarder; no audits of failed blocks; hardly any whole blocks; and a later start for audits.
 
+A second attempt had a larger sample: 25 launches that were late, cut short, under four new seeds each. Each row but the last adds to the one before. The mean is of the slowest expulsion, counted as at most 3, and chance moves it by about 0.07.
+
+| change | late, of 100 | mean, in `T` |
+| --- | --- | --- |
+| none | 55 | 2.06 |
+| holders that disagree and bring no quote are asked last and get few excerpts; a proof also goes to whoever helped convict; fewer errands; faster dials | 55 | 2.05 |
+| forwarders ask all their neighbours in turn, and send few proofs back | 54 | 2.03 |
+| an isolated witness audits its other blocks at once | 49 | 2.00 |
+| only what we kept, which is on the pages that this one links to and in [the one on dials](a-path-was-found-late.md) | 60 | 2.08 |
+
+So none of it helps here by more than chance, and we dropped the new mechanisms. Some late peers had been cut off, or were newcomers whose calls a full origin did not answer. In most of the rest,
+one to two intervals pass between the failed check and the first proof.
+
 **Still open.** If attackers are a large part of a small swarm and turn together, with keys every second or so and lines of a few Mbit/s, expulsion can take over two intervals.
-Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.
+Left to try: forwarders that narrow an audit themselves, and a limit on the proofs that seeders draw from a slow origin. Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Partly mended.
 
+**Found by.** An independent check of the audits. A developer found the colluding parents, in the trace of a stress launch.
+
 **How it showed.** In an independent check a witness had one honest forwarder between it and a holder. The polluter was still there after ten intervals in each of these cases.
 
 1. One colluder flooded the forwarder with audits, and the witness had two generations to audit.
@@ -25,7 +27,10 @@ beside the witness, with the honest holder behind one of seventeen other neighbo
 may draw on a forwarder's common pool only while more is left than it has had. A forwarder also dropped every answer but the first from another forwarder, so a quick lie hid the truth.
 The tests of all three cases now ask for under two intervals, with the twenty liars beside the witness. The cost is more audits while no keys come: up to eleven forwarders in `T/2` beside a seeder, and not one in `T`.
 
+A forwarder also sent every audit that went up to one of its two parents. Where both colluded, an honest neighbour that was just as near to the origin got none for over two intervals. All who are nearer now take turns
+at each asker's audits: `a_parent_that_colludes_does_not_get_all_the_audits_that_go_up`. The cost is that a colluder can now draw some audits away from an honest parent by claiming a route.
+
 **Independent check.** Of the first mends, read only. They change who is asked and how often, and not what convicts.
 
 **Still open.** While no origin can be reached, many neighbours that together flood the only way to an honest holder can keep a polluter in the swarm for more than two key intervals, though its blocks
-are never passed on. The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.
+are never passed on. Left to try: an audit that spans generations, so that a witness needs one of its share and not one for each. The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Partly mended.
 
+**Found by.** A developer, while running the known stress launches again.
+
 **How it showed.** Stress seeds 3005030 and 7303048 were late with expulsions before this round, and then their players missed the deadline too. Both have attackers
 who return under new keys five or six times a second between them. These are the last players' waits in seconds, under four other random streams and then for the seed itself.
 
@@ -17,10 +19,20 @@ and its answers to audits could fill its whole line. Tag pages waited behind bot
 proofs of listed culprits in 32 intervals, and collects the rest. It keeps its blocks meanwhile, and accuses again if somebody wants a proof that does not come. Beside an origin, no forwarder is troubled for `T/4`.
 In the expected failure's launch the slowest expulsion fell from 31.7 intervals to 2.2, and the last wait from 178 s to 155.
 
+Merged with the changes to how proofs follow the word, 3005030 failed again, [for another cause](one-late-proof-was-fetched-by-everyone.md). And in 7303048 the relays' downlinks were full of evidence, so that blocks had 5% of them. So a peer
+whose downlink is full now asks for no more failed blocks than its uplink can pass on, and any peer with a route sends proofs back as sparingly as an origin. These are all the runs of the two seeds, with the last player's wait in seconds.
+Both are still late with expulsions, which took up to 2.4 and 4.9 intervals in the last runs. Single runs of either differ by tens of seconds, so neither has much to spare.
+
+| | 3005030 | 7303048 |
+| --- | --- | --- |
+| as merged | none had finished at 185 | 166 |
+| fewer errands, with trials that we dropped | 151 | over 194, and 187 with other trials |
+| as it is now | 150 | 163 |
+
 **Test.** `crates/protocol/tests/rules/slow_lines.rs`.
 
 **Cost.** After a crowd of culprits, fewer players hold their proofs at once. If an origin then loses its disk, a witness's block has to convict again, an interval after the proof is first wanted.
-Beside an origin that has just hung, forwarders are asked up to `T/3` later.
+Beside an origin that has just hung, forwarders are asked up to `T/3` later. A slow forwarder with a full downlink takes over only one or two accusations in an interval, and the others must go by audit or wait.
 
 **What is left.** In 7303048 the players' only way to the patch is two relays of 2.5 Mbit/s. Over 14 s, one of them gave 141 of its 180 blocks to attackers under new keys. A further fifth of its line
 went to audits for attackers who claimed to be holders, and to answers that it handed back. Two things are untried: a smaller share of blocks for new keys while culprits keep coming, and passing an audit to fewer holders on a full line.
@@ -29,4 +41,4 @@ went to audits for attackers who claimed to be holders, and to answers that it h
 Crowds that return were not tried.
 
 **Still open.** Attackers with many tickets who return as soon as they are expelled can take most of a line of 1 to 3 Mbit/s that others depend on, so that downloads take several
-times as long. Expected failure: `returning_attackers_leave_a_slow_origin_room_for_blocks` in `lab/sim/tests/late_expulsions.rs`.
+times as long. Left to try: fewer audits for a forwarder that cannot pass them on. Expected failure: `returning_attackers_leave_a_slow_origin_room_for_blocks` in `lab/sim/tests/late_expulsions.rs`.

@@ -96,7 +96,7 @@ impl AuditRelay {
         }
         let mut reviewers = reviewers(cx);
         reviewers.retain(|it| it.link != link);
-        let mut to = self.choose(cx, &audit, hops_left, reviewers);
+        let mut to = self.choose(cx, link, (&audit, hops_left), reviewers);
         if audit.chunk().is_none() {
             self.thin_out(cx, &mut to);
         }
@@ -161,15 +161,15 @@ impl AuditRelay {
         });
     }
 
-    /// Two holders, and a neighbour that may know of others: a parent, or else anyone if we know
+    /// Two holders, and a neighbour that may know of others: one nearer to an origin, or else anyone if we know
     /// of no holder, and now and then in case they lie. Failing that, a holder that rank
     /// alone would never choose. Each time they are drawn afresh.
     /// But an audit of one chunk goes where the answers that led to it came from.
     fn choose(
         &self,
         cx: &mut Context,
-        audit: &Audit,
-        hops_left: u8,
+        asker: LinkId,
+        (audit, hops_left): (&Audit, u8),
         mut reviewers: Vec<Reviewer>,
     ) -> Vec<LinkId> {
         reviewers.shuffle(&mut cx.rng);
@@ -185,7 +185,13 @@ impl AuditRelay {
         let goes_further =
             hops_left > 0 && cx.rng.random_ratio(1, 1 + 2 * holders.clone().count() as u32);
         let has_source = holders.clone().any(|it| it.role != Role::Player);
-        let parent = reviewers.iter().find(|it| !it.is_holder && it.is_parent && !has_source);
+        // Parents may collude, so all who are nearer to an origin take turns at each asker's audits.
+        let turns = |reviewer: &&Reviewer| {
+            let its = self.passed.values().filter(|it| it.askers.contains(&asker));
+            its.filter(|it| !it.is_narrowed && it.asked.contains_key(&reviewer.link)).count()
+        };
+        let above = reviewers.iter().filter(|it| !it.is_holder && (it.is_parent || it.is_nearer));
+        let parent = above.filter(|_| !has_source).min_by_key(turns);
         let other = parent.or(reviewers.iter().find(|it| !it.is_holder && goes_further));
         let has_origin = holders.clone().any(|it| it.role == Role::Origin);
         let is_outranked = |it: &&Reviewer| holders.clone().all(|chosen| chosen.rank() < it.rank());

@@ -82,6 +82,16 @@ impl Culprits {
         self.surplus.proof(peer)
     }
 
+    /// Whether to name this one of the surplus to our neighbours.
+    pub(crate) fn may_tell_of(&mut self, cx: &Context, peer: PeerId, is_our_work: bool) -> bool {
+        self.surplus.may_tell_of(cx, peer, is_our_work)
+    }
+
+    /// Those of the surplus that a new neighbour is told of.
+    pub(crate) fn newest_surplus(&self) -> impl Iterator<Item = PeerId> {
+        self.surplus.newest_told()
+    }
+
     pub(crate) fn is_listed(&self, peer: &PeerId) -> bool {
         self.listed.contains(peer)
     }

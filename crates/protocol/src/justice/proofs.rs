@@ -80,6 +80,8 @@ pub(crate) struct Proofs {
     collectors: Collectors,
     /// By urgency: since when each wanted proof has been waited for, before everyone is asked.
     searches: [VecDeque<(Time, PeerId)>; 2],
+    /// Those that have waited long enough, but that an origin is about to send.
+    due_from_origins: Vec<(Time, PeerId)>,
     /// When a proof last came.
     got_at: Time,
     /// Culprits that were unlisted when we got their proofs, with the neighbours that know of them.
@@ -112,6 +114,7 @@ struct Pace {
 #[derive(Default)]
 struct Neighbour {
     is_source: bool,
+    is_origin: bool,
     /// Proofs that it has asked for and that we lack.
     waits_for: BTreeSet<PeerId>,
     /// How many of its requests are in `to_send`.
@@ -145,7 +148,8 @@ impl Proofs {
 
     pub(crate) fn linked(&mut self, link: LinkId, role: Role, culprits: &Culprits) {
         let (is_source, backlog) = (role != Role::Player, self.announced.len());
-        self.links.insert(link, Neighbour { is_source, backlog, ..Neighbour::default() });
+        let is_origin = role == Role::Origin;
+        self.links.insert(link, Neighbour { is_source, is_origin, backlog, ..Default::default() });
         self.tell_backlog(link, BACKLOG.0, culprits);
         self.fetcher.linked(link);
         for (&culprit, &urgency) in &self.wanted {
@@ -188,6 +192,9 @@ impl Proofs {
                 continue;
             }
             self.collectors.yield_to(cx, &mut neighbour.own_part, neighbours);
+            // The first copy lets the others have theirs from each other, however long our queues are.
+            let is_first = !self.copies.contains_key(&name);
+            let urgent_max = cx.interval / if is_first { 1 } else { 2 };
             if !culprits.is_listed(&name)
                 && routes.is_nearer(cx, link)
                 && self.pace.pushes.take(cx.now, PUSHES_PER_INTERVAL.0, cx.interval)
@@ -202,7 +209,7 @@ impl Proofs {
                 self.put_off.extend(has_room.then_some((cx.now, link, name)));
                 put_off.push(name);
             } else if !neighbour.is_source
-                && self.pace.urgent.take(cx.now, URGENT_PER_INTERVAL, cx.interval)
+                && self.pace.urgent.spend(cx.now, cx.interval / URGENT_PER_INTERVAL, urgent_max)
             {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if neighbour.queued < WAITING_MAX.0 {
@@ -293,13 +300,10 @@ impl Proofs {
                     break;
                 }
                 self.searches[urgency as usize].pop_front();
-                if is_wanted {
-                    // From now on every new neighbour is asked too.
-                    self.wanted.insert(name, Urgency::Owed);
-                    self.links.keys().for_each(|&link| _ = self.fetcher.offer(link, name, true));
-                }
+                self.due_from_origins.extend(is_wanted.then_some((since, name)));
             }
         }
+        self.search(cx);
         for (link, name) in self.fetcher.forget_silent(cx) {
             if !culprits.is_known(&name) {
                 cx.blame(link, Fault::Useless);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use patchswarm_trust::PeerId;
 
+use super::accusations::time_per_suspect;
 use crate::context::Context;
 use crate::time::Allowance;
 
@@ -18,6 +19,9 @@ const FRUITLESS_MAX: (u32, u32) = (32, 192);
 /// So many are forgiven in an interval.
 const FORGIVEN_PER_INTERVAL: u32 = 8;
 
+/// Suspects pile up once passing them on would take so many intervals, and at most so many count.
+const BEHIND_INTERVALS: (u32, u32) = (1, 4);
+
 /// Suspects that are remembered, for a conviction to clear them.
 const PENDING_MAX: usize = 1024;
 
@@ -27,11 +31,24 @@ pub(crate) struct Suspects {
     debts: BTreeMap<PeerId, Allowance>,
     /// The senders and signers of the latest.
     pending: VecDeque<(PeerId, PeerId)>,
+    /// How long we would need to pass on all that we cannot judge.
+    to_pass_on: Allowance,
 }
 
 impl Suspects {
     pub(crate) fn may_ask(&self, cx: &Context, sender: &PeerId) -> bool {
         self.debts.get(sender).is_none_or(|it| it.debt(cx.now) < price(cx) * FRUITLESS_MAX.0)
+    }
+
+    /// One has come whose generation we lack.
+    pub(crate) fn forwarding(&mut self, cx: &Context) {
+        self.to_pass_on.charge(cx.now, time_per_suspect(cx));
+        self.to_pass_on.forgive_beyond(cx.now, cx.interval * BEHIND_INTERVALS.1);
+    }
+
+    /// Whether more have come than our uplink passes on. Further ones would only fill our downlink.
+    pub(crate) fn are_piling_up(&self, cx: &Context) -> bool {
+        self.to_pass_on.debt(cx.now) > cx.interval * BEHIND_INTERVALS.0
     }
 
     /// Says whether this one is free.

@@ -7,6 +7,7 @@ use patchswarm_trust::PeerId;
 use rand::seq::IteratorRandom;
 
 use super::book::Entry;
+use super::gossip::DIAL_BYTES;
 use super::history::{Outcome, Urgency};
 use super::introductions::NEAR_NAMED;
 use super::places::Priority;
@@ -40,6 +41,11 @@ const CHOSEN_ENOUGH: usize = 12;
 /// length of its paths does not slow it down. A peer that is searching can make a third at once.
 const DIALS: u32 = 12;
 const DIALS_PERIOD_MAX: Duration = Duration::from_secs(5);
+
+/// A peer that has no route, and that no origin answers, has little other use for its line. Its dials
+/// may take one part in so many of it, up to this many in a period.
+const LINE_PER_SEARCH: u32 = 2;
+const SEARCH_DIALS_MAX: u32 = 48;
 
 /// The least time that a dial is counted on for, and the longest handshake that can lengthen it.
 const PATIENCE_MIN: Duration = Duration::from_millis(200);
@@ -160,6 +166,13 @@ fn period(cx: &Context) -> Duration {
     cx.interval.min(DIALS_PERIOD_MAX)
 }
 
+/// The time between dials.
+fn gap(cx: &Context, is_cut_off: bool) -> Duration {
+    let usual = period(cx) / DIALS;
+    let time = cx.upload_time(DIAL_BYTES as usize).filter(|_| is_cut_off);
+    time.map_or(usual, |it| (it * LINE_PER_SEARCH).clamp(period(cx) / SEARCH_DIALS_MAX, usual))
+}
+
 impl Mesh {
     pub(crate) fn dial_failed(&mut self, peer: &PeerId) {
         self.dialler.ended(peer);
@@ -192,7 +205,7 @@ impl Mesh {
             (false, false) => Urgency::Calm,
         };
         let burst = if urgency == Urgency::Calm { DIALS } else { DIALS / 3 };
-        let span = period(cx) / DIALS * burst;
+        let span = gap(cx, urgency == Urgency::Isolated && needs.route) * burst;
         let (mut is_short, mut passes) = (false, 0);
         while passes < TURNS.len() && self.dialler.pace.has(cx.now, burst, span) {
             // An isolated peer dials everyone for a route, which brings it the other links as well.

@@ -12,7 +12,7 @@ use patchswarm_trust::PeerId;
 use crate::wire::Contact;
 
 /// The bytes that a dial sends before it gives up.
-const DIAL_BYTES: u64 = 9000;
+pub(super) const DIAL_BYTES: u64 = 9000;
 
 /// What a neighbour's handshake, hello and first status cost it. That pays for one dial.
 const GREETING_BYTES: u64 = DIAL_BYTES / AMPLIFICATION_MAX;

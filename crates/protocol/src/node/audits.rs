@@ -111,6 +111,7 @@ fn reviewers(
             role,
             is_holder: holders.contains(&link),
             is_parent: parents.contains(&link),
+            is_nearer: routes.is_nearer(cx, link),
         })
     };
     mesh.neighbours().filter_map(reviewer).collect()

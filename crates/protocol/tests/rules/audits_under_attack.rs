@@ -8,7 +8,7 @@ use patchswarm_trust::{Audit, Quote, Review, Scope};
 
 use crate::audits::{INJECTOR, answer, audits, beside_a_holder, launch, player};
 use crate::audits::{tenths_to_expel, victim};
-use crate::pairs::pump;
+use crate::pairs::{claim_route, pump};
 use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
 use crate::{ATTACKER, HONEST, TAKER};
 
@@ -219,4 +219,16 @@ fn a_lie_does_not_hide_the_truth_that_the_same_forwarder_hands_back_after_it() {
     let audit = audits(&mut rig, HONEST).remove(0);
     (0..9).for_each(|print| answer(&mut rig, HONEST, &audit, Review::Chunks(vec![[print; 4]])));
     assert_eq!(rig.take(TAKER, |it| matches!(it, Message::Review { .. }).then_some(())).len(), 3);
+}
+
+/// The honest neighbour is as near to an origin as the parent that brings the stamps.
+#[test]
+fn a_parent_that_colludes_does_not_get_all_the_audits_that_go_up() {
+    let mut rig = player(&launch());
+    [TAKER, ATTACKER, HONEST].into_iter().for_each(|name| assert!(rig.link(name)));
+    claim_route(&mut rig, ATTACKER, 3);
+    rig.key_round(ATTACKER);
+    claim_route(&mut rig, HONEST, 3);
+    (0..2).for_each(|number| rig.say(TAKER, made_up(number, 8)));
+    assert_eq!([ATTACKER, HONEST].map(|name| audits(&mut rig, name).len()), [1, 1]);
 }

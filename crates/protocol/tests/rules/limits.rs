@@ -208,6 +208,38 @@ fn later_culprits_of_an_open_patch_take_each_others_places_and_leave_the_tally_a
     assert_eq!(rig.take(HONEST, accused), [id(2_000)]);
 }
 
+fn told(rig: &mut Rig, name: Name) -> Vec<PeerId> {
+    rig.wait(INTERVAL / 4);
+    let names =
+        |it: &Message| if let Message::HaveProofs(it) = it { Some(it.clone()) } else { None };
+    rig.take(name, names).concat()
+}
+
+#[test]
+fn a_later_culprit_is_named_once_to_every_neighbour_and_to_new_ones() {
+    let mut rig = player_with_many_culprits(true);
+    burn(&mut rig, 100);
+    assert!(rig.link(50));
+    assert!([ORIGIN, HONEST, 50].into_iter().all(|it| told(&mut rig, it).contains(&id(100))));
+
+    // It is forgotten, and comes round again.
+    (101..=2_000).for_each(|name| burn(&mut rig, name));
+    assert!(told(&mut rig, HONEST).len() <= 48);
+    rig.wait(INTERVAL);
+    burn(&mut rig, 100);
+    assert!(!told(&mut rig, HONEST).contains(&id(100)));
+}
+
+/// See journal/bugs/proofs-filled-disks-on-an-open-patch.md.
+#[test]
+#[should_panic(expected = "known issue: throwaway culprits hide a real one")]
+fn so_is_one_that_comes_in_a_flood_of_throwaway_keys() {
+    let mut rig = player_with_many_culprits(true);
+    (100..=200).for_each(|name| burn(&mut rig, name));
+    let is_told = told(&mut rig, HONEST).contains(&id(200));
+    assert!(is_told, "known issue: throwaway culprits hide a real one");
+}
+
 #[test]
 fn a_later_culprit_that_a_log_lists_is_counted_once_and_kept_for_good() {
     let mut rig = player_with_many_culprits(true);

@@ -138,3 +138,74 @@ fn a_slow_forwarder_passes_every_audit_on_but_to_fewer_holders() {
     let [slow, fast] = [500_000, 100_000_000].map(copies_passed_on);
     assert!((36..=50).contains(&slow) && fast == 60, "{slow} and {fast}");
 }
+
+/// Each of twelve children accuses another signer, and sends the block if it is asked to.
+fn blocks_taken_over(uplink_speed: u64, is_downlink_full: bool) -> usize {
+    let mut rig = witness(0..0, HONEST, uplink_speed);
+    let takes_over = |(injector, child): &(Name, Name)| {
+        assert!(rig.link(*child));
+        is_downlink_full.then(|| rig.give(Input::DownlinkFull));
+        let block = rig.mix(*injector, 0, Flaw::Bit(0));
+        rig.say(*child, rig.launch.inquiry(*injector, &block));
+        let wanted = rig.take(*child, |it| matches!(it, Message::GetSuspect(_)).then_some(()));
+        if !wanted.is_empty() {
+            let suspect = rig.launch.suspect(*injector, block, false);
+            rig.say(*child, Message::Suspect(Box::new(suspect)));
+        }
+        !wanted.is_empty()
+    };
+    INJECTORS.zip(FORWARDERS).filter(takes_over).count()
+}
+
+#[test]
+fn a_full_downlink_takes_no_more_failed_blocks_than_the_uplink_can_pass_on() {
+    assert_eq!(blocks_taken_over(500_000, true), 2);
+    assert_eq!(blocks_taken_over(500_000, false), INJECTORS.len());
+    assert_eq!(blocks_taken_over(50_000_000, true), INJECTORS.len());
+}
+
+#[test]
+fn a_slow_forwarder_sends_a_proof_to_few_accusers_and_tells_the_rest_if_no_log_does() {
+    let mut rig = witness(0..0, HONEST, 500_000);
+    let block = rig.mix(100, 0, Flaw::Bit(0));
+    FORWARDERS.for_each(|name| assert!(rig.link(name)));
+    rig.say(120, Message::Suspect(Box::new(rig.launch.suspect(100, block.clone(), false))));
+    FORWARDERS.for_each(|name| rig.say(name, rig.launch.inquiry(100, &block)));
+    let proof = rig.proof_against(100);
+    rig.say(HONEST, Message::Proof(Box::new(proof)));
+    rig.wait(INTERVAL / 2);
+    let count = |is_it: fn(&Message) -> bool| rig.sent.iter().filter(|it| is_it(&it.1)).count();
+    let sent = count(|it| matches!(it, Message::Proof(_)));
+    let told = count(|it| matches!(it, Message::HaveProofs(_)));
+    assert!(sent <= 2 && sent + told == FORWARDERS.len(), "{sent} and {told}");
+}
+
+/// Every neighbour that is asked would ask the same origin.
+#[test]
+fn a_proof_that_a_busy_origin_owes_is_not_asked_of_everyone_for_an_interval() {
+    let mut rig = crate::keyed_player(1);
+    rig.link(HONEST);
+    rig.list(ORIGIN, [100, 101]);
+    [100, 101].into_iter().for_each(|name| rig.give(Input::FetchProof(id(name))));
+    assert_eq!(rig.proofs_asked_of(ORIGIN).len(), 2);
+    rig.say(ORIGIN, Message::LackProofs(vec![id(101)]));
+    rig.wait(INTERVAL * 3 / 4);
+    assert_eq!(rig.proofs_asked_of(HONEST), [id(101)]);
+    rig.wait(INTERVAL / 2);
+    assert_eq!(rig.proofs_asked_of(HONEST), [id(100)]);
+}
+
+#[test]
+fn further_copies_of_one_proof_leave_the_control_lane_to_the_first_copies_of_others() {
+    let mut rig = crate::keyed_player(1);
+    rig.list(ORIGIN, 100..103);
+    for culprit in 100..103 {
+        let proof = rig.proof_against(culprit);
+        rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+        for name in 120..124 {
+            rig.link_to(name).is_none().then(|| rig.link(name));
+            rig.say(name, Message::GetProofs(vec![id(culprit)]));
+        }
+    }
+    assert_eq!(rig.take(120, |it| matches!(it, Message::UrgentProof(_)).then_some(())).len(), 3);
+}

@@ -206,16 +206,27 @@ fn an_isolated_neighbour_is_told_unasked_of_those_that_take_calls() {
     assert_eq!(news_for(&mut rig, TAKER), [contact(HONEST)]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a path was found late")]
-fn an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals() {
+fn goes_round_four_dozen_silent_contacts_in_two_intervals(uplink_speed: u64) -> bool {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
     (10..58).for_each(|name| assert!(rig.link(name)));
     rig.restart();
+    rig.give(patchswarm_protocol::Input::UplinkSpeed(uplink_speed));
     rig.wait(INTERVAL * 6);
     rig.dials.clear();
     rig.wait(INTERVAL * 2);
-    let all = (10..58).all(|name| rig.dials.contains_key(&id(name)));
+    (10..58).all(|name| rig.dials.contains_key(&id(name)))
+}
+
+#[test]
+fn an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals() {
+    assert!(goes_round_four_dozen_silent_contacts_in_two_intervals(5_000_000));
+}
+
+/// The dials are 432 KB, and the line carries 250 KB in that time.
+#[test]
+#[should_panic(expected = "known issue: a path was found late")]
+fn so_does_one_whose_line_cannot_carry_the_dials() {
+    let all = goes_round_four_dozen_silent_contacts_in_two_intervals(1_000_000);
     assert!(all, "known issue: a path was found late");
 }
 

@@ -41,8 +41,7 @@ impl Accusations {
                 .filter(|it| it.link == link)
                 .for_each(|it| it.answer = Answer::Settled);
             let time = cx.upload_time(cx.block_cost);
-            let share = time.unwrap_or_default() * LINE_PER_SUSPECTS;
-            self.uplink.charge(cx.now, share.min(cx.interval));
+            self.uplink.charge(cx.now, time_per_suspect(cx));
             // Two blocks and their answers take this long on the slowest line. Where we know our own,
             // a silent neighbour holds up the next for no longer than that needs.
             let slowest = (head_start(cx) * 2).max(cx.interval / 4);
@@ -83,6 +82,11 @@ impl Accusation {
         };
         wanting.filter_map(rank).min().filter(|_| cx.now >= self.blocks_from(cx, holders))
     }
+}
+
+/// The time in which our uplink's share carries one block.
+pub(in crate::justice) fn time_per_suspect(cx: &Context) -> Duration {
+    (cx.upload_time(cx.block_cost).unwrap_or_default() * LINE_PER_SUSPECTS).min(cx.interval)
 }
 
 fn head_start(cx: &Context) -> Duration {

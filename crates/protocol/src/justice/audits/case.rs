@@ -23,6 +23,8 @@ pub(crate) struct Reviewer {
     pub(crate) is_holder: bool,
     /// Stamps come through it, so it leads to an origin, which holds everything.
     pub(crate) is_parent: bool,
+    /// It says that it is nearer to an origin than we are.
+    pub(crate) is_nearer: bool,
 }
 
 pub(super) struct Case {

@@ -83,6 +83,19 @@ impl Proofs {
         others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
     }
 
+    /// Names a culprit once, and to those alone who are linked now. No log will list it.
+    pub(crate) fn tell_all(&mut self, culprit: PeerId, but: Option<LinkId>) {
+        let others = self.links.iter_mut().filter(|(link, _)| Some(**link) != but);
+        others.for_each(|(_, neighbour)| neighbour.news.push(culprit));
+        self.has_news = true;
+    }
+
+    pub(crate) fn tell(&mut self, link: LinkId, culprits: impl Iterator<Item = PeerId>) {
+        let Some(neighbour) = self.links.get_mut(&link) else { return };
+        neighbour.news.extend(culprits);
+        self.has_news |= !neighbour.news.is_empty();
+    }
+
     pub(super) fn tell_backlog(&mut self, link: LinkId, count: usize, culprits: &Culprits) {
         let Some(neighbour) = self.links.get_mut(&link) else { return };
         let backlog =

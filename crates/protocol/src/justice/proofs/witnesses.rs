@@ -1,18 +1,16 @@
 //! The copies of a proof that go to its witnesses.
 //!
 //! Once an origin has the proof, no deadline hangs on these: the log shuts the culprit out, and a
-//! witness keeps its block. With a crowd of culprits they would fill a slow origin's line, ahead of the
+//! witness keeps its block. With a crowd of culprits they would fill a slow line, ahead of the
 //! tag pages that catch the next ones. So only a few are hurried, and the rest are collected.
 
 use std::time::Duration;
 
-use patchswarm_trust::PeerId;
-
 use super::Proofs;
+use crate::LinkId;
 use crate::context::Context;
-use crate::{LinkId, Output, Role};
 
-/// An origin's unasked copies take one part in so many of its uplink.
+/// Unasked copies take one part in so many of our uplink, unless we have no route to an origin.
 const REWARDS_PER_LINE: u32 = 32;
 
 /// About the length of a proof.
@@ -22,15 +20,18 @@ const PROOF_LEN: usize = 3 << 10;
 const HURRIED: (u32, u32) = (2, 32);
 
 impl Proofs {
-    /// Sends a new proof to the neighbours that brought us its accusation.
-    pub(crate) fn reward(&mut self, cx: &mut Context, culprit: PeerId, accusers: Vec<LinkId>) {
-        let cost = cx.upload_time(PROOF_LEN).filter(|_| cx.role == Role::Origin);
+    /// Of the neighbours that brought us an accusation, those that are sent its new proof. If we have a
+    /// route, a log will soon tell the others, or else we do.
+    pub(crate) fn rewarded(
+        &mut self,
+        cx: &Context,
+        mut accusers: Vec<LinkId>,
+        has_route: bool,
+    ) -> Vec<LinkId> {
+        let cost = cx.upload_time(PROOF_LEN).filter(|_| has_route);
         let cost = cost.map_or(Duration::ZERO, |it| it * REWARDS_PER_LINE);
-        for link in accusers {
-            if self.pace.rewards.spend(cx.now, cost, cx.interval) {
-                cx.outputs.push_back(Output::SendProof(link, culprit));
-            }
-        }
+        accusers.retain(|_| self.pace.rewards.spend(cx.now, cost, cx.interval));
+        accusers
     }
 
     /// Whether to fetch at once one more proof that we want only because we were a witness.
