@@ -24,7 +24,7 @@ offers at all gave 1.307, 1.295, but lets twenty requests come at once, which is
 **A restart keeps unfinished generations** (c3757bb): 1.277, 1.273, and the overhead fell from 0.027 to 0.016. The payloads were on disk all
 along; only their coefficients were lost. Each slot now has a label of 40 bytes. Such blocks are never mixed, and only the hash releases
 them. Putting them through the MAC would have meant keeping signatures and tickets too, and a snapshot each second would still lose half a
-second. We built neither.
+second. We built neither. (Labels [now hold both](bugs/a-restart-freed-a-polluter.md), so that a bad block still convicts.)
 
 **A newcomer goes first** (fc749e8), until it has something to upload. Its first estimates are wild, and a claim of over twice the usual
 earns less. The first change had cost `pile-up` 0.04 (1.144 to 1.181, four seeds), and this took it back to 1.146. `kestrel-250` hardly moved.

@@ -35,7 +35,14 @@ pub enum Event {
     /// We asked a neighbour for this many blocks of a generation.
     Asked { peer: PeerId, generation: u32, blocks: u8 },
     /// A validly signed block arrived whole, `age_us` before this line.
-    Recv { from: PeerId, arrival: Arrival, age_us: u64, block: BlockId },
+    Recv {
+        from: PeerId,
+        arrival: Arrival,
+        age_us: u64,
+        block: BlockId,
+        #[serde(default)]
+        kept: Kept,
+    },
     /// Received blocks were judged.
     Check { arrivals: Vec<Arrival>, gate: Gate, verdict: Verdict },
     /// A received block was let go without a verdict.
@@ -105,6 +112,19 @@ impl From<&patchswarm_trust::SignedHeader> for BlockId {
     }
 }
 
+/// Where a block waits for its verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kept {
+    /// On disk.
+    #[default]
+    Slot,
+    /// In memory, since it adds nothing. A copy goes to the disk a moment later.
+    Memory,
+    /// On disk, where an earlier run left it. It counts as having arrived when it was found.
+    Leftover,
+}
+
 /// What judged a block.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -128,7 +148,7 @@ pub enum Gate {
 pub enum Verdict {
     /// Good, and now part of what we mix and decode.
     Pass,
-    /// Good, but it added nothing.
+    /// Good, but it adds nothing to what we mix.
     Redundant,
     /// Not good.
     Fail,

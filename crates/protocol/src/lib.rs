@@ -19,7 +19,7 @@ mod transfer;
 pub mod wire;
 
 pub use census::Census;
-pub use event::{Arrival, BlockId, Event, Fault, Gate, Line, Progress, Unjudged, Verdict};
+pub use event::{Arrival, BlockId, Event, Fault, Gate, Kept, Line, Progress, Unjudged, Verdict};
 pub use io::{Input, LinkId, Machine, Output};
 pub use justice::Memo;
 pub use node::{Node, Supply};

@@ -19,7 +19,7 @@ use crate::census::Surveys;
 use crate::context::Context;
 use crate::freshness::{Authority, Clock, Keyring, Pages, Routes, Seals};
 use crate::mesh::{Mesh, turn_away};
-use crate::transfer::{Announcer, Carrier, Download, Gate, Inventory, Upload};
+use crate::transfer::{Announcer, Carrier, Download, Gate, Inventory, Shelf, Upload};
 use crate::wire::{CloseReason, Contact, Message};
 use crate::{Fault, Input, LinkId, Machine, Now, Output, Progress, Role, Settings, Stored, Time};
 
@@ -33,6 +33,7 @@ pub struct Node {
     download: Download,
     upload: Upload,
     gate: Gate,
+    shelf: Shelf,
     carrier: Carrier,
 
     routes: Routes,
@@ -90,7 +91,8 @@ impl Node {
         let now = cx.now;
         Self {
             mesh: Mesh::new(&mut cx, &settings),
-            inventory: Inventory::new(&mut cx, &settings),
+            inventory: Inventory::new(&cx, &settings),
+            shelf: Shelf::new(&mut cx, settings.stored),
             announcer: Announcer::default(),
             download: Download::new(&cx),
             upload: Upload::new(&mut cx),

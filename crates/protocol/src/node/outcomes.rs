@@ -5,7 +5,7 @@ use patchswarm_trust::{AuditId, Page, Review, SignedHeader};
 
 use super::Node;
 use crate::justice::FailedBlock;
-use crate::store::{Done, Judgement, Source};
+use crate::store::{Done, Judgement, Leftover, Shelved, Source};
 use crate::transfer::Consequence;
 use crate::wire::Message;
 use crate::{Fault, Output, Role, Verdict};
@@ -45,9 +45,10 @@ impl Node {
                     self.damage(generation);
                 }
             }
+            Done::Resumed(order, shelved) => self.resume(order, shelved),
+            Done::Shelved(place) => self.shelf.written(place),
             Done::Inspected { generation, intact, leftovers } => {
-                inventory.inspected(cx, generation, intact);
-                inventory.adopt(cx, generation, leftovers);
+                self.on_inspected(generation, intact, leftovers)
             }
             Done::Carried { generation } => {
                 self.carrier.has_room_for(generation, inventory);
@@ -77,6 +78,32 @@ impl Node {
             Done::Tagged { generation, pages } => self.on_tagged(generation, pages),
         }
         self.act_on_consequences();
+        self.update_shelf();
+    }
+
+    /// Only a download looks there after a restart.
+    fn update_shelf(&mut self) {
+        let failed = self.evidence.accusations.unproven().map(|it| it.0);
+        let is_download = self.cx.role == Role::Player && !self.saved;
+        self.shelf.update(&mut self.cx, failed.chain(self.gate.spares()).filter(|_| is_download));
+    }
+
+    fn resume(&mut self, order: Vec<u32>, shelved: Vec<Shelved>) {
+        self.shelf.found(self.gate.adopt_spares(&mut self.cx, shelved, &self.inventory));
+        self.purge();
+        self.inventory.inspect(&mut self.cx, order);
+    }
+
+    fn on_inspected(&mut self, generation: u32, intact: bool, leftovers: Vec<Leftover>) {
+        self.inventory.inspected(&mut self.cx, generation, intact);
+        if intact {
+            self.gate.judge_spares(&mut self.cx, generation);
+        } else if !leftovers.is_empty() {
+            self.gate.adopt(&mut self.cx, generation, leftovers, &mut self.inventory);
+            // A culprit's block may still lie in a slot that was freed, and must not spoil the set.
+            self.purge();
+            self.inventory.solve(&mut self.cx, generation);
+        }
     }
 
     fn on_tagged(&mut self, generation: u32, pages: Vec<Page>) {

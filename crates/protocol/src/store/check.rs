@@ -50,7 +50,7 @@ pub(crate) enum Trial {
 /// What a key says about a block.
 pub(crate) enum Finding {
     Passed(Checked),
-    /// A spare block passed.
+    /// A spare block or a leftover passed.
     Redundant,
     /// The tags agree, but the key may have been public, so that proves nothing.
     Undecided,
@@ -73,7 +73,7 @@ impl Store {
         if let Some(slot) = slot {
             let block = arrived.block();
             self.disk.write(self.slot_offset(block.generation, slot), &block.payload)?;
-            self.label(block.generation, slot, &block.coefficients, held.header().payload_hash());
+            self.label(slot, held.header());
         }
         Ok(Some(held))
     }
@@ -100,7 +100,9 @@ impl Store {
                 signed_copy(header, payload).map_or(Finding::Rotted, Finding::Failed)
             } else if !is_sealed {
                 Finding::Undecided
-            } else if let Place::Slot(slot) = held.place {
+            } else if let Place::Slot(slot) = held.place
+                && !held.is_leftover()
+            {
                 let tag = self.private.tag(header.generation(), &coefficients, payload);
                 Finding::Passed(Checked { arrival, slot, coefficients, tag })
             } else {

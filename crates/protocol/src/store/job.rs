@@ -12,8 +12,8 @@ use patchswarm_trust::{
 };
 
 use super::{
-    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch, Solved,
-    Store, Trial,
+    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch, Shelved,
+    Solved, Store, Trial,
 };
 use crate::{Arrival, LinkId};
 
@@ -36,6 +36,10 @@ pub(crate) enum Task {
     Import { generation: patchswarm_trust::Generation, blocks: Vec<Held> },
     /// Mix, self-check and sign.
     Mix(Order),
+    /// Find the generations that an earlier run left unfinished, and the blocks in so many places of the shelf.
+    Resume { places: u32 },
+    /// Copy a block from memory to this place on the shelf, or else empty the place.
+    Shelve { place: u32, block: Option<(SignedHeader, Bytes)> },
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
     /// Make room in memory for a generation that has rotted in a saved patch.
@@ -92,6 +96,10 @@ pub(crate) enum Done {
         blocks: Vec<(Held, Option<Bytes>)>,
     },
     Mixed(Order, Mixed),
+    /// Every generation, the unfinished ones first, and what the shelf holds.
+    Resumed(Vec<u32>, Vec<Shelved>),
+    /// This place is free for another job.
+    Shelved(u32),
     Inspected {
         generation: u32,
         intact: bool,
@@ -149,6 +157,7 @@ impl Job {
             | Task::Convict { .. }
             | Task::Refute { .. }
             | Task::Verify { is_listed: false, .. }
+            | Task::Shelve { .. }
             | Task::Receive { .. } => 0,
             Task::Check { .. }
             | Task::Compare { .. }
@@ -157,7 +166,7 @@ impl Job {
             | Task::Salvage { .. } => 1,
             Task::Tag { .. } | Task::Mix(_) | Task::Verify { .. } => 2,
             Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 3,
-            Task::Inspect { .. } | Task::Carry { .. } => 4,
+            Task::Resume { .. } | Task::Inspect { .. } | Task::Carry { .. } => 4,
         }
     }
 
@@ -165,7 +174,11 @@ impl Job {
     pub fn writes(&self) -> bool {
         matches!(
             *self.0,
-            Task::Receive { .. } | Task::Solve { .. } | Task::Import { .. } | Task::Salvage { .. }
+            Task::Receive { .. }
+                | Task::Shelve { .. }
+                | Task::Solve { .. }
+                | Task::Import { .. }
+                | Task::Salvage { .. }
         )
     }
 }
@@ -203,6 +216,8 @@ impl Store {
                     if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
                 Done::Inspected { generation, intact, leftovers }
             }
+            Task::Resume { places } => self.resume(places, scratch),
+            Task::Shelve { place, block } => Done::Shelved(self.shelve(place, block)),
             Task::Carry { generation, given_up } => {
                 self.carry(generation, given_up);
                 Done::Carried { generation }
@@ -239,6 +254,11 @@ impl Store {
             }
         };
         Ok(Outcome(Box::new(done)))
+    }
+
+    fn resume(&self, places: u32, scratch: &mut Scratch) -> Done {
+        let shelved = (0..places).filter_map(|place| self.shelved(place, scratch));
+        Done::Resumed(self.order_of_inspection(), shelved.collect())
     }
 
     fn compare(

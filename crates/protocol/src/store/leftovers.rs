@@ -1,40 +1,81 @@
 //! Finding the coded blocks that an earlier run left in their slots.
 //!
-//! A payload means nothing without its coefficients, so each slot has a label beside the patch.
-//! Labels are only hints. What they bring back is never mixed, and counts only once its whole
-//! generation has matched the manifest.
+//! A payload means nothing without its coefficients, and convicts nobody without its signature. So each
+//! slot has a label beside the patch. Labels are only hints. What they bring back is never mixed, and counts
+//! only once its whole generation has matched the manifest. Nobody answers for it unless the signature
+//! and the ticket hold, just as if a stranger had sent them.
 
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, encode};
-use patchswarm_trust::Digest;
+use patchswarm_trust::{BatchSignature, Block, Digest, PeerId, SignedHeader, Ticket};
 
 use super::{Disk, Scratch, Store, sized};
 
 /// Enough to tell a slot that has been rewritten, lost or damaged since it was labelled.
 const CHECK_LEN: usize = 8;
 
-const LABEL_LEN: usize = GENERATION_BLOCKS + CHECK_LEN;
+/// The coefficients and the check.
+const HINT_LEN: usize = GENERATION_BLOCKS + CHECK_LEN;
+
+/// A hint, and room for the longest [`Word`].
+pub(super) const LABEL_LEN: usize = 304;
+
+/// Who answers for a block. Nothing convicts an origin, so its blocks have none.
+type Word = Option<(PeerId, Ticket, BatchSignature)>;
+
+type Labels = [[u8; LABEL_LEN]; GENERATION_BLOCKS];
+
+const BLANK: Labels = [[0; LABEL_LEN]; GENERATION_BLOCKS];
 
 /// A block from an earlier run, or from a generation that has rotted.
 pub(crate) struct Leftover {
     pub(crate) slot: u8,
     pub(crate) coefficients: Coefficients,
+    /// Its header and payload, if they would convict their signer of a bad block.
+    pub(crate) signed: Option<(SignedHeader, Bytes)>,
 }
 
 impl Store {
-    /// Keeps 40 bytes for each block in `labels`, so that a restart loses no unfinished generation.
-    /// They may be stale, damaged or missing, and a failure to read or write them is ignored.
+    /// Keeps 304 bytes for each block in `labels`, so that a restart loses no unfinished generation and
+    /// frees no polluter. They may be stale, damaged or missing, and a failure to read or write them is ignored.
     pub fn with_labels(self, labels: Arc<dyn Disk>) -> Self {
         Self { labels: Some(labels), ..self }
     }
 
-    pub(super) fn label(&self, generation: u32, slot: u8, row: &Coefficients, payload: Digest) {
+    pub(super) fn label(&self, slot: u8, header: &SignedHeader) {
+        self.write_labels(header.generation(), slot, &signed_label(header));
+    }
+
+    /// The generation is whole, so it has no slots any more.
+    pub(super) fn clear_labels(&self, generation: u32) {
+        if self.read_labels(generation).is_some() {
+            self.write_labels(generation, 0, BLANK.as_flattened());
+        }
+    }
+
+    /// Every generation, with those that have labels first. Hashing a large patch takes much longer
+    /// than a polluter may stay.
+    pub(super) fn order_of_inspection(&self) -> Vec<u32> {
+        let mut order = Vec::from_iter(0..self.manifest.layout().generations());
+        order.sort_by_cached_key(|&generation| self.read_labels(generation).is_none());
+        order
+    }
+
+    fn write_labels(&self, generation: u32, slot: u8, bytes: &[u8]) {
         let is_on_disk = !self.disk.is_in_memory(self.slot_offset(generation, slot));
         if let Some(labels) = self.labels.as_ref().filter(|_| is_on_disk) {
-            labels.write(label_offset(generation, slot), &label(row, payload)).ok();
+            labels.write(label_offset(generation, slot), bytes).ok();
         }
+    }
+
+    /// `None` if there are none.
+    fn read_labels(&self, generation: u32) -> Option<Labels> {
+        let mut kept = BLANK;
+        self.labels.as_ref()?.read(label_offset(generation, 0), kept.as_flattened_mut()).ok()?;
+        (kept != BLANK).then_some(kept)
     }
 
     /// Moves what has not rotted of a decoded generation into slots. Its private tags say which source
@@ -57,8 +98,8 @@ impl Store {
             let (slot, coefficients) = (block as u8, Coefficients::unit(block));
             encode(bytes, &[coefficients], &mut [&mut *payload]);
             self.disk.write(self.slot_offset(generation, slot), payload)?;
-            self.label(generation, slot, &coefficients, Digest::of(payload));
-            found.push(Leftover { slot, coefficients });
+            self.write_labels(generation, slot, &label(&coefficients, Digest::of(payload), &None));
+            found.push(Leftover { slot, coefficients, signed: None });
         }
         Ok(found)
     }
@@ -68,32 +109,70 @@ impl Store {
         generation: u32,
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Leftover>> {
-        let mut kept = [[0; LABEL_LEN]; GENERATION_BLOCKS];
-        let at = label_offset(generation, 0);
-        if self.labels.as_ref().is_none_or(|it| it.read(at, kept.as_flattened_mut()).is_err()) {
-            return Ok(Vec::new());
-        }
+        let Some(kept) = self.read_labels(generation) else { return Ok(Vec::new()) };
         let payload = sized(&mut scratch.tile, self.manifest.layout().block_len_of(generation));
         let mut found = Vec::new();
         for (slot, kept) in (0..).zip(kept).filter(|(_, kept)| *kept != [0; LABEL_LEN]) {
             let coefficients = Coefficients(std::array::from_fn(|i| kept[i]));
             self.disk.read(self.slot_offset(generation, slot), payload)?;
-            if kept == label(&coefficients, Digest::of(payload)) {
-                found.push(Leftover { slot, coefficients });
+            if kept[..HINT_LEN] == label(&coefficients, Digest::of(payload), &None)[..HINT_LEN] {
+                let signed = self.verify_label(generation, &kept, payload);
+                found.push(Leftover { slot, coefficients, signed });
             }
         }
         Ok(found)
     }
+
+    /// The header and the payload, if the label has a signature on them and its signer's ticket.
+    pub(super) fn verify_label(
+        &self,
+        generation: u32,
+        label: &[u8; LABEL_LEN],
+        payload: &[u8],
+    ) -> Option<(SignedHeader, Bytes)> {
+        let (signer, ticket, signature) =
+            postcard::from_bytes::<Word>(&label[HINT_LEN..]).ok()??;
+        let coefficients = Coefficients(std::array::from_fn(|i| label[i]));
+        let payload = Bytes::copy_from_slice(payload);
+        let block = Block { generation, coefficients, signature, payload };
+        let header = block.verify_with(&self.manifest, &signer, &self.batches).ok()?;
+        let is_answerable = ticket.makes_answerable(&self.manifest, &signer);
+        is_answerable.then(|| (header.with_ticket(Arc::new(ticket)), block.payload))
+    }
 }
 
-fn label(row: &Coefficients, payload: Digest) -> [u8; LABEL_LEN] {
+pub(super) fn signed_label(header: &SignedHeader) -> [u8; LABEL_LEN] {
+    let word = header.ticket().map(|it| (header.signer(), it.clone(), header.signature()));
+    label(header.coefficients(), header.payload_hash(), &word)
+}
+
+fn label(row: &Coefficients, payload: Digest, word: &Word) -> [u8; LABEL_LEN] {
     let check = Digest::of([row.0, payload.0].as_flattened());
     let mut label = [0; LABEL_LEN];
     label[..GENERATION_BLOCKS].copy_from_slice(&row.0);
-    label[GENERATION_BLOCKS..].copy_from_slice(&check.0[..CHECK_LEN]);
+    label[GENERATION_BLOCKS..HINT_LEN].copy_from_slice(&check.0[..CHECK_LEN]);
+    let written = postcard::to_slice(word, &mut label[HINT_LEN..]);
+    debug_assert!(written.is_ok(), "a verified signature's path is short");
     label
 }
 
-fn label_offset(generation: u32, slot: u8) -> u64 {
+pub(super) fn label_offset(generation: u32, slot: u8) -> u64 {
     (u64::from(generation) * GENERATION_BLOCKS as u64 + u64::from(slot)) * LABEL_LEN as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::Signature;
+
+    use super::*;
+
+    #[test]
+    fn a_label_has_room_for_the_signature_of_a_full_batch() {
+        let (key, signature) = (PeerId([255; 32]), Signature([255; 64]));
+        let ticket = Ticket { issuer: key, seeder: true, signature };
+        let batch = BatchSignature { of_root: signature, path: vec![Digest([255; 32]); 2] };
+        let word = Some((key, ticket, batch));
+        let label = label(&Coefficients::default(), Digest([0; 32]), &word);
+        assert_eq!(postcard::from_bytes::<Word>(&label[HINT_LEN..]), Ok(word));
+    }
 }

@@ -11,6 +11,7 @@ mod job;
 mod leftovers;
 mod mix;
 mod sealed;
+mod shelf;
 mod solve;
 mod source;
 
@@ -29,6 +30,7 @@ pub use job::{Job, Outcome};
 pub(crate) use leftovers::Leftover;
 pub(crate) use mix::{Inputs, Mixed, Order};
 pub(crate) use sealed::{Arrived, Cover, Held, Nonce, Place, Sealed};
+pub(crate) use shelf::Shelved;
 pub(crate) use solve::Solved;
 pub(crate) use source::Judgement;
 

@@ -2,7 +2,8 @@
 //!
 //! The whole argument is in this file, and no clock takes part in it.
 //!
-//! 1. A block that has arrived whole gets the next serial number: [`Arrived::now`].
+//! 1. A block that has arrived whole gets the next serial number: [`Arrived::now`]. So does one
+//!    that has been read back after a restart, as if it had only just come: [`Held::leftover`].
 //! 2. A nonce gets the next serial number when it is drawn: [`Nonce::draw`].
 //! 3. An origin signs that it has seen the nonce, and that certain keys were still secret:
 //!    [`Nonce::stamped`].
@@ -34,6 +35,7 @@ pub(crate) struct Arrived {
 pub(crate) struct Held {
     arrival: Arrival,
     header: SignedHeader,
+    is_leftover: bool,
     pub(crate) place: Place,
 }
 
@@ -89,11 +91,21 @@ impl Arrived {
     ) -> Option<Held> {
         let header = self.block.verify_with(manifest, &signer, known).ok()?.with_ticket(ticket);
         let place = slot.map_or_else(|| Place::Spare(self.block.payload.clone()), Place::Slot);
-        Some(Held { arrival: self.arrival, header, place })
+        Some(Held { arrival: self.arrival, header, is_leftover: false, place })
     }
 }
 
 impl Held {
+    /// A block from an earlier run, whose signature has just been verified again.
+    pub(crate) fn leftover(cx: &mut Context, header: SignedHeader, place: Place) -> Self {
+        Self { arrival: cx.next_serial(), header, is_leftover: true, place }
+    }
+
+    /// Such a block can fail, or be cleared, but is never mixed.
+    pub(crate) fn is_leftover(&self) -> bool {
+        self.is_leftover
+    }
+
     pub(crate) fn arrival(&self) -> Arrival {
         self.arrival
     }

@@ -47,6 +47,7 @@ impl Store {
         let offset = self.manifest.layout().offset(generation);
         self.disk.write(offset, bytes)?;
         self.disk.settle(offset, bytes.len());
+        self.clear_labels(generation);
         Ok(())
     }
 }

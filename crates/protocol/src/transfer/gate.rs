@@ -11,10 +11,10 @@ use super::{BUDGET_MIB, FULL, Inventory};
 use crate::context::Context;
 use crate::justice::FailedBlock;
 use crate::store::{Arrived, Held, Place, Source, Task};
-use crate::{Arrival, Event, Fault, LinkId, Time, Unjudged, Verdict};
+use crate::{Arrival, Event, Fault, Kept, LinkId, Time, Unjudged, Verdict};
 
 /// A block that nobody asked for is kept only while there are fewer spares than this.
-const SPARES_MAX: usize = 3 * FULL as usize;
+pub(super) const SPARES_MAX: usize = 3 * FULL as usize;
 
 /// Spares beyond these take their room from the blocks that we may ask for.
 const SPARES_FREE: usize = 2 * FULL as usize;
@@ -148,7 +148,8 @@ impl Gate {
         };
         let header = held.header();
         let age_us = cx.record_us.saturating_sub(record_us);
-        cx.report(Event::Recv { from: header.signer(), arrival, age_us, block: header.into() });
+        let (from, kept) = (header.signer(), slot.map_or(Kept::Memory, |_| Kept::Slot));
+        cx.report(Event::Recv { from, arrival, age_us, block: header.into(), kept });
 
         let waiting = Waiting {
             held,

@@ -1,13 +1,13 @@
 //! What we hold of each generation.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use patchswarm_coding::GENERATION_BLOCKS;
 
 use super::FULL;
 use super::partial::Partial;
 use crate::context::Context;
-use crate::store::{Checked, Held, Inputs, Leftover, Task};
+use crate::store::{Checked, Held, Inputs, Task};
 use crate::{Arrival, Event, Settings, Stored};
 
 /// The declared cap on the quarantine, in generations. Their blocks wait in the output file's own
@@ -24,8 +24,8 @@ pub(crate) struct Inventory {
     wanted: u32,
     whole: u32,
     verified_bytes: u64,
-    /// The generations from here on have not been looked for on disk.
-    unread_from: u32,
+    /// The generations that have not been looked for on disk, in the order in which they will be.
+    unread: VecDeque<u32>,
     inspecting: usize,
     pub(crate) importing: usize,
     /// Generations whose rank neighbours have not been told.
@@ -63,7 +63,7 @@ pub(super) enum Stock {
 }
 
 impl Inventory {
-    pub(crate) fn new(cx: &mut Context, settings: &Settings) -> Self {
+    pub(crate) fn new(cx: &Context, settings: &Settings) -> Self {
         let stored = match settings.stored {
             Stored::Nothing => State::Lacking,
             Stored::Unknown => State::Unread,
@@ -81,20 +81,18 @@ impl Inventory {
             presumed: state == State::Whole,
             reserved: false,
         };
-        let mut inventory = Self {
+        Self {
             generations: all.map(state).map(generation).collect(),
             open: BTreeMap::new(),
             wanted: cx.wanted,
             whole: whole.clone().count() as u32,
             verified_bytes: whole.map(|it| cx.manifest.layout().file_len(it) as u64).sum(),
-            unread_from: 0,
+            unread: VecDeque::new(),
             inspecting: 0,
             importing: 0,
             changed: BTreeSet::new(),
             reopened: BTreeSet::new(),
-        };
-        inventory.inspect_more(cx);
-        inventory
+        }
     }
 
     /// Whether all that we want is here.
@@ -194,7 +192,7 @@ impl Inventory {
     }
 
     /// Starts decoding if the set is ready. Says whether it was.
-    pub(super) fn solve(&mut self, cx: &mut Context, generation: u32) -> bool {
+    pub(crate) fn solve(&mut self, cx: &mut Context, generation: u32) -> bool {
         let Some(partial) = self.open.get_mut(&generation).filter(|partial| !partial.mismatched)
         else {
             return false;
@@ -225,6 +223,11 @@ impl Inventory {
         }
     }
 
+    pub(crate) fn inspect(&mut self, cx: &mut Context, order: Vec<u32>) {
+        self.unread = order.into();
+        self.inspect_more(cx);
+    }
+
     pub(crate) fn inspected(&mut self, cx: &mut Context, generation: u32, intact: bool) {
         self.inspecting -= 1;
         if intact {
@@ -234,16 +237,6 @@ impl Inventory {
             self.reopened.insert(generation);
         }
         self.inspect_more(cx);
-    }
-
-    /// Takes on what an earlier run left of a generation that has just been inspected.
-    pub(crate) fn adopt(&mut self, cx: &mut Context, generation: u32, leftovers: Vec<Leftover>) {
-        if self.open.len() < OPEN_MAX && !leftovers.is_empty() {
-            let partial = self.open.entry(generation).or_insert_with(Partial::new);
-            leftovers.into_iter().for_each(|leftover| partial.adopt(cx.next_serial(), leftover));
-            self.solve_if_ripe(cx, generation);
-            self.close_if_empty(generation);
-        }
     }
 
     pub(super) fn solve_if_ripe(&mut self, cx: &mut Context, generation: u32) {
@@ -327,12 +320,13 @@ impl Inventory {
     }
 
     fn inspect_more(&mut self, cx: &mut Context) {
-        while self.inspecting < INSPECTIONS_MAX && self.unread_from < cx.generations() {
-            if self.state(self.unread_from) == Some(State::Unread) {
-                cx.work(Task::Inspect { generation: self.unread_from });
+        while self.inspecting < INSPECTIONS_MAX
+            && let Some(generation) = self.unread.pop_front()
+        {
+            if self.state(generation) == Some(State::Unread) {
+                cx.work(Task::Inspect { generation });
                 self.inspecting += 1;
             }
-            self.unread_from += 1;
         }
     }
 

@@ -124,6 +124,9 @@ impl Gate {
                     self.deferred.insert(arrival);
                     self.adjourn(generation, arrival, inventory);
                 }
+                Finding::Redundant if held.is_leftover() && inventory.clear(&held) => {
+                    redundant.push(arrival);
+                }
                 // It was let go, or judged another way, while the check ran.
                 _ if !self.remove(generation, arrival, inventory) => {}
                 Finding::Redundant => redundant.push(arrival),

@@ -3,7 +3,7 @@
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Span};
 
 use super::FULL;
-use crate::store::{Checked, Held, Leftover};
+use crate::store::{Checked, Held};
 use crate::{Arrival, Time};
 
 pub(super) struct Partial {
@@ -25,7 +25,7 @@ enum Slot {
     Writing(Arrival, Coefficients),
     Waiting(Box<Waiting>),
     Checked(Checked),
-    /// From an earlier run. Nobody answers for it, so only its generation's hash can release it.
+    /// From an earlier run. Nobody answers for it any more, and only its generation's hash can release it.
     Left(Arrival, Coefficients),
 }
 
@@ -115,10 +115,23 @@ impl Partial {
         Some(at as u8)
     }
 
-    pub(super) fn adopt(&mut self, name: Arrival, Leftover { slot, coefficients }: Leftover) {
-        if self.span.insert(&coefficients) {
+    /// Takes on a block that is in this slot already, if it adds something.
+    pub(super) fn adopt(&mut self, name: Arrival, slot: u8, coefficients: Coefficients) -> bool {
+        let adds = self.span.insert(&coefficients);
+        if adds {
             self.slots[usize::from(slot)] = Slot::Left(name, coefficients);
         }
+        adds
+    }
+
+    /// A leftover's signer has nothing more to answer for. Says whether it was in a slot.
+    pub(super) fn clear(&mut self, held: &Held) -> bool {
+        let same = |slot: &&mut Slot| matches!(slot, Slot::Waiting(w) if w.held.arrival() == held.arrival());
+        let Some(slot) = self.slots.iter_mut().find(same) else { return false };
+        *slot = Slot::Left(held.arrival(), *held.header().coefficients());
+        // It may yet rot, so the senders of the rest cannot be blamed for the set as it stands.
+        self.mismatched = false;
+        true
     }
 
     pub(super) fn leftovers(&self) -> impl Iterator<Item = Arrival> {

@@ -11,7 +11,7 @@ fn player(generations: usize) -> Rig {
     Rig::new(&Launch::of_generations(generations), Role::Player)
 }
 
-fn import(rig: &mut Rig, index: u32) {
+pub(crate) fn import(rig: &mut Rig, index: u32) {
     let manifest = &rig.launch.manifest;
     let mut bytes = rig.launch.generation(index);
     bytes.truncate(manifest.layout().file_len(index));

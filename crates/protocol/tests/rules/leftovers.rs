@@ -1,12 +1,14 @@
 //! Blocks from before a restart: they need not be fetched again, and are trusted with nothing.
 
-use patchswarm_protocol::Event;
+use patchswarm_protocol::{Event, Kept};
 
 use crate::rig::{Flaw, INTERVAL, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
+pub(crate) const LABEL_LEN: usize = 304;
+
 /// A player that was killed with ten blocks of the only generation, the last of them with `flaw`.
-fn killed_player(flaw: Flaw) -> Rig {
+pub(crate) fn killed_player(flaw: Flaw) -> Rig {
     let mut rig = keyed_player(1);
     rig.link_holder(HONEST);
     (0..9).for_each(|_| assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1));
@@ -16,7 +18,7 @@ fn killed_player(flaw: Flaw) -> Rig {
 }
 
 /// Restarts it, and says how many blocks it then takes to finish.
-fn blocks_to_finish(rig: &mut Rig) -> usize {
+pub(crate) fn blocks_to_finish(rig: &mut Rig) -> usize {
     rig.restart();
     rig.link(ORIGIN);
     rig.link_holder(HONEST);
@@ -26,7 +28,8 @@ fn blocks_to_finish(rig: &mut Rig) -> usize {
         rig.key_round(ORIGIN);
     }
     assert!(rig.saving && rig.disk.starts_with(&rig.launch.bytes));
-    rig.events[before..].iter().filter(|event| matches!(event, Event::Recv { .. })).count()
+    let is_new = |it: &&Event| matches!(it, Event::Recv { kept, .. } if *kept != Kept::Leftover);
+    rig.events[before..].iter().filter(is_new).count()
 }
 
 #[test]
@@ -42,8 +45,17 @@ fn a_slot_that_has_rotted_is_fetched_again() {
 }
 
 #[test]
-fn a_bad_leftover_costs_the_leftovers_and_nobodys_link() {
+fn a_bad_leftover_costs_one_block_and_no_honest_link() {
     let mut rig = killed_player(Flaw::Bit(0));
+    assert_eq!(blocks_to_finish(&mut rig), 23);
+    assert_eq!(rig.fault_of(HONEST), None);
+    assert!(rig.has_expelled(ATTACKER));
+}
+
+#[test]
+fn a_bad_leftover_that_nobody_answers_for_costs_the_leftovers_and_nobodys_link() {
+    let mut rig = killed_player(Flaw::Bit(0));
+    (0..10).for_each(|slot| rig.labels.rot(slot * LABEL_LEN + 50));
     assert_eq!(blocks_to_finish(&mut rig), 32);
     assert_eq!(rig.fault_of(HONEST), None);
 }

@@ -1,9 +1,11 @@
 //! Follows each block through one run of a peer: promises 2a to 2e, 4e and 6b.
 
+mod restarts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Span};
-use patchswarm_protocol::{Arrival, BlockId, Gate, Unjudged, Verdict};
+use patchswarm_protocol::{Arrival, BlockId, Gate, Kept, Unjudged, Verdict};
 use patchswarm_scenario::Role;
 use patchswarm_trust::PeerId;
 
@@ -23,6 +25,8 @@ pub(super) struct Flow<'a> {
     case: Case<'a>,
     restarted: bool,
     received: BTreeMap<Arrival, Received>,
+    /// The bad blocks that the run before left on disk, whether or not this one finds them.
+    inherited: Vec<Received>,
     /// How many blocks of each generation each neighbour was asked for and has not sent. No request
     /// lapses here, since the peer could otherwise take one back to excuse a drop.
     owed: BTreeMap<(Name, u32), u32>,
@@ -43,6 +47,9 @@ pub(super) struct Received {
     bytes: u64,
     good: bool,
     asked: bool,
+    kept: Kept,
+    /// When it came to be in memory, as a spare or for having failed.
+    in_memory: Option<Time>,
     fate: Fate,
 }
 
@@ -58,8 +65,19 @@ enum Fate {
 
 impl<'a> Flow<'a> {
     pub(super) fn new(case: Case<'a>, restarted: bool) -> Self {
-        let (received, owed, whole, mixable, unchecked_bytes, received_bytes) = Default::default();
-        Self { case, restarted, received, owed, whole, mixable, unchecked_bytes, received_bytes }
+        let (received, inherited, owed, whole, mixable) = Default::default();
+        let (unchecked_bytes, received_bytes) = (0, 0);
+        Self {
+            case,
+            restarted,
+            received,
+            inherited,
+            owed,
+            whole,
+            mixable,
+            unchecked_bytes,
+            received_bytes,
+        }
     }
 
     pub(super) fn get(&self, arrival: Arrival) -> Option<&Received> {
@@ -74,19 +92,35 @@ impl<'a> Flow<'a> {
         &mut self,
         out: &mut Findings,
         arrived: Time,
-        from: PeerId,
-        arrival: Arrival,
+        (from, arrival, kept): (PeerId, Arrival, Kept),
         block: &BlockId,
     ) {
         let BlockId { generation, coefficients, .. } = *block;
         let bytes = self.case.scaled(self.case.manifest.layout().block_len_of(generation) as u64);
         let good = self.case.ledger.is_good(block);
         let owed = self.owed.get_mut(&(from.into(), generation)).filter(|owed| **owed > 0);
-        let (asked, fate) = (owed.map(|owed| *owed -= 1).is_some(), Fate::Waiting);
-        let received =
-            Received { from, arrived, generation, coefficients, bytes, good, asked, fate };
+        let is_leftover = kept == Kept::Leftover;
+        let (asked, fate) = (is_leftover || owed.map(|owed| *owed -= 1).is_some(), Fate::Waiting);
+        let in_memory = (kept == Kept::Memory).then_some(arrived);
+        let received = Received {
+            from,
+            arrived,
+            generation,
+            coefficients,
+            bytes,
+            good,
+            asked,
+            kept,
+            in_memory,
+            fate,
+        };
         if self.received.insert(arrival, received).is_some() {
             out.breach(Promise::Record, arrived, format!("two blocks have the number {arrival}"));
+        }
+        self.unchecked_bytes += bytes;
+        self.hold(out, arrived, self.unchecked_bytes);
+        if is_leftover {
+            return self.find_again(out, &received);
         }
         out.conduct.blocks.received += 1;
         out.conduct.blocks.received_bad += u64::from(!good);
@@ -99,8 +133,6 @@ impl<'a> Flow<'a> {
             dealings.first_bad.get_or_insert(arrived);
         }
         self.received_bytes += bytes;
-        self.unchecked_bytes += bytes;
-        self.hold(out, arrived, self.unchecked_bytes);
     }
 
     pub(super) fn check(
@@ -116,8 +148,12 @@ impl<'a> Flow<'a> {
         if verdict != Verdict::Redundant || !matches!(block.fate, Fate::Judged(..)) {
             block.fate = Fate::Judged(gate, verdict);
         }
-        out.conduct.blocks.count(gate, verdict, block.good);
+        let is_new = block.kept != Kept::Leftover;
+        if is_new || verdict == Verdict::Fail {
+            out.conduct.blocks.count(gate, verdict, block.good);
+        }
         if verdict == Verdict::Fail {
+            block.in_memory.get_or_insert(time);
             if !block.good {
                 out.conduct.neighbour(block.from).first_failed_check.get_or_insert(time);
             }
@@ -129,7 +165,7 @@ impl<'a> Flow<'a> {
         if !block.good {
             let what = format!("bad block {arrival} was judged {verdict:?} by {gate:?}");
             out.breach(Promise::PassesOnlyGood, time, what);
-        } else if verdict == Verdict::Redundant {
+        } else if verdict == Verdict::Redundant && is_new {
             let dealings = out.conduct.neighbour(block.from);
             dealings.received_redundant += 1;
             dealings.wasted_bytes += block.bytes;
@@ -192,9 +228,11 @@ impl<'a> Flow<'a> {
     /// each sender, which must gain nothing by sending more.
     pub(super) fn finish(self, out: &mut Findings) {
         let (mut injections, mut excused) = (BTreeMap::<Name, Injection>::new(), BTreeSet::new());
-        for block in self.received.values() {
-            let counts = &mut out.conduct.blocks;
-            counts.never_judged += u64::from(block.fate == Fate::Waiting);
+        let is_unjudged =
+            |block: &&Received| block.fate == Fate::Waiting && block.kept != Kept::Leftover;
+        let counts = &mut out.conduct.blocks;
+        counts.never_judged += self.received.values().filter(is_unjudged).count() as u64;
+        for block in self.received.values().chain(self.still_inherited()) {
             match block.fate {
                 _ if block.good => {}
                 Fate::Rotted => counts.rotted_bad += 1,
@@ -257,7 +295,8 @@ impl<'a> Flow<'a> {
             };
         }
         for input in inputs {
-            match self.received.get(input).map(|input| input.fate) {
+            let received = self.received.get(input).filter(|input| input.kept != Kept::Leftover);
+            match received.map(|input| input.fate) {
                 // The hash gate vouches for what its inputs decode to, not for them (rule 8).
                 Some(Fate::Judged(Gate::Mac { .. } | Gate::Source, Verdict::Pass)) => {}
                 None if self.restarted => {

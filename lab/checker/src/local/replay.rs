@@ -1,6 +1,6 @@
 //! Goes through one honest peer's record, line by line.
 
-use patchswarm_protocol::{Arrival, BlockId, Event, Fault, Gate, Line, Verdict};
+use patchswarm_protocol::{Arrival, BlockId, Event, Fault, Gate, Kept, Line, Verdict};
 use patchswarm_scenario::Role;
 use patchswarm_trust::{Digest, PeerId};
 
@@ -75,8 +75,8 @@ impl Replay<'_> {
             Event::Linked { peer } => self.link(time, peer),
             Event::Unlinked { peer, fault, banned_ms } => self.unlink(time, peer, fault, banned_ms),
             Event::Asked { peer, generation, blocks } => self.ask(time, peer, generation, blocks),
-            Event::Recv { from, arrival, age_us, ref block } => {
-                self.receive(line.t_us.saturating_sub(age_us), from, arrival, block);
+            Event::Recv { from, arrival, age_us, ref block, kept } => {
+                self.receive(line.t_us.saturating_sub(age_us), (from, arrival, kept), block);
             }
             Event::Check { ref arrivals, gate, verdict } => {
                 arrivals.iter().for_each(|&arrival| self.check(time, arrival, gate, verdict));
@@ -129,7 +129,12 @@ impl Replay<'_> {
     }
 
     fn start_run(&mut self, time: Time, identity: PeerId) {
+        // What a complete copy fetches again after rot has no labels.
+        let is_download =
+            self.case.plan.peers[self.case.peer].role == Role::Player && self.saves.is_empty();
+        let inherited = if is_download { self.flow.outlasting(time) } else { Vec::new() };
         self.end_run(time);
+        self.flow.inherit(inherited);
         if self.case.life.names != [identity.into()] {
             let what = "its key is not the one key that the harness saw it start with";
             self.out.breach(Promise::Record, time, what);
@@ -184,14 +189,19 @@ impl Replay<'_> {
         self.flow.ask(peer, generation, blocks);
     }
 
-    fn receive(&mut self, arrived_us: u64, from: PeerId, arrival: Arrival, block: &BlockId) {
+    fn receive(
+        &mut self,
+        arrived_us: u64,
+        (from, arrival, kept): (PeerId, Arrival, Kept),
+        block: &BlockId,
+    ) {
         let arrived = since(self.case.release_us, arrived_us);
         // This also keeps a peer from dating a block back, to before a key's disclosure.
         if self.case.ledger.denies(from.into(), self.case.life.names[0], block, arrived_us) {
             let what = format!("honest {} had not recorded sending block {arrival}", from.short());
             self.out.breach(Promise::Record, arrived, what);
         }
-        self.flow.receive(&mut self.out, arrived, from, arrival, block);
+        self.flow.receive(&mut self.out, arrived, (from, arrival, kept), block);
     }
 
     fn check(&mut self, time: Time, arrival: Arrival, gate: Gate, verdict: Verdict) {

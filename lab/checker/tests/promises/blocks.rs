@@ -1,7 +1,7 @@
 //! Promises 2a to 2c, 2e and 6b, and that records agree with each other.
 
 use patchswarm_coding::Coefficients;
-use patchswarm_protocol::{BlockId, Event, Gate, Progress, Verdict};
+use patchswarm_protocol::{BlockId, Event, Gate, Kept, Progress, Verdict};
 
 use crate::launch::{ANN, BOB, EVE, Launch, ORIGIN, SEEDER, id};
 
@@ -62,7 +62,11 @@ fn a_wrong_payload_vector_or_generation_is_bad() {
 fn a_sender_cannot_hide_a_bad_block_from_its_own_record() {
     let mut launch = Launch::clean();
     let block = launch.bad(SEEDER, &[1]).0;
-    launch.say(BOB, 3.0, Event::Recv { from: id(SEEDER), arrival: 5, age_us: 0, block });
+    launch.say(
+        BOB,
+        3.0,
+        Event::Recv { from: id(SEEDER), arrival: 5, age_us: 0, block, kept: Kept::Slot },
+    );
     assert_eq!(launch.breaks(&["2b", "record"]).bad_blocks_forwarded, 1);
 }
 
@@ -84,7 +88,11 @@ fn a_block_is_received_only_after_its_sender_recorded_it() {
         let mut launch = Launch::clean();
         launch.unsay(BOB, |event| matches!(event, Event::Recv { arrival: 1, .. }));
         let block = launch.good(&weights);
-        launch.say(BOB, 7.0, Event::Recv { from: id(SEEDER), arrival: 1, age_us, block });
+        launch.say(
+            BOB,
+            7.0,
+            Event::Recv { from: id(SEEDER), arrival: 1, age_us, block, kept: Kept::Slot },
+        );
         launch.breaks(&["record"]);
     }
 }
@@ -120,7 +128,11 @@ fn the_checker_counts_unchecked_bytes_itself_and_at_scale() {
     let block = launch.good(&[1]);
     let from = id(EVE);
     for arrival in 10..9000 {
-        launch.say(BOB, 3.0, Event::Recv { from, arrival, age_us: 0, block: block.clone() });
+        launch.say(
+            BOB,
+            3.0,
+            Event::Recv { from, arrival, age_us: 0, block: block.clone(), kept: Kept::Slot },
+        );
     }
     launch.breaks(&[]);
     launch.byte_scale = 4096.0;

@@ -1,6 +1,6 @@
 //! What stops the clock of promise 4, and what does not: 4e and 4f.
 
-use patchswarm_protocol::{Event, Unjudged, Verdict};
+use patchswarm_protocol::{Event, Kept, Unjudged, Verdict};
 use patchswarm_scenario::timeline::{self, Ending, Moment};
 
 use crate::launch::{ANN, BOB, EVE, Launch, ORIGIN, SEEDER, id};
@@ -12,7 +12,11 @@ fn drop_block(launch: &mut Launch, time: f64, arrival: u64, why: Unjudged) {
 /// A bad block that Ann has not asked for.
 fn push(launch: &mut Launch, time: f64, arrival: u64) {
     let block = launch.bad(EVE, &[0, 0, 1]).0;
-    launch.say(ANN, time, Event::Recv { from: id(EVE), arrival, age_us: 0, block });
+    launch.say(
+        ANN,
+        time,
+        Event::Recv { from: id(EVE), arrival, age_us: 0, block, kept: Kept::Slot },
+    );
 }
 
 #[test]
@@ -174,6 +178,62 @@ fn a_witness_hands_its_evidence_on_before_it_leaves() {
     launch.breaks(&["4a"]);
     [ORIGIN, SEEDER, BOB].into_iter().for_each(|peer| launch.expel(peer, 8.2, EVE));
     launch.breaks(&[]);
+}
+
+/// Ann is killed with Eve's block unjudged, and runs again from 4 s.
+fn restarted_witness() -> Launch {
+    let mut launch = Launch::ignored();
+    launch.kill(ANN, 3.5);
+    launch.start(ANN, 4.0);
+    launch
+}
+
+#[test]
+fn a_restart_excuses_no_block_that_waited_on_disk() {
+    let mut launch = restarted_witness();
+    launch.breaks(&["4a"]);
+    launch.all_expel([5.9; 4]);
+    launch.breaks(&[]);
+
+    for fault in [timeline::Event::Wiped, timeline::Event::Rot { saved_output: false }] {
+        let mut launch = restarted_witness();
+        launch.see(ANN, 3.6, fault);
+        assert_eq!(launch.breaks(&[]).expulsion_excuses.witness_died, 1);
+    }
+}
+
+#[test]
+fn nor_one_that_had_failed_long_enough_ago_to_be_copied_there() {
+    for (failed, broken) in [(3.2, &["4a"][..]), (3.3, &[])] {
+        let mut launch = restarted_witness();
+        launch.check(ANN, failed, 2, launch.mac(2), Verdict::Fail);
+        launch.breaks(broken);
+    }
+}
+
+#[test]
+fn a_leftover_may_be_neither_mixed_nor_cleared_by_a_public_key() {
+    let found = || {
+        let mut launch = Launch::peaceful();
+        launch.kill(ANN, 1.4);
+        launch.start(ANN, 1.5);
+        let (from, block) = (id(ORIGIN), launch.good(&[1, 2]));
+        launch.say(
+            ANN,
+            1.6,
+            Event::Recv { from, arrival: 0, age_us: 0, block, kept: Kept::Leftover },
+        );
+        launch
+    };
+    let mut launch = found();
+    launch.check(ANN, 2.1, 0, launch.mac(1), Verdict::Redundant);
+    launch.breaks(&["2d"]);
+
+    let mut launch = found();
+    launch.check(ANN, 2.1, 0, launch.mac(2), Verdict::Pass);
+    launch.breaks(&[]);
+    launch.transfer((ANN, &[0]), (BOB, 7), 3.0, launch.good(&[1, 2]));
+    launch.breaks(&["2e"]);
 }
 
 #[test]

@@ -118,9 +118,10 @@ fn an_expelled_peer_stays_shut_out_across_restarts() {
 }
 
 #[test]
-fn if_the_witness_dies_the_clock_restarts_at_the_next_injection() {
+fn if_the_witness_is_wiped_the_clock_restarts_at_the_next_injection() {
     let mut launch = Launch::ignored();
     launch.kill(ANN, 4.0);
+    launch.see(ANN, 4.0, timeline::Event::Wiped);
     launch.start(ANN, 4.5);
     assert_eq!(launch.breaks(&[]).expulsion_excuses.witness_died, 1);
     launch.inject(BOB, 3.5, 5);
@@ -132,6 +133,7 @@ fn a_proof_outlives_its_first_witness() {
     let mut launch = Launch::ignored();
     launch.expel(ORIGIN, 3.5, EVE);
     launch.kill(ANN, 4.0);
+    launch.see(ANN, 4.0, timeline::Event::Wiped);
     launch.start(ANN, 4.5);
     launch.breaks(&["4a", "4c"]);
 }

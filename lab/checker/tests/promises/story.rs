@@ -1,6 +1,6 @@
 //! The launch that every test starts from, and the steps that it is made of.
 
-use patchswarm_protocol::{Arrival, BlockId, Event, Fault, Gate, Verdict};
+use patchswarm_protocol::{Arrival, BlockId, Event, Fault, Gate, Kept, Verdict};
 use patchswarm_scenario::PeerIndex;
 use patchswarm_scenario::timeline::Moment;
 use patchswarm_trust::Digest;
@@ -73,7 +73,11 @@ impl Launch {
         self.say(to, time - 0.15, Event::Asked { peer, generation, blocks: 1 });
         let blocks = vec![block.clone()];
         self.say(from, time - 0.1, Event::Send { to: id(to), inputs: inputs.to_vec(), blocks });
-        self.say(to, time + 0.005, Event::Recv { from: id(from), arrival, age_us: 5000, block });
+        self.say(
+            to,
+            time + 0.005,
+            Event::Recv { from: id(from), arrival, age_us: 5000, block, kept: Kept::Slot },
+        );
     }
 
     pub(crate) fn inject(&mut self, victim: PeerIndex, time: f64, arrival: Arrival) {

@@ -51,6 +51,10 @@ def is_mix_of(inputs, block, spans):
     return bytes.fromhex(block["coefficients"]) in span
 
 
+def is_leftover(line):
+    return line.get("kept") == "leftover"
+
+
 def key_name(line):
     return line["chain"]["origin"], tuple(line["chain"]["anchor"]), line["index"]
 
@@ -78,7 +82,7 @@ def verdict(h, node, line, block, disclosed):
         return h.check("3d", not block["good"] or gate == "hash" or rotted, node, t, "a good block failed a check", gate)
     h.check("2c", block["good"], node, t, "a bad block passed")
     block["passed"] = line["verdict"] == "pass" or block.get("passed")
-    block["checked"] = block.get("checked") or gate != "hash"
+    block["checked"] = block.get("checked") or gate != "hash" and line["verdict"] == "pass" and not is_leftover(block)
     if isinstance(gate, dict):
         h.tried["7d"] += 1
         key = disclosed.get(key_name(gate["mac"]), {"t": -inf})
@@ -98,8 +102,8 @@ def trade(h, run, disclosed):
             owed[line["peer"], line["generation"]] += line["blocks"]
         elif event == "recv":
             arrivals[line["arrival"]], request = line, (line["from"], line["block"]["generation"])
-            line.update(good=is_good(h, line["block"]), at=t - line["age_us"] / 1e6, until=inf, asked=owed[request] > 0)
-            owed[request] -= line["asked"]
+            line.update(good=is_good(h, line["block"]), at=t - line["age_us"] / 1e6, until=inf, asked=is_leftover(line) or owed[request] > 0)
+            owed[request] -= line["asked"] and not is_leftover(line)
             if h.is_honest(line["from"]):
                 h.check("2b", line["good"], h.owner[line["from"]], t, "an honest peer's block arrived bad")
             elif not line["good"]:

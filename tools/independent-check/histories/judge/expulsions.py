@@ -19,10 +19,33 @@ def has_shut_out(node, key, t):
     return node.has_shut_out(key, t) or node.run(t).verified.get(key, inf) <= t
 
 
+def heir(h, run, line):
+    """The next process, if this one left the block on a disk that nothing has happened to."""
+    node, generation = run.node, line["block"]["generation"]
+    after = next((it for it in node.runs if it.start > run.start), None)
+    if not after or "why" in line or run.how == "cancel" or node.role != "player" or run.first("saved") < inf:
+        return None
+    # A block that adds nothing, or has failed, is copied from memory to the disk a moment later.
+    moved = line["at"] if line.get("kept") == "memory" else line.get("judged")
+    if moved and not node.steady(moved, moved + h.T / 4):
+        return None
+    since, until = line["at"] - 1, after.start + 2 * h.T
+    mishaps = node.power_cuts + [t for t, _ in node.losses] + [it["t"] for it in node.rots + node.edits]
+    if any(since < t < until for t in mishaps) or any(node.full.over(since, until) + node.failing.over(since, until)):
+        return None
+    # A generation that is whole, or has had its slots filled twice, is written over the block.
+    others = [it for it in run.recorded("recv") if it["block"]["generation"] == generation and it.get("kept") != "memory"]
+    slots = sum("why" not in it and (it["good"] or "judged" not in it) for it in others)
+    is_whole = any(it["generation"] == generation and it["t"] > since for it in run.recorded("whole"))
+    return None if is_whole or slots > 32 else after
+
+
 def is_witness(run, line, t):
-    """Dropping a block that it asked for excuses nothing, unless its disk rotted meanwhile."""
+    """Dropping a block that it asked for excuses nothing, unless its disk rotted meanwhile. Nor does a restart."""
     rotted = any(line["at"] < rot["t"] < line["until"] for rot in run.node.rots)
-    return run.node.run(t) is run and line["at"] <= t and (t < line["until"] or line["asked"] and not rotted)
+    has_it = run.node.run(t) is run and line["at"] <= t and (t < line["until"] or line["asked"] and not rotted)
+    is_heir = line["heir"] is not None and run.node.run(t) is line["heir"]
+    return has_it or is_heir and not any(line["at"] < rot["t"] < t for rot in run.node.rots)
 
 
 def scene(h, t):
@@ -145,6 +168,8 @@ def gets_a_verdict(h, run, line):
 def check(h):
     received, saved_at = defaultdict(list), {run: run.first("saved") for run in h.runs}
     for run, line in h.injections:
+        line["heir"] = heir(h, run, line)
+        h.tried["4f"] += line["heir"] is not None
         received[line["from"]].append((run, line))
         gets_a_verdict(h, run, line)
     scenes = cache(lambda t: scene(h, t))

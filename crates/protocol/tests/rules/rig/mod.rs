@@ -23,7 +23,7 @@ use patchswarm_trust::{Chain, PeerId, Proof};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use disk::MemoryDisk;
+pub(crate) use disk::MemoryDisk;
 pub(crate) use launch::*;
 pub(crate) use origin::LOG;
 use referee::Referee;
@@ -62,7 +62,7 @@ pub(crate) struct Rig {
     pub(crate) settings: Settings,
     /// The entries of the scripted origin's log.
     log: Vec<PeerId>,
-    labels: Arc<MemoryDisk>,
+    pub(crate) labels: Arc<MemoryDisk>,
     store: Store,
     scratch: Scratch,
     links: BTreeMap<LinkId, Name>,
