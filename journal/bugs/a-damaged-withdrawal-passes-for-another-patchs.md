@@ -1,6 +1,6 @@
 # A damaged withdrawal beside the manifest passes for another patch's
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. No fix is possible.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -9,9 +9,11 @@ the origin served the release, and logged nothing.
 
 **Cause.** The file does not name its patch, so a signature that fails may as well be a leftover from the patch that lay there before.
 
-**Fix.** None. The log now has a warning. Two ways were weighed, and neither was built. A server could refuse any such file, but another patch's statement must stop
-nobody, which `only_the_publishers_key_withdraws` tests. A checksum at the file's end would tell the two apart, but programs already in the field take a longer
-file on a mirror for no statement, and so would miss every withdrawal there. It belongs in the next change of the manifest's format, which those programs cannot read anyway.
+**Fix.** None, but for a warning in the log. In this format the two files cannot be told apart: each is a well-formed change with 64 bytes that are
+not this patch's signature. Both ways round that were built, and undone. With a checksum, an independent tester showed that launchers already in the
+field take every such file on a mirror for none, and install withdrawn releases with no fault at all. A server that refuses any such file is stopped
+by another patch's statement, which `only_the_publishers_key_withdraws` forbids. The patch's id belongs in this file at the next change of the
+manifest's format, which those launchers cannot read anyway.
 
 **Test.** `an_origin_does_not_serve_beside_a_withdrawal_with_a_flipped_bit` in `crates/cli/tests/commands/uploads.rs`, which is expected to fail.
 

@@ -14,7 +14,9 @@ can.
 
 **Test.** `a_seeder_tells_each_origin_that_comes_back_with_an_empty_state_folder` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
-**Cost.** After a withdrawal, each origin has one handshake a second from each source that is left running.
+**Cost.** After a withdrawal, each origin has one handshake a second from each source that is left running. The word takes up to 2 s to reach a new
+origin, which serves until then: in a tester's runs with a key interval of 0.5 s, a newcomer saved 4 MiB in that time in 4 of 16, and with the default
+in none of 13.
 
 **Independent check.** An independent tester restarted an origin on an empty state folder beside a seeder that knew, and with the default key interval
 no player saved in 23 runs. But it can take 2 s to hear, in which newcomers saved in 4 runs of 16 with a key interval of 500 ms, and a seeder that had

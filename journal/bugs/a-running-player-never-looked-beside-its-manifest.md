@@ -9,7 +9,8 @@ was already downloading waited for ever.
 
 **Cause.** The manifest's place was read once, and a peer that was cut off asked only the mirrors.
 
-**Fix.** Such a peer, and an update's last look, also ask beside the URL that was given for the manifest.
+**Fix.** Such a peer, and an update's last look, also ask beside the manifest's URL, and beside the one to which it redirected. A first fix left the
+second out, as an independent tester found.
 
 **Test.** `a_running_player_that_is_cut_off_looks_beside_its_manifests_url` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 

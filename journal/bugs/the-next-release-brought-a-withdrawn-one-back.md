@@ -9,7 +9,7 @@ Found as new. Severity S1. Mended.
 **Cause.** The default state folder is named after the first release, or after its key's file, so the servers had new ones.
 It is what was left of [an earlier bug](also-forgot-withdrawals-and-culprits.md).
 
-**Fix.** A server also notes a withdrawal beside the release's public folder, in `DIR.withdrawn`, and reads that at every start. Refusing `--also` without `--state` would
+**Fix.** A server also notes a withdrawal beside the release's public folder, in `PATCH.withdrawn`, and reads that at every start. Refusing `--also` without `--state` would
 have stopped servers that run today, and the old key's folder cannot be found from the new one. A server that cannot write there says so in its log.
 With a new state folder it still starts with no culprits, like any server on an empty one.
 

@@ -14,7 +14,7 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     let (state, early) = (files::with_suffix(&request.path, ".state"), owner.controls());
     let loaded =
         runtime::load_manifest_unless_stopped(&request.manifest, request.publisher, &early);
-    let manifest = loaded.map_err(|error| match error {
+    let runtime::Loaded { manifest, found_at } = loaded.map_err(|error| match error {
         runtime::Error::Stopped if early.is_cancelled() => {
             runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state))
         }
@@ -22,7 +22,8 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     })?;
     let Request { linger, repair, .. } = request;
     let part = Part::Player { output: request.path.clone(), linger, repair };
-    let mut peer = Peer::start(request.over(runtime::Options::new(manifest, part, state)))?;
+    let options = request.over(runtime::Options::new(manifest, part, state));
+    let mut peer = Peer::start(runtime::Options { found_at, ..options })?;
     let controls = peer.controls().clone();
     owner.steer_by(&controls);
     while let Some(report) = peer.next_report() {
@@ -37,14 +38,14 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
 pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure> {
     let Request { manifest, publisher, path, .. } = &request;
     let early = owner.controls();
-    let manifest = match update::load_manifest_unless_stopped(manifest, *publisher, path, &early) {
+    let loaded = match update::load_manifest_unless_stopped(manifest, *publisher, path, &early) {
         Err(update::Error::Stopped) => return Err(stopped(&early)),
         loaded => loaded?,
     };
     request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
-    let defaults = update::Options::new(manifest, request.path.clone());
+    let defaults = update::Options::new(loaded.manifest, request.path.clone());
     let Request { linger, allow_older, disk_max, .. } = request;
-    let peer = request.over(defaults.peer);
+    let peer = runtime::Options { found_at: loaded.found_at, ..request.over(defaults.peer) };
     let options = update::Options { linger, allow_older, disk_max, peer, ..defaults };
     let mut updater = Updater::start(options)?;
     let controls = updater.controls().clone();

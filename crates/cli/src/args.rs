@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
-    Controls, Error, Goal, Limits, Manifest, Manners, Options, Part, cancel_download, files,
+    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, cancel_download, files,
     load_manifest_unless_stopped, peer_key,
 };
 use patchswarm_trust::PeerId;
@@ -223,13 +223,13 @@ impl PeerArgs {
         suffix: &str,
         controls: &Controls,
     ) -> Result<Options, Error> {
-        let manifest = load_manifest_unless_stopped(&self.manifest, self.publisher, controls)?;
-        self.options_for(manifest, part, files::with_suffix(beside, suffix))
+        let loaded = load_manifest_unless_stopped(&self.manifest, self.publisher, controls)?;
+        self.options_for(loaded, part, files::with_suffix(beside, suffix))
     }
 
     pub(crate) fn options_for(
         &self,
-        manifest: Manifest,
+        Loaded { manifest, found_at }: Loaded,
         part: Part,
         default_state: PathBuf,
     ) -> Result<Options, Error> {
@@ -237,6 +237,7 @@ impl PeerArgs {
             mirrors: payloads::mirror_urls(&manifest, &self.mirrors),
             manifest,
             location: Some(self.manifest.clone()),
+            found_at,
             publisher: self.publisher,
             part,
             selected: None,

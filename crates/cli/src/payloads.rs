@@ -77,7 +77,8 @@ fn withdrawal_note(options: &Options) -> Option<PathBuf> {
         return None;
     };
     let public = path.ends_with(Release::PAYLOADS).then(|| path.with_file_name("."))?;
-    Some(files::with_suffix(&public.canonicalize().ok()?, ".withdrawn"))
+    let name = format!("{:.16}.withdrawn", options.manifest.id());
+    Some(public.canonicalize().ok()?.with_file_name(name))
 }
 
 /// To be called once the peer has reported a withdrawal, which its state folder then has.
@@ -105,7 +106,7 @@ fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
     let state = inner_state(&first.state, &manifest);
     let mut options = Options { manifest, state, ticket: None, record: None, ..first.clone() };
     options.mirrors.clear();
-    options.location = None;
+    (options.location, options.found_at) = (None, None);
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {
         *path = public.join(Release::PAYLOADS);
     }

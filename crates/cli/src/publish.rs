@@ -9,11 +9,11 @@ use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
-use patchswarm_runtime::load_manifest;
 use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, Terms};
 
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
+use crate::statements::amended_in;
 
 #[derive(Debug, Args)]
 pub(crate) struct PublishArgs {
@@ -81,8 +81,11 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
     let launch = Launch::prepare(&args.launch, manifest_path, &[&args.path])?;
     let (block_len, terms) = (args.launch.block_len(), launch.terms.clone());
     let manifest = hash_and_sign(&args.path, block_len, terms, &launch.publisher)?;
-    if let Some(earlier) = &args.launch.keys {
-        refuse_if_withdrawn(&manifest, &earlier.join("patch.manifest"))?;
+    // A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
+    if let Some(earlier) = &args.launch.keys
+        && amended_in(earlier, &manifest)?.withdrawal().is_some()
+    {
+        return Err(Failure::SameAsWithdrawn);
     }
     launch.write(&manifest)?;
     answer(format_args!(
@@ -184,16 +187,6 @@ impl Drop for Out {
     fn drop(&mut self) {
         self.lock.take();
         self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
-    }
-}
-
-/// A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
-fn refuse_if_withdrawn(manifest: &Manifest, earlier: &Path) -> Result<(), Failure> {
-    match load_manifest(earlier, None) {
-        Ok(earlier) if earlier.id() == manifest.id() && earlier.withdrawal().is_some() => {
-            Err(Failure::SameAsWithdrawn)
-        }
-        _ => Ok(()),
     }
 }
 

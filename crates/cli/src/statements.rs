@@ -6,12 +6,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use clap::Args;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_runtime::files::{self, Lock, Readers};
+use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::{
     Exchange, exchange_statements, is_url, load_manifest, read_statements, statement_location,
     without_password,
 };
 use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
+use patchswarm_update::Release;
 
 use crate::args::parse_contact;
 use crate::failure::Failure;
@@ -69,7 +70,7 @@ pub(crate) struct AmendArgs {
 
 pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     let _turn = args.common.take_turn();
-    let (manifest, publisher) = args.common.open()?;
+    let (manifest, publisher) = args.common.open_at_any_cost()?;
     let change = Change::Withdrawal { reason: args.reason.clone() };
     let peers = args.common.peers(&manifest.terms().origins);
     args.common.announce(&manifest, &sign(&manifest, &publisher, change)?, &peers).map(drop)
@@ -157,7 +158,22 @@ impl StatementArgs {
         let publisher = files::read_key(&self.publisher_key)?;
         let manifest = load_manifest(&self.manifest, Some(publisher.id()))?;
         // What the last command wrote may not have been uploaded yet.
-        Ok((manifest.amended_by_any(&read_statements(self.statement_path(&manifest))?), publisher))
+        let folder = self.publisher_key.with_file_name("");
+        Ok((amended_in(&folder, &manifest)?, publisher))
+    }
+
+    /// A withdrawal builds on no earlier statement, so a damaged one is moved out of its way.
+    fn open_at_any_cost(&self) -> Result<(Manifest, Identity), Failure> {
+        loop {
+            match self.open() {
+                Err(Failure::Runtime(patchswarm_runtime::Error::Statement { path, .. })) => {
+                    let aside = files::with_suffix(&path, ".damaged");
+                    std::fs::rename(&path, &aside).to("rename", &path)?;
+                    print(format_args!("damaged    {}", aside.display()));
+                }
+                opened => return opened,
+            }
+        }
     }
 
     /// For a manifest on the web it lies beside the key, which may have signed many of one name.
@@ -231,6 +247,17 @@ impl StatementArgs {
             (true, true) => Err(Failure::NobodyTold(path)),
         }
     }
+}
+
+/// The manifest under any statement that a command has left in this folder of keys, whether it was
+/// given the manifest's path or its URL.
+pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
+    let release = Path::new("public").join(Release::MANIFEST);
+    let mut manifest = manifest.clone();
+    for name in [format!("{:.16}", manifest.id()).into(), "patch.manifest".into(), release] {
+        manifest = manifest.amended_by_any(&read_statements(statement_location(&keys.join(name)))?);
+    }
+    Ok(manifest)
 }
 
 fn sign(manifest: &Manifest, publisher: &Identity, change: Change) -> Result<Manifest, Failure> {

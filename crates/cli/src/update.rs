@@ -76,11 +76,10 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         Error::Stopped if steering.controls().is_cancelled() => Failure::Cancelled,
         error => error.into(),
     };
-    let manifest =
-        load_manifest_unless_stopped(manifest, *publisher, install, &steering.controls())
-            .map_err(told)?;
+    let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &steering.controls())
+        .map_err(told)?;
     let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
-    let mut peer = args.peer.options_for(manifest, part, Options::default_state(install))?;
+    let mut peer = args.peer.options_for(loaded, part, Options::default_state(install))?;
     let monitor = args.peer.http.start(&mut peer)?;
     let mut screen = Screen::new(&peer, voice);
     let (install, linger, allow_older, disk_max) =

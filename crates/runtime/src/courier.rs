@@ -95,18 +95,20 @@ fn known_peers(options: &Options) -> Vec<Origin> {
     remembered.iter().chain(&options.contacts).filter_map(as_callee).collect()
 }
 
-/// And the manifest's server.
+/// And the manifest's server, and any mirror that an answer names.
 async fn ask_mirrors(manifest: &Manifest, options: &Options) -> Manifest {
     let (client, mut answers) = (LazyClient::default(), JoinSet::new());
-    let mirrors = manifest.terms().mirrors.iter().chain(&options.mirrors).cloned();
-    for mirror in mirrors.chain(options.manifest_url()) {
-        answers.spawn(timeout(ASKING_MAX, ask_until_answered(mirror, client.clone())));
-    }
-    let mut manifest = manifest.clone();
-    while let Some(answer) = answers.join_next().await {
+    let own = [options.mirrors.clone(), options.manifest_urls()].concat();
+    let (mut manifest, mut asked) = (manifest.clone(), BTreeSet::new());
+    loop {
+        for url in manifest.terms().mirrors.iter().chain(&own) {
+            if asked.insert(url.clone()) {
+                answers.spawn(timeout(ASKING_MAX, ask_until_answered(url.clone(), client.clone())));
+            }
+        }
+        let Some(answer) = answers.join_next().await else { return manifest };
         manifest = manifest.amended_by_any(&joined(answer).unwrap_or_default());
     }
-    manifest
 }
 
 /// An error does not say that there is no statement.
@@ -164,7 +166,7 @@ impl Exchange {
             let lost = match events.recv().await? {
                 Event::Linked { link, peer, .. } => {
                     links.insert(link, PeerId(peer));
-                    if let Some(ours) = ours.statement().cloned() {
+                    for ours in ours.statements().cloned() {
                         let frame = Message::Statement(Box::new(ours)).encode();
                         network.send(link, net::Lane::Control, frame);
                     }

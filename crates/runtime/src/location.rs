@@ -4,13 +4,22 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_mirror::{Client, LazyClient, SmallFile, Throttle, without_password};
-use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
+use patchswarm_trust::{Manifest, PeerId, Statement};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::{Controls, Error, workers};
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+
+/// A manifest, and what was seen on the way to it.
+#[derive(Clone, Debug)]
+pub struct Loaded {
+    /// Under the statements that lay beside it.
+    pub manifest: Manifest,
+    /// Where a redirect or a link led, for [`Options::found_at`](crate::Options::found_at).
+    pub found_at: Option<PathBuf>,
+}
 
 /// Reads and checks the manifest at a path or an `http://` or `https://` URL, blocking meanwhile.
 /// If the publisher's [statement](statement_location) lies beside it, or beside the file to which
@@ -19,7 +28,7 @@ const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
 pub fn load_manifest(location: &Path, pinned: Option<PeerId>) -> Result<Manifest, Error> {
-    load_manifest_unless_stopped(location, pinned, &Controls::default())
+    load_manifest_unless_stopped(location, pinned, &Controls::default()).map(|it| it.manifest)
 }
 
 /// The same, but a fetch from the web ends in [`Error::Stopped`] once `controls` are stopped.
@@ -27,7 +36,7 @@ pub fn load_manifest_unless_stopped(
     location: &Path,
     pinned: Option<PeerId>,
     controls: &Controls,
-) -> Result<Manifest, Error> {
+) -> Result<Loaded, Error> {
     let (manifest, found_at) = match as_url(location) {
         Some(url) => fetch_manifest(url, pinned.is_some(), controls)?,
         None => (files::read_manifest(location)?, behind_link(location)?),
@@ -48,7 +57,7 @@ pub fn load_manifest_unless_stopped(
             "ignoring a statement beside the manifest: it is damaged, or another patch's"
         );
     }
-    Ok(manifest.amended_by_any(&statements))
+    Ok(Loaded { manifest: manifest.amended_by_any(&statements), found_at })
 }
 
 /// Whether this names something on the web, and not a file.
@@ -74,16 +83,8 @@ pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Sta
     let url = statement_location(mirror.as_ref());
     let (client, unlimited) = (client.get().await.ok()?, Throttle::default());
     match client.get_small(url.to_str()?, Statement::LEN_MAX, &unlimited).await {
-        Ok(file) => statements_in(&file).ok(),
+        Ok(file) => Some(Statement::from_file(&file.bytes).unwrap_or_default()),
         Err(error) => error.means_absent().then(Vec::new),
-    }
-}
-
-/// Some sites answer with a page of their own for any file that they lack.
-fn statements_in(file: &SmallFile) -> Result<Vec<Statement>, StatementError> {
-    match Statement::looks_like_file(&file.bytes) {
-        true => Statement::from_file(&file.bytes),
-        false => Ok(Vec::new()),
     }
 }
 
@@ -112,8 +113,7 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// have a withdrawal.
 fn fetch_statements(url: &str, controls: &Controls) -> Result<Vec<Statement>, Error> {
     match get(url, Statement::LEN_MAX, controls) {
-        Ok(file) => statements_in(&file)
-            .map_err(|reason| Error::Statement { path: without_password(url).into(), reason }),
+        Ok(file) => Ok(Statement::from_file(&file.bytes).unwrap_or_default()),
         Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
         Err(error) => Err(error),
     }

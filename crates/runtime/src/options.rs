@@ -21,6 +21,8 @@ pub struct Options {
     /// there for a statement, as it does on the mirrors. An update that has begun to change the game
     /// can also finish while that URL is out of reach.
     pub location: Option<PathBuf>,
+    /// Where a redirect led from there. A statement is looked for beside both.
+    pub found_at: Option<PathBuf>,
     /// The key that must have signed the manifest. Anyone can sign one, so a launcher sets this.
     pub publisher: Option<PeerId>,
     /// What the peer does, and with which file or folder.
@@ -142,6 +144,7 @@ impl Options {
         Self {
             manifest,
             location: None,
+            found_at: None,
             publisher: None,
             part,
             selected: None,
@@ -165,8 +168,9 @@ impl Options {
         }
     }
 
-    pub(crate) fn manifest_url(&self) -> Option<String> {
-        self.location.as_deref().and_then(as_url).map(String::from)
+    pub(crate) fn manifest_urls(&self) -> Vec<String> {
+        let places = self.location.iter().chain(&self.found_at);
+        places.filter_map(|it| as_url(it)).map(String::from).collect()
     }
 
     /// How the state folder or the output is reached.

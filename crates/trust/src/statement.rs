@@ -6,14 +6,7 @@ use crate::domain::{Kind, Message};
 use crate::{PatchId, PeerId, Signature, TermsError};
 
 /// The first bytes of a statement's file.
-const FILE_LABEL: &[u8] = b"patchswarm statement 2\n";
-
-/// Those of a file without a checksum, which is still read.
-const FIRST_FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
-
-/// A file does not name its patch, so without a checksum a damaged statement would pass for one that
-/// is left over from another.
-const CHECKSUM_LEN: usize = 8;
+const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
 
 /// Room for a sentence or two.
 const REASON_LEN_MAX: usize = 500;
@@ -88,20 +81,13 @@ impl Statement {
         let append = |file, statement| {
             postcard::to_extend(statement, file).expect("a statement is plain data")
         };
-        let mut file = statements.into_iter().fold(FILE_LABEL.to_vec(), append);
-        file.extend(checksum(&file));
-        file
-    }
-
-    /// Whether these bytes begin as such a file does, and so are not a web server's page.
-    pub fn looks_like_file(bytes: &[u8]) -> bool {
-        bytes.starts_with(b"patchswarm statement")
+        statements.into_iter().fold(FILE_LABEL.to_vec(), append)
     }
 
     /// Reads such a file, without checking what it says.
     pub fn from_file(bytes: &[u8]) -> Result<Vec<Self>, StatementError> {
         // Each byte can stand for a whole `String`, so the length bounds what a stranger costs us.
-        let body = Some(bytes).filter(|it| it.len() <= Self::LEN_MAX).and_then(body_of);
+        let body = bytes.strip_prefix(FILE_LABEL).filter(|_| bytes.len() <= Self::LEN_MAX);
         let take = |bytes| postcard::take_from_bytes(bytes).map_err(|_| StatementError::Malformed);
         match take(body.ok_or(StatementError::Malformed)?)? {
             (only, []) => Ok(vec![only]),
@@ -132,17 +118,6 @@ impl Change {
         let change = postcard::to_stdvec(self).expect("a statement is plain data");
         Message::new(Kind::Statement, patch).field(change)
     }
-}
-
-fn checksum(bytes: &[u8]) -> [u8; CHECKSUM_LEN] {
-    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
-}
-
-fn body_of(file: &[u8]) -> Option<&[u8]> {
-    file.strip_prefix(FIRST_FILE_LABEL).or_else(|| {
-        let (summed, sum) = file.split_last_chunk()?;
-        summed.strip_prefix(FILE_LABEL).filter(|_| checksum(summed) == *sum)
-    })
 }
 
 #[cfg(test)]

@@ -199,10 +199,7 @@ fn statement_file() {
     ] {
         let signature = sign(&[b"patchswarm statement\n", &manifest().id().0, bytes]);
         let statement = Statement::issue(&manifest(), &identity(), change);
-        let summed = [b"patchswarm statement 2\n", bytes, &signature].concat();
-        let file = [&summed, &blake3::hash(&summed).as_bytes()[..8]].concat();
+        let file = [b"patchswarm statement 1\n", bytes, &signature].concat();
         assert_eq!(Statement::to_file([&statement]), file);
-        let first = [b"patchswarm statement 1\n", bytes, &signature].concat();
-        assert_eq!(Statement::from_file(&first), Ok(vec![statement]));
     }
 }

@@ -18,6 +18,7 @@ pub fn load_manifest(
     install: &Path,
 ) -> Result<Manifest, Error> {
     load_manifest_unless_stopped(location, pinned, install, &Controls::default())
+        .map(|it| it.manifest)
 }
 
 /// The same, but a fetch from the web ends once `controls` are stopped. If they are cancelled, what
@@ -27,7 +28,7 @@ pub fn load_manifest_unless_stopped(
     pinned: Option<PeerId>,
     install: &Path,
     controls: &Controls,
-) -> Result<Manifest, Error> {
+) -> Result<runtime::Loaded, Error> {
     let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
     let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
     if let Err(error @ runtime::Error::Fetch { .. }) = &loaded
@@ -35,7 +36,7 @@ pub fn load_manifest_unless_stopped(
         && pinned.or(recorded).is_none_or(|key| key == kept.publisher())
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
-        return Ok(kept);
+        return Ok(runtime::Loaded { manifest: kept, found_at: None });
     }
     loaded.map_err(|error| match error {
         runtime::Error::Stopped if controls.is_cancelled() => {

@@ -61,7 +61,8 @@ fn a_withdrawn_release_stays_so_in_any_place() {
         launch.succeed(&format!("withdraw {} --reason crashes", as_publisher("pub1")));
         fs::remove_file(launch.path("pub1/public/release.manifest.statement")).unwrap();
         drop(first);
-        _ = fs::remove_file(launch.path("pub1/public.withdrawn"));
+        let id = files::read_manifest(&launch.path("pub1/public/release.manifest")).unwrap().id();
+        _ = fs::remove_file(launch.path(&format!("pub1/{id:.16}.withdrawn")));
 
         let _origin = origin(&launch, launch.port, &after);
         let update = |name: &str| {

@@ -34,7 +34,7 @@ fn expect_withdrawn(player: &mut Process) {
     player.expect_failure(11, "withdrawn this patch (crashes)");
 }
 
-fn origin_at(launch: &Launch, index: u8, port: u16) -> Process {
+pub(crate) fn origin_at(launch: &Launch, index: u8, port: u16) -> Process {
     let line = format!("origin pub/patch.manifest patch --key pub/origin-{index}.key --no-http");
     let mut origin =
         Process::spawn(launch.command(&format!("{line} --json --listen 127.0.0.1:{port}")));

@@ -29,7 +29,7 @@ fn withdrawal_of(launch: &Launch, manifest: &str, key: &str) -> Vec<u8> {
 }
 
 /// Where the origin keeps its statements.
-fn kept_by_origin(launch: &Launch) -> String {
+pub(crate) fn kept_by_origin(launch: &Launch) -> String {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     format!("pub/origin-0.key.state/{}.statement", manifest.id())
 }

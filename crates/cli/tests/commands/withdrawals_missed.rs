@@ -1,16 +1,24 @@
 //! A withdrawal reaches those who were away when it was made, or who look in another place.
 
 use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::symlink;
 use std::time::Duration;
 use std::{fs, thread};
 
-use crate::harness::{Launch, MIB, SLOWLY};
+use patchswarm_runtime::files;
+use patchswarm_trust::{Change, Statement};
+
+use crate::harness::{Launch, MIB, SLOWLY, free_port};
 use crate::http::Site;
-use crate::statements::{STATEMENT, announce};
+use crate::statements::{AS_PUBLISHER, STATEMENT, announce, origin_at};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
-use crate::withdrawals::withdrawal;
+use crate::withdrawals::{kept_by_origin, withdrawal};
+
+fn redirect(caller: &mut TcpStream, path: &str) {
+    write!(caller, "HTTP/1.1 302 \r\nLocation: {path}\r\nConnection: close\r\n\r\n").ok();
+}
 
 /// As a `get` leaves it that is stopped during its last hash.
 fn leave_a_whole_download(launch: &Launch) {
@@ -83,10 +91,7 @@ fn it_is_found_beside_the_manifest_to_which_a_url_or_a_link_leads() {
     launch.write(STATEMENT, &statement);
     let pin = patchswarm_trust::Manifest::from_bytes(&manifest).unwrap().publisher();
     let url = scripted(move |path, caller| match path {
-        "/latest" => {
-            let head = "HTTP/1.1 302 \r\nLocation: /2/manifest\r\nConnection: close\r\n\r\n";
-            caller.write_all(head.as_bytes()).ok();
-        }
+        "/latest" => redirect(caller, "/2/manifest"),
         "/2/manifest" => reply(caller, 200, &manifest),
         "/2/manifest.statement" => reply(caller, 200, &statement),
         _ => reply(caller, 404, b""),
@@ -100,15 +105,16 @@ fn it_is_found_beside_the_manifest_to_which_a_url_or_a_link_leads() {
     }
 }
 
-/// Serves `pub/`, and gives the options with which a player takes its manifest from there.
+/// Serves `pub/`, and gives the options with which a player is redirected to its manifest there.
 fn manifest_on_the_web(launch: &Launch) -> String {
     let folder = launch.path("pub");
     let url = scripted(move |path, caller| match fs::read(folder.join(&path[1..])) {
+        _ if path == "/latest" => redirect(caller, "/patch.manifest"),
         Ok(bytes) => reply(caller, 200, &bytes),
         Err(_) => reply(caller, 404, b""),
     });
     let manifest = patchswarm_trust::Manifest::from_bytes(&launch.read("pub/patch.manifest"));
-    format!("{url}/patch.manifest --publisher {}", manifest.unwrap().publisher())
+    format!("{url}/latest --publisher {}", manifest.unwrap().publisher())
 }
 
 #[test]
@@ -121,15 +127,67 @@ fn a_running_player_that_is_cut_off_looks_beside_its_manifests_url() {
 }
 
 #[test]
-fn one_with_a_flipped_bit_is_not_taken_for_another_patchs() {
+fn a_damaged_amendment_stops_no_withdrawal() {
     let launch = Launch::new(MIB, "--open");
-    let mut statement = withdrawal(&launch);
-    statement[60] ^= 1;
-    launch.write(STATEMENT, statement);
-    for manifest in ["pub/patch.manifest".into(), manifest_on_the_web(&launch)] {
-        let (code, errors) = launch.start(&format!("get {manifest} --output patch")).end();
-        assert!(code != Some(0) && errors.contains("not a whole patchswarm statement"), "{errors}");
-    }
+    let mut origin = launch.origin();
+    launch.write(STATEMENT, "patchswarm statement 1\ncut short");
+    announce(&launch, "withdraw", "--reason crashes");
+    origin.expect("withdrawn");
+}
+
+#[test]
+fn rot_in_the_state_folder_does_not_undo_it() {
+    let launch = Launch::new(MIB, "--open");
+    let origin = launch.origin();
+    announce(&launch, "withdraw", "--reason crashes");
+    drop(origin);
+    let mut kept = launch.read(&kept_by_origin(&launch));
+    kept[60] ^= 1;
+    launch.write(&kept_by_origin(&launch), kept);
+    let _origin = launch.origin();
+    launch.get("out", "").expect_failure(11, "crashes");
+}
+
+#[test]
+fn one_that_was_made_by_url_is_not_overwritten_by_an_amendment_by_path() {
+    let launch = Launch::new(MIB, "--open");
+    let url = manifest_on_the_web(&launch);
+    let url = url.split(' ').next().unwrap();
+    launch.fail(
+        &format!("withdraw {url} --publisher-key pub/publisher.key"),
+        7,
+        "no peer answered",
+    );
+    let amend = format!("amend {AS_PUBLISHER} --origins-down --add-mirror http://localhost:1");
+    launch.fail(&amend, 11, "withdrawn");
+}
+
+#[test]
+fn a_seeder_that_missed_a_move_tells_the_origin_at_its_new_address() {
+    let (launch, port) = (Launch::new(MIB, "--open"), free_port());
+    let mut seeder = launch.seed("patch", "");
+    let contact = seeder.contact();
+    let moved = format!("--origins-down --move-origin 0=localhost:{port}");
+    launch.fail(&format!("amend {AS_PUBLISHER} {moved}"), 7, "has not heard yet");
+    announce(&launch, "withdraw", &format!("--reason crashes {contact}"));
+    origin_at(&launch, 0, port).expect("withdrawn");
+}
+
+/// The first mirror's statement names a second, and only that has the withdrawal.
+#[test]
+fn a_last_look_follows_the_mirrors_that_it_hears_of() {
+    let launch = updates::released("--open");
+    let manifest = files::read_manifest(&launch.path(MANIFEST)).unwrap();
+    let publisher = files::read_key(&launch.path("pub2/publisher.key")).unwrap();
+    let mirror_with = |change| {
+        let file = Statement::to_file([&Statement::issue(&manifest, &publisher, change)]);
+        scripted(move |_, caller| reply(caller, 200, &file))
+    };
+    let mirrors = vec![mirror_with(Change::Withdrawal { reason: "crashes".into() })];
+    let origins = vec![manifest.terms().origins[0].address.clone()];
+    let first = mirror_with(Change::Servers { serial: 1, origins, mirrors });
+    let line = format!("update {MANIFEST} --install v2 --mirror {first}");
+    launch.start(&line).expect_failure(11, "crashes");
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub(super) struct Mirrors {
     /// The user's own, which no statement replaces.
     own_urls: Vec<String>,
     urls: Vec<String>,
-    manifest_url: Option<String>,
+    manifest_urls: Vec<String>,
     pub(super) enquiries: Enquiries,
     enquire_at: Time,
     planner: Planner,
@@ -57,7 +57,7 @@ impl Mirrors {
             wanted_bytes,
             own_urls: options.mirrors.clone(),
             urls: Vec::new(),
-            manifest_url: options.manifest_url(),
+            manifest_urls: options.manifest_urls(),
             enquiries: Enquiries::default(),
             enquire_at: now,
             planner: Planner::new(&options.manifest, now, rand::random()),
@@ -93,7 +93,7 @@ impl Mirrors {
             return;
         }
         self.enquire_at = now + self.manifest.terms().key_interval * 3 / 4;
-        for url in self.urls.clone().iter().chain(&self.manifest_url.clone()) {
+        for url in self.urls.clone().iter().chain(&self.manifest_urls.clone()) {
             self.enquire(url);
         }
     }

@@ -95,18 +95,21 @@ impl Driver {
         Some(input).filter(|_| !self.is_withdrawn())
     }
 
-    /// Does nothing unless the statement outranks ours.
+    /// Does nothing unless the statement outranks ours of its kind. Even after a withdrawal we must
+    /// know where the origins are, to tell them.
     pub(super) fn adopt(&mut self, statement: &Statement) -> Result<(), StatementError> {
-        if !statement.outranks(self.links.manifest().statement()) {
+        let manifest = self.links.manifest().amended(statement)?;
+        if manifest.statements().eq(self.links.manifest().statements()) {
             return Ok(());
         }
-        let manifest = self.links.manifest().amended(statement)?;
         self.links.set_manifest(manifest.clone());
         self.keeper.statements.keep(manifest.clone());
         self.audience.given_receipts.clear();
         self.audience.told_at.clone().into_keys().for_each(|link| self.tell(link));
         self.mirrors.set_urls(&manifest.terms().mirrors);
-        if let Change::Servers { serial, origins, mirrors } = statement.change.clone() {
+        if let Change::Servers { serial, origins, mirrors } = statement.change.clone()
+            && !self.is_withdrawn()
+        {
             self.machine.handle(self.at.now, Input::Amended(Arc::new(manifest)));
             self.news.push(Report::Amended { serial, origins, mirrors });
         }
@@ -210,7 +213,7 @@ impl Driver {
 
     fn tell(&mut self, link: LinkId) {
         self.audience.told_at.insert(link, self.at.now.monotonic);
-        if let Some(statement) = self.links.manifest().statement().cloned() {
+        for statement in self.links.manifest().clone().statements().cloned() {
             self.links.send(link, &Message::Statement(Box::new(statement)));
         }
     }

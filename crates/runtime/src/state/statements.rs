@@ -11,7 +11,7 @@ use crate::files::{self, FileContext, Place, Readers};
 /// The manifest under the statements that a state folder has kept, where they outrank its own. A
 /// damaged file counts as none, but one that cannot be read may hold a withdrawal.
 pub fn amended_manifest(state: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
-    Ok(manifest.amended_by_any(&read(&path(&Place::named_folder(state), manifest))?))
+    amended(&Place::named_folder(state), manifest)
 }
 
 /// Keeps a withdrawal that came with the manifest, from a file or a URL that the next run may not
@@ -30,14 +30,20 @@ pub fn remember_withdrawal(state: impl Into<Place>, manifest: &Manifest) {
 
 impl State {
     pub(crate) fn amended_manifest(&self) -> Result<Manifest, Error> {
-        Ok(self.manifest.amended_by_any(&read(&path(&self.folder, &self.manifest))?))
+        amended(&self.folder, &self.manifest)
     }
 
     /// Once this returns, no power cut takes them.
     pub(crate) fn keep_statements(&self, manifest: &Manifest) -> Result<(), Error> {
         let file = Statement::to_file(manifest.statements());
-        files::write_durably(path(&self.folder, manifest), &file, Readers::Anyone)
+        let write = |path| files::write_durably(path, &file, Readers::Anyone);
+        paths(&self.folder, manifest).into_iter().try_for_each(write)
     }
+}
+
+fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
+    let [first, spare] = paths(state, manifest).map(|path| read(&path));
+    Ok(manifest.amended_by_any(first?.iter().chain(&spare?)))
 }
 
 fn read(path: &Place) -> Result<Vec<Statement>, Error> {
@@ -45,7 +51,8 @@ fn read(path: &Place) -> Result<Vec<Statement>, Error> {
     Ok(Statement::from_file(&bytes).unwrap_or_default())
 }
 
-/// Named for its patch, so that a withdrawal outlasts the folder's use for another.
-fn path(state: &Place, manifest: &Manifest) -> Place {
-    state.join(format!("{}.statement", manifest.id()))
+/// Named for their patch, so that a withdrawal outlasts the folder's use for another. There are two,
+/// since a lone origin could not learn of it again after rot.
+fn paths(state: &Place, manifest: &Manifest) -> [Place; 2] {
+    ["statement", "statement-spare"].map(|kind| state.join(format!("{}.{kind}", manifest.id())))
 }
