@@ -12,15 +12,12 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::driver::{base_config, joined, look_up};
-use crate::location::enquire;
+use crate::location::{ASKING_MAX, enquire, manifest_urls};
 use crate::state::remembered_contacts;
 use crate::{Controls, Error, Options, amended_manifest};
 
 /// Time for two dials, since an origin in a crowd may ignore one.
 const EXCHANGE_MAX: Duration = Duration::from_secs(7);
-
-/// How long a player waits for the origins, and then for the mirrors. It may well be offline.
-pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
 
 /// How many of the neighbours that it remembers a player asks, besides the origins.
 const NEIGHBOURS_ASKED: usize = 16;
@@ -98,7 +95,7 @@ fn known_peers(options: &Options) -> Vec<Origin> {
 /// And the manifest's server, and any mirror that an answer names.
 async fn ask_mirrors(manifest: &Manifest, options: &Options) -> Manifest {
     let (client, mut answers) = (LazyClient::default(), JoinSet::new());
-    let own = [options.mirrors.clone(), options.manifest_urls()].concat();
+    let own = [options.mirrors.clone(), manifest_urls(options)].concat();
     let (mut manifest, mut asked) = (manifest.clone(), BTreeSet::new());
     loop {
         for url in manifest.terms().mirrors.iter().chain(&own) {

@@ -7,7 +7,10 @@ use patchswarm_mirror::{Client, LazyClient, SmallFile, Throttle, without_passwor
 use patchswarm_trust::{Manifest, PeerId, Statement};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
-use crate::{Controls, Error, workers};
+use crate::{Controls, Error, Options, workers};
+
+/// How long a player waits for the origins, and then for the mirrors. It may well be offline.
+pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
@@ -17,7 +20,7 @@ const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 pub struct Loaded {
     /// Under the statements that lay beside it.
     pub manifest: Manifest,
-    /// Where a redirect or a link led, for [`Options::found_at`](crate::Options::found_at).
+    /// Where a redirect or a link led, for [`Options::found_at`].
     pub found_at: Option<PathBuf>,
 }
 
@@ -88,7 +91,13 @@ pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Sta
     }
 }
 
-pub(crate) fn as_url(location: &Path) -> Option<&str> {
+/// Beside which a running peer looks for statements, as it does on the mirrors.
+pub(crate) fn manifest_urls(options: &Options) -> Vec<String> {
+    let places = options.location.iter().chain(&options.found_at);
+    places.filter_map(|it| as_url(it)).map(String::from).collect()
+}
+
+fn as_url(location: &Path) -> Option<&str> {
     location.to_str().filter(|_| is_url(location))
 }
 

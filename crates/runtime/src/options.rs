@@ -9,7 +9,6 @@ use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket};
 
 use crate::files::Place;
-use crate::location::as_url;
 use crate::{Host, Selected};
 
 /// How to run a [`Peer`](crate::Peer).
@@ -166,11 +165,6 @@ impl Options {
             stop_on_signals: false,
             surveys: false,
         }
-    }
-
-    pub(crate) fn manifest_urls(&self) -> Vec<String> {
-        let places = self.location.iter().chain(&self.found_at);
-        places.filter_map(|it| as_url(it)).map(String::from).collect()
     }
 
     /// How the state folder or the output is reached.

@@ -15,6 +15,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use super::enquiries::Enquiries;
 use super::joined;
 use super::links::Links;
+use crate::location::manifest_urls;
 use crate::{Options, Report};
 
 /// Each plan looks at every generation, so it is not made at every turn.
@@ -57,7 +58,7 @@ impl Mirrors {
             wanted_bytes,
             own_urls: options.mirrors.clone(),
             urls: Vec::new(),
-            manifest_urls: options.manifest_urls(),
+            manifest_urls: manifest_urls(options),
             enquiries: Enquiries::default(),
             enquire_at: now,
             planner: Planner::new(&options.manifest, now, rand::random()),

@@ -14,7 +14,7 @@ use patchswarm_trust::{Change, PeerId, Statement, StatementError};
 use tokio::time::MissedTickBehavior;
 
 use super::Driver;
-use crate::courier::ASKING_MAX;
+use crate::location::ASKING_MAX;
 use crate::{Error, Report};
 
 /// How long a neighbour has to answer a withdrawal with its own copy, before its link is closed.
