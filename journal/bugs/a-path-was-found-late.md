@@ -28,7 +28,7 @@ Found as K14. Severity S2. Partly mended.
 | 7300024 | the only holder was known by hearsay, and silent until a cut ended 20 s later | [no fix is possible](a-path-known-only-by-hearsay.md) |
 | 842 | no path: there is no cut. Evidence against returning attackers fills the only origin's 1.5 Mbit/s, and newcomers' handshakes get no answer | fails, as one of `evidence_against_a_crowd_crosses_a_slow_line_in_time` |
 
-When all were last run, with the fourth fix, 7302452 held too, and the other verdicts were as above.
+When all were last run, with the fourth fix, 7302452 held too, and the other verdicts were as above. Just before that fix, 7400770 had been late again.
 
 **Test.** The tests in `crates/protocol/tests/rules/stranded_peers.rs`, and `every_path_that_honest_peers_could_find_is_found_in_time` in `lab/sim/tests/late_expulsions.rs`.
 
@@ -36,7 +36,7 @@ When all were last run, with the fourth fix, 7302452 held too, and the other ver
 and so learn the addresses of a peer's former neighbours, and have its own told to others.
 
 **Independent check.** On real processes, 12,548 odd `Stranded` and `CollectProofs` messages crashed nobody, but one caller's `Stranded` made a player forget the address that an origin had given for its only seeder, so that it did not finish (4 runs of 4),
-and drew about 40 times its bytes at a departed peer's address (5 of 7). The simulator's test became less strict: seed 7302452, which was late, was swapped for one that holds, and no test runs it now.
+and drew about 40 times its bytes at a departed peer's address (5 of 7). The simulator's test became less strict: seed 7302452, which was late, was swapped for one that holds. It is back in that test, now that it holds.
 
 **Still open.** Expulsion can be late if the only address that answers an isolated player is among more silent ones than it can dial in time. Each takes 9 KB, so a slow line cannot carry them, and a peer takes 1.25 key intervals to notice
 that it is cut off. Left to try: noticing sooner, by a key that is overdue. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

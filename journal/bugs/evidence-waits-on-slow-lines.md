@@ -86,7 +86,9 @@ A second attempt had a larger sample: 25 launches that were late, cut short, und
 | an isolated witness audits its other blocks at once | 49 | 2.00 |
 | only what we kept, which is on the pages that this one links to and in [the one on dials](a-path-was-found-late.md) | 60 | 2.08 |
 
-So none of it helps here by more than chance, and we dropped the new mechanisms. Some late peers had been cut off, or were newcomers whose calls a full origin did not answer. In most of the rest,
+So none of it helps here by more than chance, and we dropped the new mechanisms. Nor does what we kept help fresh launches: we took the 112 with tiers, four or more injectors and `T` of at most 1.5 s
+that turn early, of 8,000 from seed 31000000 with nineteen attacks, and cut them short. Four were late before and two after, with a mean of 0.82 in both.
+Some late peers had been cut off, or were newcomers whose calls a full origin did not answer. In most of the rest,
 one to two intervals pass between the failed check and the first proof.
 
 **Still open.** If attackers are a large part of a small swarm and turn together, with keys every second or so and lines of a few Mbit/s, expulsion can take over two intervals.
