@@ -42,6 +42,13 @@ impl Body {
         }
     }
 
+    /// About how many bytes came before the body: the lines of the head, and two packets' headers.
+    pub(crate) fn head_len(&self) -> usize {
+        let headers = self.response.headers().iter();
+        32 + 2 * 72
+            + headers.map(|(name, value)| name.as_str().len() + value.len() + 4).sum::<usize>()
+    }
+
     pub(crate) fn is_range(&self) -> bool {
         self.response.status() == StatusCode::PARTIAL_CONTENT
     }

@@ -10,7 +10,7 @@ use reqwest::Url;
 use reqwest::redirect::Policy;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, RwLock};
 use tokio::time::{Instant, sleep};
 
 use crate::body::Body;
@@ -56,6 +56,8 @@ pub struct Delivery {
 struct Fortunes {
     has_any_come: AtomicBool,
     setback: OnceLock<FetchError>,
+    /// After a setback the requests take turns, since the server may limit our connections.
+    turn: RwLock<()>,
 }
 
 impl Client {
@@ -83,9 +85,10 @@ impl Client {
             let place = rest.split_off_mut(..(piece.range.end - piece.range.start) as usize);
             fetches.push((piece, place.expect("the pieces make up the generation")));
         }
+        let has_company = fetches.len() > 1;
         // Boxed, since the compiler cannot otherwise tell that the whole may go to another thread.
         let mut ended = stream::iter(fetches)
-            .map(|(piece, place)| self.insist(piece, place, throttle, &fortunes))
+            .map(|(piece, place)| self.insist(piece, place, throttle, has_company, &fortunes))
             .buffer_unordered(PIECES_AT_ONCE)
             .boxed();
         while ended.next().await.transpose()?.is_some() {}
@@ -123,12 +126,22 @@ impl Client {
         piece: Piece,
         place: &mut [u8],
         throttle: &Throttle,
+        has_company: bool,
         fortunes: &Fortunes,
     ) -> Result<(), FetchError> {
         let (mut pause, mut first_failure) = (RETRY_PAUSE, None);
-        while let Err(error) = self.fill(&piece, place, throttle).await {
-            let has_time = first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_FOR;
-            if !(has_time && error.may_pass() && fortunes.has_any_come.load(Relaxed)) {
+        loop {
+            let is_alone = !has_company || fortunes.setback.get().is_some();
+            let turn = match is_alone {
+                true => (Some(fortunes.turn.write().await), None),
+                false => (None, Some(fortunes.turn.read().await)),
+            };
+            let Err(error) = self.fill(&piece, place, throttle).await else { break };
+            drop(turn);
+            let is_hopeless = is_alone
+                && (first_failure.get_or_insert_with(Instant::now).elapsed() >= RETRY_FOR
+                    || !fortunes.has_any_come.load(Relaxed));
+            if is_hopeless || !error.may_pass() {
                 return Err(error);
             }
             fortunes.setback.get_or_init(|| error);
@@ -155,6 +168,7 @@ impl Client {
             throttle.uplink.connection(answered_at.as_str()).await;
         }
         let mut body = body?;
+        throttle.pass_head(body.head_len()).await;
         if !body.is_range() && range.start > 0 {
             return Err(FetchError::IgnoresRanges);
         }

@@ -18,8 +18,10 @@ pub fn without_password(text: &str) -> String {
 fn hidden(rest: &str) -> Option<String> {
     let authority = rest.split('/').next()?;
     let (login, host) = authority.rsplit_once('@').unwrap_or(("", authority));
-    let is_port = |(_, port): (&str, &str)| port.parse::<u16>().is_ok() || port.ends_with(']');
-    if !login.contains(':') && host.rsplit_once(':').is_none_or(is_port) {
+    let past_ipv6 =
+        host.strip_prefix('[').and_then(|it| it.split_once(']')).map_or(host, |it| it.1);
+    let is_port = |(_, port): (&str, &str)| port.parse::<u16>().is_ok();
+    if !login.contains(':') && past_ipv6.split_once(':').is_none_or(is_port) {
         return None;
     }
     let (login, place) = rest.rsplit_once('@')?;
@@ -39,7 +41,9 @@ mod tests {
     #[test]
     fn a_password_may_hold_spaces_and_the_marks_that_divide_a_url() {
         for user in ["me", "me@example.com"] {
-            for password in ["my secret", "12#secret", "12?secret", "a@b/secret", "a/secret"] {
+            for password in
+                ["my secret", "12#secret", "12?secret", "a@b/secret", "a/secret", "a]/b", "a:12/b"]
+            {
                 let shown = without_password(&format!("at http://{user}:{password}@a:1/b: no"));
                 assert_eq!(shown, format!("at http://{user}:***@a:1/b: no"));
             }

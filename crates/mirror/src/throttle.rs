@@ -89,6 +89,20 @@ impl Throttle {
     pub(crate) async fn pass(&self, bytes: usize) {
         let turn = self.account().take_turn(bytes as u64);
         self.uplink.acknowledge(bytes).await;
+        self.wait(turn).await;
+    }
+
+    /// The same for the head of an answer, which for a small file is much of it, but is no data.
+    pub(crate) async fn pass_head(&self, bytes: usize) {
+        let turn = {
+            let mut account = self.account();
+            account.charge(bytes as u64);
+            account.take_turn(0)
+        };
+        self.wait(turn).await;
+    }
+
+    async fn wait(&self, turn: Turn) {
         // In steps, so that a limit that is lifted meanwhile ends the wait.
         loop {
             let wait = self.account().wait_for(turn);

@@ -115,3 +115,25 @@ fn a_manifest_from_the_web_keeps_to_the_limit() {
     launch.start(&line).expect("started");
     assert!(began.elapsed() >= at_the_limit * 9 / 10 && at_the_limit.as_secs() >= 2);
 }
+
+#[test]
+fn small_files_come_from_a_mirror_that_allows_one_connection() {
+    let (launch, connection) = (Launch::new(1, "--open"), Mutex::new(()));
+    small_files(&launch, 20);
+    let url = scripted(move |_, caller| {
+        let held =
+            connection.try_lock().map(|_held| std::thread::sleep(Duration::from_millis(200)));
+        reply(caller, if held.is_ok() { 200 } else { 503 }, b"x");
+    });
+    launch.start(&format!("get many/patch.manifest --output out --mirror {url}")).expect_success();
+}
+
+#[test]
+fn the_heads_of_a_mirrors_answers_keep_to_the_limit() {
+    let launch = Launch::new(1, "--open");
+    small_files(&launch, 100);
+    let (url, began) = (scripted(|_, caller| reply(caller, 200, b"x")), Instant::now());
+    let line = format!("get many/patch.manifest --output out --mirror {url} --down-mbit 0.032");
+    launch.start(&line).expect_success();
+    assert!(began.elapsed() >= Duration::from_secs(5));
+}

@@ -1,0 +1,15 @@
+# A deadline left no time to sync many files
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the mirrors.
+
+**How it showed.** An install of 3,000 small files, on a disk whose sync takes 10 ms, took 88 s under `--deadline 60s`.
+
+**Cause.** [The time left after the download](a-deadline-covered-only-the-download.md) counted bytes only.
+
+**Fix.** It counts 15 ms for each new file too.
+
+**Test.** `there_is_time_to_sync_each_small_file_on_a_hard_disk` in `crates/update/src/install/deadline.rs`.
+
+**Cost.** On a quick disk such an update ends early, and takes more from its mirrors than it needed: in that case it ended after 14 s with 21 MB of 24 from the mirror, where 11 would have done. The disk cannot be known beforehand, and the deadline comes first.

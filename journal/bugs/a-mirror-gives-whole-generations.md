@@ -1,0 +1,16 @@
+# A mirror gives up to a generation more than the shortfall
+
+Found as new. Severity S3. No fix is possible.
+
+**Found by.** An independent tester of the mirrors.
+
+**How it showed.** For a shortfall of about 13 MB, with generations of 8 MiB, a mirror gave 16.8 MB, and the save came at 36 s of 45.
+
+**Cause.** A mirror is asked for whole generations.
+
+**Fix.** None is possible. The manifest has one hash for each generation, so less of one cannot be checked, and source blocks are interleaved, so a part cannot
+complete what the swarm has brought. One generation and the swarm's 0.5 MB/s for 45 s make 30.9 MB of 33.6, so two were the least that met the deadline.
+
+**Test.** None.
+
+**Cost.** None.
