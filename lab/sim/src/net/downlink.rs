@@ -4,7 +4,7 @@ use patchswarm_protocol::wire::Lane;
 use patchswarm_protocol::{Input, LinkId};
 use rand::RngExt;
 
-use super::connect::HANDSHAKE_MAX;
+use super::connect::{CALL_AGAIN, HANDSHAKE_MAX};
 use super::line::Line;
 use super::link::State;
 use super::packet::{
@@ -35,6 +35,11 @@ impl Downlink {
         let buffer = (buffer_us * MICROSECOND).max(line.time_for(2 * PACKET_LEN));
         Self { line, buffer, control: Default::default() }
     }
+
+    /// The bytes that its buffer can still take.
+    fn room(&self, at: Nanos) -> usize {
+        self.line.bytes_in(self.buffer.saturating_sub(self.line.queue(at)))
+    }
 }
 
 impl Net {
@@ -57,6 +62,10 @@ impl Net {
             let pause = (at - packet.sent).clamp(RETRY_MIN, RETRY_MAX);
             return self.agenda.add(at + pause, Due::Arrival(packet));
         }
+        // No window holds callers back, so without this their queue could grow for ever.
+        if matches!(packet.body, Body::Call(_)) && packet.wire_len > self.downlink.room(at) {
+            return self.agenda.add(at + CALL_AGAIN, Due::Arrival(packet));
+        }
         if let Body::OnLink(_, _, Signal::Chunk(_)) = &packet.body {
             packet.queued += self.downlink.line.queue(at);
             packet.wire_len = self.admit(packet.wire_len, loss, at);
@@ -69,13 +78,12 @@ impl Net {
 
     /// How many of a chunk's bytes on the wire are neither lost nor turned away by a full buffer.
     fn admit(&mut self, wire_len: usize, loss: f64, at: Nanos) -> usize {
-        let wait = self.downlink.line.queue(at);
         let mut packets = wire_len.div_ceil(PACKET_LEN);
         if loss > 0.0 {
             packets = (0..packets).filter(|_| !self.rng.random_bool(loss)).count();
         }
         let survived = wire_len.min(packets * PACKET_LEN);
-        let room = self.downlink.line.bytes_in(self.downlink.buffer.saturating_sub(wait));
+        let room = self.downlink.room(at);
         if survived <= room { survived } else { room / PACKET_LEN * PACKET_LEN }
     }
 
