@@ -26,6 +26,9 @@ const PROBE_MAX: Duration = Duration::from_millis(2500);
 /// If TCP has answered by then, the handshake is tried once more on a path that is known to be there.
 const PROMPT: Duration = Duration::from_millis(900);
 
+/// While other datagrams get through, so many more handshakes must fail before UDP is blamed.
+const TRIES_AMID_LOSS: usize = 4;
+
 /// QUIC's codes for TLS alerts, such as that for a swarm that the other end is not in.
 const TLS_ALERTS: std::ops::Range<u64> = 0x100..0x200;
 
@@ -53,9 +56,19 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
         (Some(found), _) => found,
         // It has been ignoring handshakes, so their silence says nothing of our firewall.
         (_, Some((answer, _))) if answer.contains(BUSY_HEADER) => Found::Origin,
-        // The path may have been cut, and have healed just in time for TCP's second try.
-        (_, Some((_, took))) if took > PROMPT => by_udp().await.unwrap_or(Found::TcpOnly),
-        (_, Some(_)) => Found::TcpOnly,
+        (_, Some((_, took))) => {
+            for tried in 0..TRIES_AMID_LOSS {
+                // The path may have been cut, and have healed just in time for TCP's second try.
+                let may_have_healed = tried == 0 && took > PROMPT;
+                if host.nat.doubts_udp() && !may_have_healed {
+                    break;
+                }
+                if let Some(found) = by_udp().await {
+                    return found;
+                }
+            }
+            Found::TcpOnly
+        }
         _ => Found::Nothing,
     }
 }

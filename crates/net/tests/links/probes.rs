@@ -36,7 +36,23 @@ async fn forward(socket: UdpSocket, server: SocketAddr, cut: Duration) {
 }
 
 async fn probe(udp_cut_ms: u64, tcp_delay_ms: u64, headers: &'static str) -> Found {
-    let (origin, player) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
+    probe_with(false, udp_cut_ms, tcp_delay_ms, headers).await
+}
+
+/// The player's own origin answers no datagram, so only a link can show it that UDP works.
+async fn probe_with(
+    link: bool,
+    udp_cut_ms: u64,
+    tcp_delay_ms: u64,
+    headers: &'static str,
+) -> Found {
+    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let relays = vec![silent.local_addr().unwrap().to_string()];
+    let (origin, mut neighbour) = (Peer::start(config(1)).await, Peer::start(config(3)).await);
+    let mut player = Peer::start(Config { relays, ..config(2) }).await;
+    if link {
+        player.link(&mut neighbour).await;
+    }
     let (listener, socket) = loop {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
@@ -54,6 +70,12 @@ async fn udp_is_blamed_neither_for_a_cut_that_has_healed_nor_for_a_busy_origin()
     let busy = "Retry-After: 3\r\n";
     let found = tokio::join!(probe(60_000, 0, ""), probe(2_400, 1_000, ""), probe(60_000, 0, busy));
     assert_eq!(found, (Found::TcpOnly, Found::Origin, Found::Origin));
+}
+
+/// Loss, or a machine that is short of time, can cost a handshake and spare TCP.
+#[tokio::test]
+async fn udp_is_not_blamed_for_a_lost_handshake_while_a_link_shows_that_it_works() {
+    assert_eq!(probe_with(true, 4_000, 0, "").await, Found::Origin);
 }
 
 /// A probe asks an address whose relay it is, and so does a dial once UDP is in doubt.
