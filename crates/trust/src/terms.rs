@@ -34,6 +34,13 @@ pub struct Origin {
     pub address: String,
 }
 
+impl Origin {
+    /// Whether it is listed by an IPv6 address. If one origin is, all are, and peers use nothing else.
+    pub fn is_ipv6(&self) -> bool {
+        self.address.starts_with('[')
+    }
+}
+
 /// Whom peers trust, and with what timing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
@@ -65,6 +72,12 @@ pub enum TermsError {
         "{0:?} is not an origin's address; write it as HOST:PORT, with an IPv6 address in brackets"
     )]
     Address(String),
+    /// A peer speaks to all origins from one socket, which it chooses at its start.
+    #[error(
+        "no peer could reach {0:?}: either every origin has an IPv6 address from the start, or none \
+         ever has"
+    )]
+    OtherFamily(String),
     /// There are too many mirrors.
     #[error("a patch cannot have {0} mirrors; give at most {MIRRORS_MAX}")]
     MirrorCount(usize),
@@ -101,6 +114,7 @@ impl Terms {
                 return Err(TermsError::Address(origin.address.clone()));
             }
         }
+        self.check_family(&self.origins[0])?;
         if self.mirrors.len() > MIRRORS_MAX {
             return Err(TermsError::MirrorCount(self.mirrors.len()));
         }
@@ -114,6 +128,12 @@ impl Terms {
             return Err(TermsError::MaxSkew(self.max_skew));
         }
         Ok(())
+    }
+
+    /// Whether a peer that can dial `origin` can dial all of these.
+    pub(crate) fn check_family(&self, origin: &Origin) -> Result<(), TermsError> {
+        let other = self.origins.iter().find(|it| it.is_ipv6() != origin.is_ipv6());
+        other.map_or(Ok(()), |it| Err(TermsError::OtherFamily(it.address.clone())))
     }
 }
 
@@ -173,8 +193,10 @@ mod tests {
 
     #[test]
     fn addresses_have_a_host_and_a_port() {
-        let accepts =
-            |address: &str| check(|terms| terms.origins[1].address = address.into()).is_ok();
+        let accepts = |address: &str| {
+            check(|terms| terms.origins.iter_mut().for_each(|it| it.address = address.into()))
+                .is_ok()
+        };
         for good in ["example.com:443", "10.0.0.1:7000", "[::1]:7000", "3f2a.:1", "my_host:1"] {
             assert!(accepts(good), "{good}");
         }

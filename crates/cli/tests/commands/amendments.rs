@@ -19,6 +19,18 @@ fn a_mistyped_address_is_never_signed() {
 }
 
 #[test]
+fn an_origin_that_peers_could_not_reach_from_their_socket_is_never_signed() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    for change in ["--add-origin [::1]:7400", "--move-origin 0=[::1]:7400"] {
+        launch.fail(&format!("amend {AS_PUBLISHER} {change}"), 2, "no peer could reach");
+    }
+    assert!(!launch.has(STATEMENT) && !launch.has("pub/origin-1.key"));
+    let line = "publish patch --origin [::1]:7400 127.0.0.1:7401 --out other";
+    launch.fail(line, 2, "no peer could reach");
+}
+
+#[test]
 fn an_origin_whose_name_makes_no_url_stops_nobody_and_can_be_put_right() {
     let launch = Launch::new(MIB, "--open");
     let _origin = launch.origin();

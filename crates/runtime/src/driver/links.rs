@@ -375,7 +375,7 @@ pub(crate) async fn look_up(origin: Origin, local: SocketAddr) -> (PeerId, net::
 /// `own` is this peer's entry in the manifest. IPv6 is used if the origins have nothing else.
 fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> SocketAddr {
     let port = own.and_then(|origin| origin.address.rsplit_once(':')?.1.parse().ok()).unwrap_or(0);
-    match origins.iter().all(|origin| origin.address.starts_with('[')) {
+    match origins.iter().all(Origin::is_ipv6) {
         true => (Ipv6Addr::UNSPECIFIED, port).into(),
         false => (Ipv4Addr::UNSPECIFIED, port).into(),
     }

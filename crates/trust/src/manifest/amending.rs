@@ -39,6 +39,7 @@ impl Manifest {
             amendment.terms.origins = self.origin_keys().zip(origins).map(origin).collect();
             amendment.terms.mirrors.clone_from(mirrors);
             amendment.terms.check()?;
+            amendment.terms.check_family(&self.published_origins()[0])?;
         }
         Ok(Self(self.0.clone(), Some(Arc::new(amendment))))
     }
