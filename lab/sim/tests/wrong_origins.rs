@@ -114,6 +114,20 @@ fn a_right_clock_among_many_wrong_ones_finishes() {
     assert_eq!(report.players_saved, report.players_scored);
 }
 
+/// The origin tells one time and the largest group another, and the right clocks are a smaller group.
+#[test]
+fn right_clocks_finish_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way() {
+    for crowd_s in [-10.0, 2.5, 20.0] {
+        let groups = [
+            ("east", "origin", 1, 5.0),
+            ("crowd", "player", 6, crowd_s),
+            ("home", "player", 3, 0.0),
+        ];
+        let report = launch(&groups, "");
+        assert_eq!(report.players_saved, 3, "{crowd_s}: {report}");
+    }
+}
+
 /// The launches that the usual draw passes over, because of what becomes of the origins' clocks.
 #[test]
 fn random_launches_with_wrong_origins_keep_every_promise() {

@@ -21,6 +21,9 @@ const SUPERSEDED_DIVISOR: i64 = 3;
 /// An answer that took more intervals than this may be from an origin that has since learnt better.
 const DELAY_MAX: i64 = 2;
 
+/// An origin that states so wide a span does not know the time at all.
+const ANY_TIME: i64 = 1 << 56;
+
 /// What the origins have lately said about the time. The caller verifies each stamp and key.
 pub struct OriginTimes {
     interval: i64,
@@ -81,7 +84,7 @@ impl OriginTimes {
             return false;
         }
         let raw = TimeBounds::new([stamp.earliest_ms, stamp.latest_ms], asked, now);
-        let span = stamp.latest_ms.saturating_sub(stamp.earliest_ms).min(1 << 56) as i64;
+        let span = stamp.latest_ms.saturating_sub(stamp.earliest_ms).min(ANY_TIME as u64) as i64;
         let doubted = span > self.skew;
         let (chain, mut bounds) = (stamp.chain, raw);
         for old in &self.readings {
@@ -216,6 +219,9 @@ impl Reading {
     /// The truth lies near one end of a doubted span, never in its middle: it is the origin's own
     /// time, or within the allowed skew of its neighbours'.
     fn error(&self, own: i64, skew: i64) -> i64 {
+        if self.span == ANY_TIME {
+            return 0;
+        }
         let (mut early, mut late, reach) = (self.bounds, self.bounds, 2 * skew + self.took);
         early.high = early.high.min(early.low + reach);
         late.low = late.low.max(late.high - reach);

@@ -14,6 +14,8 @@ pub(super) enum Verdict {
     Near(i64),
     /// Further off than that.
     Far(i64),
+    /// The same, but others outvote it too, with a third time. A stamp has room for only two.
+    Split(i64),
 }
 
 /// Each side is weighed against the origin's backers alone. Otherwise an origin that nobody agrees
@@ -27,7 +29,12 @@ pub(super) fn tally(mut votes: Vec<i64>, skew: i64) -> Verdict {
     let (behind, ahead) = (&votes[..backers.start], &votes[backers.end..]);
     let side = std::cmp::max_by_key(behind, ahead, |side| side.len());
     if side.len() >= backers.len() + OWN_VOTES {
-        return Verdict::Far(median(side));
+        let lead = median(side);
+        let others = behind.iter().chain(ahead).filter(|&&vote| (vote - lead).abs() > 2 * skew);
+        let others: Vec<i64> = others.copied().collect();
+        let agree = |group: &[i64]| group[group.len() - 1] - group[0] <= 2 * skew;
+        let is_split = others.windows(backers.len() + OWN_VOTES).any(agree);
+        return if is_split { Verdict::Split(lead) } else { Verdict::Far(lead) };
     }
     // Those that we would refuse do not speak for themselves, unless nobody else can. Then they
     // get the benefit of the doubt, since two right clocks can be twice the skew apart.
@@ -45,7 +52,7 @@ fn median(sorted: &[i64]) -> i64 {
 
 #[cfg(test)]
 mod tests {
-    use super::Verdict::{Far, Near};
+    use super::Verdict::{Far, Near, Split};
     use super::*;
 
     #[test]
@@ -55,7 +62,14 @@ mod tests {
         assert_eq!(tally(vec![5000, 5100], 500), Far(5000));
         assert_eq!(tally(vec![5000, 0, 5100], 500), Near(0));
         assert_eq!(tally(vec![5000, -5000], 500), Near(0));
-        assert_eq!(tally(vec![-900, 5000, -800, 5000, -700], 500), Far(-800));
+        assert_eq!(tally(vec![-900, 5000, -800, 5000, -700], 500), Split(-800));
+    }
+
+    #[test]
+    fn a_third_time_counts_only_if_those_who_tell_it_would_prevail_alone() {
+        assert_eq!(tally(vec![9000, 9000, 9000, 5000, 5900], 500), Split(9000));
+        assert_eq!(tally(vec![9000, 9000, 9000, 5000, 3000], 500), Far(9000));
+        assert_eq!(tally(vec![9000, 9000, 9000, 5000, 5000, 0], 500), Far(9000));
     }
 
     #[test]
