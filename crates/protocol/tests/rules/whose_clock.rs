@@ -115,6 +115,16 @@ fn an_origin_that_doubts_itself_acquits_neither_its_doubters_nor_a_time_that_it_
     }
 }
 
+/// One that names its own time alone still speaks for that time.
+#[test]
+fn an_origin_that_refuses_nobody_does_not_let_seeders_overrule_another() {
+    for (own_ms, is_refused) in [(3 * FAR_MS, true), (0, false)] {
+        let mut rig = beside_a_seeder_that_is_ahead_by(0);
+        rig.tell_time_for(40, &[(ORIGIN, [own_ms, i64::MAX]), (SECOND_ORIGIN, [FAR_MS; 2])]);
+        assert_eq!(rig.is_refused(), is_refused);
+    }
+}
+
 /// A wrong clock hears just the same from a wrong origin that knows it, a right one and right seeders.
 #[test]
 #[should_panic(expected = "known issue: lying seeders can make a wrong origin the more credible")]

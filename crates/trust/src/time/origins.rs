@@ -21,7 +21,7 @@ const SUPERSEDED_DIVISOR: i64 = 3;
 /// An answer that took more intervals than this may be from an origin that has since learnt better.
 const DELAY_MAX: i64 = 2;
 
-/// An origin that states so wide a span does not know the time at all.
+/// An origin that states so wide a span refuses no clock. The span starts at its own time.
 const ANY_TIME: i64 = 1 << 56;
 
 /// What the origins have lately said about the time. The caller verifies each stamp and key.
@@ -186,9 +186,11 @@ impl OriginTimes {
         (self.error(now, offset).abs() <= self.skew).then_some(offset)
     }
 
-    /// Whether an origin that doubts itself would accept a clock with the offset `own`.
+    /// Whether an origin that doubts itself names the time of a clock with the offset `own`.
     pub fn fits_a_doubted_span(&self, own: i64) -> bool {
-        self.readings.iter().any(|it| it.doubted && it.error(own, self.skew).abs() <= self.skew)
+        self.readings
+            .iter()
+            .any(|it| it.doubted && it.error_at_ends(own, self.skew).abs() <= self.skew)
     }
 
     /// Whether a clock with the offset `own` tells the time that two origins last agreed on, if any.
@@ -216,12 +218,13 @@ impl OriginTimes {
 }
 
 impl Reading {
+    fn error(&self, own: i64, skew: i64) -> i64 {
+        if self.span == ANY_TIME { 0 } else { self.error_at_ends(own, skew) }
+    }
+
     /// The truth lies near one end of a doubted span, never in its middle: it is the origin's own
     /// time, or within the allowed skew of its neighbours'.
-    fn error(&self, own: i64, skew: i64) -> i64 {
-        if self.span == ANY_TIME {
-            return 0;
-        }
+    fn error_at_ends(&self, own: i64, skew: i64) -> i64 {
         let (mut early, mut late, reach) = (self.bounds, self.bounds, 2 * skew + self.took);
         early.high = early.high.min(early.low + reach);
         late.low = late.low.max(late.high - reach);
