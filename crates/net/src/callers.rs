@@ -3,13 +3,24 @@
 //! Only an address that has answered a Retry is charged, or a forger could keep another's out. All
 //! the others count as one, and are asked for that proof as soon as anything is scarce.
 
-use std::{net::IpAddr, num::NonZero, sync::Arc, time::Instant};
+use std::{
+    net::IpAddr,
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use iroh::{RelayUrl, TransportAddr};
 use lru::LruCache;
 use patchswarm_pacing::{Bucket, HandshakePrice};
 
 use crate::nat;
+
+/// QUIC sends its answer twice more to a caller that goes no further, so that costs as much again as these.
+const REPEATS: u32 = 2;
 
 pub(crate) struct Callers {
     unproven: Share,
@@ -18,6 +29,17 @@ pub(crate) struct Callers {
     unproven_max: usize,
     proven: LruCache<Source, (Share, Bucket<Instant>)>,
     uplink: Bucket<Instant>,
+    unfinished: Unfinished,
+}
+
+/// The handshakes that have come to nothing since callers were last charged for such.
+#[derive(Clone, Default)]
+pub(crate) struct Unfinished(Arc<AtomicU32>);
+
+impl Unfinished {
+    pub(crate) fn add(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
 }
 
 /// Each handshake under way holds a clone of its address's.
@@ -52,7 +74,12 @@ impl Callers {
             unproven_max: links_max.div_ceil(16),
             proven: LruCache::sparse(NonZero::<usize>::MIN.saturating_add(4 * links_max)),
             uplink: Bucket::new(now),
+            unfinished: Unfinished::default(),
         }
+    }
+
+    pub(crate) fn unfinished(&self) -> Unfinished {
+        self.unfinished.clone()
     }
 
     /// An address may hold no more places than are left, so it leaves half for the next.
@@ -62,6 +89,10 @@ impl Callers {
         room: Room,
         now: Instant,
     ) -> Verdict {
+        let repeats = self.unfinished.0.swap(0, Relaxed).saturating_mul(REPEATS);
+        if let Some(price) = room.price {
+            (0..repeats).for_each(|_| price.charge(&mut self.uplink, now));
+        }
         let is_scarce = room.price.is_some_and(|price| price.is_scarce(&self.uplink, now));
         let Some(remote) = proven else {
             if is_scarce || held(&self.unproven) >= self.unproven_max.min(room.places) {
@@ -136,6 +167,23 @@ mod tests {
     #[test]
     fn ceaseless_callers_get_a_quarter_of_a_busy_uplink_and_a_newcomer_its_turn() {
         assert!(part_taken_by_one_caller(false) < 0.25);
+    }
+
+    /// Each is answered three times, and given up after 3 s.
+    #[test]
+    fn handshakes_that_are_never_finished_get_no_more_of_a_busy_source() {
+        let (handshake, mut now) = (Duration::from_millis(14), Instant::now());
+        let room = Room { places: 1_000, price: Some(HandshakePrice::new(handshake, true)) };
+        let (mut callers, mut answered) = (Callers::new(72, now), Vec::new());
+        for tick in 0..3_000 {
+            now += Duration::from_millis(20);
+            if tick >= 150 && answered[tick - 150] {
+                callers.unfinished().add();
+            }
+            answered.push(call(&mut callers, 1, room, now).is_some());
+        }
+        let sent = handshake * 3 * answered.iter().filter(|&&it| it).count() as u32;
+        assert!(sent < Duration::from_secs(36), "{sent:?} of a minute");
     }
 
     /// The uplink is scarce only on and off, and meanwhile the caller has all that there is.

@@ -144,6 +144,11 @@ impl Channel {
         }
     }
 
+    /// Whether the other end has left two probes or more unanswered.
+    pub(crate) fn is_unanswered(&self) -> bool {
+        self.flight.probes > 1
+    }
+
     /// The mean round trip, queues included.
     pub fn round_trip(&self) -> Duration {
         self.flight.round_trip
@@ -290,7 +295,7 @@ impl Channel {
         let (outboxes, owes_credit) = (&mut self.outboxes, &mut self.owes_credit);
         self.owes_ping =
             self.flight.on_deadline(now, |load| resend(load, outboxes, owes_credit, now));
-        self.owes_ping && self.flight.probes > 1
+        self.owes_ping && self.is_unanswered()
     }
 
     /// Looks for slow faults. Call it about once a second.

@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     future::pending,
+    net::SocketAddr,
     time::{Duration, Instant},
 };
 
@@ -36,6 +37,8 @@ use crate::{
 const KEY_LABEL: &[u8] = b"EXPORTER-patchswarm-channel";
 /// Longer than a round trip between two satellite links.
 const MUTE_AFTER: Duration = Duration::from_millis(1500);
+/// A new link is first looked at after this long, by which time most have been heard.
+const FIRST_LOOK: Duration = Duration::from_millis(250);
 /// QUIC is asked for at most one ping in this long.
 const PING_PAUSE: Duration = Duration::from_millis(50);
 /// An IPv6 header is this much longer than an IPv4 one.
@@ -66,6 +69,7 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
         host.reporter.report(Event::Relayed { link, relayed: true });
     }
     let (uses_udp, opened_at) = (!remote.is_relay() && line == Line::Internet, Instant::now());
+    let (at, in_trouble) = (nat::socket_address(&remote), Notify::new());
     let hearing = tokio::select! {
         _ = connection.closed() => {
             host.pacer_of(link).remove(link);
@@ -76,10 +80,13 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
             hearing.ok()
         }
         never = follow_paths(host, link, &connection) => match never {},
-        never = judge_udp(host, link, &connection), if uses_udp => match never {},
-        never = ping(&ping_quic, &connection) => match never {},
+        never = judge_udp(host, link, (&connection, at), &in_trouble), if uses_udp => match never {},
+        never = ping(&ping_quic, &connection, &in_trouble) => match never {},
     };
     host.connections().remove(&link);
+    if uses_udp {
+        host.nat.ask_if_no_link_works();
+    }
     host.reporter.report_holding(Event::Closed { link }, Some(place));
     uses_udp && hearing == Some(Hearing::Mute) && opened_at.elapsed() >= MUTE_AFTER
 }
@@ -133,24 +140,36 @@ async fn follow_paths(host: &Host, link: u64, connection: &Connection) -> Infall
     pending().await
 }
 
-/// Counts the link as a sign that UDP works, except while it is mute.
-async fn judge_udp(host: &Host, link: u64, connection: &Connection) -> Infallible {
-    let mut direct = Some(host.nat.count_direct_link());
+/// Counts the link as a sign that UDP works, except while it is mute. A handshake is no such sign,
+/// since a firewall may pass only QUIC. The link is looked at until it has been heard, and again
+/// whenever it gets `in_trouble`, since a firewall can come on at any time.
+async fn judge_udp(
+    host: &Host,
+    link: u64,
+    (connection, at): (&Connection, Option<SocketAddr>),
+    in_trouble: &Notify,
+) -> Infallible {
+    let mut direct = None;
+    sleep(FIRST_LOOK).await;
     loop {
-        sleep(MUTE_AFTER).await;
-        let hearing = host.pacer_of(link).channel(link).map(Channel::hearing);
-        let counts = hearing != Some(Hearing::Mute);
+        let look = |channel: &Channel| (channel.hearing(), channel.is_unanswered());
+        let seen = host.pacer_of(link).channel(link).map(look);
+        let counts = !matches!(seen, Some((Hearing::Mute, _) | (_, true)));
         direct = counts.then(|| direct.unwrap_or_else(|| host.nat.count_direct_link()));
-        if hearing == Some(Hearing::Heard) {
+        if seen == Some((Hearing::Heard, true)) {
+            host.nat.on_silence(at);
+        } else if seen == Some((Hearing::Heard, false)) {
             host.nat.on_udp_worked(&connection.remote_id());
-            return pending().await;
+            in_trouble.notified().await;
         }
+        sleep(MUTE_AFTER).await;
     }
 }
 
-async fn ping(asked: &Notify, connection: &Connection) -> Infallible {
+async fn ping(asked: &Notify, connection: &Connection, in_trouble: &Notify) -> Infallible {
     loop {
         asked.notified().await;
+        in_trouble.notify_one();
         connection.paths().iter().for_each(|path| path.ping());
         sleep(PING_PAUSE).await;
     }

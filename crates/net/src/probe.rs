@@ -60,7 +60,7 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
             for tried in 0..TRIES_AMID_LOSS {
                 // The path may have been cut, and have healed just in time for TCP's second try.
                 let may_have_healed = tried == 0 && took > PROMPT;
-                if host.nat.doubts_udp() && !may_have_healed {
+                if host.nat.doubts_udp_to(Some(at)) && !may_have_healed {
                     break;
                 }
                 if let Some(found) = by_udp().await {

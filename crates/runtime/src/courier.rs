@@ -156,8 +156,9 @@ impl Exchange {
         let ours = self.manifest.clone();
         let mut awaited: BTreeMap<_, _> = peers.iter().map(|peer| (peer.key, peer)).collect();
         let (mut links, mut dials) = (BTreeMap::new(), JoinSet::new());
+        let mut redials = BTreeMap::<PeerId, usize>::new();
         for &peer in awaited.values() {
-            dials.spawn(dial(network.clone(), peer.clone(), Duration::ZERO));
+            dials.spawn(dial(network.clone(), peer.clone(), 0));
         }
         while !is_enough(self) {
             let lost = match events.recv().await? {
@@ -182,7 +183,8 @@ impl Exchange {
                 _ => None,
             };
             if let Some(&peer) = lost.and_then(|key| awaited.get(&key)) {
-                dials.spawn(dial(network.clone(), peer.clone(), REDIAL_PAUSE));
+                let turn = redials.entry(peer.key).and_modify(|turn| *turn += 1).or_insert(1);
+                dials.spawn(dial(network.clone(), peer.clone(), *turn));
             }
         }
         Some(())
@@ -222,8 +224,10 @@ impl Exchange {
     }
 }
 
-async fn dial(network: Network, peer: Origin, pause: Duration) {
-    sleep(pause).await;
-    let (key, address) = look_up(peer, network.local_addr()).await;
+async fn dial(network: Network, peer: Origin, turn: usize) {
+    if turn > 0 {
+        sleep(REDIAL_PAUSE).await;
+    }
+    let (key, address) = look_up(peer, network.local_addr(), turn).await;
     network.dial(key.0, address);
 }

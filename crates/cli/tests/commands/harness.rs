@@ -128,6 +128,20 @@ impl Launch {
         Process::spawn(command)
     }
 
+    /// Starts a peer that has `hosts` for its hosts file. `None` where no namespace can be made for that.
+    pub(crate) fn start_with_hosts(&self, hosts: &str, line: &str) -> Option<Process> {
+        self.write("hosts", hosts);
+        let command = |then: &str| {
+            let mut command = Command::new("unshare");
+            let script = format!("mount --bind hosts /etc/hosts && {then}");
+            command.current_dir(&self.folder).env("RESOLV_MULTI", "on");
+            command.args(["-rm", "sh", "-c", &script, BINARY]);
+            command
+        };
+        command("true").output().ok().filter(|output| output.status.success())?;
+        Some(Process::spawn(command(&format!("exec \"$0\" {line} --json --listen 127.0.0.1:0"))))
+    }
+
     pub(crate) fn get(&self, output: &str, options: &str) -> Process {
         self.start(&format!("get pub/patch.manifest --output {output} {options}"))
     }

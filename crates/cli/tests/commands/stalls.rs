@@ -105,3 +105,31 @@ fn a_newcomer_to_an_open_patch_finishes_from_a_seeder_while_no_origin_is_in_reac
     }
     assert!(launch.has("out"), "the newcomer got nothing from the seeder");
 }
+
+#[test]
+fn a_key_that_is_far_off_is_not_blamed_on_the_neighbours() {
+    let launch = Launch::new(MIB, "--open");
+    let origin = format!("--origin localhost:{}", launch.port);
+    launch.succeed(&format!("publish patch --open --out slow {origin} --key-interval 1h"));
+    let line = "origin slow/patch.manifest patch --key slow/origin-0.key --no-http --json";
+    let line = format!("{line} --listen 127.0.0.1:{}", launch.port);
+    let mut origin = Process::spawn(launch.command(&line));
+    origin.expect("progress");
+    let mut player = launch.start("get slow/patch.manifest --output out");
+    assert_eq!(player.expect("stalled")["reason"], "no_keys");
+}
+
+#[test]
+fn a_dead_address_under_an_origins_name_stalls_nobody() {
+    let launch = Launch::new(MIB, "--open");
+    let origin = format!("--origin two.test:{} --key-interval 500ms", launch.port);
+    launch.succeed(&format!("publish patch --open --out two {origin}"));
+    let line = "origin two/patch.manifest patch --key two/origin-0.key --no-http --json";
+    let line = format!("{line} --listen 127.0.0.200:{}", launch.port);
+    let _origin = Process::spawn(launch.command(&line));
+    let hosts = "127.0.0.1 two.test\n127.0.0.200 two.test\n";
+    match launch.start_with_hosts(hosts, "get two/patch.manifest --output out") {
+        Some(mut player) => _ = player.expect("saved"),
+        None => eprintln!("SKIPPED: this test needs a mount namespace"),
+    }
+}

@@ -45,7 +45,7 @@ pub(crate) async fn locate(
     }
     let at = reachable(address.direct?);
     let tries_udp = !nat.falls_back(&peer);
-    if tries_udp && !nat.doubts_udp() {
+    if tries_udp && !nat.doubts_udp_to(Some(at)) {
         return Some(TransportAddr::Ip(at));
     }
     let path = tunnel::race(nat, peer, at, tries_udp).await;

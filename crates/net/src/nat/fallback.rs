@@ -62,8 +62,11 @@ impl Fallback {
 impl Nat {
     /// Takes a failure of a dial of ours to a public address.
     pub(crate) fn on_udp_failed(self: &Arc<Self>, peer: PublicKey, at: SocketAddr, how: Failure) {
-        // Handshakes do get through, then. Most such dials are to players that have left.
-        if how == Failure::Unanswered && self.direct_links.load(Relaxed) > 0 {
+        self.on_silence(Some(at));
+        // Most such dials are to players that have left. But links that work may all end inside a
+        // site whose border drops UDP, and the origins are then silent too.
+        let works = self.direct_links.load(Relaxed) > 0 && !*self.is_unanswered.borrow();
+        if how == Failure::Unanswered && works && !self.is_origin_at(Some(at)) {
             return;
         }
         let nat = self.clone();

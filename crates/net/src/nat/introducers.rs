@@ -59,6 +59,9 @@ struct Entry {
     relay: RelayUrl,
     /// With the time of the lookup.
     address: Option<(SocketAddr, Instant)>,
+    /// All that the lookup found, and whether the one in use has answered since.
+    found: Vec<SocketAddr>,
+    has_answered: bool,
     token: Token,
     cookie: Cookie,
     /// Where it last saw our datagrams come from.
@@ -87,7 +90,21 @@ impl Entry {
     fn new(id: Introducer, name: String) -> Option<Self> {
         let relay = format!("http://{name}").parse().ok()?;
         let (token, cookie) = (rand::random(), Cookie::default());
-        Some(Self { id, name, relay, address: None, token, cookie, seen: None })
+        let (address, found, has_answered) = Default::default();
+        Some(Self { id, name, relay, address, found, has_answered, token, cookie, seen: None })
+    }
+
+    /// Takes a lookup. A name may have dead addresses, so one that has not answered gives way to the next.
+    fn choose(&mut self, mut found: Vec<SocketAddr>) {
+        let old = self.address.map(|(address, _)| address);
+        let first = found.first().copied();
+        found.sort_unstable();
+        found.dedup();
+        let step = usize::from(!std::mem::take(&mut self.has_answered));
+        let place = found.iter().position(|&it| Some(it) == old);
+        let chosen = place.map(|at| found[(at + step) % found.len()]).or(first).or(old);
+        self.address = chosen.map(|address| (address, Instant::now()));
+        self.found = found;
     }
 }
 
@@ -155,6 +172,10 @@ impl Introducers {
         lock(&self.state).list.iter().map(|entry| entry.id).collect()
     }
 
+    pub(super) fn has_origin_at(&self, address: SocketAddr) -> bool {
+        lock(&self.state).list.iter().any(|it| it.id.is_origin() && it.found.contains(&address))
+    }
+
     pub(super) fn relay(&self, id: Introducer) -> Option<RelayUrl> {
         Some(lock(&self.state).entry(id)?.relay.clone())
     }
@@ -203,6 +224,7 @@ impl Introducers {
         let entry = state.entry(from)?;
         let is_new_cookie = std::mem::replace(&mut entry.cookie, cookie) != cookie;
         let asked = entry.address?.0;
+        entry.has_answered = true;
         // If our router has forgotten us, what the others saw may no longer be true.
         if from.is_origin() && entry.seen.is_some_and(|old| old != seen) {
             state.list.iter_mut().for_each(|entry| entry.seen = None);
@@ -234,19 +256,39 @@ pub(super) async fn ask(
 pub(super) async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
     let state = &nat.introducers.state;
     let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.address))?;
-    let mut address = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE);
-    if address.is_none() {
-        let is_ipv4 = nat.config.listen.is_ipv4();
-        let mut found = lookup_host(&name).await.into_iter().flatten();
-        let found = found.find(|address| address.is_ipv4() == is_ipv4);
-        address = found.or(known.map(|(old, _)| old)).map(|address| (address, Instant::now()));
+    if let Some((address, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE) {
+        return Some(address);
     }
-    lock(state).entry(id).filter(|entry| entry.name == name)?.address = address;
-    Some(address?.0)
+    let found = lookup_host(&name).await.into_iter().flatten();
+    let found = found.filter(|address| address.is_ipv4() == nat.config.listen.is_ipv4()).collect();
+    let mut state = lock(state);
+    let entry = state.entry(id).filter(|entry| entry.name == name)?;
+    // Another request may have looked it up meanwhile.
+    if entry.address == known {
+        entry.choose(found);
+    }
+    Some(entry.address?.0)
 }
 
 /// Asks that calls for us be put through.
 pub(super) async fn register(nat: &Nat, id: Introducer, reach: Reach) -> Option<()> {
     let secret = nat.endpoint.secret_key();
     ask(nat, id, |token, cookie| Request::register(secret, token, cookie, reach)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_addresses_of_a_name_are_tried_in_turn_until_one_answers() {
+        let mut entry = Entry::new(Introducer::Origin(0), "origin:1".into()).unwrap();
+        let found = [3, 1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
+        let chosen = [false, false, true, false].map(|has_answered| {
+            entry.has_answered = has_answered;
+            entry.choose(found.to_vec());
+            entry.address.unwrap().0
+        });
+        assert_eq!(chosen, [0, 1, 1, 2].map(|at| found[at]));
+    }
 }

@@ -6,7 +6,7 @@ use patchswarm_net::{Address, Event, Lane};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    internet::{Internet, Nat},
+    internet::{Internet, Nat, ip},
     nat::{at_origin, home, is_direct, member, origin, player, transfer},
     peer::{Peer, pattern},
 };
@@ -116,4 +116,40 @@ async fn a_public_player_soon_notices_that_udp_has_stopped_working() {
         }
     };
     timeout(Duration::from_secs(30), doubted).await.expect("it still trusts UDP");
+}
+
+/// QUIC still passes, so the link would stay open until the protocol gave it up, intervals later.
+#[tokio::test]
+async fn a_link_that_has_fallen_silent_does_not_keep_a_player_from_tcp() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+    let second = greet(&mut player, &mut origin).await.unwrap();
+    // Long enough for both links to have been found good.
+    (0..=second).for_each(|link| player.network.send(link, Lane::Control, pattern(1)));
+    sleep(Duration::from_secs(4)).await;
+    drop_udp(&internet, "@th,64,2 0");
+    (0..=second).for_each(|link| player.network.send(link, Lane::Control, pattern(1)));
+    let doubted = async {
+        while !player.network.doubts_udp() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(40), doubted).await.expect("it still trusts UDP");
+    assert!(player.network.connection(second).is_some(), "only the link's end made it doubt");
+}
+
+/// The border of their site drops UDP, but not between the two.
+#[tokio::test]
+async fn a_link_within_a_site_does_not_keep_a_player_from_tcp() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut neighbour, at, _other_power) = player(&mut internet, 4, Nat::None, &mut origin).await;
+    let (mut player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+    player.network.dial(neighbour.network.id(), at);
+    let link = player.linked().await;
+    transfer(&player, link, &mut neighbour).await;
+    drop_udp(&internet, &format!("ip daddr != {}", ip(4)));
+    link_by_tcp(&mut player, &mut origin).await;
+    transfer(&player, link, &mut neighbour).await;
 }

@@ -1,7 +1,7 @@
 //! Between the protocol's messages and the transport's frames.
 
-use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
@@ -11,9 +11,10 @@ use lru::LruCache;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
-use patchswarm_trust::{Manifest, Origin, PeerId};
+use patchswarm_trust::{Manifest, PeerId};
 use tokio::task::JoinSet;
 
+use super::addresses::{default_listen, look_up};
 use super::backlog::Backlog;
 use super::seeders::is_seeder;
 use super::{BATCH_MAX, joined};
@@ -47,6 +48,8 @@ pub(super) struct Links {
     actions: Vec<Action>,
     /// Each ends in the origin's key and, if its name resolved, its address.
     lookups: JoinSet<(PeerId, net::Address)>,
+    /// How often each origin has been dialled.
+    origin_dials: BTreeMap<u8, usize>,
     /// Origins and seeders only.
     banned_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
     /// Origins only.
@@ -115,6 +118,7 @@ impl Links {
             manifest,
             actions: Vec::new(),
             lookups: JoinSet::new(),
+            origin_dials: BTreeMap::new(),
             banned_from_relay,
             backlog: is_origin.then(Backlog::default),
             log_frames: LruCache::sparse(LOG_FRAMES_MAX),
@@ -268,7 +272,10 @@ impl Links {
                 }
                 Action::DialOrigin(index) => {
                     if let Some(origin) = self.manifest.terms().origins.get(usize::from(index)) {
-                        self.lookups.spawn(look_up(origin.clone(), self.network.local_addr()));
+                        let turn = self.origin_dials.entry(index).or_default();
+                        let local = self.network.local_addr();
+                        self.lookups.spawn(look_up(origin.clone(), local, *turn));
+                        *turn = turn.wrapping_add(1);
                     }
                 }
                 Action::Send(link, lane, frame) => self.network.send_parts(link.0, lane, frame),
@@ -362,22 +369,6 @@ pub(crate) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
         fills_wide_links: false,
         relays: origins.iter().map(|origin| origin.address.clone()).collect(),
         serve_relay: None,
-    }
-}
-
-/// Looked up at every dial, since the studio may move an origin.
-pub(crate) async fn look_up(origin: Origin, local: SocketAddr) -> (PeerId, net::Address) {
-    let mut found = tokio::net::lookup_host(&origin.address).await.into_iter().flatten();
-    let direct = found.find(|address| address.is_ipv4() == local.is_ipv4());
-    (origin.key, net::Address { direct, home: None })
-}
-
-/// `own` is this peer's entry in the manifest. IPv6 is used if the origins have nothing else.
-fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> SocketAddr {
-    let port = own.and_then(|origin| origin.address.rsplit_once(':')?.1.parse().ok()).unwrap_or(0);
-    match origins.iter().all(Origin::is_ipv6) {
-        true => (Ipv6Addr::UNSPECIFIED, port).into(),
-        false => (Ipv4Addr::UNSPECIFIED, port).into(),
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each turn takes whatever is ready, reads the clocks once, and runs the machine. Only after the
 //! turn's events are on record do its messages and reports leave.
 
+mod addresses;
 pub(crate) mod backlog;
 mod budget;
 mod chore;
@@ -38,10 +39,11 @@ use crate::record::Record;
 use crate::report::{Reports, Speedometer};
 use crate::workers::Workers;
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
+pub(crate) use addresses::look_up;
 use budget::Budget;
 use keeper::Keeper;
 use links::Links;
-pub(crate) use links::{base_config, look_up};
+pub(crate) use links::base_config;
 use mirrors::Mirrors;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};

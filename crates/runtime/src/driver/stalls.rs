@@ -8,8 +8,8 @@ use patchswarm_trust::{Origin, Terms};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::addresses::addresses_of;
 use super::joined;
-use super::links::look_up;
 use crate::{Report, Stall};
 
 /// After standing still for this long with no keys, a peer probes the origins. A look-up and a
@@ -19,6 +19,8 @@ const LOOK_UP_MAX: Duration = Duration::from_secs(3);
 
 /// Each probe costs an origin a handshake, and a whole launch may be stalled at once.
 const PROBE_EVERY: Duration = Duration::from_secs(30);
+/// So only so many of one name's addresses are probed.
+const ADDRESSES_PROBED: usize = 4;
 
 /// The longest that a peer stands still without a word. It is looked at only once a second.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -90,6 +92,8 @@ impl Stalls {
             self.probe(at, network);
         }
 
+        // Even a key that is on time can be a whole interval away.
+        let awaits_key = is_cut_off || still < at.terms.key_interval * 3 / 2;
         let fault = self.found.as_ref().filter(|_| is_cut_off);
         let fault = fault.and_then(|(stall, origin)| Some(((*stall)?, Some(origin.as_str()))));
         let (reason, origin) = match fault {
@@ -97,7 +101,7 @@ impl Stalls {
             _ if at.turned_away && at.progress.links == 0 => (Stall::TurnedAway, None),
             Some(fault) => fault,
             None if at.progress.links == 0 => (Stall::NoPeers, None),
-            None if is_cut_off && unchecked_bytes > 0 => (Stall::NoKeys, None),
+            None if awaits_key && unchecked_bytes > 0 => (Stall::NoKeys, None),
             None => (Stall::NoBlocks, None),
         };
         let patience = if reason < Stall::NoPeers { PATIENCE_WITH_CAUSE } else { PATIENCE };
@@ -120,16 +124,19 @@ impl Stalls {
     }
 }
 
+/// The least of what is wrong at each of the origin's addresses.
 async fn examine(origin: Origin, network: Network) -> (Option<Stall>, String) {
-    let found = timeout(LOOK_UP_MAX, look_up(origin.clone(), network.local_addr())).await;
-    let stall = match found.ok().and_then(|(_, address)| address.direct) {
-        None => Some(Stall::NameUnknown),
-        Some(address) => match network.probe(origin.key.0, address).await {
-            Found::Origin => None,
-            Found::Stranger => Some(Stall::OtherPatch),
-            Found::TcpOnly => Some(Stall::UdpBlocked),
-            Found::Nothing => Some(Stall::OriginDown),
-        },
-    };
-    (stall, origin.address)
+    let found = timeout(LOOK_UP_MAX, addresses_of(&origin, network.local_addr())).await;
+    let mut probes = JoinSet::new();
+    for address in found.into_iter().flatten().take(ADDRESSES_PROBED) {
+        let network = network.clone();
+        probes.spawn(async move { network.probe(origin.key.0, address).await });
+    }
+    let stalls = probes.join_all().await.into_iter().map(|found| match found {
+        Found::Origin => None,
+        Found::Stranger => Some(Stall::OtherPatch),
+        Found::TcpOnly => Some(Stall::UdpBlocked),
+        Found::Nothing => Some(Stall::OriginDown),
+    });
+    (stalls.min().unwrap_or(Some(Stall::NameUnknown)), origin.address)
 }
