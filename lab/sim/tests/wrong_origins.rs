@@ -114,6 +114,28 @@ fn a_right_clock_among_many_wrong_ones_finishes() {
     assert_eq!(report.players_saved, report.players_scored);
 }
 
+/// A newcomer has no earlier time to hold against the origin. The longer freeze ends the seeder's link.
+#[test]
+fn a_frozen_origin_that_only_one_seeder_reaches_refuses_no_newcomer() {
+    for frozen_s in [3, 20] {
+        let text = format!(
+            "name = 'one-way-in'\nseed = 1\npatch_mib = 1\nkey_interval_s = 2.0\nmax_skew_s = 0.5
+             deadline_s = 90
+             group = [
+                {{ name = 'east', role = 'origin', count = 1, up_mbit = 8, down_mbit = 12 }},
+                {{ name = 'depot', role = 'seeder', count = 1, up_mbit = 8, down_mbit = 12 }},
+                {{ name = 'home', role = 'player', count = 3, up_mbit = 8, down_mbit = 12, arrive_s = [40, 40] }},
+             ]
+             fault = [
+                {{ at_s = 0, kind = 'unlink', group = 'home', from = 'east' }},
+                {{ at_s = 5, kind = 'freeze', group = 'east', for_s = {frozen_s} }},
+             ]"
+        );
+        let report = simulate(&text.parse().unwrap(), Options::default()).unwrap();
+        assert!(report.held() && report.clocks.refusals == 0, "{frozen_s}: {report}");
+    }
+}
+
 /// The origin tells one time and the largest group another, and the right clocks are a smaller group.
 #[test]
 fn right_clocks_finish_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way() {

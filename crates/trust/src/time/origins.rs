@@ -156,6 +156,10 @@ impl OriginTimes {
     /// How far a witness is discredited, and the error that it sees in our clock.
     fn weigh(&self, reading: &Reading, now: i64, own: i64) -> (u8, i64) {
         let error = reading.error(own, self.skew);
+        // It refuses nobody, but stands in no other origin's way for a time that it does not name.
+        if reading.span == ANY_TIME {
+            return (if error.abs() <= self.skew { 2 } else { 3 }, 0);
+        }
         // Nothing that befalls our own clocks makes an origin's seem to go back.
         let earlier = self.agreed.iter().chain(self.shared.get(&reading.chain.origin));
         let earlier = earlier.chain(self.lent(reading.chain.origin, now));
@@ -188,9 +192,7 @@ impl OriginTimes {
 
     /// Whether an origin that doubts itself names the time of a clock with the offset `own`.
     pub fn fits_a_doubted_span(&self, own: i64) -> bool {
-        self.readings
-            .iter()
-            .any(|it| it.doubted && it.error_at_ends(own, self.skew).abs() <= self.skew)
+        self.readings.iter().any(|it| it.doubted && it.error(own, self.skew).abs() <= self.skew)
     }
 
     /// Whether a clock with the offset `own` tells the time that two origins last agreed on, if any.
@@ -218,13 +220,9 @@ impl OriginTimes {
 }
 
 impl Reading {
-    fn error(&self, own: i64, skew: i64) -> i64 {
-        if self.span == ANY_TIME { 0 } else { self.error_at_ends(own, skew) }
-    }
-
     /// The truth lies near one end of a doubted span, never in its middle: it is the origin's own
     /// time, or within the allowed skew of its neighbours'.
-    fn error_at_ends(&self, own: i64, skew: i64) -> i64 {
+    fn error(&self, own: i64, skew: i64) -> i64 {
         let (mut early, mut late, reach) = (self.bounds, self.bounds, 2 * skew + self.took);
         early.high = early.high.min(early.low + reach);
         late.low = late.low.max(late.high - reach);

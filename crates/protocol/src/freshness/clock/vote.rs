@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use patchswarm_trust::TimeBounds;
 
-use super::{own_offset, skew_ms};
+use super::{STEP_MIN_MS, own_offset, skew_ms};
 use crate::context::Context;
 use crate::wire::Status;
 use crate::{Role, Time};
@@ -20,6 +20,10 @@ pub(super) struct Vote {
     pub(super) is_dated: bool,
     /// Its monotonic clock is at least this far ahead of ours.
     pub(super) uptime_lead: i64,
+    /// Its wall clock less its monotonic one, which only a step or a restart changes.
+    its_offset: i64,
+    /// Both its clocks have leapt ahead of ours together. Unless it lies, we were frozen.
+    pub(super) has_outrun: bool,
     pub(super) heard_at: Time,
     round_trip: Duration,
     /// When it began to tell another time than ours, if it still did with its last word.
@@ -42,6 +46,8 @@ impl Vote {
             bounds: dated.map_or(bounds, |old| bounds.narrowed_by(old.bounds)),
             is_dated: said.your_uptime_ms.is_some(),
             uptime_lead: signed(said.uptime_ms) - now,
+            its_offset: signed(said.wall_ms) - signed(said.uptime_ms),
+            has_outrun: false,
             heard_at: cx.now,
             round_trip: Duration::from_millis((now - asked) as u64),
             dissented_at: None,
@@ -50,6 +56,12 @@ impl Vote {
         };
         let since = old.and_then(|old| old.dissented_at).unwrap_or(cx.now);
         Self { dissented_at: vote.dissents(cx).then_some(since), ..vote }
+    }
+
+    /// Whether this is the clock of that `earlier` vote, not stepped since, and yet ahead of where it was.
+    pub(super) fn outruns(&self, earlier: &Self) -> bool {
+        (self.its_offset - earlier.its_offset).abs() <= STEP_MIN_MS
+            && (earlier.has_outrun || (earlier.is_dated && earlier.bounds.is_behind(self.bounds)))
     }
 
     pub(super) fn dissents(&self, cx: &Context) -> bool {

@@ -1,0 +1,16 @@
+# Players who could reach each other by UDP, but not the origin, never tried TCP
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the promises, on real processes.
+
+**How it showed.** Two or three players were on one site, whose border dropped UDP and passed TCP. In 120 s none of 11 gained a byte.
+
+**Cause.** Any direct link, to anybody, was taken to show that UDP works. An isolated peer keeps every link, so theirs never ended.
+
+**Fix.** Links to others say nothing of the way to an origin. A dial to one tries TCP too whenever no origin answers the player's datagrams, and an unanswered dial makes it ask them. Unanswered dials to a seeder then count
+towards TCP as well. The tester's players now save after 20 s.
+
+**Test.** `a_link_within_a_site_does_not_keep_a_player_from_tcp` in `crates/net/tests/links/firewalls.rs`.
+
+**Cost.** While no origin answers datagrams, each dial to one also calls its TCP port, and so does each failed dial to a public peer. A player may thus end up on TCP with an origin that was only too busy to answer.

@@ -1,0 +1,19 @@
+# A player tried only one address of an origin's name, and could wait for ever beside a live origin
+
+Found as new. Severity S2. Partly mended.
+
+**Found by.** An independent tester of the promises, on real processes.
+
+**How it showed.** The name had two IPv4 addresses, and the first was dead. The player said `origin_down`, and never saved. Nor did one save if the name had only an IPv6 address, or if the player had only IPv6.
+
+**Cause.** Every dial, probe and signal went to the first address in the family of the player's socket.
+
+**Fix.** Dials take the addresses in turn, signals move on from one that does not answer, and a probe tries four. The first of the tester's players now saves. The others need peers that speak to
+sources in both families at once, which has not been tried.
+
+**Test.** `a_dead_address_under_an_origins_name_stalls_nobody` in `crates/cli/tests/commands/stalls.rs`, and `the_addresses_of_a_name_are_tried_in_turn_until_one_answers` in `crates/net/src/nat/introducers.rs`.
+
+**Cost.** After a link to a live address has ended, the next dial may go to a dead one.
+
+**Still open.** An origin that is listed by name is reached only over IPv4, unless it and the player are both given `--listen [::]:PORT`. So a player with only IPv6 waits for ever. The expected failure is
+`an_origin_whose_name_has_only_an_ipv6_address_is_in_reach`.
