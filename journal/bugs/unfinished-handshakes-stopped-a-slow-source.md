@@ -14,4 +14,4 @@ Found as new. Severity S2. Mended.
 
 **Cost.** The charge comes 3 s late, and all callers bear it, so an honest one may have to call again during such an attack.
 
-**Independent check.** The same tester also starved that origin with 1 Mbit/s of QUIC pings on one connection. That is a flood of packets of two thirds of the line's speed, and this fix does nothing about it.
+**Independent check.** The same tester also starved that origin with QUIC's pings. [That is still open](pings-can-starve-a-slow-source.md).
