@@ -10,7 +10,7 @@ would if the studio took a withdrawn manifest down.
 **Cause.** The manifest is fetched first, and the install kept no copy.
 
 **Fix.** Before its first change to the game, an update keeps the manifest and a hash of its URL. If that same URL fails while the game is half updated to that release,
-the copy is used, under the same pin, with a warning. A Rust launcher sets `Options::location` for this.
+the copy is used, under the same pin, with a warning. A Rust launcher sets `options.peer.location` for this.
 
 **Test.** `a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web` in `crates/cli/tests/commands/update_endings.rs`.
 

@@ -281,3 +281,16 @@ fn a_servers_unfinished_repair_is_hashed_from_the_disk_and_not_from_the_cache() 
     let (before, _) = trace.split_once("pread64(").unwrap();
     assert!(before.contains("POSIX_FADV_DONTNEED"), "{trace}");
 }
+
+#[test]
+fn a_folders_download_that_is_replaced_by_a_copy_ends_and_the_next_run_finishes_it() {
+    let launch = folder_launch(MIB, "--open");
+    let mut player = launch.get("out", "");
+    player.expect("started");
+    fs::rename(launch.path("out.partial"), launch.path("backup")).unwrap();
+    crate::update_faults::copy(&launch, "backup", "out.partial");
+    let _origin = launch.origin();
+    let (code, errors) = player.end();
+    assert!(code != Some(0) && errors.contains("moved or replaced"), "{errors}");
+    launch.get("out", "").expect_success();
+}

@@ -1,7 +1,10 @@
 //! How an update ends when its web server, its peer or its release goes away under it.
 
+use std::fs::{self, Permissions};
 use std::io::Write;
 use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -86,4 +89,28 @@ fn a_peer_that_is_given_up_counts_too() {
     let mut player = held_at(&launch, "statx", &["dropped"], "--json --down-mbit 0.032");
     while player.expect("progress")["totals"]["received_bytes"] == 0 {}
     assert_ne!(player.kill().expect("saved")["swarm_bytes"], 0);
+}
+
+#[test]
+fn a_mode_that_cannot_be_set_is_found_out_before_a_rewrite() {
+    let as_nobody = "setpriv --reuid 65534 --regid 65534 --clear-groups";
+    let launch = released("--open");
+    let program = update(&launch, "").get_program().display().to_string();
+    if !can_run(&format!("{as_nobody} {program} --version")) {
+        return;
+    }
+    launch.write("v1/tool", "a tool");
+    launch.write("game/tool", "a tool");
+    launch.write("v2/tool", "a tool");
+    fs::set_permissions(launch.path("v2/tool"), Permissions::from_mode(0o755)).unwrap();
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    let _origin = updates::origin(&launch, "");
+    let script = "chmod a+rx . pub2 && chown -hR 65534 game && chown 0 game/tool";
+    let given = Command::new("sh").args(["-c", script]).current_dir(launch.path("")).status();
+    assert!(given.unwrap().success());
+
+    let as_nobody: Vec<_> = as_nobody.split(' ').collect();
+    under(&as_nobody, &update(&launch, "--max-disk 5MiB")).expect_failure(1, "tool");
+    assert_holds(&launch, "game", "v1");
 }

@@ -241,3 +241,20 @@ fn an_update_that_would_have_lingered_remembers_what_it_was_told() {
     launch.start(&line).expect_failure(11, "withdrawn");
     updates::assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn an_output_that_has_rotted_keeps_its_name_if_the_patch_turns_out_to_be_withdrawn() {
+    let folder = crate::folders::folder_launch(GENERATION, "--open");
+    for (launch, rotten) in [(Launch::new(MIB + 5, "--open"), "out"), (folder, "out/data/world")] {
+        let _origin = launch.origin();
+        launch.get("out", "").expect_success();
+        launch.rot(rotten);
+        let before = launch.read(rotten);
+        launch.succeed(WITHDRAW);
+        fs::remove_file(launch.path(STATEMENT)).unwrap();
+        for _ in 0..2 {
+            launch.get("out", "").expect_failure(11, "crashes");
+            assert!(launch.read(rotten) == before && !launch.has("out.repairing"));
+        }
+    }
+}

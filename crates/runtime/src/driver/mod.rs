@@ -181,7 +181,7 @@ impl Driver {
         self.keeper.memos.flush().into_iter().for_each(|report| self.reports.send(report));
         self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
         served.and(recorded).and(kept)?;
-        let closed = self.saving.close(self.wishes.borrow().discard);
+        let closed = self.saving.close(self.wishes.borrow().discard, withdrawal.is_some());
         let ending = if self.saved_at.is_some() { Ending::Saved } else { Ending::Stopped };
         match withdrawal.filter(|_| self.role == Role::Player) {
             Some(reason) => Err(Error::Withdrawn(reason)),
@@ -270,7 +270,7 @@ impl Driver {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));
             }
-            self.saving.tick(self.machine.node());
+            self.saving.tick(self.machine.node())?;
             self.keeper.sent_bytes = self.sent_in_all();
             self.keeper.tick(now, || self.machine.node().contacts());
             self.inputs.extend(self.keeper.proofs.scrub().map(Input::ProofLost));

@@ -65,8 +65,11 @@ impl Saving {
 
     /// Only players ask to save, but a repaired file needs trimming and syncing too. The machine
     /// is answered as if it had asked, and so learns of any damage that it has not come across.
-    pub(super) fn tick(&mut self, node: &Node) {
-        let Custody::Source(source) = self.custody.clone() else { return };
+    pub(super) fn tick(&mut self, node: &Node) -> Result<(), Error> {
+        let source = match self.custody.clone() {
+            Custody::Download(download) => return download.ensure_in_place(),
+            Custody::Source(source) => source,
+        };
         if self.source_tick.is_none() && source.is_active() {
             self.source_tick = Some(Background::start(move |_| source.tick()));
         }
@@ -74,6 +77,7 @@ impl Saving {
             self.repairing = false;
             self.ask();
         }
+        Ok(())
     }
 
     /// Whether the machine is owed an answer, which the caller must now give.
@@ -154,9 +158,10 @@ impl Saving {
     }
 
     /// To be called once no job runs any more.
-    pub(super) fn close(&self, discard: bool) -> Result<(), Error> {
+    pub(super) fn close(&self, discard: bool, is_withdrawn: bool) -> Result<(), Error> {
         match &self.custody {
             Custody::Download(download) if discard => download.cancel(),
+            Custody::Download(download) if is_withdrawn => download.put_back(),
             Custody::Download(_) => Ok(()),
             Custody::Source(source) => source.close(),
         }

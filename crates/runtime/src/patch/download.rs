@@ -39,6 +39,9 @@ pub(crate) struct Download {
     /// Held across every rename and truncation, each of which first asks whether its save is
     /// still wanted.
     stage: Mutex<Stage>,
+    /// Whether this run found it as the output.
+    was_output: bool,
+    is_folder: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -103,6 +106,8 @@ impl Download {
             careful,
             names,
             repair,
+            was_output: in_place,
+            is_folder: manifest.listing().is_some(),
             is_ours: true.into(),
             state: state.clone(),
             stage: Mutex::new(if in_place { Stage::HandedOver } else { Stage::Partial }),

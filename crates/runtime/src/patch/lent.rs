@@ -9,11 +9,16 @@ use patchswarm_protocol::store::Disk;
 pub(super) struct Lent {
     disk: Arc<dyn Disk>,
     returned: AtomicBool,
+    is_written: AtomicBool,
 }
 
 impl Lent {
     pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, returned: false.into() }
+        Self { disk, returned: false.into(), is_written: false.into() }
+    }
+
+    pub(super) fn is_written(&self) -> bool {
+        self.is_written.load(Ordering::SeqCst)
     }
 
     /// From now on nothing is written, whatever slips elsewhere. And what cannot be read, as when
@@ -32,6 +37,7 @@ impl Disk for Lent {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.is_written.store(true, Ordering::SeqCst);
         match self.returned.load(Ordering::SeqCst) {
             true => Err(io::Error::other("the output is saved, and held read-only")),
             false => self.disk.write(offset, bytes),

@@ -220,7 +220,11 @@ impl<'a> Job<'a> {
             }
             // Once a pak is out from under its name, a game that is running would stop the commit.
             self.sync_staying(survey)?.keep([]);
-            self.take_a_last_look(&self.changes(survey)?, survey, supply)?;
+            let changes = self.changes(survey)?;
+            if !changes.marked.is_empty() && self.learn_modes()? {
+                self.check_markable(&changes)?;
+            }
+            self.take_a_last_look(&changes, survey, supply)?;
             // There is no way back, so the stage and the download must have been seen since.
             if survey.is_stale(self.pace) {
                 return Ok(false);

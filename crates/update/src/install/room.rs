@@ -119,23 +119,24 @@ impl Job<'_> {
         let is_new = |path: &String| !survey.staged.contains_key(path);
         let new_files = plan.files.iter().filter(|file| file.is_staged && is_new(&file.path));
         let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
-            + self.stage_growth(&plan, survey)?
+            + self.growth_by_writes(&plan, survey)?
             + new_files.count() as u64 * FILE_OVERHEAD
             + in_place.iter().filter_map(growth).sum::<u64>()
             + schedule.stash_len();
         Ok(Fitted { plan, schedule, download, disk_bytes })
     }
 
-    /// What the steps write to the stage, less what they write over.
-    fn stage_growth(&self, plan: &Plan, survey: &Survey) -> Result<u64, Error> {
+    /// What the steps write, less what they write over. A file that is rewritten may have holes.
+    fn growth_by_writes(&self, plan: &Plan, survey: &Survey) -> Result<u64, Error> {
         let mut written = BTreeMap::<u32, u64>::new();
         for write in plan.steps.iter().flat_map(|step| &step.writes) {
             *written.entry(write.to.file).or_default() += u64::from(write.to.len);
         }
         let mut growth = 0;
-        for (number, bytes) in written.into_iter().filter(|(it, _)| !plan.in_place.contains(it)) {
+        for (number, bytes) in written {
             let file = &plan.files[number as usize];
             let held = match survey.staged_file(&file.path) {
+                _ if !file.is_staged => reading::bytes_held(&self.disk.listed(&file.path))?,
                 Some(_) => reading::bytes_held(&self.disk.staged(&file.path))?,
                 None => 0,
             };

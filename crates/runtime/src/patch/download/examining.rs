@@ -1,6 +1,6 @@
 //! What a start makes of the partial or the output that it finds.
 
-use super::{Download, Found, Verified};
+use super::{Download, Found, Stage, Verified};
 use crate::Error;
 use crate::files::{self, FileContext};
 use crate::patch::names::Past;
@@ -86,6 +86,38 @@ impl Download {
         }
         self.take_back(&mut self.stage())?;
         Ok(Some(Found::Leftovers))
+    }
+
+    /// To be called about once a second. A folder is read by its path, so in one that was replaced by
+    /// a copy, all that we write would read back wrong for ever. It never waits for a save.
+    pub(crate) fn ensure_in_place(&self) -> Result<(), Error> {
+        let stage = self.stage.try_lock();
+        if self.is_folder
+            && stage.as_deref().is_ok_and(|stage| *stage == Stage::Partial)
+            && let Err(moved @ Error::Moved(_)) = self.patch.file.ensure_at(&self.names.partial)
+        {
+            return Err(moved);
+        }
+        Ok(())
+    }
+
+    /// For a repair of rot that will never be made, and has written nothing: the player gets back
+    /// what they had. To be called once no job runs any more.
+    pub(crate) fn put_back(&self) -> Result<(), Error> {
+        let (file, size, mut stage) = (&self.patch.file, self.patch.layout.size(), self.stage());
+        if *stage != Stage::Partial || !self.was_output || self.repair || self.lent.is_written() {
+            return Ok(());
+        }
+        file.ensure_at(&self.names.partial)?;
+        if !file.version()?.fits(size) {
+            self.careful.keep_tails()?;
+            file.trim(size)?;
+        }
+        file.rename(&self.names.partial, &self.names.output)?;
+        *stage = Stage::HandedOver;
+        files::sync_folder_of(&self.names.output)?;
+        self.names.unmark();
+        Ok(())
     }
 
     fn sync_found_output(&self, is_as_saved: bool) -> Result<(), Error> {

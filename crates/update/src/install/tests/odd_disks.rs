@@ -69,3 +69,21 @@ fn a_pak_that_the_game_opens_at_the_last_moment_is_put_back_and_stays_playable()
     assert!(matches!(player.refusal(&release(&new, &[&old])), Error::FileInUse { .. }));
     assert!(crate::installed(player.root()).unwrap().unwrap().ready);
 }
+
+#[test]
+fn writing_into_a_paks_holes_needs_room() {
+    let (start, len) = (noise(1, 64 * PIECE), 256 * PIECE);
+    let old = tree([("pak", Node::File([start.clone(), vec![0; len - start.len()]].concat()))]);
+    let made = release(&tree([("pak", Node::File(start.repeat(4)))]), &[&old]);
+    for has_holes in [false, true] {
+        let mut player = Player::with(&old);
+        player.wishes.disk_max = 100 * PIECE as u64;
+        if !has_holes {
+            assert_eq!(player.update(&made).unwrap().plan().1, ["pak"]);
+            continue;
+        }
+        let pak = File::options().write(true).open(player.path("pak")).unwrap();
+        pak.set_len(start.len() as u64).and_then(|()| pak.set_len(len as u64)).unwrap();
+        assert!(matches!(player.refusal(&made), Error::NoSpace { .. }));
+    }
+}

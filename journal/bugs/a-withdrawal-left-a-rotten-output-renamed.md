@@ -1,0 +1,16 @@
+# A withdrawal left a rotten output under the name of a download
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** `get` found rot in a saved folder, renamed it to `OUTPUT.partial`, and then heard of the withdrawal. The folder, with the player's save, stayed under
+that name.
+
+**Cause.** Nothing undid the rename.
+
+**Fix.** If that run has written nothing to it, it gets its name back. Otherwise it stays, since promise 1b allows no half repaired output.
+
+**Test.** `an_output_that_has_rotted_keeps_its_name_if_the_patch_turns_out_to_be_withdrawn` in `crates/cli/tests/commands/withdrawals.rs`.
+
+**Cost.** None.
