@@ -9,11 +9,12 @@ no network it waited for ever.
 
 **Cause.** The small files were staged by then, so the whole build looked cheaper. Each payload was priced by all its generations, also those on the disk.
 
-**Fix.** The generations of an earlier download count as free.
+**Fix.** The generations that an earlier download holds count as free. An unfinished one is hashed to tell which those are.
 
 **Test.** `a_whole_download_is_not_given_up_for_a_payload_that_has_become_cheaper` in `crates/update/src/install/tests/leftovers.rs`.
 
-**Cost.** A download that had hardly begun is kept to as well. That fetches no more than the earlier run would have.
+**Cost.** A resumed update reads its unfinished download once more.
 
-**Independent check.** The first case now fetches nothing, offline and online. But the cost can be a whole game: an independent tester stopped a new install before its
-first byte and copied the old version in, and the next run fetched 43 MB where it had fetched 1.1 before the fix.
+**Independent check.** The first case now fetches nothing, offline and online. But the first fix counted generations that had not come: an independent tester stopped a new
+install before its first byte and copied the old version in, and the next run fetched 43 MB for 1.1. That is mended, and shown by
+`a_download_of_which_nothing_has_come_is_given_up_for_a_delta`.

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::{self as runtime, Controls, Manifest, PeerId};
+use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, PeerId};
 
 use crate::install::{kept_manifest, pinned_publisher};
 use crate::{Error, updater};
@@ -31,7 +31,9 @@ pub fn load_manifest_unless_stopped(
 ) -> Result<runtime::Loaded, Error> {
     let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
     let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
-    if let Err(error @ runtime::Error::Fetch { .. }) = &loaded
+    // A captive portal answers with a web page.
+    if let Err(error @ (Failed::Fetch { .. } | Failed::Manifest { .. } | Failed::Statement { .. })) =
+        &loaded
         && let Some(kept) = kept_manifest(install, location)?
         && pinned.or(recorded).is_none_or(|key| key == kept.publisher())
     {

@@ -17,6 +17,16 @@ use crate::web::{reply, scripted};
 
 #[test]
 fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
+    assert_a_rewrite_ends_despite(404, (7, "404"));
+}
+
+#[test]
+fn a_rewrite_ends_though_its_manifests_url_gives_a_web_page() {
+    assert_a_rewrite_ends_despite(200, (3, "manifest"));
+}
+
+/// Any other update fails with this code and advice.
+fn assert_a_rewrite_ends_despite(status: u16, (code, advice): (i32, &str)) {
     if !can_run("strace true") {
         return;
     }
@@ -25,7 +35,8 @@ fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
     let serves = is_up.clone();
     let url = scripted(move |path, caller| match serves.load(Ordering::SeqCst) {
         true if path == "/release" => reply(caller, 200, &manifest),
-        _ => reply(caller, 404, b""),
+        true => reply(caller, 404, b""),
+        false => reply(caller, status, b"<html>"),
     });
     let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
     let line = |name: &str| {
@@ -39,10 +50,10 @@ fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
 
     drop(origin);
     is_up.store(false, Ordering::SeqCst);
-    launch.start(&line("another")).expect_failure(7, "404");
+    launch.start(&line("another")).expect_failure(code, advice);
     launch.start(&line("release")).expect_success();
     assert_holds(&launch, "game", "v2");
-    launch.start(&line("release")).expect_failure(7, "404");
+    launch.start(&line("release")).expect_failure(code, advice);
 }
 
 #[test]

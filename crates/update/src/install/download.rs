@@ -9,6 +9,7 @@ use patchswarm_trust::{Manifest, PatchId};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
+use super::pace::Pace;
 use super::plan::{Plan, bytes_of};
 use super::reading::{self, is_present};
 use super::step::{Body, Step};
@@ -103,6 +104,27 @@ impl Download {
     /// The disk that a download has taken. It is used again, or else freed before the next.
     pub(super) fn bytes_held(disk: &Disk) -> Result<u64, Error> {
         Ok(reading::bytes_held(&disk.own(FILE))? + reading::bytes_held(&disk.own(PARTIAL))?)
+    }
+
+    /// Those that have come. An unfinished file is hashed to tell.
+    pub(super) fn generations_held(
+        self,
+        disk: &Disk,
+        manifest: &Manifest,
+        pace: &Pace,
+    ) -> Result<Vec<u32>, Error> {
+        if is_present(&disk.own(FILE))? {
+            return Ok(self.generations);
+        }
+        let (partial, mut held) = (disk.place(&disk.own(PARTIAL)), Vec::new());
+        for (place, &generation) in (0..).zip(&self.generations) {
+            pace.go_on()?;
+            let mut bytes = vec![0; manifest.layout().file_len(generation)];
+            let offset = place * self.generation_len;
+            reading::read_from(&partial, offset, &mut bytes).to("read", &partial)?;
+            held.extend(manifest.matches(generation, &bytes).then_some(generation));
+        }
+        Ok(held)
     }
 
     /// Whether offsets into it can be worked out.

@@ -42,13 +42,13 @@ struct Route {
 
 impl Plan {
     /// `in_place` are listed paths. The segments at the offsets in `failed` are not used. The
-    /// generations in `begun`, which rise, are taken to cost nothing more.
+    /// generations in `held`, which rise, have been fetched already.
     pub(super) fn new(
         release: &Release,
         survey: &Survey,
         in_place: &BTreeSet<&str>,
         failed: &BTreeSet<u64>,
-        begun: &[u32],
+        held: &[u32],
     ) -> Result<Self, Error> {
         let (index, layout) = (release.index(), release.manifest().layout());
         let pieces = Pieces::new(index, survey, in_place);
@@ -61,7 +61,7 @@ impl Plan {
             route.add(index, &index.payloads[0], &pieces, &BTreeSet::new());
             let bodies = route.steps.iter().flat_map(|step| &step.body);
             let generations: BTreeSet<u32> = bodies.flat_map(|it| it.generations(layout)).collect();
-            let more = generations.iter().copied().filter(|it| begun.binary_search(it).is_err());
+            let more = generations.iter().copied().filter(|it| held.binary_search(it).is_err());
             let price = (bytes_of(&more.collect(), layout), bytes_of(&generations, layout));
             (price, payload, generations, route.steps)
         };

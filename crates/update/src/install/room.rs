@@ -69,9 +69,9 @@ impl Job<'_> {
         let mut in_place: BTreeSet<&str> =
             candidates.extract_if(.., is_barely_changed).map(|(entry, _)| &*entry.path).collect();
 
-        let mut least = u64::MAX;
+        let (held, mut least) = (self.generations_held()?, u64::MAX);
         loop {
-            let fitted = self.measure(survey, &in_place)?;
+            let fitted = self.measure(survey, &in_place, &held)?;
             if fitted.disk_bytes <= free {
                 return Ok(fitted);
             }
@@ -91,6 +91,15 @@ impl Job<'_> {
         }
     }
 
+    /// What has been staged since may make another payload look cheaper than the one that is here.
+    fn generations_held(&self) -> Result<Vec<u32>, Error> {
+        let has_choice = self.guess.is_none() && self.release.index().payloads.len() > 1;
+        match self.leftover_download()?.filter(|_| has_choice) {
+            Some(begun) => begun.generations_held(self.disk, self.release.manifest(), self.pace),
+            None => Ok(Vec::new()),
+        }
+    }
+
     pub(super) fn free_bytes(&self) -> Result<u64, Error> {
         let root = self.disk.root();
         Ok(fs4::available_space(root).to("read", root)?.min(self.wishes.disk_max))
@@ -106,12 +115,14 @@ impl Job<'_> {
         is_ours && file.is_rewritable && self.disk.sight != Sight::Some && entry.size() > 0
     }
 
-    fn measure(&self, survey: &Survey, in_place: &BTreeSet<&str>) -> Result<Fitted, Error> {
+    fn measure(
+        &self,
+        survey: &Survey,
+        in_place: &BTreeSet<&str>,
+        held: &[u32],
+    ) -> Result<Fitted, Error> {
         let (manifest, build) = (self.release.manifest(), &self.release.index().build);
-        // What has been staged since may make another payload look cheaper than the one that is here.
-        let begun = self.leftover_download()?.filter(|_| self.guess.is_none());
-        let begun = begun.map(|it| it.generations).unwrap_or_default();
-        let plan = Plan::new(self.release, survey, in_place, &self.failed, &begun)?;
+        let plan = Plan::new(self.release, survey, in_place, &self.failed, held)?;
         let schedule = Schedule::new(&plan, build.piece_len());
         let download = Download::for_plan(self.disk, manifest, &plan)?;
         let growth =

@@ -84,3 +84,17 @@ fn a_rewrite_whose_stage_was_cleaned_away_ends_with_the_networks_help() {
         player.assert_holds(&[&new]);
     }
 }
+
+#[test]
+fn a_download_of_which_nothing_has_come_is_given_up_for_a_delta() {
+    let (old, new) = paks(200, 0);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&Tree::new()));
+    player.is_offline = true;
+    player.update(&made).unwrap_err();
+    fs::write(player.path(".patchswarm/download/payload.partial"), [0; 200 * PIECE]).unwrap();
+
+    lay_out(player.root(), &old);
+    player.is_offline = false;
+    let run = player.update(&made).unwrap();
+    assert!(run.plan().0 == Some("v0") && run.generations < 10, "{run:?}");
+}
