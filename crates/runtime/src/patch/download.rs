@@ -207,10 +207,11 @@ impl Download {
         }
     }
 
-    /// The same, for a user who has asked for it and must be told if anything stays.
+    /// The same, for a user who has asked for it and must be told if it stays. Looking would not
+    /// tell: on Windows a deleted name is there for as long as we hold the file.
     pub(crate) fn cancel(&self) -> Result<(), Error> {
         self.discard()?;
-        match *self.stage() == Stage::Partial && exists(&self.names.partial)? {
+        match *self.stage() == Stage::Partial && !self.is_ours.load(Ordering::SeqCst) {
             true => Err(Error::CancelledButKept(self.names.partial.to_path_buf())),
             false => Ok(()),
         }

@@ -79,7 +79,7 @@ impl Names {
         if !exists(partial)? {
             return Ok(true);
         }
-        let Some(_lock) = self.lock(partial)? else { return Ok(false) };
+        let Some(lock) = self.lock(partial)? else { return Ok(false) };
         if exists(&self.mark)? || known.ownership != Some(self.as_download()?) {
             return Ok(false);
         }
@@ -92,6 +92,7 @@ impl Names {
             }
             _ => {}
         }
+        drop(lock);
         Ok(!exists(partial)?)
     }
 
