@@ -130,6 +130,6 @@ fn a_dead_address_under_an_origins_name_stalls_nobody() {
     let hosts = "127.0.0.1 two.test\n127.0.0.200 two.test\n";
     match launch.start_with_hosts(hosts, "get two/patch.manifest --output out") {
         Some(mut player) => _ = player.expect("saved"),
-        None => eprintln!("SKIPPED: this test needs a mount namespace"),
+        None => crate::skip("this test needs a mount namespace"),
     }
 }
