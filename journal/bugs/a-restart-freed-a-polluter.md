@@ -27,3 +27,6 @@ in which 8 of 12 players crash every 1.7 s, 29 of 41 injectors were expelled bef
 **Cost.** A label has 304 bytes, not 40: 46 MB for a 40 GB patch, not 6 MB. The shelf can grow to 96 blocks and 32 MiB, and neither is given back after the save. Each generation
 costs one more read and write of its labels, and each block in memory two writes. After a restart every unfinished block is checked again. In those twelve launches the median wait
 was 17.1 s before and 17.2 s now. We did not measure real disks. Older labels are ignored, so an upgrade fetches unfinished generations again. The record's `recv` has a new field, `kept`.
+
+Whole generations are now counted later after a restart. In one history on overloaded cores, the first `progress` of seven restarts had fewer verified bytes than before, which the judge
+reports as X3. In the three that we followed, every byte was counted again a second or two later.
