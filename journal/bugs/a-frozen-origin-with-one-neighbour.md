@@ -1,16 +1,17 @@
-# A frozen origin that only one peer could reach refused every newcomer for good
+# A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error
 
 Found as new. Severity S2. Mended.
 
-**Found by.** A developer, in a stress launch with wrong origins (seed 32006752).
+**Found by.** A developer, in stress launches with wrong origins (seeds 32006752 and 32009559).
 
-**How it showed.** The only origin lost 8 s in a freeze. Its one neighbour and the peers behind that had seen its time go back, and went on. Five players who came later were refused, and never saved.
+**How it showed.** The only origin lost 8 s in a freeze. Its one neighbour and the peers behind that had seen its time go back, and went on. Five players who came later were refused, and never saved. In the second launch a wrong origin doubted its clock, until all its neighbours but one had finished and left. It then refused everybody.
 
 **Cause.** It takes two neighbours to make an origin doubt its clock, so that a wrong clock cannot pass by being the only caller.
 
 **Fix.** One is enough if its wall clock and its monotonic one have leapt ahead of the origin's together. No fault of that neighbour's looks like this: a step moves only one of them, and a freeze holds both back. The origin
-keeps the last vote to have left, since a long freeze ends the link.
+keeps the last vote to have left, since a long freeze ends the link. One is also enough to keep up a doubt that several raised.
 
-**Test.** `a_frozen_origin_that_only_one_seeder_reaches_refuses_no_newcomer` in `lab/sim/tests/wrong_origins.rs`.
+**Test.** `a_frozen_origin_that_only_one_seeder_reaches_refuses_no_newcomer` in `lab/sim/tests/wrong_origins.rs`, and
+`a_doubt_ends_when_somebody_bears_the_origin_out_and_not_when_a_doubter_leaves` in `crates/protocol/tests/rules/origin_clocks.rs`.
 
-**Cost.** A liar that is an origin's only neighbour can make it doubt its clock, as any two could already. [A neighbour that never heard the origin before](one-wrong-origin-refuses-right-clocks.md) still cannot.
+**Cost.** A liar that is an origin's only neighbour can make it doubt its clock, as any two could already. A wrong clock that is left alone with a doubting origin is served, and the checker may call that doubt needless. [A neighbour that never heard the origin before](one-wrong-origin-refuses-right-clocks.md) still cannot.

@@ -15,7 +15,11 @@ So late pages need not make an expulsion late: an origin's workers answer audits
 **Cost.** None.
 
 **Independent check.** The arithmetic shows only that no fix is possible while an origin draws its keys at its start and tags on eight cores. More cores would do, and so might tags that are made
-beforehand under a key which cannot be used twice. Neither was tried, so this is open. The test runs on the rig's clock, so load cannot change its result.
+beforehand under a key which cannot be used twice. The test runs on the rig's clock, so load cannot change its result.
+
+**What is left to try.** Tags cannot be made beforehand on an ordinary disk. An origin that finds a key and its pages there sees the same whether it crashed before disclosing that key, or disclosed it and was
+then rolled back. No neighbour can show that a key is still secret, and in the second history the key would pass forgeries. So it takes a counter in hardware, or a second origin. That leaves a faster first pass: it tags
+under up to four keys at a read, and might use one. That has not been tried, so this is open.
 
 **Still open.** For about ten seconds after the only origin of a 40 GB patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. Expected failure:
 `a_new_origin_has_every_page_ready_for_its_first_key` in `crates/protocol/tests/rules/loaded_origin.rs`.

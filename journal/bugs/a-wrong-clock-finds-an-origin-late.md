@@ -9,7 +9,10 @@ all of that time.
 In 502298 the peer knew nobody that it could call. In 7501041 the origin's line was so full that a round trip took 0.86 s.
 [Expulsions have the same trouble](a-path-was-found-late.md), with twice the time.
 
-**Fix.** None yet. We looked for evidence that needs no path, and found none that liars cannot forge. We did not try faster dialling.
+**Fix.** None yet. We looked for evidence that needs no path, and found none that liars cannot forge. We tried letting an isolated peer that knows few others dial up to four times as fast, within an eighth of its uplink.
+Of 14 kept launches that were late, 2 then held and 2 got later. Of 13 fresh ones, 3 held. Any change reshuffles about as many, and a real newcomer does not know its uplink's speed, so it was dropped.
+
+Left to try: an isolated peer spends most of its dials on contacts behind NATs, which no introducer in its reach can put through, and could leave those out. A neighbour that gains a route could call its former callers back.
 
 **Test.** The expected failure below, in `lab/sim/tests/clocks.rs`.
 

@@ -78,6 +78,15 @@ fn two_neighbours_can_dispute_a_clock_but_one_cannot() {
 }
 
 #[test]
+fn a_doubt_ends_when_somebody_bears_the_origin_out_and_not_when_a_doubter_leaves() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    rig.hang_up(11);
+    assert!(doubts(&mut rig));
+    rig.vote(ASKER, 0);
+    assert!(!doubts(&mut rig));
+}
+
+#[test]
 fn an_origins_small_error_does_not_come_out_of_its_players_allowance() {
     for (votes, span) in
         [(&[-300, -300, -600][..], [-300, 0]), (&[-600], [-SKEW_MS, 0]), (&[0, 0, -600], [0, 0])]
