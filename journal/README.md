@@ -30,6 +30,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Getting evidence through a slow relay](getting-evidence-through.md)
 - [The last percent of the random launches](the-last-percent.md)
 - [Why promises were late](why-promises-were-late.md)
+- [Who still does not finish](who-still-does-not-finish.md)
 - [Accusing with a sketch and one chunk](a-sketch-and-one-chunk.md)
 - [One table of conduct](one-table-of-conduct.md), which replaces the rule in [Culprits that come back under new keys](returning-keys.md)
 - [One log of culprits](one-log-of-culprits.md), which replaces [Getting the proof out behind its notice](proofs-behind-notices.md)

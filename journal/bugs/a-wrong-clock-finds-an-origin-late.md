@@ -2,7 +2,7 @@
 
 Found as K17. Severity S3. Open.
 
-**How it showed.** In 17 of [the kept stress launches](wrong-clock-with-no-origin.md) a wrong clock was refused later than 5e allows, though a path to an origin could be found for some or
+**How it showed.** In 14 of [the kept stress launches](../who-still-does-not-finish.md#the-kept-launches) a wrong clock was refused later than 5e allows, though a path to an origin could be found for some or
 all of that time.
 
 **Cause.** It is the search for links, and not the judging of clocks. In each of the launches that we traced, most of the delay went by before any chain of links joined the peer to a right origin.

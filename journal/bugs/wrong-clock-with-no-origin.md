@@ -28,18 +28,8 @@ It hears the same in both, so it is served. We went through the evidence that is
 - *A step forward* in our own clock may be the repair of a freeze. A step back is refused.
 - *An earlier refusal* ends when a neighbour shares our time, because two that are wrong alike hear what two right ones hear after a wrong origin has refused them and died.
 
-**Independent check.** It kept 59 stress launches that broke a promise about clocks. We ran them all again. A letter gives the draw: `a` has all 19 attacks of the time and `--shared-address`,
-`b` has `--attacks nag,squat,tease,pad,stonewall,bury,corrupt`, and `m` has `--mirrors`. The checker says whether anybody could have known of a path.
-
-| seeds | verdict | why |
-| --- | --- | --- |
-| 2202, 908709, 3003762, 5005386, 5101553, 5102010, 5104631, 5107789, 5109226, 7303442, 7400310a, 7401588a, 7500707b, 7502387b, 7503205b, 8005271 | Clocks hold in these 16. | 5107789 is late with an expulsion, as before. |
-| 1577, 500109, 500516, 502398, 901384, 5100909, 5101179, 5101672, 5107873, 5109557, 7300135, 7300497, 7301992, 7302138, 7302602, 7400157a, 7401237a, 7402306a, 7402683a, 7501251b, 7501476b, 7502476b, 7503347b, 7503961b, 7600661m | No fix is possible for these 25. | No path to a right origin could be found at any moment of the time allowed, so the two histories above apply. |
-| 7400038a | No fix is possible. | The origin thawed behind a cut, and had heard nobody since. The checker counts votes that could not reach it. It has the same inputs as an origin that was cut off and never frozen. |
-| 903455, 5100014, 5101327, 5104121, 5109936, 7400519a, 7402639a, 7403285a, 7403509a, 7503383b | [Open](a-wrong-clock-finds-an-origin-late.md), 10. | A path could be found for only part of the time allowed. No protocol can count on that, but we have not shown that none could manage these. |
-| 501454, 502298, 7301777, 7303382, 7401028a, 7501041b, 7502499b | [Open](a-wrong-clock-finds-an-origin-late.md), 7. | A path could have been found in time. |
-
-**Independent check.** A right player that a wrong origin had refused was left with no neighbour for twelve intervals, on real processes. It was admitted within 0.5 s of the start of a seeder, or of a right origin, and finished.
+**Independent check.** It kept 59 stress launches that broke a promise about clocks. [Their verdicts](../who-still-does-not-finish.md#the-kept-launches) are in one table: in 27 of them no path to a right origin
+could be found at any moment of the time allowed, so the two histories above apply.
 
 **Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
 No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.
