@@ -16,13 +16,16 @@ tally that neighbours compare, so forgetting one unsettles nothing.
 At first they were not announced either. So a stranger who handed out 70,000 proofs against its own keys, which took two minutes, ended swarm-wide expulsion for good. Now each is named
 once to every neighbour, at up to 32 in an interval, and the newest 32 to each new neighbour. A peer remembers the last 4,096 that it has named, so no proof goes round for ever.
 
+The tester's case was run twice afterwards. The first run ran out of time on an overloaded machine. In the second, all three honest peers knew the polluter within 0.02 s. None wrote its proof, and a seeder that was
+restarted linked to it again and took one block.
+
 **Test.** `an_open_patch_keeps_only_so_many_proofs_on_disk` in `crates/runtime/src/driver/proofs/tests.rs`. `an_open_patch_keeps_only_so_many_culprits_in_memory`
 and the tests after it, above all `a_later_culprit_is_named_once_to_every_neighbour_and_to_new_ones`, in `crates/protocol/tests/rules/limits.rs`.
 
 **Cost.** Two promises conflict. Where keys are free, no bounded disk can remember every culprit, and no line can carry all their proofs. Two hops from its witness, a proof against a real polluter
 looks like one against a throwaway key. On an open patch a culprit can return under a new key anyway.
 
-**Still open.** Once an open patch has had 65,536 culprits, which one attacker can arrange in minutes, later proofs are not written to disk, and a polluter that comes during a flood of them is shut out only by those
+**Still open.** Once an open patch has had 65,536 culprits, which one attacker can arrange in minutes, later proofs are not written to disk or reported as expulsions, so a peer that restarts must hear of them again. And a polluter that comes during a flood of them is shut out only by those
 who catch it. Left to try: logs that drop their oldest entries, which would help once a flood has ended. The expected failure is `so_is_one_that_comes_in_a_flood_of_throwaway_keys`.
 
 **Independent check.** Real peers that were handed 70,000 proofs against throwaway keys, in two minutes, stayed at about 100 MiB or less. In both runs that followed it up, a polluter that two peers then caught was still
