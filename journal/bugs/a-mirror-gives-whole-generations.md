@@ -11,6 +11,9 @@ Found as new. Severity S3. No fix is possible.
 **Fix.** None is possible. The manifest has one hash for each generation, so less of one cannot be checked, and source blocks are interleaved, so a part cannot
 complete what the swarm has brought. One generation and the swarm's 0.5 MB/s for 45 s make 30.9 MB of 33.6, so two were the least that met the deadline.
 
-**Test.** None.
+**Test.** `no_more_is_taken_than_a_shortfall_of_one_block` in `crates/mirror/src/planner/tests.rs`, which is expected to fail.
 
 **Cost.** None.
+
+**Still open.** A mirror is asked for whole generations, so a player may take up to one more from it than it is short of. The expected failure is
+`no_more_is_taken_than_a_shortfall_of_one_block`.

@@ -28,7 +28,8 @@ pub enum FetchError {
 
 impl FetchError {
     /// Whether the server has said that it has no such file. Storage buckets say 403 for that, and
-    /// some sites send a long page. A proxy that wants a login has not even asked the server.
+    /// some sites send a long page, or redirect to one by plain
+    /// HTTP. A proxy that wants a login has not even asked the server.
     pub fn means_absent(&self) -> bool {
         match self {
             Self::Status(
@@ -37,13 +38,13 @@ impl FetchError {
                 | StatusCode::PROXY_AUTHENTICATION_REQUIRED,
             ) => false,
             Self::Status(status) => !status.is_server_error(),
-            other => matches!(other, Self::TooLong),
+            other => matches!(other, Self::TooLong | Self::Redirect(_)),
         }
     }
 
     /// Whether the same request may well succeed in a moment.
     pub(crate) fn may_pass(&self) -> bool {
-        !self.means_absent() && !matches!(self, Self::Redirect(_) | Self::IgnoresRanges)
+        !self.means_absent() && !matches!(self, Self::IgnoresRanges)
     }
 }
 

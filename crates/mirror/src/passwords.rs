@@ -10,7 +10,13 @@ pub fn without_password(text: &str) -> String {
     let shown = |(part, is_url): (&str, bool)| {
         is_url.then(|| hidden(part)).flatten().unwrap_or_else(|| part.into())
     };
-    parts.map(shown).collect()
+    let shown: String = parts.map(shown).collect();
+    // Or it may hold `://` itself.
+    let whole = |word: &str| {
+        let (scheme, rest) = word.split_once("://").filter(|(_, rest)| rest.contains("://"))?;
+        Some(format!("{scheme}://{}", hidden(rest)?))
+    };
+    shown.split_inclusive(' ').map(|word| whole(word).unwrap_or_else(|| word.into())).collect()
 }
 
 /// Errors quote malformed URLs most of all, in which a password may hold anything. So unless what
@@ -41,9 +47,16 @@ mod tests {
     #[test]
     fn a_password_may_hold_spaces_and_the_marks_that_divide_a_url() {
         for user in ["me", "me@example.com"] {
-            for password in
-                ["my secret", "12#secret", "12?secret", "a@b/secret", "a/secret", "a]/b", "a:12/b"]
-            {
+            for password in [
+                "my secret",
+                "12#secret",
+                "12?secret",
+                "a@b/secret",
+                "a/secret",
+                "a]/b",
+                "a:12/b",
+                "a://b",
+            ] {
                 let shown = without_password(&format!("at http://{user}:{password}@a:1/b: no"));
                 assert_eq!(shown, format!("at http://{user}:***@a:1/b: no"));
             }

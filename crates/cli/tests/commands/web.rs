@@ -37,6 +37,8 @@ impl Nginx {
                      root {root};
                      location /no-ranges/ {{ alias {root}; max_ranges 0; }}
                      location /trickling/ {{ alias {root}; limit_rate 200; }}
+                     location ~ ^/lost/.*statement$ {{ return 302 http://127.0.0.1:{port}/; }}
+                     location /lost/ {{ alias {root}; }}
                      location ~ ^/to-http/(.*) {{ return 302 http://127.0.0.1:{port}/$1; }}
                  }}
              }}"

@@ -132,3 +132,12 @@ fn a_mirror_that_is_slow_on_each_connection_gets_more_connections() {
 fn a_slow_link_is_not_split_among_many_fetches() {
     assert_eq!(rounds(|fetches| 6 * fetches), [1, 2, 1, 2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a mirror gives whole generations")]
+fn no_more_is_taken_than_a_shortfall_of_one_block() {
+    let mut bench = Bench::new(&["a"]);
+    (bench.view.lacking, bench.view.missing_bytes) = ([(3, FULL - 1)].into(), 64);
+    let taken = bench.started(Duration::ZERO).len() as u64 * GENERATION_LEN;
+    assert!(taken <= bench.view.missing_bytes, "known issue: a mirror gives whole generations");
+}

@@ -1,0 +1,59 @@
+//! Web servers that are slow, odd, or quicker than a player's limit.
+
+use std::io::Write;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use crate::harness::{Launch, MIB, PATIENCE, Process};
+use crate::web::{Nginx, reply, scripted};
+
+#[test]
+fn a_site_that_redirects_missing_files_to_plain_http_has_no_statement() {
+    let launch = Launch::new(100, "--open");
+    let Some(nginx) = Nginx::start(&launch) else { return };
+    let url = nginx.https("lost/pub/patch.manifest");
+    let mut get = launch.command(&format!("get {url} --output patch"));
+    get.env("SSL_CERT_FILE", "ca.pem");
+    Process::spawn(get).expect_success();
+}
+
+#[test]
+#[should_panic(expected = "known issue: no event comes")]
+fn events_come_while_a_slow_server_sends_the_manifest() {
+    let launch = Launch::new(100, "--open");
+    let manifest = launch.read("pub/patch.manifest");
+    let pin = patchswarm_trust::Manifest::from_bytes(&manifest).unwrap().publisher();
+    let url = scripted(move |path, caller| match path {
+        "/manifest" => {
+            std::thread::sleep(Duration::from_secs(4));
+            reply(caller, 200, &manifest);
+        }
+        _ => reply(caller, 404, b""),
+    });
+    let mut player = launch.start(&format!("get {url}/manifest --publisher {pin} --output out"));
+    player.expect("started");
+    assert!(player.seen.len() > 1, "known issue: no event comes before the manifest");
+}
+
+/// What the server could write, less what its own socket still holds, has reached the player.
+#[test]
+#[should_panic(expected = "known issue: a new connection fills its buffer")]
+fn a_mirror_keeps_to_the_limit_from_its_first_byte() {
+    let (launch, (sender, written)) = (Launch::new(MIB, "--open"), mpsc::channel());
+    let patch = launch.bytes.clone();
+    let url = scripted(move |path, caller| {
+        if path != "/patch" {
+            return reply(caller, 404, b"");
+        }
+        rustix::net::sockopt::set_socket_send_buffer_size(&*caller, 4096).unwrap();
+        write!(caller, "HTTP/1.1 206 \r\nContent-Length: {}\r\n\r\n", patch.len()).unwrap();
+        caller.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+        let began = Instant::now();
+        let is_early = |_: &&[u8]| began.elapsed() < Duration::from_secs(2);
+        let chunks = patch.chunks(1024).take_while(is_early);
+        sender.send(chunks.take_while(|it| caller.write_all(it).is_ok()).count() * 1024).ok();
+    });
+    let _player = launch.get("out", &format!("--mirror {url}/patch --down-mbit 0.032"));
+    let arrived = written.recv_timeout(PATIENCE).unwrap().saturating_sub(8192);
+    assert!(arrived <= 5 * 4000, "known issue: a new connection fills its buffer: {arrived}");
+}

@@ -1,0 +1,15 @@
+# A site that sends missing files to a plain-HTTP page stopped every run
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent tester, who tried to break the fixes to mirrors.
+
+**How it showed.** No statement existed yet, the request for one was redirected from HTTPS to an error page by HTTP, and the command exited with 7.
+
+**Cause.** [Refusing such redirects](redirects-led-from-https-to-http.md) had made that an error.
+
+**Fix.** The redirect is still not followed, but it counts as the server's word that it has no such file.
+
+**Test.** `a_site_that_redirects_missing_files_to_plain_http_has_no_statement` in `crates/cli/tests/commands/slow_web.rs`.
+
+**Cost.** A statement that can be reached only through such a redirect is missed.
