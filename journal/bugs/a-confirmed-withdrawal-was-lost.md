@@ -2,6 +2,8 @@
 
 Found as O7. Severity S1. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** With slow syncs, `withdraw` exited with 0, the origin was killed and restarted, and a newcomer downloaded the patch. An origin that
 had been started with the statement's file forgot it once the file was gone.
 

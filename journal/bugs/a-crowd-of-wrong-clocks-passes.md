@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. No fix is possible.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** In a simulation, four players were 0.4 s behind a right origin, with 0.5 s allowed. A fifth, 0.8 s behind, was served, and the
 checker reports 5e. It excuses a crowd that is further off, since the origin then doubts itself.
 

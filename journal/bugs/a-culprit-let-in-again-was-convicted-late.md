@@ -2,6 +2,8 @@
 
 Found as J14. Severity S3. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** After a suspension had lapsed for want of its proof, the culprit's next bad block convicted it two intervals after the key, beside an honest holder.
 
 **Cause.** A witness rested its accusation, and a forwarder refused it, whenever a log listed the signer, even if the proof had been sought in vain.

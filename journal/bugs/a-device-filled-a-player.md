@@ -2,6 +2,8 @@
 
 Found as A4. Severity S2. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** A UPnP description of 470 KiB took the player to 1,531 MiB in 3.3 s.
 
 **Cause.** The XML parser gives every element its own copy of all the namespaces in scope.

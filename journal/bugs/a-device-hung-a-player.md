@@ -2,6 +2,8 @@
 
 Found as A5. Severity S2. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** The player used a whole core, saved nothing in 60 s and ignored SIGTERM.
 
 **Cause.** The description defined a long entity, and each use was parsed anew, on the player's one thread.

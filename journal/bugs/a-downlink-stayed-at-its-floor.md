@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check saw two real players, on cores that were short of time, receive no block for 25 and 49 s while six neighbours were sending.
 In the controller's model, three seconds of late wake-ups at a nearly idle player left a line of 40 Mbit/s at 6 to 20 kB/s for the 15 s that followed. The
 real runs were not repeated, so that this was their cause is likely and not shown.

@@ -2,6 +2,8 @@
 
 Found as T4. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** After its interface had gone down and up, an origin answered by TCP and never again by UDP.
 
 **Cause.** iroh closes and binds its socket at every change of network. If that failed, it waited for the next change.

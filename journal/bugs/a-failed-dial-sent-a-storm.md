@@ -2,6 +2,8 @@
 
 Found as H6. Severity S3. Mended.
 
+**Found by.** The independent review of the whole cluster under faults.
+
 **How it showed.** Players sent twice their `--up-mbit` for seconds. One address got 297 Initial packets.
 
 **Cause.** QUIC's close stayed pending until it had gone in the highest packet space, and the lowest took every turn.

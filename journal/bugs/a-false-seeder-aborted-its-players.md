@@ -2,6 +2,8 @@
 
 Found as T2. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** One offer of a call drew the player to the neighbour's relay, whose answer ended the process.
 
 **Cause.** The WebSocket library panics on a long `Sec-WebSocket-Accept`, and buffers an answer of any length. The player also believed `Hello.seeder` before it had looked at a ticket.

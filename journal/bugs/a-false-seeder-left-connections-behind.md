@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading, and then in tests of iroh's endpoint alone. No real process was attacked in this way.
 
 **Cause.** A peer connects to the relay of any seeder that offers it a call, and each new link can name another. iroh leaves a relay after a minute in which it has

@@ -2,6 +2,8 @@
 
 Found as T3. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** A culprit had an origin shun an honest player's address, and a caller drew 6 MB of packets onto a third party with 7 KB of guesses.
 
 **Cause.** QUIC follows a new address before it has checked it. We took its first path for proven, and likewise any that it chose later.

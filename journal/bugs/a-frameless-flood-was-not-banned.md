@@ -2,6 +2,8 @@
 
 Found as K19c. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** It was found by reading.
 
 **Cause.** The transport closed the link, and the protocol never learnt why.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** Two tests failed to start an origin while others had many connections open. A seeder would have run without a relay.
 
 **Cause.** The system chose a port that was free on UDP, and the relay needs the same number on TCP.

@@ -2,6 +2,8 @@
 
 Found as O14. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** If a sync took over a second, the next job ended with code 6.
 
 **Cause.** A peer's end abandoned a save that held both locks.

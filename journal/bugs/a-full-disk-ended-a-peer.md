@@ -2,6 +2,8 @@
 
 Found as J7, H8. Severity S2. Mended.
 
+**Found by.** The independent reviews of checks, proofs and expulsion; and of the whole cluster under faults.
+
 **How it showed.** Each exited with code 8, and again at every restart. An independent check also saw a player exit with 1 after `saved`, over a failed sync of
 `file.json`.
 

@@ -2,6 +2,8 @@
 
 Found as T5. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** After its uplink had stalled for two seconds, an origin registered nobody and served nobody by TCP.
 
 **Cause.** The task that reads all signals waited for room in the socket. The socket keeps one waker, and the pacer's next send replaced it.

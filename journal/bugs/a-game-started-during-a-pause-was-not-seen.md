@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check paused an update just before its commit, opened one of the game's files, and resumed. The open file was
 replaced with exit code 0, or a rewrite in place began and left the game unplayable.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check on the rig, an honest guest that had waited its turn lost its link before it could have had a key.
 
 **Cause.** Each caller whose turn had come replaced the oldest guest. Liars could keep their invitations, and use sixteen at once when they saw a stranger get in.

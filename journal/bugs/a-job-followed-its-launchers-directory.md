@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, a C launcher called `chdir` two seconds into a download. The job ended with code 1, saying that its file
 had been moved.
 

@@ -2,6 +2,8 @@
 
 Found as F10, K2. Severity S1. Mended.
 
+**Found by.** The independent reviews of saving, repair and updates; and of what the documents admitted.
+
 **How it showed.** A newer build was moved to the path, and the next start replaced it with the old patch, unasked.
 
 **Cause.** The record that we were writing vouched for any file at that path, for good.

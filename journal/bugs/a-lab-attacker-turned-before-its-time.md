@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With every attack in the draw, about one stress launch in ninety broke 3a: a `burn` attacker was expelled before the time at which
 its plan has it turn.
 

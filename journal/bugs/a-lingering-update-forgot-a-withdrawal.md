@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, an update that had its whole download asked the origin, and exited with 11. Run again with no origin in reach, it
 installed the withdrawn release.
 

@@ -2,6 +2,8 @@
 
 Found as C4. Severity S3. Mended.
 
+**Found by.** The independent review of the checker and the tests.
+
 **How it showed.** A test failed once in 34 runs, with the state folder still in use.
 
 **Cause.** Locks were released by closing their files, which a child shares from its fork until its exec.

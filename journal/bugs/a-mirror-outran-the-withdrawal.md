@@ -2,6 +2,8 @@
 
 Found as O10. Severity S1. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** With the origins down, a 3 MB delta was installed with exit code 0, and the statement was never asked for.
 
 **Cause.** A mirror was used after 250 ms, but first asked for the statement after 1 s, and nothing waited for the answer.

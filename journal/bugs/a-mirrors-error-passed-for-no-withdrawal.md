@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With the origins down, a mirror answered the request for the statement with 503, and served the patch. The player saved a
 withdrawn patch at once, though the guide gives a mirror 10 s.
 

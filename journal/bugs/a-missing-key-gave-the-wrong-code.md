@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** systemd restarted a server with a missing key for ever. A release's seeder with no copy exited with 1.
 
 **Cause.** The first counted as any failed read, and the second made only the file.

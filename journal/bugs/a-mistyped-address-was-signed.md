@@ -2,6 +2,8 @@
 
 Found as O4. Severity S2. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** `amend --move-origin 1=::1:7400` wrote its statement and then failed. From then on players, origins and `amend` itself all exited
 with 7.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** On real processes, a newcomer's first stamp came from an origin that had thawed 70 ms before, and it was refused for 0.7 s. In 66
 simulated launches of 38 players and two liars, up to five right clocks were refused where an origin was frozen or wrong from its start. All finished.
 In six of ten later histories, seeders and older players were refused too, for up to 0.5 s, when all the origins in their reach had just thawed.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, with every origin down, a newcomer that knew a running seeder waited until an origin came back. Promise 5c
 asks only for a path to honest peers. The simulator hid it, by giving such players tickets from the admission key.
 

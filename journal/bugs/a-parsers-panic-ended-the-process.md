@@ -2,6 +2,8 @@
 
 Found as A7. Severity S2. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** Three bugs in libraries were each a remote abort.
 
 **Cause.** Our panic hook spared only QUIC's state machine.

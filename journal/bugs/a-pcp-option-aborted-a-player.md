@@ -2,6 +2,8 @@
 
 Found as A3. Severity S2. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** A PCP answer with an option ended the process, at every start.
 
 **Cause.** `portmapper` checked for at least 36 bytes, and then expected exactly 36.

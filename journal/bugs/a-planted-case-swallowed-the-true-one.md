@@ -2,6 +2,8 @@
 
 Found as J9. Severity S2. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** A colluder gave a forwarder a bad block of the injector's with one hop left. The true witness, two forwarders from a holder, had convicted nobody after 40 intervals.
 
 **Cause.** A forwarder that had the case told the witness that it needed no block, and kept the hops that the first accuser had given it.

@@ -2,6 +2,8 @@
 
 Found as J1. Severity S1. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** With one EIO injected into a restarting origin, the proof of a listed culprit was gone.
 
 **Cause.** A proof that could not be read counted as one that does not hold.

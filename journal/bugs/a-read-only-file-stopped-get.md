@@ -2,6 +2,8 @@
 
 Found as W11. Severity S2. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine a whole output gave code 1. On either system, a repair renamed the folder to `OUTPUT.partial` and then failed at every start.
 
 **Cause.** Flushing opened each file for writing, and nothing looked whether a repair could be written before the rename.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** In a stress launch with every attack in the draw (seed 21000519), four players never saved. Their one origin had 1.5 Mbit/s, and one ticket called it 52 times a second.
 Every request stood for five seconds and was cancelled.
 

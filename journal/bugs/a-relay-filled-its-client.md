@@ -2,6 +2,8 @@
 
 Found as T7. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** 105 MiB of datagrams, each from a new key, took a player to 419 MiB for good.
 
 **Cause.** iroh gave every key an alias that it never forgot, and listed the keys that each relay had named.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** It was found by reading.
 
 **Cause.** To say when a peer had left, iroh's relay kept a set of receivers for each sender. That grows with the square of the clients, and for the owner with every key that it has ever answered.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check gave a player a firewall that passed signals and dropped handshakes, so that it reached the origin by TCP. Another player then called it through that origin's relay. The link to the origin timed out. Anybody may make such a call.
 
 **Cause.** The player then had two connections to the origin's port, and the relay sends all of a key's frames by the newest. They came to QUIC from what it took for another address. Besides, the relay's ledger forgot a key when its newer connection ended, and dropped the owner's frames for it from then on.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading: `get --repair` or `seed --repair` with the next patch rewrote each file in place, and so under all of its names. `--repair` on an
 output that was a link moved the link to `OUTPUT.partial`, from where no later run would take it.
 

@@ -2,6 +2,8 @@
 
 Found as J11. Severity S3. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** Twenty intervals after a seeder had asked for it, the origin still had no valid proof, though another seeder did.
 
 **Cause.** The driver sent nothing, and did not tell the node.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, a player saved while its disk was full, and lingered with room again. After rot, the same command exited
 with 5. Nothing was lost.
 

@@ -2,6 +2,8 @@
 
 Found as K19e. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** In a mass conviction a seeder passed its budget for memory and closed 726 honest links. That run was not repeated.
 
 **Cause.** The parts of a log are held once and sent on every link, but the budget was a sum over the links.

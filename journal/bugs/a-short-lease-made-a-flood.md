@@ -2,6 +2,8 @@
 
 Found as A6. Severity S3. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** The player made 619 requests to the router and 650 to the origin in 10 s.
 
 **Cause.** `portmapper` renews after half the lease in whole seconds, which was at once.

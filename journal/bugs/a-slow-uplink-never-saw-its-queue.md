@@ -2,6 +2,8 @@
 
 Found as H3. Severity S2. Mended.
 
+**Found by.** The independent review of the whole cluster under faults.
+
 **How it showed.** Behind forwarders with 0.5 Mbit/s and a key interval of 2 s, expulsions took 2.04 to 2.39 intervals on real processes, and 1.4 at most
 in the simulator. A finished proof took up to 1.6 s to climb one hop. A forwarder's router held 350 ms of packets throughout, and dropped a fifth.
 

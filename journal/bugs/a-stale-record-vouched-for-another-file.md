@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** A download was killed and its partial deleted. Another file was put at `OUTPUT.partial`, and the next `get` overwrote it with no copy.
 
 **Cause.** The record named only the path.

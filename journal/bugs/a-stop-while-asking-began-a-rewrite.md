@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, an update in place had its whole download and no origin in reach. It was stopped during its three seconds of
 asking. It then took the pak from its place, began to rewrite it, and exited with 9, so the game could not be played until the next run.
 

@@ -2,6 +2,8 @@
 
 Found as T9. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** A caller with no ticket had a peer probe 6,400 addresses in 3.5 s.
 
 **Cause.** QUIC's own NAT traversal lets either end name addresses for the other to probe, in any number of rounds.

@@ -2,6 +2,8 @@
 
 Found as J8. Severity S2. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** One neighbour sent 20,000 copies of a whole block. Each was verified, and none cost its sender anything.
 
 **Cause.** A suspect against a new signer was free. With no hops left it opened no case, so the signer stayed new.

@@ -2,6 +2,8 @@
 
 Found as K5. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** In seeds 2202, 5101553 and 5104631 an origin that had been frozen began its doubt too late, or ended it too late once its clock
 was put right. In the last two that was by under 0.1 s. No player was stranded.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** One byte of 30 MiB rotted, on a disk with 20 MiB free. `get` exited with 8, and the output stayed at `OUTPUT.partial`.
 
 **Cause.** The room was checked for the damaged generations, but a file up to 32 MiB was copied whole.

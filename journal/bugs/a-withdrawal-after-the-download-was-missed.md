@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** An update was held after its download, as by a long check or a sleeping machine. The release was withdrawn and the origin knew, but it was
 installed. So it was when a lingering peer had been told but could not store that, and when the only mirror first answered 503.
 

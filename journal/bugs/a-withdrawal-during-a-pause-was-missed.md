@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check paused an update just before its commit, withdrew the release, and resumed. It was installed, with exit code
 0, or with 11 if the peer was still running.
 

@@ -2,6 +2,8 @@
 
 Found as O6. Severity S2. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** After an origin had moved, a second `withdraw` dialled only the dead address. The moved origin restarted on its old port, and an
 added one could not start.
 

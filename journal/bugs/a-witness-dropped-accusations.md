@@ -2,6 +2,8 @@
 
 Found as J2. Severity S2. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** 100 peers each sent one bad block that was asked for, and all failed under one key. 68 were never expelled, though a holder answered at once.
 
 **Cause.** A new accusation pushed out the oldest, and its block had already left the quarantine.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, a player with a spent `--upload-budget` exited the moment that it had saved. Two bad blocks that it had asked for were still unjudged.
 
 **Cause.** A spent budget ended the process by a condition of its own, which ignored the time that a witness stays.

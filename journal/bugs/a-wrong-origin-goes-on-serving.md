@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. No fix is possible.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** The brief says that peers whose clocks are too far off are refused. On real processes an origin with such a clock reported a doubt,
 and went on serving blocks.
 

@@ -2,6 +2,8 @@
 
 Found as O3. Severity S2. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** The origin exited with 2 and `these patches list different origins`, even when both releases had been amended alike.
 
 **Cause.** Only the first release had its statement applied, and the amended lists were compared.

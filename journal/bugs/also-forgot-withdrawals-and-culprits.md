@@ -2,6 +2,8 @@
 
 Found as O2. Severity S1. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** An origin was restarted with the fixed release first and the withdrawn one under `--also`. A latecomer installed the withdrawn one
 and exited with 0. The count of expelled peers fell from 1 to 0.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** In a drill on real processes, with only the commands of the guide. An origin and a seeder serve two releases. The operator moves the origin,
 adds an origin and then a mirror, mistypes an address, and withdraws one release. After each step every server is killed and restarted, and a newcomer
 tries each release. Up to there nobody installed the withdrawn release, and all finished the other. Then the origin was moved once more, and it came

@@ -2,6 +2,8 @@
 
 Found as O12. Severity S1. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** With the origin silent for 8 s, a second operator's `amend` dropped a mirror and handed out one origin's key twice, and exited with
 0.
 

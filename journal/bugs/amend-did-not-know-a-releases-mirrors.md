@@ -2,6 +2,8 @@
 
 Found as O13. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** A mirror that was added by the URL of `public/` answered every player with 404, and `--remove-mirror` refused the URL that
 `release` had been given.
 

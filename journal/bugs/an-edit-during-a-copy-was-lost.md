@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With the copy's sync held up for two seconds, 8 of 256 marks that were written meanwhile were afterwards nowhere on the disk.
 
 **Cause.** The repair read its slots, copied and synced them, and then wrote without another look.

@@ -2,6 +2,8 @@
 
 Found as K3. Severity S1. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** A modding tool put the time back. `get` took its work for rot, and the edit was then nowhere on the disk.
 
 **Cause.** Lengths and times cannot tell the two apart, and rot must be repaired with no manual step.

@@ -2,6 +2,8 @@
 
 Found as K19g. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** It was found by reading.
 
 **Cause.** The relay asked whether a key was allowed only when it connected.

@@ -2,6 +2,8 @@
 
 Found as J10, K7. Severity S2. Mended.
 
+**Found by.** The independent reviews of checks, proofs and expulsion; and of what the documents admitted.
+
 **How it showed.** A player asked its only honest neighbour for a proof before that neighbour had heard of the culprit. The neighbour then got the
 proof and offered it. The player never fetched it, and the suspension lapsed.
 

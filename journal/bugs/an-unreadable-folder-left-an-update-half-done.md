@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With the game's folder, or one that the new version drops, at mode 0311, `update` marked the game as not ready and then failed with code 1.
 
 **Cause.** Such a folder can be changed, but not opened to be synced. Only the right to write was checked beforehand.

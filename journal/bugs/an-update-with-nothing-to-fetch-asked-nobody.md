@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, a release was withdrawn, and its origin knew. An install that lacked none of its files was updated to it,
 with exit code 0, from a copy of the manifest that had no statement beside it.
 

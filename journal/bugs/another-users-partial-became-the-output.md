@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** In a shared folder another user made `OUTPUT.partial`. `get` exited with 0, and left an output that the other user could rewrite. And root
 took a rotten folder of another user away for a repair; after a kill, every run refused `OUTPUT.partial` and advised removing it, saves and all.
 

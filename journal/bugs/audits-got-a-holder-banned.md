@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check sent a player made-up audits, each eight times with one more hop. The player passed every copy on, and banned its holder for a flood when that answered them all.
 It did the same when 32 answers came three intervals late, as they may from a full uplink. Both were at blocks of 1 MiB. And an answer could be padded to 8 KiB at no cost to its sender.
 

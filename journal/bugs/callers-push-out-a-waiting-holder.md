@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check on the rig, two polluters spoiled a generation, the only honest holder had dialled the player, and sixteen callers with fresh tickets came
 every three intervals. The player had not finished after 1,200 intervals.
 

@@ -2,6 +2,8 @@
 
 Found as L3. Severity S2. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** With 45 handshakes a second from one attacker, an origin served a player nothing in 100 s.
 
 **Cause.** A link that ended gave back its memory, but its mixes stayed with the workers. The rest that follows a `Cancel` belonged to the link, so

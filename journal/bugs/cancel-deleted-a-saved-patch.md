@@ -2,6 +2,8 @@
 
 Found as F19. Severity S3. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** After one rotten byte, `cancel` left nothing of the patch.
 
 **Cause.** Whatever lay at `OUTPUT.partial` counted as an unfinished download.

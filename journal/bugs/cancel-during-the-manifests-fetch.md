@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, `cancel` came before a slow server had given the manifest. What earlier runs had downloaded and staged stayed.
 
 **Cause.** Only a running update or peer deleted anything, and none had started.

@@ -2,6 +2,8 @@
 
 Found as K19h. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** By reading: a download that did not cover the new plan was deleted whole.
 
 **Cause.** The download holds its generations end to end, so another selection has them at other offsets.

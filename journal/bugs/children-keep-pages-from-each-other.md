@@ -2,6 +2,8 @@
 
 Found as K6. Severity S2. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** Beside sixteen attackers, an honest child waited 11.7 intervals for its pages.
 
 **Cause.** A child could ask for seven keys of each chain, but the cache held six in all. The misses spent what the origins allow the seeder.

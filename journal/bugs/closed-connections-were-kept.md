@@ -2,6 +2,8 @@
 
 Found as T8. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** Callers that hung up at once took a player to 480 MiB in 30 s.
 
 **Cause.** QUIC keeps a closed connection for three probe timeouts, which the caller can lengthen. By reading, iroh also kept a task for a minute, and an alias for good, for each new key.

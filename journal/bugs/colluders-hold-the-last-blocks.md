@@ -2,6 +2,8 @@
 
 Found as L2. Severity S2. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** Beside an idle origin, a player stayed three blocks short for as long as two attackers liked, and neither was banned.
 
 **Cause.** The last blocks went to whoever seemed quickest and had a clean record. A refusal after "not serving" left no mark, and a new link had

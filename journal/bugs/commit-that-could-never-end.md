@@ -2,6 +2,8 @@
 
 Found as F13. Severity S2. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** Each run replaced some files and then exited with 1, and the game was neither version.
 
 **Cause.** Only write access was checked before the commit, and on Windows not even that.

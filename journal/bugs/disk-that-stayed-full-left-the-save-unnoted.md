@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** The record that the output is this patch was never written. After rot, the same command exited with 5. Nothing was lost.
 
 **Cause.** The record was written only as a new file, which needs room.

@@ -2,6 +2,8 @@
 
 Found as K18. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** The README admitted only late expulsions. The generator of random launches skipped those with two wrong origins or a rotting
 carrier, and the checker excused a polluter beside a seeder while no origin was in reach.
 

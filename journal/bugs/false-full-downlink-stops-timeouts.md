@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading, while the turns were being written. On the rig, eight neighbours that sent nothing then kept a player from an honest
 holder.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, with the model test.
+
 **How it showed.** In the model test, on 3 of 5,000 fresh seeds. Its disk keeps only the names that were synced, folder by folder, which is harsher than a journal.
 
 **Cause.** The run died between the rename and the sync of the shelf. The next run synced the game's folder, which made only the old name's removal last.

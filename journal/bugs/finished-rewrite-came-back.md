@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, with the model test.
+
 **How it showed.** In 1 of 5,000 fresh seeds of the model test. One run was killed just after it deleted the journal, the next finished the update, and a power
 cut during a third brought the journal back. No byte was lost.
 

@@ -2,6 +2,8 @@
 
 Found as F1, K1, W9. Severity S1. Mended.
 
+**Found by.** The independent reviews of saving, repair and updates; and of what the documents admitted; and of the Windows build.
+
 **How it showed.** One rotten byte made `get` rename the game to `OUTPUT.partial`. If that run ended early, and then the next patch came, the state folder was
 lost or the output was spelled differently, every unlisted file was deleted, with exit code 0.
 

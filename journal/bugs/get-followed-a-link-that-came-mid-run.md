@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** A folder in `OUTPUT.partial` was replaced by a link after the start. `get` overwrote a file where the link led, and exited with 0. After a first
 fix, a link that came at the right instant could still have a file or folder made, a mode changed or a file set aside where it led.
 

@@ -2,6 +2,8 @@
 
 Found as F2. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** The first run ended with code 8 and the second with 0. A power cut then left a wrong file.
 
 **Cause.** Linux reports a failed write-back once, and keeps the pages in its cache as clean. The next run hashed the cache, and its sync had nothing to write.

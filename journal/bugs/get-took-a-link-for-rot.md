@@ -2,6 +2,8 @@
 
 Found as F18. Severity S2. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** With `saves` replaced by a link, a plain `get` put an empty folder there.
 
 **Cause.** The fingerprint covered only plain files.

@@ -2,6 +2,8 @@
 
 Found as K12. Severity S2. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** Among 1,100 liars who said that they were isolated, an honest peer got no place in 300 intervals.
 
 **Cause.** The queue for guests' places turned callers away at 1,024, and moved by one in an interval.

@@ -2,6 +2,8 @@
 
 Found as K19d. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** It was found by reading.
 
 **Cause.** Callers' handshakes went ahead of all blocks, and were held back only when they threatened control messages.

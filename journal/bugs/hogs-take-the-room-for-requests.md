@@ -2,6 +2,8 @@
 
 Found as L9. Severity S3. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** A download of 128 s took 331 s beside three attackers, and 635 s beside sixteen. An independent check found that the first fix did not stop attackers with a fresh ticket at each call.
 
 **Cause.** Cancelled requests keep their room for up to 27 s, since their blocks may still come. One neighbour could earn half of the room in a second, and calling again cleared the record.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With an origin of 1 Mbit/s, 18 honest players and 1 MiB, the last player waited 35.3 s where it had waited 28.9 s before
 [turns](colluders-hold-the-last-blocks.md). Those are means of 24 simulated seeds, each good to about 1.3 s.
 

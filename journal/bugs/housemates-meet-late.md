@@ -2,6 +2,8 @@
 
 Found as C8. Severity S3. Mended.
 
+**Found by.** The independent review of the checker and the tests.
+
 **How it showed.** `two_players_behind_one_router_fetch_the_patch_about_once` failed once in 29 runs, with 1.53 copies against a limit of 1.5.
 
 **Cause.** The records of 12 runs showed the two linking after 0.2 s in half of them, and mostly after 2.2 s in the others. An origin can name a

@@ -2,6 +2,8 @@
 
 Found as L8. Severity S3. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** Beside two idle liars and a greedy one, an honest taker got none of 1,000 blocks.
 
 **Cause.** A wait far above the median earned ever less, and liars who were the majority set the median.

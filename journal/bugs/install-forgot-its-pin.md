@@ -2,6 +2,8 @@
 
 Found as F20, O16. Severity S3. Mended.
 
+**Found by.** The independent reviews of saving, repair and updates; and of the operator's commands.
+
 **How it showed.** After one flipped bit in the record, or a pinned run that was stopped in its download, any signer was accepted. And another publisher's other
 product deleted the installed game, with exit 0.
 

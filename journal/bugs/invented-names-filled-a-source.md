@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading. The test has 180 neighbours do it to a seeder, within their budgets.
 
 **Cause.** Each link's queues of offered proofs, awaited proofs and log pages had a limit of 16,384, and nothing limited their sum. A seeder has up to 256 links

@@ -2,6 +2,8 @@
 
 Found as thin-source. Severity S3. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** Eight random launches, about one in 1,600, ended with players that had not saved.
 
 **Cause.** Seven of them have many players behind NATs that reach no origin or seeder. Nobody introduced them to each other, so a slow public player sent each of them a whole copy. The eighth, seed 908269,

@@ -2,6 +2,8 @@
 
 Found as K5. Severity S3. No fix is possible.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** In seed 3003762 one origin was stepped to the time of a crowd of wrong clocks and liars, which bore it out and made the right
 origin doubt itself. Right clocks stayed refused for 3.4 s.
 

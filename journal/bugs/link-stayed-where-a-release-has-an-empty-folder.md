@@ -2,6 +2,8 @@
 
 Found as F5. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** `update` and `verify` both exited with 0, and `logs` was still the old version's link.
 
 **Cause.** The rule that lets a player link an empty folder elsewhere took the old version's own link for the player's.

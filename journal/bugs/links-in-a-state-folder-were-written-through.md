@@ -2,6 +2,8 @@
 
 Found as O1. Severity S1. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** Another user made `OUTPUT.state/lock` a link to a private file, and `get` emptied that file and exited with 0.
 
 **Cause.** Our own files were opened like any other, and the lock was truncated.

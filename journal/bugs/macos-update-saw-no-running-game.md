@@ -2,6 +2,8 @@
 
 Found as K19b. Severity S1. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** By reading: it looked in `/proc`, which macOS lacks, and so would rewrite a pak under a running game.
 
 **Cause.** There was no other way of looking, and finding nobody counted as proof.

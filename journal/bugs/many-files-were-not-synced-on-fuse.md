@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check put a FUSE file system that passes each call on, as mergerfs and gocryptfs do, over ext4 on a loop device. `get` and
 `update` of 100 files exited with 0, and after a power cut all 100 were wrong. With 20 files none was.
 

@@ -2,6 +2,8 @@
 
 Found as C2, K9, H2. Severity S2. Mended.
 
+**Found by.** The independent reviews of the checker and the tests; and of what the documents admitted; and of the whole cluster under faults.
+
 **How it showed.** With the origin down, three polluters stayed for 8 to 21 intervals, and the report said "Every promise held". A missing tag page had the same effect.
 
 **Cause.** Only a failed MAC opened an accusation. Without a key, a victim had to fill the generation, fail its hash and fetch it again. The checker started no clock until then.

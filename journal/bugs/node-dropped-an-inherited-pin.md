@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, options that were an object of a class with a `publisher` getter saved another publisher's patch, with no
 error.
 

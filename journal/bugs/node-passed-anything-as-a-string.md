@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, `path: 5` ended the launcher with SIGSEGV. A `Buffer` was read past its end, a zero cut a path short, and
 `2n ** 64n` counted as 0.
 

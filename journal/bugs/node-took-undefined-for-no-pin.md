@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** A launcher whose key was undefined trusted any manifest, and `linger_s: Infinity` meant 0.
 
 **Cause.** Values went to C unchecked, where a null pointer or a zero has a meaning.

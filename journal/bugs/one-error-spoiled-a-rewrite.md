@@ -2,6 +2,8 @@
 
 Found as F15. Severity S2. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** With one EMFILE and a withdrawn release, every later run exited with 11, and the pak was absent.
 
 **Cause.** A file that could not be opened read as zeros. The step was skipped, and the journal dropped.

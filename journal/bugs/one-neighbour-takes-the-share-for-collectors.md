@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check on the rig, a neighbour asked a holder for the same two proofs twice in each interval. A player beside that holder collected none of
 its ten proofs in sixty intervals, and all ten without that neighbour.
 

@@ -2,6 +2,8 @@
 
 Found as T1. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** `GET /< HTTP/1.1` to the relay's port ended the process.
 
 **Cause.** The WebSocket library called `expect` on a target that one of its parsers accepts and another refuses.

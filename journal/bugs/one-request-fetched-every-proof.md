@@ -2,6 +2,8 @@
 
 Found as J5. Severity S2. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** One ticket asked a player for 12,500 listed proofs. A culprit that then called was let in before its proof came, and the request
 spread from player to player.
 

@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** `PATCHSWARM_MIRROR` took no commas, while `--from` was split at them on the command line. `PATCHSWARM_COMMANDS=0` was an error. A
 wrong option under `--json` gave no `error` event. A SOCKS proxy failed every fetch.
 

@@ -2,6 +2,8 @@
 
 Found as L1. Severity S2. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** An origin whose tagging took 60% of its disk stood still for four intervals. Three hundred intervals later no page was in time, its
 memory had tripled, and a newcomer got no block.
 

@@ -2,6 +2,8 @@
 
 Found as C1, K5, H1. Severity S2. Mended.
 
+**Found by.** The independent reviews of the checker and the tests; and of what the documents admitted; and of the whole cluster under faults.
+
 **How it showed.** Two origins were stepped or frozen together. Neither doubted its clock, every seeder and player refused its own, and
 nobody finished. In seed 908709 a single wrong origin stranded a player, though no neighbour agreed with it.
 

@@ -2,6 +2,8 @@
 
 Found as F11. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** Both exited with 0, and the first to end had lost its `publisher.key`.
 
 **Cause.** The names were checked at the start, and written minutes later by a rename that replaces.

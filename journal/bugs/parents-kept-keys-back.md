@@ -2,6 +2,8 @@
 
 Found as J4. Severity S2. Mended.
 
+**Found by.** The independent review of checks, proofs and expulsion.
+
 **How it showed.** Two parents brought the stamps and tag pages of an origin that no honest neighbour followed, and none of its keys. A bad block had not failed after 40 intervals.
 
 **Cause.** Neighbours repeat only the keys of the chain that they follow, and parents were replaced for missing stamps or pages, but never for missing keys.

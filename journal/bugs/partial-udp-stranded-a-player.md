@@ -2,6 +2,8 @@
 
 Found as T10, K10. Severity S2. Mended.
 
+**Found by.** The independent reviews of the transport; and of what the documents admitted.
+
 **How it showed.** With QUIC's handshakes dropped, or long packets, or everything but QUIC, a player had saved nothing after 75 s.
 
 **Cause.** TCP was tried only when no signal was answered. Even then iroh sent the dial by any UDP path that it remembered, or moved the link there.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, `--help` showed the values of `PATCHSWARM_MANIFEST` and `PATCHSWARM_MIRROR`. So did errors about a URL
 with a mistyped scheme, or with a slash in its password.
 

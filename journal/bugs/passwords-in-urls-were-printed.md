@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** A failed fetch of a manifest showed its whole URL.
 
 **Cause.** Errors held the URL as it was given.

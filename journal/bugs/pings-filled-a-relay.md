@@ -2,6 +2,8 @@
 
 Found as A1. Severity S2. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** 108 MiB of pings took an origin to 1,098 MiB in 9 s.
 
 **Cause.** The library queued a pong for every ping, whether or not the last had left.

@@ -2,6 +2,8 @@
 
 Found as J3, L6. Severity S2. Mended.
 
+**Found by.** The independent reviews of checks, proofs and expulsion; and of liveness.
+
 **How it showed.** Beside an honest holder, a player had not finished after 1,200 intervals, and nobody was expelled. An origin could be kept from
 mending itself in the same way.
 

@@ -2,6 +2,8 @@
 
 Found as F8. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** The model test found it. After an update was cut short, the next release saw an absent path, hashed the staged pak for minutes, and renamed
 it over whatever had come meanwhile.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With every read of `proofs.PATCH` failing for one run, that run emptied it, though after a power cut it is the only copy of a flood's proofs.
 With `identity.key` rotten and one failed read of the spare, the rotten key was written over the spare.
 

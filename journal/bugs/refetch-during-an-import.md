@@ -2,6 +2,8 @@
 
 Found as J6, L7. Severity S2. Mended.
 
+**Found by.** The independent reviews of checks, proofs and expulsion; and of liveness.
+
 **How it showed.** A block was written over the imported bytes and never judged. With a slower disk the generation was counted twice, and the player
 tried for ever to save a patch that was one short.
 

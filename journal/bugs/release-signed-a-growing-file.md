@@ -2,6 +2,8 @@
 
 Found as F9. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** A pak that was still being copied was released at its first length, and `verify` called the build itself wrong.
 
 **Cause.** Lengths were taken once. Pieces that were alike, such as the zeros of a copy that sets its length first, were not all read again either.

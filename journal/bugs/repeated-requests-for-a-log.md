@@ -2,6 +2,8 @@
 
 Found as K13. Severity S2. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** One ticket drew a megabyte of answers in an instant. In stress seed 7301264 they were 79% of what the origin sent, and a newcomer
 could not link for 2.5 intervals.
 

@@ -2,6 +2,8 @@
 
 Found as K11. Severity S2. Mended.
 
+**Found by.** The independent review of what the documents admitted.
+
 **How it showed.** In seed 762 with `--rotting-carriers`, a player had not finished after 1,200 s. The generator had been changed to skip such
 launches.
 

@@ -2,6 +2,8 @@
 
 Found as F14. Severity S2. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** One unreadable sector gave code 1 at every start, though a write would have mended it. A zeroed `identity.key` gave code 4, even on an open
 patch.
 

@@ -2,6 +2,8 @@
 
 Found as C5. Severity S2. Mended.
 
+**Found by.** The independent review of the checker and the tests.
+
 **How it showed.** The launch of seed 290 broke 4a under 7 of 13 random streams. One origin rots, and nine seconds later the other freezes.
 
 **Cause.** An origin makes no tag pages for a generation that has rotted. It threw all of that generation away for one bad byte, asked only the other

@@ -2,6 +2,8 @@
 
 Found as O9. Severity S1. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** `release game --keys game/keys` gave every player `publisher.key`. A seeder that was given `.` or the payloads' file made its state folder
 inside `public`.
 

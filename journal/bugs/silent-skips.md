@@ -2,6 +2,8 @@
 
 Found as C8. Severity S3. Mended.
 
+**Found by.** The independent review of the checker and the tests.
+
 **How it showed.** Without root, nginx, Chromium or promtool, the tests that need them passed and printed nothing. The household test skipped on
 any error in building its network.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check on the rig, with blocks of 1 MiB, a player's only honest holder needed 25 s for each. Behind sixteen older links that sent nothing,
 no block had come after 1,600 s. Without them the download took 803 s.
 

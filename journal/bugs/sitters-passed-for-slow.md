@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check on the rig, with blocks of 1 MiB, a download of 26 s took 570 s beside sixteen neighbours that sent nothing.
 
 **Cause.** [The fix for slow senders](slow-blocks-thrown-away.md) gave any neighbour that owed two cancelled blocks the time that a block takes at 16 kbit/s.

@@ -2,6 +2,8 @@
 
 Found as L5. Severity S2. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** From an origin at 0.35 Mbit/s a player kept none of its blocks. Honest players at 0.08 Mbit/s banned each other as stalled.
 
 **Cause.** The cancellation closed the generation for being empty, so the block that was on its way found no slot. A sender that needed over 21 s for

@@ -2,6 +2,8 @@
 
 Found as T6. Severity S2. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** 40 readers took an origin to 1,202 MiB in 40 s.
 
 **Cause.** Each client had a queue of 512 frames of 64 KiB, and nothing counted them together.

@@ -2,6 +2,8 @@
 
 Found as W13. Severity S3. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** By reading: (a) a key took its folder's access list; (b) a new folder in `C:\` could not be flushed; (d) sparse files counted at their full
 length; (e) one held file left all later ones sparse.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, a server exited with 8 over `file.json`, and again at each start until there was room.
 
 **Cause.** A repair first writes its claim to the state folder, and copies the damaged part aside. Any error of either ended the peer.

@@ -2,6 +2,8 @@
 
 Found as F16. Severity S2. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** `update` needed 20 MiB and had 10, while its own stage held 20 MiB that it would have overwritten.
 
 **Cause.** The stage was cleared only after success, and writes over staged bytes counted as new.

@@ -2,6 +2,8 @@
 
 Found as T12. Severity S3. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** With 200 stalled handshakes a second, none of 20 honest dials to a player got through.
 
 **Cause.** A handshake held a place for 3 s, and no address had a limit.

@@ -2,6 +2,8 @@
 
 Found as L4. Severity S2. Mended.
 
+**Found by.** The independent review of liveness.
+
 **How it showed.** With the origin down, a player never dialled the running seeder that it knew, while a stranger called it five times a second.
 
 **Cause.** Each `Goodbye(Full)` was charged to our allowance of dials, even on a link that we had not dialled.

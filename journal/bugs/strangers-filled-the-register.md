@@ -2,6 +2,8 @@
 
 Found as T11. Severity S3. Mended.
 
+**Found by.** The independent review of the transport.
+
 **How it showed.** After 1,024 registrations from each of 256 addresses, no newcomer could register.
 
 **Cause.** A full register refused everybody.

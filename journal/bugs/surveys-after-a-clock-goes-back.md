@@ -2,6 +2,8 @@
 
 Found as R3. Severity S3. Mended.
 
+**Found by.** The independent review of the large launches.
+
 **How it showed.** Once, on real processes, an origin whose clock had been ahead got 8 answers of 18.
 
 **Cause.** A survey is numbered by its origin's wall clock. For three rounds, peers take one with an earlier number for a replay. We found this by

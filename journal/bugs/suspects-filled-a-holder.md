@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading, and then in the rules' rig: every one of 200 suspects from one neighbour waited for the workers, with its block.
 
 **Cause.** A true suspect costs its sender nothing, and a holder reads a whole generation to judge each. Nothing limited those that waited, and on an open

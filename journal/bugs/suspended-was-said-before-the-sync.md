@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check cut a seeder's power half a second after the event.
 
 **Cause.** The list of culprits was synced up to a second later.

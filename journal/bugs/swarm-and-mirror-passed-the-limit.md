@@ -2,6 +2,8 @@
 
 Found as O15. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** With a limit of 2 Mbit/s, the two brought 2.86.
 
 **Cause.** The swarm's bytes went uncounted whenever the debt was over 2 s, which a mirror's own large chunks caused.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** With no origin in reach, a stop took up to 6 s. With `--listen 127.0.0.2:0`, the call came from another address.
 
 **Cause.** The asking was given neither the controls nor the address.

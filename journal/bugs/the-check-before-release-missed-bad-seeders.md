@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** The dashboard counted a seeder whose ticket lacked `--seeder`, and one that held nothing passed `/health` with no warning.
 
 **Cause.** A survey's answer gave the role that the peer runs as, and no warning looked at what it holds.

@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** The dashboard answered any `Host`, so a name that was pointed at the loopback address reached it. 180 idle connections delayed a
 health check by 10 s.
 

@@ -2,6 +2,8 @@
 
 Found as O16. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** A peer with that limit sent 0.028 Mbit/s.
 
 **Cause.** The transport raises any limit to 32 kbit/s, below which no link survives, and the command line took limits down to 10.

@@ -2,6 +2,8 @@
 
 Found as O11. Severity S3. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** `patchswarm_free` blocked for 26 s, `stop` got no answer, and SIGTERM killed the process with no exit code. A poll for events with
 no timeout waited for another thread's wait.
 

@@ -2,6 +2,8 @@
 
 Found as A8. Severity S3. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** `fuzz/run` always failed, and `text` fuzzed nothing.
 
 **Cause.** The target expected every member of a scenario among the plan's peers, but mirrors have a list of their own.

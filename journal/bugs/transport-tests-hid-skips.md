@@ -2,6 +2,8 @@
 
 Found as C8. Severity S3. Mended.
 
+**Found by.** The independent review of the checker and the tests.
+
 **How it showed.** Without root, the tests behind NATs passed without a word. `troubled_handshakes_harm_neither_end` failed once in 41 runs, because none of its 200 callers linked.
 
 **Cause.** The harness hides what `eprintln!` says in a test that passes. The callers share one thread, and a dial gives up after 3 s, so we infer that the crowd used up all their time.

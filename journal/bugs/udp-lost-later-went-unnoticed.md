@@ -2,6 +2,8 @@
 
 Found as H7. Severity S3. Mended.
 
+**Found by.** The independent review of the whole cluster under faults.
+
 **How it showed.** The player saved 65 s after the firewall came on, against 9 s if it had been on from the start.
 
 **Cause.** A public peer asked the origins again only every minute, and only those questions could put UDP in doubt.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check saw `udp_blocked` about 2 s after a cut had ended, with UDP working.
 
 **Cause.** We infer that the probe's handshake fell within the cut, and TCP's second try after it. An origin that was too busy to answer a handshake looked the same.

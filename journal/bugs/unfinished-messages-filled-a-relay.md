@@ -2,6 +2,8 @@
 
 Found as A2. Severity S2. Mended.
 
+**Found by.** The independent review of what bytes from the network can do.
+
 **How it showed.** 4,000 connections took an origin to 1,042 MiB.
 
 **Cause.** The library buffered 256 KiB of fragments for each connection, and we charged only for whole messages.

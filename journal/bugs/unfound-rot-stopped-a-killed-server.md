@@ -2,6 +2,8 @@
 
 Found as new. Severity S2. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** A seeder of 280 MiB with rot in 14 places was killed while it repaired the first that it found. The next start exited with 5.
 
 **Cause.** The mend of F10 allowed only the generations under repair to differ, and a file above 256 MiB is not searched for the rest.

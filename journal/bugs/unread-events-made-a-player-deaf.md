@@ -2,6 +2,8 @@
 
 Found as O5. Severity S2. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** With its pipe full, a player went on downloading after `stop` and `pause`, and was still there 25 s after SIGTERM.
 
 **Cause.** An order took the lock on standard output before it was obeyed, and the thread that would have ended the process was the one blocked in a

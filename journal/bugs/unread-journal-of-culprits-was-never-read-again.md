@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading. After one start that met read errors, a peer had lost the origins' logs until a neighbour brought them again.
 
 **Cause.** The file was kept as `culprits.PATCH.unread-…`, but only the journal of proofs looked for such files.

@@ -2,6 +2,8 @@
 
 Found as F22. Severity S3. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** The model test found it: `update` exited with 5.
 
 **Cause.** The installed version was guessed by its files alone, and a tie went to the new build, so the old one's empty folders stayed.

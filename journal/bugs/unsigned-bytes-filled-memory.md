@@ -2,6 +2,8 @@
 
 Found as O8. Severity S2. Mended.
 
+**Found by.** The independent review of the operator's commands.
+
 **How it showed.** A web server sent 64 million empty strings as the list of mirrors.
 
 **Cause.** They were decoded, at 24 bytes each, before the signature was checked.

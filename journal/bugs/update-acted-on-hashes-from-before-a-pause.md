@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** An update was paused just before its commit. A new file that rotted meanwhile was moved into the game, which was called ready. A stage that
 was cleaned away, or a save that came into the way, left the game half updated. A pak that was modded left it marked as begun, after which a withdrawal was ignored.
 

@@ -2,6 +2,8 @@
 
 Found as F12, W3. Severity S1. Mended.
 
+**Found by.** The independent reviews of saving, repair and updates; and of the Windows build.
+
 **How it showed.** A file that rotted during the download was called verified. On Windows, a mod that was applied then and kept the file's time was destroyed or
 called verified.
 

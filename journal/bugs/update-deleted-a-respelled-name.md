@@ -2,6 +2,8 @@
 
 Found as F6. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** A decomposed accent that became a composed one gave exit 0 and no file. On exFAT, `Data/` to `data/` deleted the folder. A respelled file
 that also changed was set aside as a mod.
 

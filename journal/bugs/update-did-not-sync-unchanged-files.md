@@ -2,6 +2,8 @@
 
 Found as F3. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** A game was copied to another disk with its record, and updated. After exit 0 and a power cut, the unchanged files were empty. After the first
 fix, Windows still skipped a file that a running game held, since it flushes only what is open for writing.
 

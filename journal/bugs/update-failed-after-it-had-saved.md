@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check failed one system call at a time. One gave `saved`, and then exit 1 with "cannot delete .patchswarm/download".
 
 **Cause.** An error in tidying up became the run's own.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** `update` read the withdrawal and exited with 11. Run again without that file, as behind a cache that still has the old 404, it
 installed the release from an origin that had not been told.
 

@@ -2,6 +2,8 @@
 
 Found as K4, W4. Severity S1. Mended.
 
+**Found by.** The independent reviews of what the documents admitted; and of the Windows build.
+
 **How it showed.** With the rename held back, an edit was nowhere on the disk after exit 0. On Windows no help was needed: the rename waited for a program to
 finish saving, and then replaced what it had saved.
 

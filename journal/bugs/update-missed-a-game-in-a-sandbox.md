@@ -2,6 +2,8 @@
 
 Found as F17. Severity S2. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** With the game's folder bind-mounted elsewhere, `update` exited with 0 and the open pak changed.
 
 **Cause.** Users were found by comparing whole paths in `/proc`.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** A developer, with the model test.
+
 **How it showed.** In 5 of 5,000 fresh seeds of the model test, and then on a real process. The old version had `maps/north/`, and the new one had `data/north/`
 and a link from `maps` to `data`. The run exited with 1, "maps has become a link", and left the game not ready. The next run finished.
 

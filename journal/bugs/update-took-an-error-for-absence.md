@@ -2,6 +2,8 @@
 
 Found as F4. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** With EIO from one `statx`, a mod was not set aside but replaced. With one on `set-aside/1`, that shelf was used again. One failed `read` made
 a mod of an intact pak.
 

@@ -2,6 +2,8 @@
 
 Found as F7, O1. Severity S1. Mended.
 
+**Found by.** The independent reviews of saving, repair and updates; and of the operator's commands.
+
 **How it showed.** A planted journal wrote its bytes to `../anywhere`. Links at `lock` and `installed.new` destroyed the files behind them. After the first fix,
 a link that took the place of `.patchswarm` just after its check still redirected the updater's own files, and on Windows that held for any folder and any change.
 

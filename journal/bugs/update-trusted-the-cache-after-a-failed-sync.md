@@ -2,6 +2,8 @@
 
 Found as F2. Severity S1. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** On ext4 over a device that was full for a while, the first run exited with 8 and the second with 0. A power cut then showed a wrong pak, and
 the old one was gone.
 

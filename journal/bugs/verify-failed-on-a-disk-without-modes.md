@@ -2,6 +2,8 @@
 
 Found as F21. Severity S3. Mended.
 
+**Found by.** The independent review of saving, repair and updates.
+
 **How it showed.** On exFAT, `verify` exited with 5 right after `update` had exited with 0.
 
 **Cause.** Every file there looks executable.

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** In an independent check, a player with a limit of 0.5 Mbit/s sent 0.60 to 0.74 while it used a mirror.
 
 **Cause.** The pacer saw only the swarm's packets. A mirror's requests, and the acknowledgements that the system sends for its TCP, passed it by.

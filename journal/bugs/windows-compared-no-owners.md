@@ -2,6 +2,8 @@
 
 Found as new. Severity S1. Mended.
 
+**Found by.** A developer, or an independent check of an earlier fix; which of them was not recorded.
+
 **How it showed.** By reading, and then under Wine: `update` took a game's folder or a `.patchswarm` that another user owned. An owner can always change what is
 in a folder, even after it is verified.
 

@@ -2,6 +2,8 @@
 
 Found as W12. Severity S2. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, every run exited with 1 after deleting the old files. A file that was held unshared for 3 s gave exit 1 too.
 
 **Cause.** Windows cannot delete a program's current folder, and the survey did not wait.

@@ -2,6 +2,8 @@
 
 Found as W10. Severity S2. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, a read-only file that the game had open was not seen to be in use, and other files changed under the game. By reading, Windows
 also refuses to rename over such a file.
 

@@ -2,6 +2,8 @@
 
 Found as W8. Severity S1. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, a read-only copy gave exit code 0, and a power cut then spoiled it.
 
 **Cause.** Windows flushes only what is open for writing, and a failure to open it so was ignored.

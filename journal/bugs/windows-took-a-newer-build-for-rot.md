@@ -2,6 +2,8 @@
 
 Found as W7. Severity S1. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, a build that was unpacked over the output was overwritten unasked.
 
 **Cause.** The change time, which tells such files apart, was always zero there.

@@ -2,6 +2,8 @@
 
 Found as W6. Severity S1. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, a power cut undid the ready record, and spoiled a rewrite that should have finished offline.
 
 **Cause.** The updater's own `sync_folder` did nothing there.

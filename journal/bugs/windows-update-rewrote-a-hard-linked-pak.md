@@ -2,6 +2,8 @@
 
 Found as W2, K19a. Severity S1. Mended.
 
+**Found by.** The independent reviews of the Windows build; and of what the documents admitted.
+
 **How it showed.** Under Wine, with no options, the backup outside the install changed with the pak.
 
 **Cause.** Hard links were not counted there.

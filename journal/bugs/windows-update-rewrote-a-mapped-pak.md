@@ -2,6 +2,8 @@
 
 Found as W5. Severity S1. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, `update` exited with 0, and the game's view of the pak had changed.
 
 **Cause.** Users were found by opening the file unshared, which misses a view whose handles are closed.

@@ -2,6 +2,8 @@
 
 Found as W1. Severity S1. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** Under Wine, after exit 0 and a power cut, the pak held zeros and the old one was gone.
 
 **Cause.** A sharing violation on opening a file for its flush counted as success.

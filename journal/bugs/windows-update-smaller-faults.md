@@ -2,6 +2,8 @@
 
 Found as W13. Severity S3. Mended.
 
+**Found by.** The independent review of the Windows build.
+
 **How it showed.** By reading: (c) a folder that refuses writes was met only in the commit; (d) a sparse download counted at its full length; (f) a read that
 met a byte-range lock counted as damage; (g) a release could list `.patchſwarm`.
 

@@ -2,6 +2,8 @@
 
 Found as new. Severity S3. Mended.
 
+**Found by.** An independent check of the mended code.
+
 **How it showed.** An independent check killed an origin with a slow disk as soon as it had said `withdrawn`. Restarted, it served the patch again.
 
 **Cause.** The publisher's receipt waited for the sync, but the event did not.
