@@ -28,3 +28,33 @@ tools/each-call/rot-or-edit target/quick
 MODEL_SEEDS=3100000..3105000 cargo test -p patchswarm-update --lib model
 MODEL_SEEDS=3200000..3205000 cargo test -p patchswarm-runtime --lib patch::tests::model
 ```
+
+## Results
+
+All ran on a machine that other work kept at a load of 100 to 300. The first five rows ran at `223af2b`, and the others with the fixes that this work led to.
+
+| job | failed calls | cuts | cuts after names | broken |
+| --- | --- | --- | --- | --- |
+| `get-file` | 570 of 574 | 237 | 237 | none |
+| `get-folder` | 638 of 643 | 248 | 248 | none |
+| `repair-file`, `repair-folder` | 972 of 979 | 225 | 225 | none, but see below |
+| `withdraw` | 22 | 5 | 5 | none |
+| `withdrawn-origin` | 82 of 109 | 18 of 22 | 18 of 22 | none |
+| `seeder-file`, `seeder-folder` | 981 of 1,002 | 185 | 185 | none |
+| `update --every 40` | 1,327 of 1,343 | 297 | 297 | none |
+
+"570 of 574" means that four trials never came to their call. An update makes 6,780 calls, most in long rows of like reads and writes. Of those the first eight and every
+fortieth were tried, and every sync.
+
+**What it found**, in a seeder's repair: [a failed sync](bugs/a-failed-sync-of-a-claim-ended-a-source.md) gave exit 5, and so did every start after 6 of 160
+[power cuts](bugs/a-power-cut-emptied-a-repairs-record.md). Both are mended.
+
+**The judge was changed once.** It first asked for a whole copy of an edited file, and two trials of the repairs failed that: after a failed `statfs` only the damaged part is
+kept, as the manual says. It now accepts either, and both trials hold. A first try of `update` was spoiled by a time limit that ended its origin, and two more were given up unfinished as the code changed.
+
+**The models.** All four kinds of the model of `get` and of a source's repair passed seeds 3200000 to 3204999. All five kinds of the update's passed 3100000 to 3104999, with the fix for
+[an untouched game](bugs/an-untouched-game-counted-as-begun.md) and before the few that followed it.
+
+**The scripts that first showed the bugs** of files and of Windows: 29 of 31 say mended, and two could not set up their case. One expects a running game to pass though Windows has never
+flushed its files, which [is now refused](bugs/update-did-not-sync-unchanged-files.md). The other reads a path in the moment of the commit at which it is absent. With the game first checked under
+Wine, and that read tried again, both say mended.
