@@ -52,8 +52,8 @@ fortieth were tried, and every sync.
 **The judge was changed once.** It first asked for a whole copy of an edited file, and two trials of the repairs failed that: after a failed `statfs` only the damaged part is
 kept, as the manual says. It now accepts either, and both trials hold. A first try of `update` was spoiled by a time limit that ended its origin, and two more were given up unfinished as the code changed.
 
-**The models.** All four kinds of the model of `get` and of a source's repair passed seeds 3200000 to 3204999. All five kinds of the update's passed 3100000 to 3104999, with the fix for
-[an untouched game](bugs/an-untouched-game-counted-as-begun.md) and before the few that followed it.
+**The models.** All four kinds of the model of `get` and of a source's repair passed seeds 3200000 to 3204999. All five kinds of the update's passed 3100000 to 3104999 twice: with the fix for
+[an untouched game](bugs/an-untouched-game-counted-as-begun.md), and again with those that followed it.
 
 **The scripts that first showed the bugs** of files and of Windows: 29 of 31 say mended, and two could not set up their case. One expects a running game to pass though Windows has never
 flushed its files, which [is now refused](bugs/update-did-not-sync-unchanged-files.md). The other reads a path in the moment of the commit at which it is absent. With the game first checked under
