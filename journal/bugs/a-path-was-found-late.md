@@ -13,7 +13,7 @@ Found as K14. Severity S2. Partly mended.
 1. In a small swarm a peer names its isolated neighbours, unasked, to all that are not isolated. Each calls them once, keeps those links as guests', and calls again if they fall silent.
    To the isolated it names the neighbours that it knows to take calls.
 2. An origin hands those names on to newcomers when the peer that gave them has gone. Each dial is charged to that peer, as gossip is.
-3. An isolated peer that knows few others calls an origin every `T`, however many neighbours it has. It was every `2T`, which left no time for anything else.
+3. An isolated peer that knows few others, and has an isolated neighbour, calls an origin every `T`, however many neighbours it has. It was every `2T`, which left no time for anything else.
 4. An isolated peer without a route gives up to half of its uplink to dials, and makes up to 48 in an interval. It was twelve on any line.
 
 | seeds | what was missing | verdict |
@@ -36,7 +36,9 @@ When all were last run, with the fourth fix, 7302452 held too, and the other ver
 and so learn the addresses of a peer's former neighbours, and have its own told to others.
 
 **Independent check.** On real processes, 12,548 odd `Stranded` and `CollectProofs` messages crashed nobody, but one caller's `Stranded` made a player forget the address that an origin had given for its only seeder, so that it did not finish (4 runs of 4),
-and drew about 40 times its bytes at a departed peer's address (5 of 7). The simulator's test became less strict: seed 7302452, which was late, was swapped for one that holds. It is back in that test, now that it holds.
+and drew about 40 times its bytes at a departed peer's address (5 of 7). [The first](a-neighbour-erased-the-only-address.md) and [the second](news-of-the-stranded-aimed-at-a-former-address.md) are mended.
+Two tests had also become less strict. Seed 7302452, which was late, had been swapped for one that holds: it runs again, and so does 7402411. And the bound of six dials to an origin in eight intervals had moved from 24 neighbours to 70.
+It holds for both again, since the third fix now needs an isolated neighbour. With one, the bound is nine. Without one the wait is `2T`, as it first was, even if all those neighbours lie about reaching an origin.
 
 **Still open.** Expulsion can be late if the only address that answers an isolated player is among more silent ones than it can dial in time. Each takes 9 KB, so a slow line cannot carry them, and a peer takes 1.25 key intervals to notice
 that it is cut off. Left to try: noticing sooner, by a key that is overdue. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

@@ -18,7 +18,7 @@ fn any_is_late(seeds: &[u64]) -> bool {
 /// The only peer that could call across a cut must first be told of an address beyond it.
 #[test]
 fn every_path_that_honest_peers_could_find_is_found_in_time() {
-    let seeds = [7_301_108, 5_101_775, 7_301_410, 5_102_415, 5_100_382, 7_302_452];
+    let seeds = [7_301_108, 7_302_452, 7_301_410, 5_102_415, 5_100_382, 5_101_775, 7_402_411];
     assert!(!any_is_late(&seeds));
 }
 

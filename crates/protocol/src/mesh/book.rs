@@ -1,11 +1,14 @@
 //! A bounded sample of the swarm's addresses.
 
+mod eviction;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use patchswarm_trust::PeerId;
 use rand::RngExt;
-use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::gossip::Introducers;
 use super::history::{History, Outcome, Urgency};
@@ -16,17 +19,29 @@ use crate::wire::Contact;
 /// Enough that a region cut off from the rest still finds itself.
 const ENTRIES_MAX: usize = 256;
 
-/// Entries compared when one must go.
-const EVICTION_SAMPLE: usize = 4;
+/// A peer may have moved since an origin named it, or the neighbour that says so may be lying. So
+/// it can have two entries, which are dialled on their own accounts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Slot {
+    Main,
+    Rumour,
+}
+
+type Key = (PeerId, Slot);
+
+fn keys(peer: &PeerId) -> RangeInclusive<Key> {
+    (*peer, Slot::Main)..=(*peer, Slot::Rumour)
+}
 
 #[derive(Default)]
 pub(super) struct Book {
-    entries: BTreeMap<PeerId, Entry>,
+    entries: BTreeMap<Key, Entry>,
     pub(super) introducers: Introducers,
 }
 
 pub(super) struct Entry {
     pub(super) contact: Contact,
+    slot: Slot,
     pub(super) history: History,
     /// An origin has named it as near to us.
     pub(super) is_near: bool,
@@ -43,6 +58,14 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    fn key(&self) -> Key {
+        (self.contact.peer, self.slot)
+    }
+
+    fn is_doubted_by(&self, other: &Contact) -> bool {
+        self.history.failures > 0 && self.contact != *other
+    }
+
     fn may_dial_directly(&self, introducers: &Introducers) -> bool {
         let direct = self.contact.address.direct.filter(|_| self.is_gossip && !self.is_prepaid);
         direct.is_none_or(|address| introducers.may_dial(&self.introducer, address))
@@ -51,7 +74,7 @@ impl Entry {
 
 impl Book {
     pub(super) fn get(&self, peer: &PeerId) -> Option<&Contact> {
-        self.entries.get(peer).map(|entry| &entry.contact)
+        self.entries.get(&(*peer, Slot::Main)).map(|entry| &entry.contact)
     }
 
     pub(super) fn len(&self) -> usize {
@@ -85,29 +108,38 @@ impl Book {
     }
 
     pub(super) fn answered_from(&mut self, peer: &PeerId, address: SocketAddr) {
-        if let Some(entry) = self.entries.get(peer) {
+        for (_, entry) in self.entries.range(keys(peer)) {
             self.introducers.answered(&entry.introducer, address);
         }
     }
 
-    /// Another's word. It replaces an address only if that one has failed, and never one that we saw.
+    /// Another's word. Nothing replaces an address that we saw, and gossip never replaces an origin's
+    /// word. An origin's replaces gossip. Otherwise the old address must have failed.
     pub(super) fn insert(&mut self, cx: &mut Context, contact: Contact, introducer: PeerId) {
         if contact.peer == cx.id || cx.manifest.origin_index(&contact.peer).is_some() {
             return;
         }
         let is_known_to_origin = cx.manifest.origin_index(&introducer).is_some();
         let is_gossip = introducer != cx.id && !is_known_to_origin;
-        if let Some(entry) = self.entries.get_mut(&contact.peer) {
+        let mut key = (contact.peer, Slot::Main);
+        if let Some(main) = self.entries.get(&key).filter(|it| is_gossip && !it.is_gossip) {
+            if main.introducer == cx.id || !main.is_doubted_by(&contact) {
+                return;
+            }
+            key.1 = Slot::Rumour;
+        }
+        if let Some(entry) = self.entries.get_mut(&key) {
             entry.is_known_to_origin |= is_known_to_origin;
-            let has_failed = entry.history.failures > 0 && entry.contact != contact;
+            let has_failed = entry.is_doubted_by(&contact);
+            let is_better = entry.is_gossip && is_known_to_origin;
             if entry.introducer != cx.id
-                && (has_failed || !entry.may_dial_directly(&self.introducers))
+                && (has_failed || is_better || !entry.may_dial_directly(&self.introducers))
             {
                 // An origin can name a newcomer before that has found its home. No dial could get
                 // through its NAT then, so the failure says nothing of the next.
                 let has_new_home =
                     entry.contact.address.home.is_none() && contact.address.home.is_some();
-                if has_failed && has_new_home && !is_gossip {
+                if has_failed && (has_new_home || is_better) && !is_gossip {
                     entry.history = History::default();
                 }
                 *entry = Entry { contact, introducer, is_gossip, is_prepaid: false, ..*entry };
@@ -115,18 +147,13 @@ impl Book {
             return;
         }
         if self.entries.len() >= ENTRIES_MAX {
-            // Or a neighbour could invent addresses until a peer that was cut off had no true one
-            // left. One that has only called us is true as well, though it may take no calls.
-            let doubt =
-                |it: &&Entry| (!it.history.reachable, it.introducer != cx.id, it.history.failures);
-            let sample = self.entries.values().sample(&mut cx.rng, EVICTION_SAMPLE);
-            let worst = sample.into_iter().max_by_key(doubt).expect("a full book has entries");
-            self.entries.remove(&worst.contact.peer.clone());
+            self.evict(cx);
         }
         let mut history = History::default();
         history.reachable = introducer == cx.id;
         let entry = Entry {
             contact,
+            slot: key.1,
             history,
             is_near: false,
             is_known_to_origin,
@@ -135,41 +162,60 @@ impl Book {
             is_prepaid: false,
             calls_owed: 0,
         };
-        self.entries.insert(contact.peer, entry);
+        self.entries.insert(key, entry);
     }
 
     /// Nobody answers for any dial but the first, so it stands as its own introducer.
     pub(super) fn insert_prepaid(&mut self, cx: &mut Context, contact: Contact) {
         self.insert(cx, contact, contact.peer);
-        self.entries.entry(contact.peer).and_modify(|it| it.is_prepaid = it.contact == contact);
-        self.owe_calls(&contact.peer, 1);
+        for entry in self.entries_of(&contact.peer) {
+            if entry.contact.address.direct == contact.address.direct {
+                (entry.is_prepaid, entry.calls_owed) = (true, entry.calls_owed.max(1));
+            }
+        }
+    }
+
+    /// A neighbour asks us to call a peer. It pays for that call, whoever gave us the address.
+    pub(super) fn insert_stranded(&mut self, cx: &mut Context, contact: Contact, reporter: PeerId) {
+        self.insert(cx, contact, reporter);
+        for (_, entry) in self.entries.range_mut(keys(&contact.peer)) {
+            let pays_later = entry.is_gossip && entry.introducer == reporter;
+            let direct = entry.contact.address.direct;
+            let pays = |address| self.introducers.charge(&reporter, address);
+            if entry.calls_owed == 0 && (pays_later || direct.is_none_or(pays)) {
+                entry.calls_owed = 1;
+            }
+        }
+    }
+
+    fn entries_of(&mut self, peer: &PeerId) -> impl Iterator<Item = &mut Entry> {
+        self.entries.range_mut(keys(peer)).map(|(_, entry)| entry)
     }
 
     /// Says whether the introducer can pay for a dial that another is to make.
     pub(super) fn charge_dial(&mut self, introducer: &PeerId, contact: &Contact) -> bool {
-        let address =
-            contact.address.direct.filter(|&it| self.introducers.may_dial(introducer, it));
-        address.inspect(|&it| self.introducers.dialled(introducer, it)).is_some()
+        contact.address.direct.is_some_and(|it| self.introducers.charge(introducer, it))
     }
 
     pub(super) fn owe_calls(&mut self, peer: &PeerId, calls: u8) {
-        self.entries.entry(*peer).and_modify(|it| it.calls_owed = calls.max(it.calls_owed));
+        self.entries_of(peer).for_each(|it| it.calls_owed = calls.max(it.calls_owed));
     }
 
     /// First-hand knowledge.
     pub(super) fn met(&mut self, cx: &mut Context, mut contact: Contact, dialled: bool) {
-        let known = self.entries.get(&contact.peer);
+        self.entries.remove(&(contact.peer, Slot::Rumour));
+        let key = (contact.peer, Slot::Main);
+        let known = self.entries.get(&key);
         let reachable = dialled || known.is_some_and(|entry| entry.history.reachable);
         // A link through a relay shows no address, and the one that we had outlives that relay.
         let direct = known.filter(|it| !it.is_gossip).and_then(|it| it.contact.address.direct);
         contact.address.direct = contact.address.direct.or(direct);
         // Whoever had this address before has gone, or has come back under this id.
         if let address @ Some(_) = contact.address.direct {
-            self.entries
-                .retain(|&peer, it| peer == contact.peer || it.contact.address.direct != address);
+            self.entries.retain(|&other, it| other == key || it.contact.address.direct != address);
         }
         self.insert(cx, contact, cx.id);
-        if let Some(entry) = self.entries.get_mut(&contact.peer) {
+        if let Some(entry) = self.entries.get_mut(&key) {
             *entry =
                 Entry { contact, introducer: cx.id, is_gossip: false, calls_owed: 0, ..*entry };
             entry.history.reachable = reachable;
@@ -178,17 +224,16 @@ impl Book {
     }
 
     pub(super) fn record(&mut self, now: Time, peer: &PeerId, outcome: Outcome) {
-        if let Some(entry) = self.entries.get_mut(peer) {
-            entry.history.record(now, outcome);
-        }
+        self.entries_of(peer).for_each(|entry| entry.history.record(now, outcome));
     }
 
     pub(super) fn mark_near(&mut self, peer: &PeerId) {
-        self.entries.entry(*peer).and_modify(|entry| entry.is_near = true);
+        self.entries.entry((*peer, Slot::Main)).and_modify(|entry| entry.is_near = true);
     }
 
     pub(super) fn remove(&mut self, peer: &PeerId) {
-        self.entries.remove(peer);
+        self.entries.remove(&(*peer, Slot::Main));
+        self.entries.remove(&(*peer, Slot::Rumour));
     }
 
     /// Draws the likeliest contact to dial: the untried first, then the lowest in `order`.
@@ -215,8 +260,8 @@ impl Book {
             due.retain(|entry| entry.introducer == introducer);
         }
         due.shuffle(&mut cx.rng);
-        let peer = due.into_iter().min_by_key(|entry| order(entry))?.contact.peer;
-        self.dial(cx.now, &peer)
+        let key = due.into_iter().min_by_key(|entry| order(entry))?.key();
+        self.dial(cx.now, key)
     }
 
     /// Goes round all the contacts, those that answered last time first. Two draws in three go to
@@ -240,7 +285,7 @@ impl Book {
             let is_passed_over = if reachable { !is_pressing } else { history.reachable };
             (is_passed_over, !has_answered, !is_news, due_at)
         });
-        self.dial(cx.now, &next?.contact.peer.clone())
+        self.dial(cx.now, next?.key())
     }
 
     fn due(
@@ -258,8 +303,8 @@ impl Book {
         self.entries.values().filter(is_due).collect()
     }
 
-    fn dial(&mut self, now: Time, peer: &PeerId) -> Option<Contact> {
-        let entry = self.entries.get_mut(peer)?;
+    fn dial(&mut self, now: Time, key: Key) -> Option<Contact> {
+        let entry = self.entries.get_mut(&key)?;
         let mut contact = entry.contact;
         contact.address.direct.take_if(|_| !entry.may_dial_directly(&self.introducers));
         if let Some(address) = contact.address.direct.filter(|_| entry.is_gossip) {

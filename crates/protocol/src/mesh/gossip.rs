@@ -60,6 +60,15 @@ impl Introducers {
         *introducer.unanswered.entry(network(address)).or_default() += 1;
     }
 
+    /// Charges for a dial in advance, and says whether the introducer could pay.
+    pub(super) fn charge(&mut self, introducer: &PeerId, address: SocketAddr) -> bool {
+        let can_pay = self.may_dial(introducer, address);
+        if can_pay {
+            self.dialled(introducer, address);
+        }
+        can_pay
+    }
+
     pub(super) fn answered(&mut self, introducer: &PeerId, address: SocketAddr) {
         let dials =
             self.0.get_mut(introducer).and_then(|it| it.unanswered.get_mut(&network(address)));

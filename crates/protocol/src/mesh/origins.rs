@@ -14,8 +14,8 @@ const ORIGINS_WANTED: usize = 2;
 /// A peer waits at most this many times as long for having neighbours that share its plight.
 const CROWD_MAX: usize = 4;
 
-/// One that knows of fewer peers than this waits half as long at most: it may be the only one of them
-/// that can reach an origin, and so few will not swamp it.
+/// One that knows of fewer peers than this, and has an isolated neighbour, waits half as long at most:
+/// it may be the only one of them that can reach an origin, and so few will not swamp it.
 const CROWD_KNOWN: usize = 64;
 
 pub(super) struct Origins {
@@ -126,7 +126,8 @@ impl Mesh {
         }
 
         // Few peers' clocks are in dispute, and they have only an interval to find out.
-        let crowd_max = if self.book.len() < CROWD_KNOWN { CROWD_MAX / 2 } else { CROWD_MAX };
+        let is_needed = self.book.len() < CROWD_KNOWN && self.admitted().any(|(_, it)| it.isolated);
+        let crowd_max = if is_needed { CROWD_MAX / 2 } else { CROWD_MAX };
         let crowd = match needs.time || cx.role == Role::Origin || !urgent {
             true => 1,
             false => (self.count() / super::LINKS_MIN).clamp(1, crowd_max) as u32,

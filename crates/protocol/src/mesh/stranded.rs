@@ -80,8 +80,7 @@ impl Mesh {
                 reports.truncate(REPORTS_MAX - 1);
                 reports.push_front(Report { contact, reporter, heard_at: cx.now });
             } else {
-                self.book.insert(cx, contact, reporter);
-                self.book.owe_calls(&contact.peer, 1);
+                self.book.insert_stranded(cx, contact, reporter);
             }
         }
     }

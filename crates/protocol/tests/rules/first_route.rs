@@ -20,9 +20,9 @@ fn a_lonely_peer_beside_an_origin_keeps_calling_a_contact_that_is_not_up_yet() {
 
 #[test]
 fn a_peer_whose_clock_is_disputed_does_not_leave_the_origins_to_its_many_neighbours() {
-    let dials = |ahead_ms: u64| {
+    let dials = |neighbours, ahead_ms: u64| {
         let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
-        for name in 10..80 {
+        for name in (10..).take(neighbours) {
             rig.link(name);
             let wall_ms = rig.now.wall_ms + ahead_ms;
             rig.say(name, Message::Status(Status { wall_ms, ..rig.plain_status() }));
@@ -30,7 +30,10 @@ fn a_peer_whose_clock_is_disputed_does_not_leave_the_origins_to_its_many_neighbo
         rig.wait(INTERVAL * 8);
         rig.dials[&id(ORIGIN)]
     };
-    assert!(dials(0) <= 6 && dials(10_000) >= 12, "{} and {}", dials(0), dials(10_000));
+    for neighbours in [24, 70] {
+        let (agreed, disputed) = (dials(neighbours, 0), dials(neighbours, 10_000));
+        assert!(agreed <= 6 && disputed >= 12, "{agreed} and {disputed} with {neighbours}");
+    }
 }
 
 #[test]

@@ -175,9 +175,10 @@ fn an_isolated_neighbour_that_falls_silent_is_called_again_and_again() {
 #[test]
 fn in_a_small_swarm_an_isolated_peer_calls_an_origin_about_once_an_interval() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
-    (10..34).for_each(|name| assert!(rig.link(name)));
+    (10..33).for_each(|name| assert!(rig.link(name)));
+    link_isolated(&mut rig, 33, false);
     rig.wait(INTERVAL * 8);
-    assert!(rig.dials[&id(ORIGIN)] >= 7, "{:?}", rig.dials);
+    assert!((7..=9).contains(&rig.dials[&id(ORIGIN)]), "{:?}", rig.dials);
 }
 
 /// The cut may have ended just now. But the address may as well be that of a liar's victim.

@@ -1,0 +1,122 @@
+//! A neighbour's word erases no better one, and buys no dials at another's expense.
+
+use std::net::SocketAddr;
+
+use patchswarm_protocol::Role;
+use patchswarm_protocol::wire::{Address, Contact, Message};
+
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
+use crate::{ATTACKER, HONEST};
+
+const FAR: Name = 50;
+
+fn at(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+fn contact(name: Name, port: u16) -> Contact {
+    let address = Address { direct: Some(at(port)), home: None };
+    Contact { peer: id(name), address, seeder: false }
+}
+
+fn news(contacts: impl IntoIterator<Item = Contact>) -> Message {
+    Message::Stranded { is_isolated: false, contacts: contacts.into_iter().collect() }
+}
+
+fn player() -> Rig {
+    Rig::new(&Launch::of_generations(1), Role::Player)
+}
+
+/// It names the far peer, which does not answer, and goes.
+fn introduce(rig: &mut Rig, introducer: Name, port: u16) {
+    rig.connect(introducer, true);
+    rig.greet(introducer);
+    rig.say(introducer, Message::Peers(vec![contact(FAR, port)]));
+    rig.hang_up(introducer);
+}
+
+fn dials_soon(rig: &mut Rig, port: u16) -> bool {
+    rig.dialled_addresses.clear();
+    rig.wait(INTERVAL * 2);
+    rig.dialled_addresses.contains(&at(port))
+}
+
+#[test]
+fn a_neighbour_cannot_replace_the_address_that_an_origin_gave() {
+    let mut rig = player();
+    introduce(&mut rig, ORIGIN, FAR);
+    rig.wait(INTERVAL);
+    assert!(rig.link(ATTACKER));
+    for port in 1000..1005 {
+        rig.say(ATTACKER, news([contact(FAR, port)]));
+        assert!(dials_soon(&mut rig, FAR));
+    }
+    rig.hang_up(ATTACKER);
+    assert!(dials_soon(&mut rig, FAR));
+}
+
+#[test]
+fn a_peer_that_has_moved_since_an_origin_named_it_is_called_where_a_neighbour_says() {
+    let mut rig = player();
+    introduce(&mut rig, ORIGIN, FAR);
+    rig.wait(INTERVAL);
+    introduce(&mut rig, HONEST, 1000);
+    rig.wait(INTERVAL);
+    assert!(rig.dialled_addresses.contains(&at(1000)));
+}
+
+#[test]
+fn an_origins_word_counts_though_a_neighbour_spoke_first() {
+    for port in [FAR, 1000] {
+        let mut rig = player();
+        introduce(&mut rig, ATTACKER, port);
+        introduce(&mut rig, ORIGIN, FAR);
+        rig.wait(INTERVAL * 8);
+        assert!(dials_soon(&mut rig, FAR));
+    }
+}
+
+#[test]
+fn invented_names_push_out_neither_an_origins_word_nor_another_neighbours() {
+    for introducer in [ORIGIN, HONEST] {
+        let mut rig = player();
+        rig.connect(introducer, true);
+        rig.greet(introducer);
+        let address = Address { direct: None, home: Some(0.into()) };
+        rig.say(introducer, Message::Peers(vec![Contact { address, ..contact(FAR, FAR) }]));
+        rig.hang_up(introducer);
+        assert!(rig.link(ATTACKER));
+        for first in (1000..2200).step_by(24) {
+            rig.say(ATTACKER, news((first..first + 24).map(|name| contact(name, name))));
+            rig.wait(INTERVAL * 2);
+        }
+        assert!(rig.node.contacts().iter().any(|it| it.peer == id(FAR)));
+    }
+}
+
+/// How often a seeder with links enough calls a peer that has left, if the teller keeps naming it.
+fn calls_to_one_that_left(teller: Name, port: u16) -> u32 {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    (100..120).for_each(|name| assert!(rig.link(name)));
+    assert!(rig.link(ORIGIN) && rig.link(ATTACKER));
+    (0..3).for_each(|_| rig.key_round(ORIGIN));
+    rig.connect(FAR, true);
+    assert!(rig.greet(FAR));
+    rig.hang_up(FAR);
+    rig.dials.clear();
+    for _ in 0..10 {
+        rig.say(teller, news([contact(FAR, port)]));
+        rig.key_round(ORIGIN);
+    }
+    rig.dials.get(&id(FAR)).copied().unwrap_or(0)
+}
+
+#[test]
+fn whoever_says_that_a_former_neighbour_is_stranded_pays_for_the_calls() {
+    assert_eq!([FAR, 1000].map(|port| calls_to_one_that_left(ATTACKER, port)), [1, 1]);
+}
+
+#[test]
+fn a_call_that_was_paid_for_at_an_origin_goes_to_no_other_address() {
+    assert_eq!(calls_to_one_that_left(ORIGIN, 1000), 0);
+}

@@ -1,0 +1,19 @@
+# One caller made a player forget its seeder's address
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of stranded peers, on real processes.
+
+**How it showed.** An origin named a seeder that was cut off for a while, and then went down. A caller with an ordinary ticket named the seeder's key with a false address, or invented a few hundred names, and left.
+The player never dialled the seeder again, and had not finished 60 intervals after the cut had ended: 4 runs of 4 with the false address, and 5 of 6 with invented names while the origin was down.
+
+**Cause.** After one failed dial anybody's gossip replaced an origin's word. And a full book gave up an origin's word that had failed a few dials before any fresh invention. An origin's word was also dropped if a neighbour had named that key first.
+
+**Fix.** In `crates/protocol/src/mesh/book.rs`, an origin's word replaces gossip, and gossip never replaces an origin's word. The peer may really have moved, so if that word has failed, the gossip gets a second entry, and both are dialled.
+A full book gives up only gossip while that has 64 places or more, and takes the entry from whoever has named the most (`book/eviction.rs`). So a flood of names pushes out the flooder's own.
+An address that is only gossip can still be replaced by other gossip once it has failed: [hearsay is not tried for ever](a-path-known-only-by-hearsay.md).
+
+**Test.** In `crates/protocol/tests/rules/address_book.rs`: `a_neighbour_cannot_replace_the_address_that_an_origin_gave`, `an_origins_word_counts_though_a_neighbour_spoke_first` and
+`invented_names_push_out_neither_an_origins_word_nor_another_neighbours`. One more there sees that a peer which has moved is still found.
+
+**Cost.** Dead addresses that an origin gave stay in the book for longer, and may hold three quarters of it.
