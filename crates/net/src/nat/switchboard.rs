@@ -90,6 +90,9 @@ impl Switchboard {
             }
             Signal::Permit { token, permit } => {
                 let from = nat.introducers.holder_of(token)?;
+                // A player's refusal needs no reply from the callee, and would outrun a seeder's relay.
+                (permit.way == Way::Punch || !matches!(from, Introducer::Player(_)))
+                    .then_some(())?;
                 nat.attempts.tell(permit.nonce, Heard::Permit(from, as_believed(from, permit)));
             }
             Signal::Probe { nonce, to } => {

@@ -321,3 +321,27 @@ async fn with_no_seeder_either_a_public_player_introduces_those_behind_cones() {
     transfer(&caller, link, &mut callee).await;
     assert!(is_direct(&caller, link));
 }
+
+/// The player answers at once, and the seeder only when the callee has replied.
+#[tokio::test]
+async fn a_public_player_that_cannot_help_does_not_keep_a_caller_from_a_seeders_relay() {
+    let Some(mut internet) = Internet::new() else { return };
+    let service =
+        RelayService { is_origin: false, client_limit: RELAY_LIMIT, allow: Arc::new(|_| true) };
+    let (seeder, _power) =
+        internet.start(3, Nat::None, Config { serve_relay: Some(service), ..member(3) }).await;
+    let (player, _player_power) = internet.start(6, Nat::None, member(6)).await;
+    let landlord = (&seeder, Network::met_seeder as fn(&Network, u64));
+    let (mut caller, _, _caller_power) = lodger(&mut internet, 4, Nat::Symmetric, landlord).await;
+    let (mut callee, address, _callee_power) = lodger(&mut internet, 5, Nat::Cone, landlord).await;
+    for peer in [&mut caller, &mut callee] {
+        peer.network
+            .dial(player.network.id(), Address { direct: public(6).parse().ok(), home: None });
+        let link = peer.linked().await;
+        peer.network.met_public_player(link);
+    }
+    sleep(Duration::from_secs(2)).await;
+    caller.network.dial(callee.network.id(), address);
+    let link = caller.linked().await;
+    transfer(&caller, link, &mut callee).await;
+}
