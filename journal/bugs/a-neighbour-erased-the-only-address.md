@@ -11,9 +11,10 @@ The player never dialled the seeder again, and had not finished 60 intervals aft
 
 **Fix.** In `crates/protocol/src/mesh/book.rs`, an origin's word replaces gossip, and gossip never replaces an origin's word. The peer may really have moved, so if that word has failed, the gossip gets a second entry, and both are dialled.
 A full book gives up only gossip while that has 64 places or more, and takes the entry from whoever has named the most (`book/eviction.rs`). So a flood of names pushes out the flooder's own.
+The true address then still waited ten intervals for its turn, so in such a flood half of the dials for a route pass gossip over.
 An address that is only gossip can still be replaced by other gossip once it has failed: [hearsay is not tried for ever](a-path-known-only-by-hearsay.md).
 
 **Test.** In `crates/protocol/tests/rules/address_book.rs`: `a_neighbour_cannot_replace_the_address_that_an_origin_gave`, `an_origins_word_counts_though_a_neighbour_spoke_first` and
-`invented_names_push_out_neither_an_origins_word_nor_another_neighbours`. One more there sees that a peer which has moved is still found.
+`invented_names_push_out_neither_an_origins_word_nor_another_neighbours`. Two more there see that the origin's word is dialled in time, and that a peer which has moved is still found.
 
 **Cost.** Dead addresses that an origin gave stay in the book for longer, and may hold three quarters of it.

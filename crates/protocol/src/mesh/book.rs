@@ -10,6 +10,7 @@ use patchswarm_trust::PeerId;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use self::eviction::GOSSIP_KEPT;
 use super::gossip::Introducers;
 use super::history::{History, Outcome, Urgency};
 use crate::Time;
@@ -267,6 +268,7 @@ impl Book {
     /// Goes round all the contacts, those that answered last time first. Two draws in three go to
     /// those that are known to take calls, so fresh gossip cannot keep us from the one way back.
     /// But not to one that has only just failed, or a few dead ones would keep us from all the others.
+    /// In a flood of gossip, half of the remaining draws pass it over.
     pub(super) fn draw_in_turn(
         &mut self,
         cx: &mut Context,
@@ -276,15 +278,18 @@ impl Book {
         let mut due = self.due(cx, urgency, suits);
         due.shuffle(&mut cx.rng);
         let reachable = !due.is_empty() && cx.rng.random_ratio(2, 3);
-        let next = due.into_iter().min_by_key(|Entry { history, calls_owed, .. }| {
-            let has_answered = matches!(history.outcome, Outcome::Linked | Outcome::Full);
-            let due_at = history.due_at(cx, urgency, 1);
-            let is_pressing =
-                history.reachable && (has_answered || cx.now - due_at >= cx.interval / 4);
-            let is_news = *calls_owed > 0 && history.outcome == Outcome::Untried;
-            let is_passed_over = if reachable { !is_pressing } else { history.reachable };
-            (is_passed_over, !has_answered, !is_news, due_at)
-        });
+        let is_flooded = due.iter().filter(|it| it.is_gossip).count() >= GOSSIP_KEPT;
+        let shuns_gossip = is_flooded && cx.rng.random();
+        let next =
+            due.into_iter().min_by_key(|Entry { history, calls_owed, is_gossip, .. }| {
+                let has_answered = matches!(history.outcome, Outcome::Linked | Outcome::Full);
+                let due_at = history.due_at(cx, urgency, 1);
+                let is_pressing =
+                    history.reachable && (has_answered || cx.now - due_at >= cx.interval / 4);
+                let is_news = *calls_owed > 0 && history.outcome == Outcome::Untried;
+                let is_passed_over = if reachable { !is_pressing } else { history.reachable };
+                (is_passed_over, shuns_gossip && *is_gossip, !has_answered, !is_news, due_at)
+            });
         self.dial(cx.now, next?.key())
     }
 

@@ -67,13 +67,26 @@ fn a_peer_that_has_moved_since_an_origin_named_it_is_called_where_a_neighbour_sa
 
 #[test]
 fn an_origins_word_counts_though_a_neighbour_spoke_first() {
-    for port in [FAR, 1000] {
-        let mut rig = player();
-        introduce(&mut rig, ATTACKER, port);
-        introduce(&mut rig, ORIGIN, FAR);
-        rig.wait(INTERVAL * 8);
-        assert!(dials_soon(&mut rig, FAR));
+    let mut rig = player();
+    assert!(rig.link(ATTACKER));
+    // That pays for a few dials.
+    (0..10).for_each(|_| rig.say(ATTACKER, news([contact(FAR, FAR); 24])));
+    rig.hang_up(ATTACKER);
+    introduce(&mut rig, ORIGIN, FAR);
+    rig.wait(INTERVAL * 8);
+    assert!(dials_soon(&mut rig, FAR));
+}
+
+#[test]
+fn an_origins_word_does_not_wait_its_turn_behind_a_flood_of_names() {
+    let mut rig = player();
+    introduce(&mut rig, ORIGIN, FAR);
+    assert!(rig.link(ATTACKER));
+    for first in (1000..1720).step_by(24) {
+        rig.say(ATTACKER, news((first..first + 24).map(|name| contact(name, name))));
+        rig.wait(INTERVAL * 2);
     }
+    assert!((0..4).all(|_| dials_soon(&mut rig, FAR)));
 }
 
 #[test]

@@ -245,3 +245,21 @@ fn neighbours_that_keep_changing_their_word_draw_only_so_much_news() {
     }
     assert!((100..=2 * 768).contains(&told), "{told}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: colluders held the places for the stranded")]
+fn colluders_that_pose_as_stranded_do_not_keep_us_from_calling_one_that_is() {
+    let is_called = |colluders: Name| {
+        let mut rig = crowded_seeder();
+        for name in 60..60 + colluders {
+            rig.say(HONEST, news([name]));
+            rig.wait(INTERVAL / 4);
+            link_isolated(&mut rig, name, true);
+        }
+        rig.say(HONEST, news([50]));
+        (0..4).for_each(|_| rig.key_round(ORIGIN));
+        rig.dials.contains_key(&id(50))
+    };
+    assert!(is_called(7));
+    assert!(is_called(8), "known issue: colluders held the places for the stranded");
+}

@@ -10,7 +10,7 @@ use super::{Book, Entry};
 use crate::context::Context;
 
 /// Gossip displaces nothing else once it has so many places. It needs some, for all the rest may be dead.
-const GOSSIP_KEPT: usize = 64;
+pub(super) const GOSSIP_KEPT: usize = 64;
 
 /// Entries compared when one must go.
 const EVICTION_SAMPLE: usize = 4;
