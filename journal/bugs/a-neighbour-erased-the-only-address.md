@@ -17,4 +17,6 @@ An address that is only gossip can still be replaced by other gossip once it has
 **Test.** In `crates/protocol/tests/rules/address_book.rs`: `a_neighbour_cannot_replace_the_address_that_an_origin_gave`, `an_origins_word_counts_though_a_neighbour_spoke_first` and
 `invented_names_push_out_neither_an_origins_word_nor_another_neighbours`. Two more there see that the origin's word is dialled in time, and that a peer which has moved is still found.
 
+**Independent check.** None yet. The tester's scripts were run again: the player saved within 0.6 s of the cut's end, in 4 runs of 4.
+
 **Cost.** Dead addresses that an origin gave stay in the book for longer, and may hold three quarters of it.

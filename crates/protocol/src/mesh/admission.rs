@@ -84,7 +84,7 @@ impl Mesh {
         let is_new = |link: &Link| link.role.is_some() && cx.now - link.opened_at < cx.interval;
         let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
         if let Some(id) = crossed.map(|(id, _)| id) {
-            let is_choice = self.dialler.want_of(&peer) != Some(Want::Stranded);
+            let is_choice = !self.calls_as_stranded(&peer);
             self.update(id, |link| link.chosen |= is_choice);
             return Some(CloseReason::Rewiring);
         }
@@ -92,6 +92,12 @@ impl Mesh {
             return Some(CloseReason::Rewiring);
         }
         None
+    }
+
+    /// Anyone can have us call its friends as stranded. They must not pass for our own choice,
+    /// whatever we have dialled them for.
+    fn calls_as_stranded(&self, peer: &PeerId) -> bool {
+        self.dialler.want_of(peer) == Some(Want::Stranded) || self.book.is_unasked(peer)
     }
 
     /// Returns the neighbour if it is let in.
@@ -108,8 +114,7 @@ impl Mesh {
         };
         // Or attackers who introduce each other as seeders would get those dials as well.
         let misnamed = role == Role::Player && self.book.get(&peer).is_some_and(|it| it.seeder);
-        // And anyone can have us call its friends as stranded. They must not pass for our own choice.
-        let is_stranded = self.dialler.want_of(&peer) == Some(Want::Stranded);
+        let is_stranded = self.calls_as_stranded(&peer);
         self.update(id, |link| {
             link.priority =
                 ticket

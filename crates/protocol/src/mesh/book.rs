@@ -54,6 +54,8 @@ pub(super) struct Entry {
     is_gossip: bool,
     /// It is gossip that an origin has handed on, having charged its source for one dial.
     is_prepaid: bool,
+    /// We know of it only because a neighbour said, unasked, that it was stranded.
+    is_unasked: bool,
     /// It may lie across a cut, so we call it up to so many more times.
     pub(super) calls_owed: u8,
 }
@@ -131,6 +133,7 @@ impl Book {
         }
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.is_known_to_origin |= is_known_to_origin;
+            entry.is_unasked = false;
             let has_failed = entry.is_doubted_by(&contact);
             let is_better = entry.is_gossip && is_known_to_origin;
             if entry.introducer != cx.id
@@ -161,6 +164,7 @@ impl Book {
             introducer,
             is_gossip,
             is_prepaid: false,
+            is_unasked: false,
             calls_owed: 0,
         };
         self.entries.insert(key, entry);
@@ -168,7 +172,7 @@ impl Book {
 
     /// Nobody answers for any dial but the first, so it stands as its own introducer.
     pub(super) fn insert_prepaid(&mut self, cx: &mut Context, contact: Contact) {
-        self.insert(cx, contact, contact.peer);
+        self.insert_unasked(cx, contact, contact.peer);
         for entry in self.entries_of(&contact.peer) {
             if entry.contact.address.direct == contact.address.direct {
                 (entry.is_prepaid, entry.calls_owed) = (true, entry.calls_owed.max(1));
@@ -178,7 +182,7 @@ impl Book {
 
     /// A neighbour asks us to call a peer. It pays for that call, whoever gave us the address.
     pub(super) fn insert_stranded(&mut self, cx: &mut Context, contact: Contact, reporter: PeerId) {
-        self.insert(cx, contact, reporter);
+        self.insert_unasked(cx, contact, reporter);
         for (_, entry) in self.entries.range_mut(keys(&contact.peer)) {
             let pays_later = entry.is_gossip && entry.introducer == reporter;
             let direct = entry.contact.address.direct;
@@ -187,6 +191,16 @@ impl Book {
                 entry.calls_owed = 1;
             }
         }
+    }
+
+    fn insert_unasked(&mut self, cx: &mut Context, contact: Contact, introducer: PeerId) {
+        let is_unasked = self.entries_of(&contact.peer).all(|it| it.is_unasked);
+        self.insert(cx, contact, introducer);
+        self.entries_of(&contact.peer).for_each(|it| it.is_unasked = is_unasked);
+    }
+
+    pub(super) fn is_unasked(&self, peer: &PeerId) -> bool {
+        self.entries.get(&(*peer, Slot::Main)).is_some_and(|it| it.is_unasked)
     }
 
     fn entries_of(&mut self, peer: &PeerId) -> impl Iterator<Item = &mut Entry> {

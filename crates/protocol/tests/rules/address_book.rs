@@ -133,3 +133,26 @@ fn whoever_says_that_a_former_neighbour_is_stranded_pays_for_the_calls() {
 fn a_call_that_was_paid_for_at_an_origin_goes_to_no_other_address() {
     assert_eq!(calls_to_one_that_left(ORIGIN, 1000), 0);
 }
+
+/// A player stops looking for others once it has links enough of its own choosing.
+#[test]
+fn friends_that_a_neighbour_names_unasked_do_not_pass_for_our_own_choice() {
+    let mut rig = crate::keyed_player(1);
+    (0..4).for_each(|_| rig.key_round(ORIGIN));
+    assert!(rig.link(ATTACKER));
+    let mut friends = Vec::from_iter(60..84);
+    rig.say(ATTACKER, news(friends.iter().map(|&name| contact(name, name))));
+    for _ in 0..48 {
+        rig.wait(INTERVAL / 32);
+        rig.stamp_seals(ORIGIN).into_iter().for_each(|stamp| rig.say(ORIGIN, stamp));
+        for name in Vec::from_iter(friends.extract_if(.., |it| rig.dials.contains_key(&id(*it)))) {
+            rig.connect(name, true);
+            rig.greet(name);
+        }
+    }
+    assert!(friends.is_empty(), "{friends:?}");
+    assert!(!rig.take(ORIGIN, |it| (*it == Message::GetPeers).then_some(())).is_empty());
+    rig.say(ORIGIN, Message::Peers(vec![contact(FAR, FAR)]));
+    rig.wait(INTERVAL / 4);
+    assert!(rig.dials.contains_key(&id(FAR)));
+}

@@ -251,13 +251,19 @@ fn neighbours_that_keep_changing_their_word_draw_only_so_much_news() {
 fn colluders_that_pose_as_stranded_do_not_keep_us_from_calling_one_that_is() {
     let is_called = |colluders: Name| {
         let mut rig = crowded_seeder();
+        let go_on = |rig: &mut Rig| {
+            rig.key_round(ORIGIN);
+            rig.wait(INTERVAL / 100);
+        };
+        (0..3).for_each(|_| go_on(&mut rig));
         for name in 60..60 + colluders {
             rig.say(HONEST, news([name]));
-            rig.wait(INTERVAL / 4);
+            rig.wait(INTERVAL / 100);
             link_isolated(&mut rig, name, true);
+            go_on(&mut rig);
         }
         rig.say(HONEST, news([50]));
-        (0..4).for_each(|_| rig.key_round(ORIGIN));
+        (0..4).for_each(|_| go_on(&mut rig));
         rig.dials.contains_key(&id(50))
     };
     assert!(is_called(7));
