@@ -8,4 +8,4 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: patchswarm
     static_configs:
-      - targets: ["127.0.0.1:7480", "127.0.0.1:7479"]
+      - targets: ["127.0.0.1:7480", "127.0.0.1:7471"]

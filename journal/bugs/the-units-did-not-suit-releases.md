@@ -8,7 +8,7 @@ Found as new. Severity S3. Mended.
 
 **Cause.** A release's path was taken for a folder unless it had the payloads' own name. The seeder's port was the origin's plus one.
 
-**Fix.** A path that is a file is taken for the payloads. The seeder's unit uses port 7479.
+**Fix.** A path that is a file is taken for the payloads. The seeder's unit uses port 7471.
 
 **Test.** `a_release_is_served_from_files_with_the_names_that_the_units_give` and `the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards` in `crates/cli/tests/commands/several_releases.rs`.
 
