@@ -15,3 +15,5 @@ keeps the last vote to have left, since a long freeze ends the link. One is also
 `a_doubt_ends_when_somebody_bears_the_origin_out_and_not_when_a_doubter_leaves` in `crates/protocol/tests/rules/origin_clocks.rs`.
 
 **Cost.** A liar that is an origin's only neighbour can make it doubt its clock, as any two could already. A wrong clock that is left alone with a doubting origin is served, and the checker may call that doubt needless. [A neighbour that never heard the origin before](one-wrong-origin-refuses-right-clocks.md) still cannot.
+
+**Independent check.** On real processes, newcomers saved in 16 of 16 runs after freezes of 3 to 40 s, and in neither of 2 without the fix. But when the one seeder was restarted after the freeze, the origin ceased to doubt its clock, and the seeder and the newcomers were refused and did not save (2 of 2).

@@ -14,3 +14,5 @@ its datagrams arrive. The tester's script now gives 1.4 to 1.5 intervals, in 4 r
 **Test.** `a_link_that_has_fallen_silent_does_not_keep_a_player_from_tcp` in `crates/net/tests/links/firewalls.rs`.
 
 **Cost.** A few more datagrams to an origin that has fallen silent. Noticing takes 3 s from the first packet that is lost, whatever the key interval, and was measured only with the default of 5 s.
+
+**Independent check.** At the default interval the first tester's script gave 1.4 to 1.5 intervals in 5 runs of 5. On a busy machine the player was still late, at 2.5 to 3.5 intervals, in 3 of 11 runs with an interval of 2 s and in all 3 with one of 1 s.

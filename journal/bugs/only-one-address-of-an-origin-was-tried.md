@@ -15,5 +15,7 @@ sources in both families at once, which has not been tried.
 
 **Cost.** After a link to a live address has ended, the next dial may go to a dead one.
 
+**Independent check.** Players saved in 14 of 14 runs with one or two dead addresses beside the live one. Where the name server rotated its answers some took 14 s instead of 4 or 9, and with two dead addresses of three `withdraw` reached nobody in 2 runs of 3, and said so.
+
 **Still open.** An origin that is listed by name is reached only over IPv4, unless it and the player are both given `--listen [::]:PORT`. So a player with only IPv6 waits for ever. The expected failure is
 `an_origin_whose_name_has_only_an_ipv6_address_is_in_reach`.

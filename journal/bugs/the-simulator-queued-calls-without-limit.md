@@ -14,3 +14,5 @@ that launch now saves, the last after 206 s.
 **Test.** `a_flood_of_calls_is_dropped_by_a_downlink_and_does_not_queue_there_for_ever` in `lab/sim/tests/ceaseless_callers.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester read the change, and did not run it. It is kinder to a flooded peer only in dropping the calls that a real downlink would drop, and it changes no test, limit or seed.

@@ -14,3 +14,5 @@ repeated, so that this was their cause is likely and not shown.
 **Test.** `udp_is_not_blamed_for_a_lost_handshake_while_a_link_shows_that_it_works` in `crates/net/tests/links/probes.rs`.
 
 **Cost.** A firewall that drops only handshakes is named 10 s later. The player says `no_peers` meanwhile.
+
+**Independent check.** With 60% of datagrams lost, none of six real players said `udp_blocked` in 50 s, and three of six did before this fix and those to the fallback. The older test keeps its three expectations, but its player now has a silent origin, so it no longer shows that a player that trusts UDP blames it in the end.
