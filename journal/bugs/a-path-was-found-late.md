@@ -39,6 +39,8 @@ and so learn the addresses of a peer's former neighbours, and have its own told 
 and drew about 40 times its bytes at a departed peer's address (5 of 7). [The first](a-neighbour-erased-the-only-address.md) and [the second](news-of-the-stranded-aimed-at-a-former-address.md) are mended.
 Two tests had also become less strict. Seed 7302452, which was late, had been swapped for one that holds: it runs again, and so does 7402411. And the bound of six dials to an origin in eight intervals had moved from 24 neighbours to 70.
 It holds for both again, since the third fix now needs an isolated neighbour. With one, the bound is nine. Without one the wait is `2T`, as it first was, even if all those neighbours lie about reaching an origin.
+The change to the test of four dozen silent contacts was read, not run, and is as strict: at 1 Mbit/s the pace is the old one, and that case remains as the expected
+failure.
 
 **Still open.** Expulsion can be late if the only address that answers an isolated player is among more silent ones than it can dial in time. Each takes 9 KB, so a slow line cannot carry them, and a peer takes 1.25 key intervals to notice
 that it is cut off. Left to try: noticing sooner, by a key that is overdue. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

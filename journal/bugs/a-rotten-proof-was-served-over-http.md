@@ -13,3 +13,7 @@ Found as new. Severity S3. Mended.
 **Test.** `a_proof_that_rots_is_never_handed_out` in `crates/cli/tests/commands/dashboard.rs`, and `a_source_writes_a_proof_again_when_its_file_rots_or_else_says_that_it_is_lost` in `crates/runtime/src/driver/proofs/tests.rs`.
 
 **Cost.** One small read and one verification a second at a source. With 12,500 culprits a round takes three and a half hours, and a rotten proof is missing from the route until then.
+
+**Independent check.** A proof that was damaged or deleted at a real origin, also after a restart, was never served wrong and was back within four seconds, 12 times of 12. But if the whole
+`evidence` folder is moved away, the origin does not make it again, writes no later proof, and after a restart links to the later culprit (3 runs of 3, one of them from
+before the fix).

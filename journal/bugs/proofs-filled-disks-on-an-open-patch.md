@@ -30,3 +30,5 @@ who catch it. Left to try: logs that drop their oldest entries, which would help
 
 **Independent check.** Real peers that were handed 70,000 proofs against throwaway keys, in two minutes, stayed at about 100 MiB or less. In both runs that followed it up, a polluter that two peers then caught was still
 linked to the origin twelve intervals later, left no proof on any disk, and was let in again by a seeder that restarted.
+With the naming, every honest peer knew a later polluter within 0.02 s, in two runs of two. But a flood of 100,000 proofs now has honest peers ban each other as useless
+for 4 to 8 s, 5 to 10 times in each of three runs, and not once in a run from before the naming.

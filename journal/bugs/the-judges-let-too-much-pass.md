@@ -20,3 +20,6 @@ the other fixes, exits with 0 under the old judge and with 1 under the new: 3.62
 `lab/checker/tests/promises/excuses.rs`. No test shows the change to 5f.
 
 **Cost.** Nearly every history exits with 3, since [an origin with a wrong clock goes on serving](a-wrong-origin-goes-on-serving.md). Without the `blake3` package, judging takes longer.
+
+**Independent check.** The changes to both judges were read, not run, and they excuse less than before. But since a restarted witness counts, both take a peer's word that a block is a
+`leftover`, without matching it to a block of an earlier run, and the lab's checker leaves such blocks out of the bytes received.
