@@ -15,3 +15,6 @@ The run ends and says that the download was moved or replaced, as it does for on
 **Test.** `a_folders_download_that_is_replaced_by_a_copy_ends_and_the_next_run_finishes_it` in `crates/cli/tests/commands/get_faults.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, which now exits with 1 and says why. With only an inner folder or one file replaced by a copy, the
+download ended with the right bytes (one run each).

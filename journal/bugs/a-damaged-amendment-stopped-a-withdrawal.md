@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_damaged_amendment_stops_no_withdrawal` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** Origins that only that file named must be given by `--peer`.
+
+**Independent check.** An independent tester reran the first case, and `withdraw` told the origin and exited with 0.

@@ -21,3 +21,6 @@ manifest's format, which those launchers cannot read anyway.
 
 **Still open.** If no peer has confirmed a withdrawal, and its file beside the manifest is damaged, a server ignores it with a warning and serves the patch. Run `withdraw`
 again once the server is up, until it exits with 0. `an_origin_does_not_serve_beside_a_withdrawal_with_a_flipped_bit` shows it.
+
+**Independent check.** An independent tester cut a withdrawal's file short, with the origin down. A player that read the manifest by its path exited with 3, but one
+that read it by its URL saved the patch with no warning (3 of 3), where it had exited with 3 before the checksum was undone.

@@ -13,3 +13,6 @@ Found as new. Severity S2. Mended.
 **Test.** `small_files_come_from_a_mirror_that_allows_one_connection` in `crates/cli/tests/commands/web_faults.rs`.
 
 **Cost.** One failure slows the rest of its generation, and a mirror of a folder that never answers is named after 20 s.
+
+**Independent check.** An independent tester finished from nginx with limits of 1, 2, 3 and 4 connections in 50, 40, 23 and 18 s. A folder of 200 files also came
+right from a mirror that failed 15% of the requests.

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_mode_that_cannot_be_set_is_found_out_before_a_rewrite` in `crates/cli/tests/commands/update_endings.rs`. It needs root.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case: both runs exited with 1 and named the file, and the pak stayed in its place.

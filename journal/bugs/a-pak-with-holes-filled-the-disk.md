@@ -14,3 +14,6 @@ Found as new. Severity S2. Mended.
 
 **Cost.** A compressed file looks as if it had holes, so more room may be asked for than is needed. Blocks that a snapshot shares do not show in a size, and are not
 counted; that was not tried.
+
+**Independent check.** An independent tester reran the first case, which is now refused before any change. But on XFS, with a backup made by `cp -a` that shares the
+pak's blocks, the rewrite still filled the disk and exited with 8 while the pak was absent (3 of 3).

@@ -18,3 +18,4 @@ no network it waited for ever.
 **Independent check.** The first case now fetches nothing, offline and online. But the first fix counted generations that had not come: an independent tester stopped a new
 install before its first byte and copied the old version in, and the next run fetched 43 MB for 1.1. That is mended, and shown by
 `a_download_of_which_nothing_has_come_is_given_up_for_a_delta`.
+Another tester reran that case, and it fetched 1.1 MB.

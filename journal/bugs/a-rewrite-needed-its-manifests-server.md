@@ -19,3 +19,4 @@ the copy is used, under the same pin, with a warning. A Rust launcher sets `opti
 
 **Independent check.** An independent tester finished 29 of 29 interrupted rewrites while the URL gave 404 or 503. If it gives a web page or an empty file instead, as
 behind a captive portal, the run exited with 3 and the pak stayed absent (6 of 6). That is mended too, and shown by `a_rewrite_ends_though_its_manifests_url_gives_a_web_page`.
+Another tester then finished 6 of 6 such rewrites.

@@ -18,3 +18,4 @@ second out, as an independent tester found.
 
 **Independent check.** The first tester's script passes. A second tester found that if the URL redirects, a running peer does not look where it leads:
 a player went on waiting for a moved origin, and an update installed a withdrawn release (each 3 of 3).
+After the fix for that, a third found that the player saves (one run) and the update exits with 11 (2 of 2).

@@ -13,3 +13,5 @@ Found as new. Severity S1. Mended.
 **Test.** `a_seeder_that_missed_a_move_tells_the_origin_at_its_new_address` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** One more message on each link after a withdrawal.
+
+**Independent check.** An independent tester reran the first case: the seeder told the origin at its new address, and a player exited with 11.

@@ -14,3 +14,6 @@ that name.
 **Test.** `an_output_that_has_rotted_keeps_its_name_if_the_patch_turns_out_to_be_withdrawn` in `crates/cli/tests/commands/withdrawals.rs`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester got the output back under its name, byte for byte, as a file and as a folder. If the run that found the rot was stopped
+and only the next one heard of the withdrawal, it stayed at `OUTPUT.partial` (4 of 4).

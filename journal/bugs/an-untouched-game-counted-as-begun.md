@@ -15,3 +15,7 @@ back, and a withdrawal counts again. A journal whose paks are all still in their
 **Test.** `a_withdrawal_keeps_a_release_out_wherever_a_crash_has_left_the_game_untouched` in `crates/update/src/install/tests/crashes.rs`.
 
 **Cost.** One more synced note, as large as the record. The game stays marked until the next run. If a listed file is edited in between, the update counts as begun and finishes.
+
+**Independent check.** An independent tester killed an update, or failed a call, at 312 points from the note on and then withdrew the release: all 88 untouched games
+stayed old and ready, and the others ended whole. But the withdrawn release still replaced an untouched game if the next run was for a later release and found the
+journal, or if a listed file that the release changes had been edited in between (each 3 of 3).

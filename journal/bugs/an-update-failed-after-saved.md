@@ -18,3 +18,4 @@ that was fetched ahead was given up, and its bytes were not counted.
 
 **Independent check.** With its port taken, an independent tester's update exited with 0. With a delta given up, `saved` counted 17.7 MB of the 21.6 that the mirror had
 sent, and `mirror_used` still gave one reason twice (one run, before given-up peers were counted in full).
+Afterwards another tester's run counted 21.4 MB of 21.8, and gave the reason once.

@@ -16,3 +16,6 @@ an update starts without a ticket for the old one.
 
 **Cost.** A game that is merely moved, or whose computer is renamed, also becomes a new peer, and its launcher must ask for a new ticket. Clones with
 the same name and path, or that are given the same ticket, are still one peer.
+
+**Independent check.** An independent tester updated two copies at once in 14 s, and a game that was copied and moved in mid-download resumed as two new peers. But
+copies of a game that was installed before this fix keep one identity at every later update (3 of 3).

@@ -13,3 +13,5 @@ Found as new. Severity S1. Mended.
 **Test.** `rot_in_the_state_folder_does_not_undo_it` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** One more synced file for each statement.
+
+**Independent check.** An independent tester flipped a bit in the first of the two kept files. The origin started withdrawn, and a player exited with 11 (one run).

@@ -14,3 +14,6 @@ upload that replaced it. `publish --keys` did not see it either.
 **Test.** `one_that_was_made_by_url_is_not_overwritten_by_an_amendment_by_path` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** None.
+
+**Independent check.** After a withdrawal by URL, an independent tester's `amend` by path and `publish --keys` were both refused. But with a plain file called
+`public` beside the key, `withdraw` now exits with 1 and tells nobody (3 of 3).

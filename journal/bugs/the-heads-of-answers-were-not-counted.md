@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `the_heads_of_a_mirrors_answers_keep_to_the_limit` in `crates/cli/tests/commands/web_faults.rs`.
 
 **Cost.** Under a limit, small files come more slowly.
+
+**Independent check.** An independent tester reran the first case: with files of 500 bytes and a limit of 1 Mbit/s, the mean was 0.86 and the most in 5 s was 0.89.

@@ -14,3 +14,5 @@ whose withdrawal lay on that other.
 **Test.** `a_last_look_follows_the_mirrors_that_it_hears_of` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** Up to 3 s more for each list of mirrors that it has missed.
+
+**Independent check.** An independent tester reran the first case: the update asked the second mirror, then the third, and exited with 11.

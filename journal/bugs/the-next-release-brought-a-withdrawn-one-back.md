@@ -20,3 +20,4 @@ the note, so that it still tests the state folder.
 
 **Independent check.** The first tester's script passes. A second tester also renamed the withdrawn release's public folder, and it was served again
 (3 of 3).
+After the fix for that, a third reran it, and the player exited with 11.
