@@ -17,3 +17,4 @@ keeps the last vote to have left, since a long freeze ends the link. One is also
 **Cost.** A liar that is an origin's only neighbour can make it doubt its clock, as any two could already. A wrong clock that is left alone with a doubting origin is served, and the checker may call that doubt needless. [A neighbour that never heard the origin before](one-wrong-origin-refuses-right-clocks.md) still cannot.
 
 **Independent check.** On real processes, newcomers saved in 16 of 16 runs after freezes of 3 to 40 s, and in neither of 2 without the fix. But when the one seeder was restarted after the freeze, the origin ceased to doubt its clock, and the seeder and the newcomers were refused and did not save (2 of 2).
+A second tester saw a wrong origin keep its doubt when one of two doubters left (2 of 2). But the doubt ended, and a newcomer was refused and did not save, once the other was paused, cut off or restarted, or a clock with a third time called (8 of 8).

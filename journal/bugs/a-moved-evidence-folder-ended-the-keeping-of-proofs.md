@@ -14,3 +14,5 @@ restart.
 **Test.** `an_origin_whose_folder_of_proofs_is_moved_away_keeps_the_next_one` in `crates/cli/tests/commands/kept_proofs.rs`.
 
 **Cost.** None.
+
+**Independent check.** At a real origin the folder was moved, deleted, emptied, and replaced by a new one: each time both the earlier and the next culprit's proofs were served, and the next culprit stayed out after a restart (4 runs of 4). A symbolic link in its place is refused, with a warning while the origin runs and an error at its next start.

@@ -17,6 +17,7 @@ An address that is only gossip can still be replaced by other gossip once it has
 **Test.** In `crates/protocol/tests/rules/address_book.rs`: `a_neighbour_cannot_replace_the_address_that_an_origin_gave`, `an_origins_word_counts_though_a_neighbour_spoke_first` and
 `invented_names_push_out_neither_an_origins_word_nor_another_neighbours`. Two more there see that the origin's word is dialled in time, and that a peer which has moved is still found.
 
-**Independent check.** None yet. The tester's scripts were run again: the player saved within 0.6 s of the cut's end, in 4 runs of 4.
+**Independent check.** On real processes, after a false address or up to 5,556 invented names the player saved within 2.4 s of the cut's end (5 runs of 5), though 300 throwaway callers, or names with a home and then a restart, delayed it by up to 15 intervals.
+But it never dialled a seeder that a caller had named with a home before the player restarted (3 of 3), nor the new address of one that it had met, whether an origin or `--peer` gave it (4 of 4), and did not finish.
 
 **Cost.** Dead addresses that an origin gave stay in the book for longer, and may hold three quarters of it.

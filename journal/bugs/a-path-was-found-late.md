@@ -41,6 +41,7 @@ Two tests had also become less strict. Seed 7302452, which was late, had been sw
 It holds for both again, since the third fix now needs an isolated neighbour. With one, the bound is nine. Without one the wait is `2T`, as it first was, even if all those neighbours lie about reaching an origin.
 The change to the test of four dozen silent contacts was read, not run, and is as strict: at 1 Mbit/s the pace is the old one, and that case remains as the expected
 failure.
+A second tester found the bound of six as strict as it first was, while the test of the third fix has gained an upper bound but now covers only a peer with an isolated neighbour. Among 26 real players, one was linked to its origin again within 0.8 s of a cut's end (8 of 8, `T` = 2 s).
 
 **Still open.** Expulsion can be late if the only address that answers an isolated player is among more silent ones than it can dial in time. Each takes 9 KB, so a slow line cannot carry them, and a peer takes 1.25 key intervals to notice
 that it is cut off. Left to try: noticing sooner, by a key that is overdue. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_public_player_that_cannot_help_does_not_keep_a_caller_from_a_seeders_relay` in `crates/net/tests/links/nat.rs`.
 
 **Cost.** If there is no seeder, such a dial fails after 3 s, and not at once.
+
+**Independent check.** On real processes with no origin, a seeder and a public player, two peers linked within 1.3 s behind every pairing of cone and symmetric NATs (6 runs of 6). The programs from before the fix linked too (5 of 5, once after 4.9 s), so this shows only that the fix did no harm.

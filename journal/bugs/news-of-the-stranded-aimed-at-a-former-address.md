@@ -14,3 +14,5 @@ A call that was paid for at an origin goes only to the address that was paid for
 **Test.** `whoever_says_that_a_former_neighbour_is_stranded_pays_for_the_calls` and `a_call_that_was_paid_for_at_an_origin_goes_to_no_other_address` in `crates/protocol/tests/rules/address_book.rs`.
 
 **Cost.** Such a charge is not given back when the call is answered, so each further call to the same network waits for 3 KB more from the neighbour that asks.
+
+**Independent check.** On real processes the first case was run again, and the former address got 0.1 times the caller's bytes (3 runs of 3). Names that an origin hands on were only read, not tried.
