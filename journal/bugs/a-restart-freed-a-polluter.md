@@ -29,7 +29,7 @@ costs one more read and write of its labels, and each block in memory two writes
 was 17.1 s before and 17.2 s now. We did not measure real disks. Older labels are ignored, so an upgrade fetches unfinished generations again. The record's `recv` has a new field, `kept`.
 
 Whole generations are now counted later after a restart. In one history on overloaded cores, the first `progress` of seven restarts had fewer verified bytes than before, which the judge
-reports as X3. In the three that we followed, every byte was counted again a second or two later.
+reports as X3. In the three that we followed, every byte was counted again a second or two later. That is [mended](a-resumed-download-seemed-to-start-again.md).
 
 **Independent check.** In 18 launches of real processes whose players were stopped or killed up to five times, all 64 polluters that had sent a bad block were shut out, where the programs from
 before the fix let 9 of 10 go free. In 16 more, with labels, shelves and slots damaged, forged or rolled back before 512 restarts, all 80 players saved the right bytes,

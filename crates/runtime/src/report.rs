@@ -33,7 +33,7 @@ pub enum Report {
     Started { peer: PeerId, role: Role, listen: SocketAddr },
     /// About once a second.
     Progress(Status),
-    /// Before that, about once a second, while what an earlier run left is hashed.
+    /// Before the first of those, about once a second, while what an earlier run left is hashed.
     Checking { done_bytes: u64, total_bytes: u64 },
     /// Nothing has moved for a few seconds, or the reason for that has changed. The message says
     /// what to do. [`Status::stalled`] shows when it is over.

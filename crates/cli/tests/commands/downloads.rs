@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use patchswarm_protocol::{Event, Line};
 
-use crate::harness::{GENERATION, Launch, MIB, SLOWLY};
+use crate::harness::{GENERATION, Launch, MIB, Process, SLOWLY};
 
 /// What each run in `record` had received when it saved.
 pub(crate) fn received_at_saves(launch: &Launch) -> Vec<usize> {
@@ -87,6 +87,28 @@ fn a_killed_download_resumes_with_what_it_had() {
     launch.assert_is_the_patch("out");
     let [received] = received_at_saves(&launch)[..] else { panic!("not one save on record") };
     assert!(received < 8 * MIB - had / 2, "{received} bytes came again after {had}");
+}
+
+#[test]
+fn a_resumed_download_on_a_slow_disk_never_reports_less_than_it_had() {
+    let launch = Launch::new(8 * MIB, "--open");
+    let origin = launch.origin();
+    let had = launch.get("out", "--down-mbit 2").expect_verified(GENERATION);
+    drop(origin);
+
+    let mut again =
+        launch.command("get pub/patch.manifest --output out --json --listen 127.0.0.1:0");
+    let held_until_go = r#"ssize_t pread64(int file, void *to, size_t len, off_t at) {
+        while (len >= 1 << 14 && access("go", F_OK)) usleep(10000);
+        return syscall(SYS_pread64, file, to, len, at);
+    }"#;
+    launch.preload(&mut again, held_until_go);
+    let mut again = Process::spawn(again);
+    again.expect("started");
+    let first = again.wait_until(|it| it["total_bytes"].is_u64()).unwrap();
+    assert_eq!(first["event"], "checking", "{first}");
+    launch.write("go", "");
+    assert!(again.expect_verified(0) >= had);
 }
 
 #[test]

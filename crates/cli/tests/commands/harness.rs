@@ -273,7 +273,7 @@ impl Process {
     }
 
     /// `None` if the process ended first.
-    fn wait_until(&mut self, wanted: impl Fn(&Value) -> bool) -> Option<Value> {
+    pub(crate) fn wait_until(&mut self, wanted: impl Fn(&Value) -> bool) -> Option<Value> {
         loop {
             match self.events.recv_timeout(self.deadline.saturating_duration_since(Instant::now()))
             {

@@ -135,6 +135,11 @@ impl Node {
         }
     }
 
+    /// Bytes on disk that have yet to be hashed. Until there are none, [`Self::progress`] is too low.
+    pub fn unread_bytes(&self) -> u64 {
+        self.inventory.unread_bytes(&self.cx)
+    }
+
     /// Peers worth trying after a restart, the best first.
     pub fn contacts(&self) -> Vec<Contact> {
         self.mesh.contacts()

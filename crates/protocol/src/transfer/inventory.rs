@@ -174,6 +174,12 @@ impl Inventory {
         (self.verified_bytes, checked, waiting)
     }
 
+    /// Bytes of the generations that have yet to be looked for on disk.
+    pub(crate) fn unread_bytes(&self, cx: &Context) -> u64 {
+        let unread = (0..cx.generations()).filter(|&it| self.state(it) == Some(State::Unread));
+        unread.map(|it| cx.manifest.layout().file_len(it) as u64).sum()
+    }
+
     pub(super) fn stock(&self, generation: u32) -> Stock {
         let epoch = self.generations[generation as usize].epoch;
         match self.open.get(&generation) {

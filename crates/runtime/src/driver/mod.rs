@@ -73,6 +73,8 @@ pub(crate) struct Driver {
     stalls: Stalls,
     speedometer: Speedometer,
     totals: Totals,
+    /// A resumed download has yet to find all that it had.
+    is_recounting: bool,
     /// Names the last census that was reported.
     census_at_ms: u64,
     linger: Duration,
@@ -132,6 +134,7 @@ impl Driver {
             stalls: Stalls::new(at.now.monotonic),
             speedometer: Speedometer::default(),
             totals: Totals::default(),
+            is_recounting: is_resumed,
             census_at_ms: 0,
             linger: options.part.linger(),
             at,
@@ -347,7 +350,13 @@ impl Driver {
             Totals { received_bytes, mirror_bytes, sent_bytes: self.links.sent(), ..self.totals };
         let status = self.speedometer.status(now, totals, size, progress);
         self.budget.best_rate = self.budget.best_rate.max(status.bytes_per_s * 8);
-        self.news.push(Report::Progress(Status { stalled: self.stalls.current(), ..status }));
+        let unread = if self.is_recounting { self.machine.node().unread_bytes() } else { 0 };
+        self.is_recounting = unread > 0;
+        self.news.push(if self.is_recounting {
+            Report::Checking { done_bytes: size.saturating_sub(unread), total_bytes: size }
+        } else {
+            Report::Progress(Status { stalled: self.stalls.current(), ..status })
+        });
         if let Some(census) = self.machine.node().census()
             && std::mem::replace(&mut self.census_at_ms, census.at_ms) != census.at_ms
         {
