@@ -131,7 +131,10 @@ impl Scheduler {
         self.bulk.release(now);
         for &lane in &Lane::ALL[..=lowest as usize] {
             if self.owed.get(lane as usize).is_some_and(|&owed| owed >= PACKET) {
-                match self.first(Lane::ALL[lane as usize + 1], &mut ready) {
+                // Control may leave no room at all, and then Evidence has only these turns to pay from.
+                let is_passed_on = lane == Lane::Control && self.owed[1] >= PACKET;
+                let passed_on = is_passed_on.then(|| self.first(Lane::Bulk, &mut ready)).flatten();
+                match passed_on.or_else(|| self.first(Lane::ALL[lane as usize + 1], &mut ready)) {
                     Some(turn) => return Some(turn),
                     None => self.owed[lane as usize] = 0.0,
                 }

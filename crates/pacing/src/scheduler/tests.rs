@@ -75,6 +75,12 @@ fn control_leaves_evidence_half() {
 }
 
 #[test]
+fn blocks_keep_their_part_of_evidence_while_control_fills_the_line() {
+    let lanes = [(1, Lane::Control), (2, Lane::Evidence), (3, Lane::Bulk)];
+    assert_about(&run(&mut Scheduler::default(), &lanes), &[4_286, 4_286, 1_428]);
+}
+
+#[test]
 fn a_link_that_takes_nothing_holds_up_no_other() {
     let mut scheduler = Scheduler::default();
     for lane in Lane::ALL {
