@@ -24,9 +24,9 @@ Seed 32000337 is not counted and has no verdict: its fourteen ceaseless callers 
 | 32002261 | 5a | [A wrong origin's only neighbour had never heard it before](bugs/one-wrong-origin-refuses-right-clocks.md) | stuck; cannot be decided |
 | 32011382 | 5a | [The origin and most clocks were 0.4 s behind, and seven players up to 0.4 s ahead](bugs/two-small-clock-errors.md) | stuck; cannot be decided |
 | 32001651 | 5a | One relay of 2.1 Mbit/s must send twelve copies to symmetric NATs. The payloads alone take 222 s of the 233 allowed | late: all have saved after 262 s |
-| 32011316 | 5a | 22 of 38 peers are [attackers that return](bugs/returning-attackers-crowd-out-blocks.md), and nobody saves in 345 s | open; that cause is likely, and not traced |
-| 32001456 | 3b | The only public honest peer spent two fifths of its uplink on excerpts and audits, and [a proof waited](bugs/evidence-waits-on-slow-lines.md) | open |
-| 32004933 | 3b | [The one peer that answered was found 0.12 s late](bugs/a-path-was-found-late.md) | open |
+| 32011316 | 5a | 22 of 38 peers are [attackers that return](bugs/returning-attackers-crowd-out-blocks.md), and nobody saves in 345 s | [no block left the origin](bugs/control-messages-stopped-every-block.md); now all save, with 10 s to spare |
+| 32001456 | 3b | The only public honest peer spent two fifths of its uplink on excerpts and audits, and [a proof waited](bugs/liars-keep-a-go-between-from-passing-a-proof.md) | open |
+| 32004933 | 3b | [The one peer that answered was found 0.12 s late](bugs/a-path-was-found-late.md) | holds since the later work on evidence and dials; the cause is partly open |
 | 32006744 | 5f | An origin was stepped by more than `S` between two allowed errors, and said that it doubted its clock. Nobody was refused | a step away from the true time looks just the same |
 
 Of the 62 that broke 5e, ten had [no path that could be found](bugs/wrong-clock-with-no-origin.md), and in eight an origin did not report a doubt. We looked at about twenty. They were

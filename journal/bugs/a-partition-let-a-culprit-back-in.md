@@ -17,7 +17,8 @@ soon as it has crossed, which makes no queue on however slow a line. Seed 100333
 Seed 7601302 held under one version of this and failed under the next. Players stop 0.6 s after the word, and come back beyond a cut. Some thirty players had asked for that proof, and
 the busy origin's share is eight a second. A larger share would take from downloads as much as attackers with spare tickets like, up to that share. We did not try one.
 
-Seed 1003330 has since failed again, once forwarders [sent fewer proofs back](returning-attackers-crowd-out-blocks.md). An origin is rolled back and the seeder is wiped, and the players ask them in vain for one proof. We did not find out whether that change or chance is the cause.
+Seed 1003330 failed again once forwarders [sent fewer proofs back](returning-attackers-crowd-out-blocks.md), and then held again. That is chance: under 60 random streams its launch had a lapse in three before that change,
+and in two after it. In the one that we traced, the players each ask a colluding seeder for the proof, and would ask again only an interval later. But the origin is rolled back 1.2 s after the word, and the honest seeder is wiped at 3.3 s.
 
 **Test.** `a_partition_straight_after_the_log_entry_lets_no_culprit_back_in` and the others in `crates/protocol/tests/rules/collected_proofs.rs`.
 
@@ -31,5 +32,5 @@ The events could fill a slow launcher's queue and crowd out `saved`, which now h
 
 **Independent check.** Of the later fix, with no partition: in two real launches with uplinks of 1 to 3 Mbit/s, beside `frame`, `flood` and `nag`, each of five honest peers came to hold the proofs against all five polluters.
 
-**Still open.** While lines are busy with the download, a polluter's proof can take some seconds to follow the word that shuts it out. A player that is cut off from every holder in that time lets the polluter in again
-16 key intervals after it calls. Left to try: a larger share of the line for the newest few proofs. The expected failure is `nor_does_one_while_the_line_is_full_of_blocks`.
+**Still open.** While lines are busy with the download, a polluter's proof can take some seconds to follow the word that shuts it out. So it can among colluding seeders. If in that time a player is cut off from every holder, or they all lose their disks, it lets the polluter in again
+16 key intervals after it calls. Left to try: a larger share of the line for the newest few proofs, and asking an origin first. The expected failures are `nor_does_one_while_the_line_is_full_of_blocks` and `a_proof_is_collected_before_its_holders_lose_their_disks`.

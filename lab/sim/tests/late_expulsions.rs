@@ -3,6 +3,7 @@
 //! Any change to the protocol reshuffles a random launch, so each cause has several.
 
 use patchswarm_checker::Report;
+use patchswarm_scenario::Scenario;
 use patchswarm_sim::{Options, random, simulate};
 
 /// Whether it has broken a deadline of promises 3 and 4.
@@ -13,6 +14,11 @@ fn is_late(report: &Report) -> bool {
 fn any_is_late(seeds: &[u64]) -> bool {
     let launch = |seed| simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
     seeds.iter().any(|&seed| is_late(&launch(seed)))
+}
+
+/// The same launch under another random stream.
+fn reshuffled(scenario: &Scenario, seed: u64) -> Report {
+    simulate(&Scenario { seed, ..scenario.clone() }, Options::stressed(seed)).unwrap()
 }
 
 /// The only peer that could call across a cut must first be told of an address beyond it.
@@ -28,6 +34,29 @@ fn every_path_that_honest_peers_could_find_is_found_in_time() {
 fn evidence_against_a_crowd_crosses_a_slow_line_in_time() {
     let seeds = [574, 842, 7_302_525, 5_100_537, 908_024, 798];
     assert!(!any_is_late(&seeds), "known issue: evidence waited on a slow line");
+}
+
+/// The holder and the askers are behind symmetric NATs, and liars question the one peer between them.
+#[test]
+#[should_panic(expected = "known issue: a proof waited behind answers to liars")]
+fn a_proof_crosses_the_only_slow_go_between_in_time() {
+    let scenario = random::scenario_with_every_attack(32_001_456);
+    let is_unfetched = |seed| {
+        reshuffled(&scenario, seed).violations.iter().any(|it| it.promise.to_string() == "3b")
+    };
+    let any = (32_001_456..32_001_472).any(is_unfetched);
+    assert!(!any, "known issue: a proof waited behind answers to liars");
+}
+
+/// The origin is rolled back and the seeder wiped, while the players ask colluding seeders.
+/// About one stream in twenty has a lapse. Those that had one are tried first.
+#[test]
+#[should_panic(expected = "known issue: a proof was lost before it was collected")]
+fn a_proof_is_collected_before_its_holders_lose_their_disks() {
+    let scenario = random::scenario(1_003_330);
+    let mut seeds = [1_003_334, 1_003_386].into_iter().chain(1_003_400..1_003_600);
+    let any = seeds.any(|seed| reshuffled(&scenario, seed).proofs.lapses > 0);
+    assert!(!any, "known issue: a proof was lost before it was collected");
 }
 
 const BUSY_NEWCOMER: &str = r#"
@@ -82,4 +111,32 @@ fn returning_attackers_leave_a_slow_origin_room_for_blocks() {
     };
     assert!(all_save(&RETURNING_ATTACKERS.replace(r#", attack = "rejoin""#, "")));
     assert!(all_save(RETURNING_ATTACKERS), "known issue: evidence crowded out blocks");
+}
+
+const RETURNING_CROWD: &str = r#"
+    name = "returning-crowd"
+    seed = 1
+    patch_mib = 1
+    key_interval_s = 2
+    max_skew_s = 0.5
+    deadline_s = 50
+    group = [
+        { name = "origin", role = "origin", count = 1, up_mbit = 0.8, down_mbit = 5.5 },
+        { name = "home", role = "player", count = 14, up_mbit = 2, down_mbit = 5 },
+        { name = "vandal", role = "player", count = 22, up_mbit = 4, down_mbit = 18, attack = "rejoin" },
+    ]
+"#;
+
+/// Stress seed 32011316 without its faults. Hardly a block leaves the origin.
+#[test]
+#[should_panic(expected = "known issue: a returning crowd stopped the only origin's blocks")]
+fn somebody_finishes_though_most_peers_are_attackers_who_return() {
+    let saved = |scenario: &str| {
+        simulate(&scenario.parse().unwrap(), Options::default()).unwrap().players_saved
+    };
+    assert_eq!(saved(&RETURNING_CROWD.replace(r#", attack = "rejoin""#, "")), 36);
+    assert!(
+        saved(RETURNING_CROWD) > 0,
+        "known issue: a returning crowd stopped the only origin's blocks"
+    );
 }

@@ -80,6 +80,12 @@ pub fn scenario_with_wrong_origins(seed: u64) -> Scenario {
     Variant { wrong_origins: true, ..Variant::default() }.scenario(seed)
 }
 
+/// The scenario that belongs to `seed` with every attack and `--rotting-carriers`.
+pub fn scenario_with_every_attack(seed: u64) -> Scenario {
+    let attacks = AttackKind::ALL.into();
+    Variant { attacks, rotting_carriers: true, ..Variant::default() }.scenario(seed)
+}
+
 impl Variant {
     /// The scenario that belongs to `seed` in this variant.
     pub fn scenario(&self, seed: u64) -> Scenario {
