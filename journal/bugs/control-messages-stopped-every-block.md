@@ -20,5 +20,5 @@ The real transport has the same scheduler, and we did not measure it on a full l
 
 **Independent check.** None yet.
 
-**Still open.** If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has about a tenth of its line for blocks, and [attackers take many of those](returning-attackers-crowd-out-blocks.md).
+**Still open.** If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has about a tenth of its line for blocks, so that downloads take several times as long.
 Left to try: several culprits in each entry of a log, and a share for blocks of what control sends. Expected failure: `somebody_finishes_though_most_peers_are_attackers_who_return` in `lab/sim/tests/late_expulsions.rs`.
