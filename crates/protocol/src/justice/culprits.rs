@@ -87,6 +87,12 @@ impl Culprits {
         self.surplus.may_tell_of(cx, peer, is_our_work)
     }
 
+    /// We named it to our neighbours, and newer ones have pushed it out. A request for its proof must
+    /// be refused, since one who names a culprit and then stays silent is banned.
+    pub(crate) fn is_forgotten(&self, peer: &PeerId) -> bool {
+        self.surplus.was_told(peer) && !self.is_known(peer)
+    }
+
     /// Those of the surplus that a new neighbour is told of.
     pub(crate) fn newest_surplus(&self) -> impl Iterator<Item = PeerId> {
         self.surplus.newest_told()

@@ -5,7 +5,6 @@
 //! remembered until newer ones push it out. It is not counted in our tally. Its name goes to our
 //! neighbours at a slow pace, and only once, or proofs that some had forgotten would go round for ever.
 
-use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 
 use lru::LruCache;
@@ -25,13 +24,13 @@ const SURPLUS_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 const TOLD_PER_INTERVAL: u32 = 32;
 
 /// Names that are not told again. They are those of the last 64 intervals at least.
-const TOLD_MAX: usize = 4096;
+const TOLD_MAX: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
 pub(super) struct Surplus {
     /// A hash map, but nothing loops over it, so a seed still replays exactly.
     proofs: LruCache<PeerId, Conviction>,
-    /// Oldest first.
-    told: VecDeque<PeerId>,
+    /// A loop over it goes by age, newest first, and not by hash.
+    told: LruCache<PeerId, ()>,
     telling: [Allowance; 2],
 }
 
@@ -39,7 +38,7 @@ impl Default for Surplus {
     fn default() -> Self {
         Self {
             proofs: LruCache::sparse(SURPLUS_MAX),
-            told: VecDeque::new(),
+            told: LruCache::sparse(TOLD_MAX),
             telling: Default::default(),
         }
     }
@@ -61,15 +60,18 @@ impl Surplus {
         let may =
             !self.told.contains(&culprit) && pace.take(cx.now, TOLD_PER_INTERVAL, cx.interval);
         if may {
-            self.told.drain(..self.told.len().saturating_sub(TOLD_MAX - 1));
-            self.told.push_back(culprit);
+            self.told.put(culprit, ());
         }
         may
     }
 
     pub(super) fn newest_told(&self) -> impl Iterator<Item = PeerId> {
-        let newest = self.told.iter().rev().take(TOLD_PER_INTERVAL as usize);
-        newest.copied().filter(|it| self.proofs.contains(it))
+        let newest = self.told.iter().take(TOLD_PER_INTERVAL as usize);
+        newest.map(|(&it, ())| it).filter(|it| self.proofs.contains(it))
+    }
+
+    pub(super) fn was_told(&self, culprit: &PeerId) -> bool {
+        self.told.contains(culprit)
     }
 
     pub(super) fn remove(&mut self, culprit: &PeerId) {

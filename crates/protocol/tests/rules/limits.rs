@@ -230,6 +230,19 @@ fn a_later_culprit_is_named_once_to_every_neighbour_and_to_new_ones() {
     assert!(!told(&mut rig, HONEST).contains(&id(100)));
 }
 
+/// Silence would get us banned. A name that we never gave still draws nothing.
+#[test]
+fn a_request_for_one_that_was_named_and_then_forgotten_is_refused() {
+    let mut rig = player_with_many_culprits(true);
+    burn(&mut rig, 100);
+    assert!(told(&mut rig, HONEST).contains(&id(100)));
+    (101..=2_000).for_each(|name| burn(&mut rig, name));
+    rig.say(HONEST, Message::GetProofs(vec![id(100), id(3_000)]));
+    let lacked =
+        |it: &Message| if let Message::LackProofs(it) = it { Some(it.clone()) } else { None };
+    assert_eq!(rig.take(HONEST, lacked).concat(), [id(100)]);
+}
+
 /// See journal/bugs/proofs-filled-disks-on-an-open-patch.md.
 #[test]
 #[should_panic(expected = "known issue: throwaway culprits hide a real one")]
