@@ -150,6 +150,16 @@ fn right_clocks_finish_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_anothe
     }
 }
 
+/// A right crowd and one wrong player see just the same, and that player must be refused.
+#[test]
+#[should_panic(expected = "known issue: a lone right clock is refused beside a wrong crowd")]
+fn one_right_clock_finishes_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way() {
+    let groups =
+        [("east", "origin", 1, 5.0), ("crowd", "player", 3, -10.0), ("home", "player", 1, 0.0)];
+    let saved = launch(&groups, "").players_saved;
+    assert_eq!(saved, 1, "known issue: a lone right clock is refused beside a wrong crowd");
+}
+
 /// The launches that the usual draw passes over, because of what becomes of the origins' clocks.
 #[test]
 fn random_launches_with_wrong_origins_keep_every_promise() {
