@@ -63,10 +63,16 @@ impl Nat {
     /// Takes a failure of a dial of ours to a public address.
     pub(crate) fn on_udp_failed(self: &Arc<Self>, peer: PublicKey, at: SocketAddr, how: Failure) {
         self.on_silence(Some(at));
+        let mut origin_failed_at = lock(&self.origin_failed_at);
+        if self.is_origin_at(Some(at)) {
+            *origin_failed_at = Some(Instant::now());
+        }
         // Most such dials are to players that have left. But links that work may all end inside a
-        // site whose border drops UDP, and the origins are then silent too.
-        let works = self.direct_links.load(Relaxed) > 0 && !*self.is_unanswered.borrow();
-        if how == Failure::Unanswered && works && !self.is_origin_at(Some(at)) {
+        // site whose border drops UDP, or only QUIC. Signals or dials to the origins then fail too.
+        let works = self.direct_links.load(Relaxed) > 0
+            && !*self.is_unanswered.borrow()
+            && origin_failed_at.is_none_or(|it| it.elapsed() >= TCP_FOR);
+        if how == Failure::Unanswered && works {
             return;
         }
         let nat = self.clone();

@@ -1,13 +1,13 @@
 //! Firewalls that pass some UDP, or that come on later. Host 1 is an origin, and host 3 a player.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use patchswarm_net::{Address, Event, Lane};
+use patchswarm_net::{Address, Config, Event, Lane};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    internet::{Internet, Nat, ip},
-    nat::{at_origin, home, is_direct, member, origin, player, transfer},
+    internet::{Internet, Nat, ip, public},
+    nat::{at_origin, home, is_direct, member, origin, player, serving, transfer},
     peer::{Peer, pattern},
 };
 
@@ -18,7 +18,11 @@ fn drop_udp(internet: &Internet, which: &str) {
 
 /// Dials once, and gives the link up unless its greeting arrives, as the protocol does.
 async fn greet(player: &mut Peer, origin: &mut Peer) -> Option<u64> {
-    player.network.dial(origin.network.id(), at_origin());
+    greet_at(player, origin, at_origin()).await
+}
+
+async fn greet_at(player: &mut Peer, source: &mut Peer, at: Address) -> Option<u64> {
+    player.network.dial(source.network.id(), at);
     let ended = player.wait(|event| match event {
         Event::Linked { link, .. } => Some(Some(link)),
         Event::DialFailed { .. } => Some(None),
@@ -26,7 +30,7 @@ async fn greet(player: &mut Peer, origin: &mut Peer) -> Option<u64> {
     });
     let link = ended.await?;
     player.network.send(link, Lane::Control, pattern(1));
-    let has_arrived = timeout(Duration::from_secs(4), origin.frame()).await.is_ok();
+    let has_arrived = timeout(Duration::from_secs(4), source.frame()).await.is_ok();
     if !has_arrived {
         player.network.close(link);
     }
@@ -152,4 +156,54 @@ async fn a_link_within_a_site_does_not_keep_a_player_from_tcp() {
     drop_udp(&internet, &format!("ip daddr != {}", ip(4)));
     link_by_tcp(&mut player, &mut origin).await;
     transfer(&player, link, &mut neighbour).await;
+}
+
+/// The border passes the origin's answers to signals, and TCP only to the seeder, which is host 5.
+#[tokio::test]
+async fn a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_quic() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let mut config = Config { serve_relay: serving(true), ..member(5) };
+    config.serve_relay.iter_mut().for_each(|it| it.is_origin = false);
+    let (mut seeder, _seeder_power) = internet.start(5, Nat::None, config).await;
+    let (mut neighbour, at, _other_power) = player(&mut internet, 4, Nat::None, &mut origin).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    let link = greet_at(&mut player, &mut neighbour, at).await.unwrap();
+    transfer(&player, link, &mut neighbour).await;
+    drop_udp(&internet, &format!("ip daddr != {} @th,64,2 != 0", ip(4)));
+    internet.at_edge(
+        3,
+        &format!("nft add rule ip office out ip daddr {} tcp dport 1-65535 drop", ip(1)),
+    );
+    let at_seeder = Address { direct: public(5).parse().ok(), home: None };
+    for _ in 0..8 {
+        assert_eq!(greet(&mut player, &mut origin).await, None);
+        if let Some(link) = greet_at(&mut player, &mut seeder, at_seeder).await {
+            transfer(&player, link, &mut seeder).await;
+            return assert!(!is_direct(&player, link));
+        }
+    }
+    panic!("the seeder was never dialled by TCP");
+}
+
+/// No evidence reaches it meanwhile. See journal/bugs/a-silent-link-kept-a-player-from-tcp.md.
+#[tokio::test]
+#[should_panic(expected = "known issue: a firewall is noticed too late for a short key interval")]
+async fn a_firewall_that_comes_on_is_noticed_within_two_key_intervals_of_a_second() {
+    const ISSUE: &str = "known issue: a firewall is noticed too late for a short key interval";
+    // A link that was in trouble already is given up sooner, so once would not show it.
+    for _ in 0..3 {
+        let Some(mut internet) = Internet::new() else { panic!("{ISSUE} (not tried here)") };
+        let (mut origin, _power) = origin(&mut internet, 1, true).await;
+        let (player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+        player.network.send(0, Lane::Control, pattern(1));
+        sleep(Duration::from_secs(4)).await;
+        let start = Instant::now();
+        drop_udp(&internet, "");
+        player.network.send(0, Lane::Control, pattern(1));
+        while !player.network.doubts_udp() {
+            sleep(Duration::from_millis(50)).await;
+            assert!(start.elapsed() < Duration::from_secs(2), "{ISSUE}");
+        }
+    }
 }
