@@ -9,7 +9,7 @@ Found as new. Severity S2. Mended.
 **Cause.** Unanswered dials to anyone but an origin were not counted while a direct link worked and an origin answered signals. Neither shows that QUIC crosses the border.
 [An earlier fix](one-udp-link-kept-a-player-from-tcp.md) had covered only a border that drops signals too.
 
-**Fix.** They are also counted for a minute after a dial to an origin has failed by UDP.
+**Fix.** They are also counted for a minute after a dial to an origin has failed by UDP. With the tester's script, two players and then three all saved after 12 s.
 
 **Test.** `a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_quic` in `crates/net/tests/links/firewalls.rs`.
 

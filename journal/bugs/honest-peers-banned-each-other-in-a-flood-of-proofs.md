@@ -10,6 +10,7 @@ Found as new. Severity S3. Mended.
 for an invented name. And a peer that names a culprit and then stays silent is banned.
 
 **Fix.** A request for a culprit that we have named and since forgotten is answered with `LackProofs`. So is one whose proof is pushed out while it waits to be sent. Names are remembered for 64 intervals at least.
+The tester's script then showed no ban, in one run of a debug build on a busy machine.
 
 **Test.** `a_request_for_one_that_was_named_and_then_forgotten_is_refused` in `crates/protocol/tests/rules/limits.rs`.
 
