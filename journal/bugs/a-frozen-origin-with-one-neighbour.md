@@ -1,6 +1,6 @@
 # A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** A developer, in stress launches with wrong origins (seeds 32006752 and 32009559).
 
@@ -18,3 +18,6 @@ keeps the last vote to have left, since a long freeze ends the link. One is also
 
 **Independent check.** On real processes, newcomers saved in 16 of 16 runs after freezes of 3 to 40 s, and in neither of 2 without the fix. But when the one seeder was restarted after the freeze, the origin ceased to doubt its clock, and the seeder and the newcomers were refused and did not save (2 of 2).
 A second tester saw a wrong origin keep its doubt when one of two doubters left (2 of 2). But the doubt ended, and a newcomer was refused and did not save, once the other was paused, cut off or restarted, or a clock with a third time called (8 of 8).
+
+**Still open.** An origin with a wrong clock ceases to doubt it when its only doubter restarts, pauses or is cut off. It then refuses right clocks that come alone, and those behind them, and they do not save. No fix has been tried.
+Left to try: an origin that has seen its own freeze keeps the other time while any neighbour backs it. The expected failure is `a_doubt_outlasts_a_restart_of_the_last_doubter`.

@@ -86,6 +86,20 @@ fn a_doubt_ends_when_somebody_bears_the_origin_out_and_not_when_a_doubter_leaves
     assert!(!doubts(&mut rig));
 }
 
+/// See journal/bugs/a-frozen-origin-with-one-neighbour.md.
+#[test]
+#[should_panic(expected = "known issue: an origin's doubt ends when its only doubter restarts")]
+fn a_doubt_outlasts_a_restart_of_the_last_doubter() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    rig.hang_up(11);
+    assert!(doubts(&mut rig));
+    rig.hang_up(10);
+    rig.wait(INTERVAL);
+    assert!(rig.link(10));
+    rig.vote(10, FAR_MS);
+    assert!(doubts(&mut rig), "known issue: an origin's doubt ends when its only doubter restarts");
+}
+
 #[test]
 fn an_origins_small_error_does_not_come_out_of_its_players_allowance() {
     for (votes, span) in

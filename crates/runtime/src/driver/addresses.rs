@@ -13,9 +13,14 @@ pub(super) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<Sock
 
 /// A name may have dead addresses beside a live one, so dials take them in `turn`.
 pub(crate) async fn look_up(origin: Origin, local: SocketAddr, turn: usize) -> (PeerId, Address) {
-    let found = addresses_of(&origin, local).await;
-    let direct = turn.checked_rem(found.len()).map(|at| found[at]);
+    let direct = in_turn(addresses_of(&origin, local).await, turn);
     (origin.key, Address { direct, home: None })
+}
+
+/// They are sorted, since a name server may rotate its answers in step with our turns.
+fn in_turn(mut found: Vec<SocketAddr>, turn: usize) -> Option<SocketAddr> {
+    found.sort_unstable();
+    turn.checked_rem(found.len()).map(|at| found[at])
 }
 
 /// `own` is this peer's entry in the manifest. IPv6 is used if the origins have nothing else.
@@ -30,6 +35,12 @@ pub(super) fn default_listen(own: Option<&Origin>, origins: &[Origin]) -> Socket
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_address_gets_its_turn_though_the_name_server_rotates_them() {
+        let [one, other] = [1, 2].map(|it| SocketAddr::from(([192, 0, 2, it], 7400)));
+        assert_ne!(in_turn(vec![one, other], 0), in_turn(vec![other, one], 1));
+    }
 
     /// With no brackets, `::1` is resolved as a name is, and to an IPv6 address alone.
     #[tokio::test]

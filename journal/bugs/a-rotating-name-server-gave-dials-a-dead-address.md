@@ -1,0 +1,15 @@
+# A rotating name server gave dials the same dead address again and again
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent tester of the fixes, on real processes.
+
+**How it showed.** With one of an origin's two addresses dead, a download took 14 s instead of 4. With two of three dead, `withdraw` reached nobody, and said so.
+
+**Cause.** [Dials counted through the addresses](only-one-address-of-an-origin-was-tried.md) in the order of each answer, which moved in step with them.
+
+**Fix.** The addresses are sorted first. The tester's script has not been run again.
+
+**Test.** `every_address_gets_its_turn_though_the_name_server_rotates_them` in `crates/runtime/src/driver/addresses.rs`.
+
+**Cost.** The name server's order no longer says which address is dialled first. A command that tells the origins has 7 s, so it reaches a third address only just.
