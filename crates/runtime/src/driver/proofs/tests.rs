@@ -84,12 +84,17 @@ async fn a_proof_that_the_disk_refuses_is_handed_out_but_declared_only_after_a_l
     for (role, count) in [(Role::Origin, 1), (Role::Origin, 30), (Role::Player, 1)] {
         let folder = TempDir::new().unwrap();
         let evidence = folder.path().join("evidence");
-        let break_disk = |_: &mut Proofs| std::fs::remove_dir(&evidence).unwrap();
+        // A folder that was only missing would be made again.
+        let break_disk = |_: &mut Proofs| {
+            std::fs::remove_dir(&evidence).unwrap();
+            std::fs::write(&evidence, "").unwrap();
+        };
         let (mut proofs, culprits) = peer_with(count, &folder, role, break_disk);
         proofs.finish().await.unwrap();
         assert!(proofs.take_synced().is_empty());
         assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
 
+        std::fs::remove_file(&evidence).unwrap();
         std::fs::create_dir(&evidence).unwrap();
         proofs.finish().await.unwrap();
         assert_eq!(sorted(proofs.take_synced()), culprits);
