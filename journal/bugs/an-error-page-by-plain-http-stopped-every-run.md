@@ -8,11 +8,13 @@ Found as new. Severity S3. Mended.
 
 **Cause.** [Refusing such redirects](redirects-led-from-https-to-http.md) had made that an error.
 
-**Fix.** The redirect is still not followed, but it counts as the server's word that it has no such file.
+**Fix.** The redirect is still not followed. If it leads to a URL that does not name the file, it counts as the server's word that it has none. A
+first fix took every failed redirect for that, and so missed withdrawals, as a second tester showed; a loop, or a redirect to the file itself, is an
+error again.
 
 **Test.** `a_site_that_redirects_missing_files_to_plain_http_has_no_statement` in `crates/cli/tests/commands/slow_web.rs`.
 
-**Cost.** A statement that can be reached only through such a redirect is missed.
+**Cost.** A statement that lies behind such a redirect under another name is missed.
 
 **Independent check.** An independent tester reran the first case, which now exits with 0. But with a withdrawal in place, the origin down, and the request for it
 redirected to plain HTTP or in a loop, a player now saves the patch where it had exited with 7 (3 of 3).

@@ -166,7 +166,9 @@ impl StatementArgs {
     fn open_at_any_cost(&self) -> Result<(Manifest, Identity), Failure> {
         loop {
             match self.open() {
-                Err(Failure::Runtime(patchswarm_runtime::Error::Statement { path, .. })) => {
+                Err(Failure::Runtime(patchswarm_runtime::Error::Statement { path, .. }))
+                    if !is_url(&path) =>
+                {
                     let aside = files::with_suffix(&path, ".damaged");
                     std::fs::rename(&path, &aside).to("rename", &path)?;
                     print(format_args!("damaged    {}", aside.display()));
@@ -252,9 +254,10 @@ impl StatementArgs {
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
 /// given the manifest's path or its URL.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
-    let release = Path::new("public").join(Release::MANIFEST);
+    let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
+    let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
     let mut manifest = manifest.clone();
-    for name in [format!("{:.16}", manifest.id()).into(), "patch.manifest".into(), release] {
+    for name in names.into_iter().chain(release) {
         manifest = manifest.amended_by_any(&read_statements(statement_location(&keys.join(name)))?);
     }
     Ok(manifest)

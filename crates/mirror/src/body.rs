@@ -105,7 +105,11 @@ fn redirected(from: &Url, location: Option<&str>) -> Result<Url, FetchError> {
     let mut to = to.ok_or(FetchError::Redirect("to no proper URL"))?;
     // Whoever is on the path could change a manifest, or hide a withdrawal.
     if to.scheme() != "https" && to.scheme() != from.scheme() {
-        return Err(FetchError::Redirect("to a scheme that is not secure"));
+        let name = from.path().rsplit('/').next().unwrap_or_default();
+        return Err(match to.as_str().contains(name) {
+            true => FetchError::Redirect("to a scheme that is not secure"),
+            false => FetchError::SentElsewhere,
+        });
     }
     // A login is for one site only. Joining drops it whenever the location names a host.
     if to.origin() == from.origin() && to.username().is_empty() {

@@ -14,6 +14,8 @@ pub enum FetchError {
     Status(StatusCode),
     #[error("redirects {0}")]
     Redirect(&'static str),
+    #[error("redirects to another page, by a scheme that is not secure")]
+    SentElsewhere,
     #[error("ignores requests for a range of bytes")]
     IgnoresRanges,
     #[error("stopped sending")]
@@ -38,13 +40,13 @@ impl FetchError {
                 | StatusCode::PROXY_AUTHENTICATION_REQUIRED,
             ) => false,
             Self::Status(status) => !status.is_server_error(),
-            other => matches!(other, Self::TooLong | Self::Redirect(_)),
+            other => matches!(other, Self::TooLong | Self::SentElsewhere),
         }
     }
 
     /// Whether the same request may well succeed in a moment.
     pub(crate) fn may_pass(&self) -> bool {
-        !self.means_absent() && !matches!(self, Self::IgnoresRanges)
+        !self.means_absent() && !matches!(self, Self::Redirect(_) | Self::IgnoresRanges)
     }
 }
 

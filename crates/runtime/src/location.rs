@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_mirror::{Client, LazyClient, SmallFile, Throttle, without_password};
-use patchswarm_trust::{Manifest, PeerId, Statement};
+use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::{Controls, Error, Options, workers};
@@ -86,7 +86,7 @@ pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Sta
     let url = statement_location(mirror.as_ref());
     let (client, unlimited) = (client.get().await.ok()?, Throttle::default());
     match client.get_small(url.to_str()?, Statement::LEN_MAX, &unlimited).await {
-        Ok(file) => Some(Statement::from_file(&file.bytes).unwrap_or_default()),
+        Ok(file) => statements_in(&file).ok(),
         Err(error) => error.means_absent().then(Vec::new),
     }
 }
@@ -95,6 +95,15 @@ pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Sta
 pub(crate) fn manifest_urls(options: &Options) -> Vec<String> {
     let places = options.location.iter().chain(&options.found_at);
     places.filter_map(|it| as_url(it)).map(String::from).collect()
+}
+
+/// Some sites answer with a page of their own for any file that they lack. But a statement that was
+/// cut short may have been a withdrawal.
+fn statements_in(file: &SmallFile) -> Result<Vec<Statement>, StatementError> {
+    match Statement::looks_like_file(&file.bytes) {
+        true => Statement::from_file(&file.bytes),
+        false => Ok(Vec::new()),
+    }
 }
 
 fn as_url(location: &Path) -> Option<&str> {
@@ -122,7 +131,8 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// have a withdrawal.
 fn fetch_statements(url: &str, controls: &Controls) -> Result<Vec<Statement>, Error> {
     match get(url, Statement::LEN_MAX, controls) {
-        Ok(file) => Ok(Statement::from_file(&file.bytes).unwrap_or_default()),
+        Ok(file) => statements_in(&file)
+            .map_err(|reason| Error::Statement { path: without_password(url).into(), reason }),
         Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
         Err(error) => Err(error),
     }

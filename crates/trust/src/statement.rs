@@ -84,6 +84,11 @@ impl Statement {
         statements.into_iter().fold(FILE_LABEL.to_vec(), append)
     }
 
+    /// Whether these bytes begin as such a file does, and so are not a web server's own page.
+    pub fn looks_like_file(bytes: &[u8]) -> bool {
+        bytes.starts_with(FILE_LABEL)
+    }
+
     /// Reads such a file, without checking what it says.
     pub fn from_file(bytes: &[u8]) -> Result<Vec<Self>, StatementError> {
         // Each byte can stand for a whole `String`, so the length bounds what a stranger costs us.

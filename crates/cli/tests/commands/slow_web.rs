@@ -11,10 +11,15 @@ use crate::web::{Nginx, reply, scripted};
 fn a_site_that_redirects_missing_files_to_plain_http_has_no_statement() {
     let launch = Launch::new(100, "--open");
     let Some(nginx) = Nginx::start(&launch) else { return };
-    let url = nginx.https("lost/pub/patch.manifest");
-    let mut get = launch.command(&format!("get {url} --output patch"));
-    get.env("SSL_CERT_FILE", "ca.pem");
-    Process::spawn(get).expect_success();
+    let get = |site: &str| {
+        let url = nginx.https(&format!("{site}/pub/patch.manifest"));
+        let mut get = launch.command(&format!("get {url} --output patch"));
+        get.env("SSL_CERT_FILE", "ca.pem");
+        Process::spawn(get)
+    };
+    get("lost").expect_success();
+    // This one may well have a statement.
+    get("moved").expect_failure(7, "not secure");
 }
 
 #[test]

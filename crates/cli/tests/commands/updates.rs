@@ -265,12 +265,15 @@ fn a_copy_of_a_game_is_another_peer_and_the_game_itself_stays_the_same() {
         peer
     };
     let first = fetch("game");
-    for copy in ["copy", "asked"] {
+    for copy in ["copy", "old", "asked"] {
         let mut command = std::process::Command::new("cp");
         command.args(["-a", "game", copy]).current_dir(launch.path(""));
         assert!(command.status().unwrap().success());
     }
     assert_ne!(fetch("copy"), first);
+    // As an older program leaves it.
+    fs::remove_file(launch.path("old/.patchswarm/state/home")).unwrap();
+    assert_ne!(fetch("old"), first);
     let asked = key("asked");
     assert!(asked != first && fetch("asked") == asked);
     assert!(key("game") == first && fetch("game") == first);

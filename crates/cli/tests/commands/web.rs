@@ -38,6 +38,8 @@ impl Nginx {
                      location /no-ranges/ {{ alias {root}; max_ranges 0; }}
                      location /trickling/ {{ alias {root}; limit_rate 200; }}
                      location ~ ^/lost/.*statement$ {{ return 302 http://127.0.0.1:{port}/; }}
+                     location ~ ^/moved/(.*statement)$ {{ return 302 http://127.0.0.1:{port}/$1; }}
+                     location /moved/ {{ alias {root}; }}
                      location /lost/ {{ alias {root}; }}
                      location ~ ^/to-http/(.*) {{ return 302 http://127.0.0.1:{port}/$1; }}
                  }}

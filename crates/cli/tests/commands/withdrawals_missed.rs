@@ -119,11 +119,32 @@ fn manifest_on_the_web(launch: &Launch) -> String {
 
 #[test]
 fn a_running_player_that_is_cut_off_looks_beside_its_manifests_url() {
+    for name in ["latest", "patch.manifest"] {
+        let launch = Launch::new(MIB, "--open");
+        let manifest = manifest_on_the_web(&launch).replace("latest", name);
+        let mut player = launch.start(&format!("get {manifest} --output out"));
+        player.expect("started");
+        launch.write(STATEMENT, withdrawal(&launch));
+        player.expect_failure(11, "crashes");
+    }
+}
+
+#[test]
+fn one_that_was_cut_short_is_not_taken_for_none() {
     let launch = Launch::new(MIB, "--open");
-    let mut player = launch.start(&format!("get {} --output out", manifest_on_the_web(&launch)));
-    player.expect("started");
-    launch.write(STATEMENT, withdrawal(&launch));
-    player.expect_failure(11, "crashes");
+    launch.write(STATEMENT, &withdrawal(&launch)[..60]);
+    for manifest in ["pub/patch.manifest".into(), manifest_on_the_web(&launch)] {
+        let mut player = launch.start(&format!("get {manifest} --output patch"));
+        player.expect_failure(3, "not a whole patchswarm statement");
+    }
+}
+
+#[test]
+fn a_file_named_public_beside_the_key_stops_no_withdrawal() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    launch.write("pub/public", "a key");
+    announce(&launch, "withdraw", "--reason crashes");
 }
 
 #[test]

@@ -31,9 +31,16 @@ pub(super) fn note(folder: &Place) -> Result<(), Error> {
 
 /// Gives a copy an identity of its own.
 pub(super) fn settle(folder: &Place) -> Result<(), Error> {
-    if !is_elsewhere(folder) {
-        return Ok(());
-    }
+    if is_elsewhere(folder) { renew(folder) } else { Ok(()) }
+}
+
+/// Whether a program that noted no place has run from the folder, which may have been copied since.
+pub(super) fn is_unknown(folder: &Place) -> bool {
+    let has = |name| files::read_own(folder.join(name)).map(|it| it.is_some()).ok();
+    has(HOME) == Some(false) && has(identity::SPARE) == Some(true)
+}
+
+pub(super) fn renew(folder: &Place) -> Result<(), Error> {
     let (old, kept) = (folder.join(identity::IDENTITY), folder.join("identity-copied.key"));
     files::remove_if_present(&kept).to("delete", &kept)?;
     files::if_present(old.move_to(&kept)).to("rename", &old)?;

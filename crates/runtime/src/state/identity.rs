@@ -9,7 +9,7 @@ use crate::platform::is_unreadable;
 pub(super) const IDENTITY: &str = "identity.key";
 
 /// The key, and then its public half, by which rot in it shows.
-const SPARE: &str = "identity-spare.key";
+pub(super) const SPARE: &str = "identity-spare.key";
 
 /// Two keys of 32 bytes that differ in no more than this are one key, after rot.
 const ROTTEN_BYTES_MAX: usize = 16;

@@ -118,7 +118,12 @@ impl State {
         let fits = |identity: Identity| {
             ticket.is_some_and(|it| it.verify(&self.manifest, &identity.id()).is_ok())
         };
-        if !identity::read(&self.folder).ok().flatten().is_some_and(fits) {
+        if ticket.is_none() && self.manifest.terms().open && home::is_unknown(&self.folder) {
+            // Best effort: a full disk must not stop an update that would run as it is.
+            if home::note(&self.folder).is_ok() {
+                home::renew(&self.folder)?;
+            }
+        } else if !identity::read(&self.folder).ok().flatten().is_some_and(fits) {
             home::settle(&self.folder)?;
         }
         if let Err(error) = home::note(&self.folder) {

@@ -1,0 +1,16 @@
+# A withdrawal whose upload was cut short passed for none
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester, who tried to break the fixes to statements.
+
+**How it showed.** With the origin down, a player read its first 60 bytes beside the manifest's URL, and saved the patch.
+
+**Cause.** Whatever did not parse was taken for a web server's own page.
+
+**Fix.** A file that begins with the statement's label and does not parse is an error beside a manifest, and no answer from a mirror.
+
+**Test.** `one_that_was_cut_short_is_not_taken_for_none` in `crates/cli/tests/commands/withdrawals_missed.rs`.
+
+**Cost.** Such a file stops new players, even if it was only an amendment, until it is uploaded again. `withdraw` must then be given the manifest's
+path.
