@@ -19,5 +19,6 @@ keeps the last vote to have left, since a long freeze ends the link. One is also
 **Independent check.** On real processes, newcomers saved in 16 of 16 runs after freezes of 3 to 40 s, and in neither of 2 without the fix. But when the one seeder was restarted after the freeze, the origin ceased to doubt its clock, and the seeder and the newcomers were refused and did not save (2 of 2).
 A second tester saw a wrong origin keep its doubt when one of two doubters left (2 of 2). But the doubt ended, and a newcomer was refused and did not save, once the other was paused, cut off or restarted, or a clock with a third time called (8 of 8).
 
-**Still open.** An origin with a wrong clock ceases to doubt it when its only doubter restarts, pauses or is cut off. It then refuses right clocks that come alone, and those behind them, and they do not save. No fix has been tried.
-Left to try: an origin that has seen its own freeze keeps the other time while any neighbour backs it. The expected failure is `a_doubt_outlasts_a_restart_of_the_last_doubter`.
+**Still open.** An origin with a wrong clock ceases to doubt it when its only doubter restarts, pauses or is cut off, or when a clock with a third time calls. It then refuses right clocks that come alone, and those behind them, and they do not save. No fix has been tried.
+Left to try: end a doubt only when some neighbour backs the origin's own time, and keep the doubters' time meanwhile. An origin that has seen its own freeze could also keep the other time while any neighbour backs it.
+The expected failures are `a_doubt_outlasts_a_restart_of_the_last_doubter` and `a_doubt_outlasts_a_caller_that_agrees_with_nobody`.

@@ -1,6 +1,6 @@
 # One caller made a player forget its seeder's address
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of stranded peers, on real processes.
 
@@ -18,6 +18,9 @@ An address that is only gossip can still be replaced by other gossip once it has
 `invented_names_push_out_neither_an_origins_word_nor_another_neighbours`. Two more there see that the origin's word is dialled in time, and that a peer which has moved is still found.
 
 **Independent check.** On real processes, after a false address or up to 5,556 invented names the player saved within 2.4 s of the cut's end (5 runs of 5), though 300 throwaway callers, or names with a home and then a restart, delayed it by up to 15 intervals.
-But it never dialled a seeder that a caller had named with a home before the player restarted (3 of 3), nor the new address of one that it had met, whether an origin or `--peer` gave it (4 of 4), and did not finish.
+But it never dialled a seeder that a caller had named with a home before the player restarted (3 of 3), nor the new address of one that it had met, whether an origin or `--peer` gave it (4 of 4), and did not finish. [Those two have their own page](a-moved-seeder-was-never-dialled.md).
 
 **Cost.** Dead addresses that an origin gave stay in the book for longer, and may hold three quarters of it.
+
+**Still open.** Invented names that were saved over a restart, and throwaway callers on an open patch, count as first-hand. A few hundred of them delay the dial to an origin's word by up to 15 intervals; the player then finishes.
+Left to try: save with each address whose word it is, and let a flood of callers that we have never reached be passed over as gossip is. The expected failure is `an_origins_word_does_not_wait_behind_names_from_before_a_restart`.

@@ -20,7 +20,7 @@ use crate::wire::Contact;
 /// Enough that a region cut off from the rest still finds itself.
 const ENTRIES_MAX: usize = 256;
 
-/// A peer may have moved since an origin named it, or the neighbour that says so may be lying. So
+/// A peer may have moved since we met it or an origin named it, or whoever says so may be wrong. So
 /// it can have two entries, which are dialled on their own accounts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
@@ -67,6 +67,10 @@ impl Entry {
 
     fn is_doubted_by(&self, other: &Contact) -> bool {
         self.history.failures > 0 && self.contact != *other
+    }
+
+    fn lacks_address_of(&self, other: &Contact) -> bool {
+        other.address.direct.is_some_and(|it| self.contact.address.direct != Some(it))
     }
 
     fn may_dial_directly(&self, introducers: &Introducers) -> bool {
@@ -116,8 +120,20 @@ impl Book {
         }
     }
 
-    /// Another's word. Nothing replaces an address that we saw, and gossip never replaces an origin's
-    /// word. An origin's replaces gossip. Otherwise the old address must have failed.
+    /// The launcher's word, or one from before a restart. Either may be out of date, so both stand.
+    pub(super) fn insert_given(&mut self, cx: &mut Context, contact: Contact) {
+        let main = self.entries.get(&(contact.peer, Slot::Main));
+        if main.is_some_and(|it| it.lacks_address_of(&contact)) {
+            self.entries.remove(&(contact.peer, Slot::Rumour));
+            self.add(cx, contact, Slot::Rumour, cx.id);
+        } else {
+            self.insert(cx, contact, cx.id);
+        }
+    }
+
+    /// Another's word. Nothing replaces an address that we saw, but once that has failed an origin's
+    /// word stands beside it. Gossip never replaces an origin's word, and an origin's replaces gossip.
+    /// Otherwise the old address must have failed.
     pub(super) fn insert(&mut self, cx: &mut Context, contact: Contact, introducer: PeerId) {
         if contact.peer == cx.id || cx.manifest.origin_index(&contact.peer).is_some() {
             return;
@@ -129,6 +145,14 @@ impl Book {
             if main.introducer == cx.id || !main.is_doubted_by(&contact) {
                 return;
             }
+            key.1 = Slot::Rumour;
+        }
+        if let Some(main) = self.entries.get_mut(&key).filter(|it| it.introducer == cx.id)
+            && is_known_to_origin
+            && main.history.failures > 0
+            && main.lacks_address_of(&contact)
+        {
+            (main.is_known_to_origin, main.is_unasked) = (true, false);
             key.1 = Slot::Rumour;
         }
         if let Some(entry) = self.entries.get_mut(&key) {
@@ -150,24 +174,29 @@ impl Book {
             }
             return;
         }
+        self.add(cx, contact, key.1, introducer);
+    }
+
+    fn add(&mut self, cx: &mut Context, contact: Contact, slot: Slot, introducer: PeerId) {
         if self.entries.len() >= ENTRIES_MAX {
             self.evict(cx);
         }
+        let is_known_to_origin = cx.manifest.origin_index(&introducer).is_some();
         let mut history = History::default();
         history.reachable = introducer == cx.id;
         let entry = Entry {
             contact,
-            slot: key.1,
+            slot,
             history,
             is_near: false,
             is_known_to_origin,
             introducer,
-            is_gossip,
+            is_gossip: introducer != cx.id && !is_known_to_origin,
             is_prepaid: false,
             is_unasked: false,
             calls_owed: 0,
         };
-        self.entries.insert(key, entry);
+        self.entries.insert(entry.key(), entry);
     }
 
     /// Nobody answers for any dial but the first, so it stands as its own introducer.

@@ -88,7 +88,7 @@ impl Mesh {
         let mut directory = Directory::default();
         // The best come first, and so go in last.
         for &contact in settings.contacts.iter().rev() {
-            book.insert(cx, contact, cx.id);
+            book.insert_given(cx, contact);
             if cx.role == Role::Origin {
                 directory.called(cx, contact, 0);
             }

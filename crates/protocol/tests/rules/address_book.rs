@@ -65,16 +65,87 @@ fn a_peer_that_has_moved_since_an_origin_named_it_is_called_where_a_neighbour_sa
     assert!(rig.dialled_addresses.contains(&at(1000)));
 }
 
+/// It has met the far peer, which has then gone.
+fn bereft_player() -> Rig {
+    let mut rig = player();
+    rig.connect(FAR, true);
+    assert!(rig.greet(FAR));
+    rig.hang_up(FAR);
+    rig.wait(INTERVAL);
+    rig
+}
+
 #[test]
-fn an_origins_word_counts_though_a_neighbour_spoke_first() {
+fn a_peer_that_has_moved_since_we_met_is_called_where_an_origin_says() {
+    let mut rig = bereft_player();
+    introduce(&mut rig, ORIGIN, 1000);
+    introduce(&mut rig, ATTACKER, 2000);
+    rig.wait(INTERVAL * 8);
+    assert!(dials_soon(&mut rig, 1000) && dials_soon(&mut rig, FAR));
+}
+
+#[test]
+fn the_launchers_address_for_a_peer_and_the_remembered_one_are_both_called() {
+    let mut rig = bereft_player();
+    rig.restart_with(&[contact(FAR, 1000)]);
+    assert!(dials_soon(&mut rig, 1000) && dials_soon(&mut rig, FAR));
+}
+
+fn with_home(name: Name, port: u16) -> Contact {
+    let address = Address { direct: Some(at(port)), home: Some(0.into()) };
+    Contact { address, ..contact(name, port) }
+}
+
+#[test]
+fn gossip_from_before_a_restart_does_not_shut_out_an_origins_word() {
     let mut rig = player();
     assert!(rig.link(ATTACKER));
-    // That pays for a few dials.
-    (0..10).for_each(|_| rig.say(ATTACKER, news([contact(FAR, FAR); 24])));
-    rig.hang_up(ATTACKER);
+    rig.say(ATTACKER, news([with_home(FAR, 1000)]));
+    rig.restart();
+    rig.wait(INTERVAL);
     introduce(&mut rig, ORIGIN, FAR);
-    rig.wait(INTERVAL * 8);
     assert!(dials_soon(&mut rig, FAR));
+}
+
+/// See journal/bugs/a-neighbour-erased-the-only-address.md.
+#[test]
+#[should_panic(expected = "known issue: gossip from before a restart delays the dials")]
+fn an_origins_word_does_not_wait_behind_names_from_before_a_restart() {
+    let mut rig = player();
+    introduce(&mut rig, ORIGIN, FAR);
+    assert!(rig.link(ATTACKER));
+    for first in (1000..1720).step_by(24) {
+        rig.say(ATTACKER, news((first..first + 24).map(|name| with_home(name, name))));
+        rig.wait(INTERVAL * 2);
+    }
+    rig.restart();
+    let is_prompt = (0..4).all(|_| dials_soon(&mut rig, FAR));
+    assert!(is_prompt, "known issue: gossip from before a restart delays the dials");
+}
+
+#[test]
+fn an_origins_word_counts_though_a_neighbour_spoke_first() {
+    for port in [FAR, 1000] {
+        let mut rig = player();
+        introduce(&mut rig, ATTACKER, port);
+        introduce(&mut rig, ORIGIN, FAR);
+        rig.wait(INTERVAL * 8);
+        assert!(dials_soon(&mut rig, FAR), "{port}");
+    }
+}
+
+#[test]
+fn an_origins_word_counts_though_a_neighbour_has_paid_for_dials() {
+    for port in [FAR, 1000] {
+        let mut rig = player();
+        assert!(rig.link(ATTACKER));
+        // That pays for a few dials.
+        (0..10).for_each(|_| rig.say(ATTACKER, news([contact(FAR, port); 24])));
+        rig.hang_up(ATTACKER);
+        introduce(&mut rig, ORIGIN, FAR);
+        rig.wait(INTERVAL * 8);
+        assert!(dials_soon(&mut rig, FAR), "{port}");
+    }
 }
 
 #[test]

@@ -100,6 +100,20 @@ fn a_doubt_outlasts_a_restart_of_the_last_doubter() {
     assert!(doubts(&mut rig), "known issue: an origin's doubt ends when its only doubter restarts");
 }
 
+/// See journal/bugs/a-frozen-origin-with-one-neighbour.md.
+#[test]
+#[should_panic(expected = "known issue: a third time ends an origin's doubt")]
+fn a_doubt_outlasts_a_caller_that_agrees_with_nobody() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    rig.hang_up(11);
+    assert!(doubts(&mut rig));
+    assert!(rig.link(12));
+    rig.vote(12, -2 * FAR_MS);
+    rig.wait(INTERVAL / 4);
+    rig.hang_up(12);
+    assert!(doubts(&mut rig), "known issue: a third time ends an origin's doubt");
+}
+
 #[test]
 fn an_origins_small_error_does_not_come_out_of_its_players_allowance() {
     for (votes, span) in

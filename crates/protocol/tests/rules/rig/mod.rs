@@ -137,12 +137,17 @@ impl Rig {
 
     /// Kills the node and starts it again on the same disk.
     pub(crate) fn restart(&mut self) {
+        self.restart_with(&[]);
+    }
+
+    /// The launcher names these peers.
+    pub(crate) fn restart_with(&mut self, hints: &[patchswarm_protocol::wire::Contact]) {
         let Self { settings, disk, labels, rng, .. } = self;
         if settings.role == Role::Player {
             settings.stored = Stored::Unknown;
         }
         settings.seed = rng.random();
-        settings.contacts = self.node.contacts();
+        settings.contacts = [hints, &self.node.contacts()].concat();
         settings.convicted = self.proofs.keys().copied().collect();
         settings.memos = self.memos.clone();
         let (manifest, identity) = (settings.manifest.clone(), settings.identity.clone());

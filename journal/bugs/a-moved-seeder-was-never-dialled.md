@@ -1,0 +1,18 @@
+# A player never dialled a seeder's new address
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the address book, on real processes.
+
+**How it showed.** A seeder came back on another port, and the player's firewall let in only replies. Whether `--peer` or an origin gave the new address, the player sent nothing there, and did not finish (4 runs of 4).
+The same befell a seeder that a caller had named with a false address and a home before the player restarted (3 of 3).
+
+**Cause.** An address of our own was never replaced and had no second entry, however often it failed. After a restart every remembered contact counts as our own, and it went into the book before the launcher's.
+
+**Fix.** In `crates/protocol/src/mesh/book.rs`, once an address of our own has failed, an origin's word gets the second entry. If the launcher and the saved state give two addresses, both are kept. Both are dialled until one answers.
+Gossip still gets no entry beside an address of our own: [hearsay has limits](a-path-known-only-by-hearsay.md).
+
+**Test.** In `crates/protocol/tests/rules/address_book.rs`: `a_peer_that_has_moved_since_we_met_is_called_where_an_origin_says`, `the_launchers_address_for_a_peer_and_the_remembered_one_are_both_called` and
+`gossip_from_before_a_restart_does_not_shut_out_an_origins_word`.
+
+**Cost.** A peer with two addresses takes two places in the book, and two shares of the dials, until it is met.
