@@ -1,6 +1,6 @@
 # A player never dialled a seeder's new address
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the address book, on real processes.
 
@@ -10,9 +10,12 @@ The same befell a seeder that a caller had named with a false address and a home
 **Cause.** An address of our own was never replaced and had no second entry, however often it failed. After a restart every remembered contact counts as our own, and it went into the book before the launcher's.
 
 **Fix.** In `crates/protocol/src/mesh/book.rs`, once an address of our own has failed, an origin's word gets the second entry. If the launcher and the saved state give two addresses, both are kept. Both are dialled until one answers.
-Gossip still gets no entry beside an address of our own: [hearsay has limits](a-path-known-only-by-hearsay.md).
+The tester's scripts then saved in 6 runs of 6, two for each case.
 
 **Test.** In `crates/protocol/tests/rules/address_book.rs`: `a_peer_that_has_moved_since_we_met_is_called_where_an_origin_says`, `the_launchers_address_for_a_peer_and_the_remembered_one_are_both_called` and
 `gossip_from_before_a_restart_does_not_shut_out_an_origins_word`.
 
 **Cost.** A peer with two addresses takes two places in the book, and two shares of the dials, until it is met.
+
+**Still open.** A player does not dial the new address of a peer that it has met if only a neighbour names it. That strands it if no origin is up and the peer cannot call it.
+Left to try: give gossip the second entry too, at its teller's expense and without displacing an origin's word. The expected failure is `a_peer_that_has_moved_since_we_met_is_called_where_a_neighbour_says`.

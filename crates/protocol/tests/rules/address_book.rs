@@ -84,6 +84,17 @@ fn a_peer_that_has_moved_since_we_met_is_called_where_an_origin_says() {
     assert!(dials_soon(&mut rig, 1000) && dials_soon(&mut rig, FAR));
 }
 
+/// See journal/bugs/a-moved-seeder-was-never-dialled.md.
+#[test]
+#[should_panic(expected = "known issue: a neighbour's word for a moved peer is ignored")]
+fn a_peer_that_has_moved_since_we_met_is_called_where_a_neighbour_says() {
+    let mut rig = bereft_player();
+    introduce(&mut rig, HONEST, 1000);
+    rig.wait(INTERVAL * 8);
+    let is_called = rig.dialled_addresses.contains(&at(1000));
+    assert!(is_called, "known issue: a neighbour's word for a moved peer is ignored");
+}
+
 #[test]
 fn the_launchers_address_for_a_peer_and_the_remembered_one_are_both_called() {
     let mut rig = bereft_player();

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use patchswarm_pacing::Scheduler;
 use patchswarm_protocol::store::{Job, Scratch, Store};
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Contact, Message};
 use patchswarm_protocol::{
     Event, Input, LinkId, Machine, Memo, Node, Now, Output, Role, Settings, Stored, Time,
 };
@@ -141,7 +141,7 @@ impl Rig {
     }
 
     /// The launcher names these peers.
-    pub(crate) fn restart_with(&mut self, hints: &[patchswarm_protocol::wire::Contact]) {
+    pub(crate) fn restart_with(&mut self, hints: &[Contact]) {
         let Self { settings, disk, labels, rng, .. } = self;
         if settings.role == Role::Player {
             settings.stored = Stored::Unknown;
