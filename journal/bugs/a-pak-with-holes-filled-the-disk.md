@@ -8,12 +8,14 @@ Found as new. Severity S2. Mended.
 
 **Cause.** Only growth in length was counted.
 
-**Fix.** What is written counts too, up to the size of the holes.
+**Fix.** What is written counts too, up to the size of the holes and of the blocks that Linux says are shared with another file or a snapshot.
 
-**Test.** `writing_into_a_paks_holes_needs_room` in `crates/update/src/install/tests/odd_disks.rs`.
+**Test.** `writing_into_a_paks_holes_needs_room` and `writing_to_blocks_that_a_backup_shares_needs_room` in `crates/update/src/install/tests/odd_disks.rs`. The second
+tests the accounting, with a stand-in for the file system's answer.
 
-**Cost.** A compressed file looks as if it had holes, so more room may be asked for than is needed. Blocks that a snapshot shares do not show in a size, and are not
-counted; that was not tried.
+**Cost.** A compressed file looks as if it had holes, so more room may be asked for than is needed. Shared blocks are not counted where the system does not
+report them (ZFS, Windows), or if they become shared after the plan; neither was tried.
 
 **Independent check.** An independent tester reran the first case, which is now refused before any change. But on XFS, with a backup made by `cp -a` that shares the
 pak's blocks, the rewrite still filled the disk and exited with 8 while the pak was absent (3 of 3).
+Shared blocks have been counted since, and that case, run again by the developer, is refused before any change.

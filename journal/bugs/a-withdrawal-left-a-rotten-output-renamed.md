@@ -1,6 +1,6 @@
 # A withdrawal left a rotten output under the name of a download
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -17,3 +17,7 @@ that name.
 
 **Independent check.** An independent tester got the output back under its name, byte for byte, as a file and as a folder. If the run that found the rot was stopped
 and only the next one heard of the withdrawal, it stayed at `OUTPUT.partial` (4 of 4).
+
+**Still open.** If `get` finds rot in its output and is stopped, and only a later run hears of a withdrawal, the output stays at `OUTPUT.partial`, with all that is in it, until
+the player renames it. Left to try: note in the state folder that the partial was the output, delete that note before the first write, and let any run that finds it give the
+name back. The expected failure is `an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of_the_withdrawal`.

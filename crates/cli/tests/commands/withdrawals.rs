@@ -258,3 +258,24 @@ fn an_output_that_has_rotted_keeps_its_name_if_the_patch_turns_out_to_be_withdra
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: only the run that found the rot")]
+fn an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of_the_withdrawal() {
+    let launch = Launch::new(MIB + 5, "--open");
+    let mut origin = launch.origin();
+    launch.get("out", "").expect_success();
+    origin.kill().end();
+    launch.rot("out");
+    let mut first = launch.get("out", "");
+    while !launch.has("out.partial") {
+        first.expect("progress");
+    }
+    first.kill().end();
+
+    let _origin = launch.origin();
+    launch.succeed(WITHDRAW);
+    fs::remove_file(launch.path(STATEMENT)).unwrap();
+    launch.get("out", "").expect_failure(11, "crashes");
+    assert!(launch.has("out"), "known issue: only the run that found the rot gives the name back");
+}

@@ -39,4 +39,12 @@ mod tests {
     fn there_is_time_to_sync_each_small_file_on_a_hard_disk() {
         assert!(making(3000, 3000) >= 3000 * Duration::from_millis(10));
     }
+
+    /// The swarm needs 12 s of a deadline of 60. Nothing tells `making` how quick the disk is.
+    #[test]
+    #[should_panic(expected = "known issue: every disk is taken for a slow one")]
+    fn many_small_files_leave_the_swarm_its_time_on_a_quick_disk() {
+        let left = Duration::from_secs(60).saturating_sub(making(5000, 20_000_000));
+        assert!(left.as_secs() >= 12, "known issue: every disk is taken for a slow one");
+    }
 }

@@ -1,6 +1,7 @@
 //! Fits an update into the disk, by choosing which files to rewrite in place.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 
 use patchswarm_runtime::files::FileContext;
 
@@ -147,17 +148,24 @@ impl Job<'_> {
         for (number, bytes) in written {
             let file = &plan.files[number as usize];
             let held = match survey.staged_file(&file.path) {
-                _ if !file.is_staged => reading::bytes_held(&self.disk.listed(&file.path))?,
-                Some(_) => reading::bytes_held(&self.disk.staged(&file.path))?,
+                _ if !file.is_staged => self.bytes_owned(&self.disk.listed(&file.path))?,
+                Some(_) => self.bytes_owned(&self.disk.staged(&file.path))?,
                 None => 0,
             };
             growth += bytes.min(file.len.saturating_sub(held));
         }
         Ok(growth)
     }
+
+    /// Writing to a block that a backup or a snapshot shares takes a new one, as writing to a hole does.
+    fn bytes_owned(&self, path: &Path) -> Result<u64, Error> {
+        let file = reading::open(path).to("read", path)?;
+        let shared = file.map_or(0, |file| (self.disk.bytes_shared)(&file));
+        Ok(reading::bytes_held(path)?.saturating_sub(shared))
+    }
 }
 
 /// How many of the file's pieces are the entry's, in the same place.
-fn agreeing(entry: &Entry, file: &FoundFile) -> usize {
+pub(super) fn agreeing(entry: &Entry, file: &FoundFile) -> usize {
     entry.hashes().iter().zip(&file.pieces).filter(|(a, b)| a == b).count()
 }

@@ -10,13 +10,16 @@ use super::download::Supply;
 use super::found::Found;
 use super::record::{self, Record};
 use super::rewrite::Rewrite;
+use super::room::agreeing;
 use super::survey::Survey;
 use crate::Error;
+use crate::format::Entry;
 
 pub(super) const NAME: &str = "before";
 
-/// The release that began, what it found, and the record that it replaced.
-type Before = (PatchId, Digest, Option<record::Kept>);
+/// The release that began, the shape of what it found, the record that it replaced, and how near to
+/// the release each entry was.
+type Before = (PatchId, Digest, Option<record::Kept>, Vec<usize>);
 
 impl Job<'_> {
     /// To be called before the record says that this release has begun.
@@ -25,7 +28,8 @@ impl Job<'_> {
             return Ok(());
         }
         let record = self.record.as_ref().map(Record::to_kept);
-        let before: Before = (self.release.manifest().id(), digest(survey), record);
+        let before: Before =
+            (self.release.manifest().id(), shape(survey), record, self.nearness(survey));
         self.disk.keep(NAME, &before)
     }
 
@@ -33,10 +37,11 @@ impl Job<'_> {
         if !self.has_begun() {
             return Ok(());
         }
-        let Some((release, found, record)) = self.disk.recall::<Before>(NAME)? else {
+        let Some((release, found, record, was_near)) = self.disk.recall::<Before>(NAME)? else {
             return Ok(());
         };
-        if (release, found) != (self.release.manifest().id(), digest(survey)) {
+        let is_nearer = self.nearness(survey).iter().zip(&was_near).any(|(now, then)| now > then);
+        if (release, found) != (self.release.manifest().id(), shape(survey)) || is_nearer {
             return Ok(());
         }
         // A killed run may have put a file back, and not synced that.
@@ -46,15 +51,27 @@ impl Job<'_> {
         self.set_record(record.and_then(Record::from_kept))
     }
 
-    /// A journal too is written before anything changes.
+    /// For each entry, how many of its pieces are in place, and one more if it is whole. Whatever an
+    /// update puts in a file's place is nearer to the release, and a player's edit is not.
+    fn nearness(&self, survey: &Survey) -> Vec<usize> {
+        let entries = self.release.index().build.entries().iter();
+        let pieces = |entry: &Entry| survey.file(&entry.path).map_or(0, |it| agreeing(entry, it));
+        entries.map(|entry| pieces(entry) + usize::from(survey.has(entry))).collect()
+    }
+
+    /// A journal too is written before anything changes. Another release's is then given up unasked,
+    /// since this run cannot learn whether that one is withdrawn.
     pub(super) fn finish_or_give_up(
         &self,
         rewrite: &Rewrite,
         supply: &mut dyn Supply,
     ) -> Result<(), Error> {
-        if self.has_begun() && rewrite.is_undone(self.disk)? {
-            supply.ask_about_withdrawal()?;
-            if supply.withdrawal()?.is_some() && rewrite.give_up(self.disk)? {
+        if rewrite.is_undone(self.disk)? {
+            let is_unwanted = !self.has_begun() || {
+                supply.ask_about_withdrawal()?;
+                supply.withdrawal()?.is_some()
+            };
+            if is_unwanted && rewrite.give_up(self.disk)? {
                 return Ok(());
             }
         }
@@ -63,12 +80,12 @@ impl Job<'_> {
     }
 }
 
-/// Of the contents alone, since times and numbers change when a game is moved.
-fn digest(survey: &Survey) -> Digest {
+/// Of names, kinds and modes alone, since times and numbers change when a game is moved.
+fn shape(survey: &Survey) -> Digest {
     let mut all = Vec::new();
     for (path, found) in &survey.installed {
         let link = if let Found::Link(target) = found { Some(target) } else { None };
-        let file = found.as_file().map(|it| (it.len, it.executable, &it.pieces));
+        let file = found.as_file().map(|it| it.executable);
         all.push((path, matches!(found, Found::Folder), link, file));
     }
     Digest::of(&postcard::to_stdvec(&all).expect("plain data"))

@@ -1,6 +1,8 @@
 //! What differs between Unix and Windows.
 
 #[cfg(target_os = "linux")]
+mod extents;
+#[cfg(target_os = "linux")]
 mod linux;
 #[cfg(all(unix, any(test, not(target_os = "linux"))))]
 mod lsof;
@@ -13,6 +15,8 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 #[cfg(target_os = "linux")]
+pub(crate) use extents::bytes_shared;
+#[cfg(target_os = "linux")]
 pub(crate) use linux::*;
 #[cfg(all(unix, not(target_os = "linux")))]
 pub(crate) use lsof::find_users;
@@ -20,6 +24,12 @@ pub(crate) use lsof::find_users;
 pub(crate) use unix::*;
 #[cfg(windows)]
 pub(crate) use windows::*;
+
+/// Only Linux is asked.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn bytes_shared(_: &std::fs::File) -> u64 {
+    0
+}
 
 /// Paths that are in use, and by whom.
 pub(crate) type Users = BTreeMap<PathBuf, String>;

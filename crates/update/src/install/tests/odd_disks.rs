@@ -87,3 +87,14 @@ fn writing_into_a_paks_holes_needs_room() {
         assert!(matches!(player.refusal(&made), Error::NoSpace { .. }));
     }
 }
+
+#[test]
+fn writing_to_blocks_that_a_backup_shares_needs_room() {
+    let (old, new) = paks(100, 0);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.wishes.disk_max = 100 * PIECE as u64;
+    player.bytes_shared = |file| file.metadata().unwrap().len();
+    assert!(matches!(player.refusal(&made), Error::NoSpace { .. }));
+    player.bytes_shared = |_| 0;
+    assert_eq!(player.update(&made).unwrap().plan().1, ["data/pak"]);
+}
