@@ -14,6 +14,7 @@ a quarter more than its last check took, and the time in which a disk of 100 MB/
 much slower than the first still ends late.
 
 **Test.** `a_deadline_counts_the_time_that_the_manifest_took` and `an_update_leaves_as_long_for_its_second_check_as_the_first_took` in `crates/cli/tests/commands/deadlines.rs`.
+The second at first failed 2 of 7 runs on a busy machine, since its 106 kB could come before the player first weighed the mirror. Its download now takes 2 s.
 
 **Cost.** An update with a deadline takes more from its mirrors, and on a quick disk ends early. `Controls::new` takes the goal.
 

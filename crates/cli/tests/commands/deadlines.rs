@@ -39,7 +39,8 @@ fn an_update_leaves_as_long_for_its_second_check_as_the_first_took() {
     let launch = released("--open");
     let _origin = origin(&launch, "--no-http");
     let slow_disk = ("fadvise64", &["dropped"][..], "delay_enter=10s:when=1");
-    let options = format!("--json --mirror {} --deadline 22s", empty_mirror());
+    // The download takes 2 s. Unlimited, it may end before the player first weighs the mirror.
+    let options = format!("--json --mirror {} --deadline 22s --down-mbit 0.4", empty_mirror());
     let mut player = meddled(&launch, slow_disk, &options);
     wait_for_reason(&mut player, "behind");
     player.expect_success();
