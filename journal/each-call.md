@@ -51,6 +51,7 @@ fortieth were tried, and every sync.
 
 **The judge was changed once.** It first asked for a whole copy of an edited file, and two trials of the repairs failed that: after a failed `statfs` only the damaged part is
 kept, as the manual says. It now accepts either, and both trials hold. A first try of `update` was spoiled by a time limit that ended its origin, and two more were given up unfinished as the code changed.
+A second reader found the judge looser than it need be: it accepts the partial copy in every trial, and passes a trial that never met its fault.
 
 **The models.** All four kinds of the model of `get` and of a source's repair passed seeds 3200000 to 3204999. All five kinds of the update's passed 3100000 to 3104999 twice: with the fix for
 [an untouched game](bugs/an-untouched-game-counted-as-begun.md), and again with those that followed it.
