@@ -20,3 +20,4 @@ The second at first failed 2 of 7 runs on a busy machine, since its 106 kB could
 
 **Independent check.** The first case now ends after 27 s of 30. But the estimate counts bytes and not files: an independent tester's install of 3,000 files, with syncs
 of 10 ms, ended after 88 s of 60 (2 of 2), though it takes 37 s from the mirror alone.
+The second test is as strict with its slower download: on real processes, a like download with 11 s left did not ask its mirror (4 of 4), and with 1 s left it did (2 of 2).

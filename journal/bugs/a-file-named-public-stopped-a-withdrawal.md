@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_file_named_public_beside_the_key_stops_no_withdrawal` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
 **Cost.** None.
+
+**Independent check.** With such a file in place, `amend` and `withdraw` both told the origin, and a player then exited with 11 (1 run).

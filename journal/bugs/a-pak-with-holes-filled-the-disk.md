@@ -19,3 +19,4 @@ report them (ZFS, Windows), or if they become shared after the plan; neither was
 **Independent check.** An independent tester reran the first case, which is now refused before any change. But on XFS, with a backup made by `cp -a` that shares the
 pak's blocks, the rewrite still filled the disk and exited with 8 while the pak was absent (3 of 3).
 Shared blocks have been counted since, and that case, run again by the developer, is refused before any change.
+A second tester confirmed that, and tried such a backup with eight amounts of free space: six updates were refused with the old game whole, and two ended whole.

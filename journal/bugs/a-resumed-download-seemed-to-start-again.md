@@ -17,4 +17,4 @@ We did not carry the old figure over, because after rot or a power cut it would 
 **Cost.** `checking` can now follow `started`. While it does there is no `progress`, and so no rate and no count of links, though the download goes on and stalls are still reported.
 The histories' judge of E2 does not count `checking`, and will object if the hashing takes over 3 s. Seeders and updates report as before, so their figures still start low.
 
-**Independent check.** None yet.
+**Independent check.** Five killed downloads were resumed on a slow disk, four of them with a pause, a second kill, rot or no origin; each reported `checking` every second, and then a first `progress` with no less than before, and the four with an origin saved the right bytes. With 150 ms for each read, two others also reported a `no_blocks` stall while they were only hashing.

@@ -14,3 +14,5 @@ Found as new. Severity S1. Mended.
 
 **Cost.** Such a file stops new players, even if it was only an amendment, until it is uploaded again. `withdraw` must then be given the manifest's
 path.
+
+**Independent check.** Beside the manifest's URL, the file was cut at each of its 252 lengths, and from 23 bytes on no player saved. But with the origin down a player still saved if the file was empty or shorter than that, and also, after 10 s, if the cut file lay on its mirror (each 3 of 3).

@@ -18,3 +18,4 @@ error again.
 
 **Independent check.** An independent tester reran the first case, which now exits with 0. But with a withdrawal in place, the origin down, and the request for it
 redirected to plain HTTP or in a loop, a player now saves the patch where it had exited with 7 (3 of 3).
+After the second fix, a loop, a malformed location and a redirect to the file by plain HTTP each gave 7, and a plain error page gave 0 (3 of 3). An error page whose query names the missing file gives 7 again.

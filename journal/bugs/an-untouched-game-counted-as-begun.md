@@ -24,6 +24,7 @@ one with an edited file.
 stayed old and ready, and the others ended whole. But the withdrawn release still replaced an untouched game if the next run was for a later release and found the
 journal, or if a listed file that the release changes had been edited in between (each 3 of 3).
 Both were mended after that check, and the developer ran those cases again: the old game stayed whole.
+A second tester then killed an update at 63 points, edited its settings and withdrew it: all 42 untouched games stayed old, the other 21 ended whole, and a later release installed over a copy of each. But an edited file that was reset to its default in between still let the withdrawn release in (3 of 3).
 
 **Still open.** If an update dies just before its first change, and the player then adds or deletes a listed file or changes its mode, the update counts as begun, and finishes
 even if the release is withdrawn. Left to try: note only the paths that the update will change, and take an absent one for its work only if it lies in the stage or was set aside.

@@ -18,7 +18,7 @@ In the expected failure's launch, left to run, all had saved after 159 s. Before
 The smaller launch broke 4a before as well, but its slowest expulsion went from 3.8 intervals to 8.1. We put finishing first.
 The real transport has the same scheduler, and we did not measure it on a full line.
 
-**Independent check.** None yet.
+**Independent check.** On real processes, an origin with 1 Mbit/s, 3,000 proofs and four callers a second kept to its limit and went on sending blocks, about 0.5 MiB in 80 s (2 runs). It did the same without the fix, so that load shows neither harm nor gain, and the simulated seed was not run again.
 
 **Still open.** If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has about a tenth of its line for blocks, so that downloads take several times as long.
 Left to try: several culprits in each entry of a log, and a share for blocks of what control sends. Expected failure: `somebody_finishes_though_most_peers_are_attackers_who_return` in `lab/sim/tests/late_expulsions.rs`.

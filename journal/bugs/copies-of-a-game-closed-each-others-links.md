@@ -20,3 +20,4 @@ the same name and path, or that are given the same ticket, are still one peer. S
 
 **Independent check.** An independent tester updated two copies at once in 14 s, and a game that was copied and moved in mid-download resumed as two new peers. But
 copies of a game that was installed before this fix keep one identity at every later update (3 of 3).
+After the second fix, two copies of such a game on an open patch became two peers and stayed so, also when their keys were asked for first, or an update with nothing to do came first (3 pairs of 3).

@@ -15,3 +15,5 @@ The tester's script then showed no ban, in one run of a debug build on a busy ma
 **Test.** `a_request_for_one_that_was_named_and_then_forgotten_is_refused` in `crates/protocol/tests/rules/limits.rs`.
 
 **Cost.** `LackProofs` has one more use, which its receiver need not tell from the others.
+
+**Independent check.** The same flood of 100,000 proofs was run twice more on real processes. No honest peer banned another, and all four players that came during or after it saved.
