@@ -98,3 +98,9 @@ under the promise that we named beforehand, and the same launches hold with no f
 right. A proof that no log lists is passed from peer to peer, and everyone had shut the culprit out within 1.4 intervals. The flaw now
 stops that too. Leaving part of the last hash out also went unseen at first, and rightly: each player found its rot while
 serving others, and saved a correct file. That scenario now has a player who serves nobody.
+
+## A flaw that is missed by chance
+
+At `b7326b4`, `scripts/remove-rules` passed, and `scripts/break-builds` caught every flaw but `skips-part-of-the-last-hash`, so it exits with 1. That flaw shows only if a
+random rot falls in a generation whose hash it skips. Of seeds 1 to 16 the checker caught it on 12, but not on 1, 2 and 3, which are the script's. The seeds have been
+left as they are: the scenario should put its rot in a fixed place, and that change needs a second reader.

@@ -9,6 +9,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | no fix is possible |
+| S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | partly mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
 | S1 | [An update that had failed just before its first change later installed a withdrawn release](an-untouched-game-counted-as-begun.md) | new | partly mended |
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | partly mended |
@@ -69,7 +70,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
-| S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
 | S1 | [Adding the next release to a server brought a withdrawn one back](the-next-release-brought-a-withdrawn-one-back.md) | new | mended |
 | S1 | [After a failed sync, the next `get` said "saved" of data that never reached the disk](get-said-saved-after-a-failed-sync.md) | F2 | mended |
 | S1 | [After a failed sync, the next `update` said "saved" of data that never reached the disk](update-trusted-the-cache-after-a-failed-sync.md) | F2 | mended |
@@ -95,6 +95,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [On Windows, a folder or a download of another user passed for our own](windows-compared-no-owners.md) | new | mended |
 | S1 | [On Windows, a pak was rewritten under a game that had mapped it](windows-update-rewrote-a-mapped-pak.md) | W5 | mended |
 | S1 | [On macOS, `update` never noticed a program that had a file open](macos-update-saw-no-running-game.md) | K19b | mended |
+| S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | mended |
 | S1 | [One error from a mirror passed for there being no withdrawal](a-mirrors-error-passed-for-no-withdrawal.md) | new | mended |
 | S1 | [One failed `stat` made `update` overwrite a mod, and exit with 0](update-took-an-error-for-absence.md) | F4 | mended |
 | S1 | [One flipped bit in an origin's state folder undid a withdrawal](rot-undid-a-kept-withdrawal.md) | new | mended |

@@ -19,5 +19,7 @@ The tester's scripts then saved in 6 runs of 6, two for each case.
 
 **Independent check.** Each of the three cases was run once more, and the player saved. But a player that was restarted with a `--peer` address that was also out of date never dialled the third one, which an origin gave, and did not finish (3 of 3).
 
-**Still open.** A player does not dial the new address of a peer that it has met if only a neighbour names it. That strands it if no origin is up and the peer cannot call it.
-Left to try: give gossip the second entry too, at its teller's expense and without displacing an origin's word. The expected failure is `a_peer_that_has_moved_since_we_met_is_called_where_a_neighbour_says`.
+**Still open.** A player does not dial the new address of a peer that it has met if only a neighbour names it. That strands it if no origin is up and
+the peer cannot call it. Left to try: give gossip the second entry too, at its teller's expense and without displacing an origin's word. The expected
+failure is `a_peer_that_has_moved_since_we_met_is_called_where_a_neighbour_says`. A stale `--peer` beside a stale remembered address shuts out even an
+origin's word: `an_origins_word_counts_beside_a_stale_hint_and_a_stale_memory`.

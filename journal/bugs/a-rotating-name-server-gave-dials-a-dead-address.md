@@ -12,6 +12,9 @@ Found as new. Severity S3. Mended.
 
 **Test.** `every_address_gets_its_turn_though_the_name_server_rotates_them` in `crates/runtime/src/driver/addresses.rs`.
 
-**Cost.** The name server's order no longer says which address is dialled first. A command that tells the origins has 7 s, so it reaches a third address only just.
+**Cost.** The name server's order no longer says which address a peer dials first.
 
-**Independent check.** With rotating answers and the live address the last of two or three, `get` saved within 10 s (6 of 6) and `withdraw` told the origin (3 of 3). But where the name server gave the live address first and it sorted last, a downloaded update installed a withdrawn release (two addresses) and `withdraw` reached nobody (four), each in 3 of 3 runs, and in none of 3 before the addresses were sorted.
+**Independent check.** With rotating answers and the live address the last of two or three, `get` saved within 10 s (6 of 6) and `withdraw` told the
+origin (3 of 3). But where the name server gave the live address first and it sorted last, a downloaded update installed a withdrawn release (two
+addresses) and `withdraw` reached nobody (four), each in 3 of 3 runs, and in none of 3 before the addresses were sorted. [That is
+mended](a-dead-address-hid-a-withdrawal.md).

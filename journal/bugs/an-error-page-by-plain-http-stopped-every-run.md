@@ -14,7 +14,8 @@ error again.
 
 **Test.** `a_site_that_redirects_missing_files_to_plain_http_has_no_statement` in `crates/cli/tests/commands/slow_web.rs`.
 
-**Cost.** A statement that lies behind such a redirect under another name is missed.
+**Cost.** A statement that lies behind such a redirect under another name is missed. An error page whose URL quotes the missing path cannot be told
+from the file itself, and still gives exit 7.
 
 **Independent check.** An independent tester reran the first case, which now exits with 0. But with a withdrawal in place, the origin down, and the request for it
 redirected to plain HTTP or in a loop, a player now saves the patch where it had exited with 7 (3 of 3).

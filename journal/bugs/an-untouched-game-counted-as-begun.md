@@ -26,6 +26,6 @@ journal, or if a listed file that the release changes had been edited in between
 Both were mended after that check, and the developer ran those cases again: the old game stayed whole.
 A second tester then killed an update at 63 points, edited its settings and withdrew it: all 42 untouched games stayed old, the other 21 ended whole, and a later release installed over a copy of each. But an edited file that was reset to its default in between still let the withdrawn release in (3 of 3).
 
-**Still open.** If an update dies just before its first change, and the player then adds or deletes a listed file or changes its mode, the update counts as begun, and finishes
+**Still open.** If an update dies just before its first change, and the player then adds, deletes or resets a listed file or changes its mode, the update counts as begun, and finishes
 even if the release is withdrawn. Left to try: note only the paths that the update will change, and take an absent one for its work only if it lies in the stage or was set aside.
 The expected failure is `a_file_that_the_player_deletes_does_not_let_a_withdrawn_release_in`.

@@ -8,10 +8,11 @@ use patchswarm_mirror::LazyClient;
 use patchswarm_net::{self as net, Event, Events, Network};
 use patchswarm_protocol::wire::{Contact, Lane, Message};
 use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::driver::{base_config, joined, look_up};
+use crate::driver::{addresses_of, base_config, joined, look_up};
 use crate::location::{ASKING_MAX, enquire, manifest_urls};
 use crate::state::remembered_contacts;
 use crate::{Controls, Error, Options, amended_manifest};
@@ -21,6 +22,13 @@ const EXCHANGE_MAX: Duration = Duration::from_secs(7);
 
 /// How many of the neighbours that it remembers a player asks, besides the origins.
 const NEIGHBOURS_ASKED: usize = 16;
+
+/// A socket has one dial to a peer at a time, and a dial to a dead address outlasts a player's
+/// question. So each of a name's addresses is dialled from a socket of its own, up to this many.
+const SOCKETS_MAX: usize = 8;
+
+/// A name that takes longer to look up is taken to have one address.
+const COUNTING_MAX: Duration = Duration::from_secs(1);
 
 /// So that a peer that refuses us at once is not called in a loop.
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -136,34 +144,49 @@ impl Exchange {
         is_enough: impl Fn(&Self) -> bool,
         time: Duration,
     ) -> Result<Self, Error> {
-        let mut config = base_config(manifest, rand::random());
-        config.listen = from.unwrap_or(config.listen);
-        let (network, events) = Network::bind(config).await?;
+        let (sender, events) = mpsc::channel(1);
+        let (mut networks, mut forwarders) = (Vec::<Network>::new(), JoinSet::new());
+        let mut wanted = 1;
+        while networks.len() < wanted {
+            let mut config = base_config(manifest, rand::random());
+            config.listen = from.unwrap_or(config.listen);
+            let (network, own) = Network::bind(config).await?;
+            if networks.is_empty() {
+                wanted = most_addresses(peers, network.local_addr()).await.min(SOCKETS_MAX);
+            }
+            forwarders.spawn(forward(networks.len(), own, sender.clone()));
+            networks.push(network);
+        }
         let (answered, informed) = (BTreeSet::new(), BTreeSet::new());
         let mut exchange = Self { manifest: manifest.clone(), replaced: None, answered, informed };
-        timeout(time, exchange.run(&network, events, peers, is_enough)).await.ok();
-        network.shutdown().await;
+        timeout(time, exchange.run(&networks, events, peers, is_enough)).await.ok();
+        let shut_down = |network: Network| async move { network.shutdown().await };
+        networks.into_iter().map(shut_down).collect::<JoinSet<_>>().join_all().await;
         Ok(exchange)
     }
 
     async fn run(
         &mut self,
-        network: &Network,
-        mut events: Events,
+        networks: &[Network],
+        mut events: mpsc::Receiver<(usize, Event)>,
         peers: &[Origin],
         is_enough: impl Fn(&Self) -> bool,
     ) -> Option<()> {
         let ours = self.manifest.clone();
         let mut awaited: BTreeMap<_, _> = peers.iter().map(|peer| (peer.key, peer)).collect();
         let (mut links, mut dials) = (BTreeMap::new(), JoinSet::new());
-        let mut redials = BTreeMap::<PeerId, usize>::new();
-        for &peer in awaited.values() {
-            dials.spawn(dial(network.clone(), peer.clone(), 0));
+        let mut turns = BTreeMap::new();
+        for (socket, network) in networks.iter().enumerate() {
+            for &peer in awaited.values() {
+                dials.spawn(dial(network.clone(), peer.clone(), socket, Duration::ZERO));
+            }
         }
         while !is_enough(self) {
-            let lost = match events.recv().await? {
+            let (socket, event) = events.recv().await?;
+            let network = &networks[socket];
+            let lost = match event {
                 Event::Linked { link, peer, .. } => {
-                    links.insert(link, PeerId(peer));
+                    links.insert((socket, link), PeerId(peer));
                     for ours in ours.statements().cloned() {
                         let frame = Message::Statement(Box::new(ours)).encode();
                         network.send(link, net::Lane::Control, frame);
@@ -171,20 +194,21 @@ impl Exchange {
                     None
                 }
                 Event::Frame { link, bytes, .. } => {
-                    let peer = *links.get(&link)?;
+                    let peer = *links.get(&(socket, link))?;
                     self.hear(peer, &bytes);
                     if self.is_done_with(&ours, &peer) {
                         awaited.remove(&peer);
                     }
                     None
                 }
-                Event::Closed { link } => links.remove(&link),
+                Event::Closed { link } => links.remove(&(socket, link)),
                 Event::DialFailed { peer } => Some(PeerId(peer)),
                 _ => None,
             };
             if let Some(&peer) = lost.and_then(|key| awaited.get(&key)) {
-                let turn = redials.entry(peer.key).and_modify(|turn| *turn += 1).or_insert(1);
-                dials.spawn(dial(network.clone(), peer.clone(), *turn));
+                let turn = turns.entry((socket, peer.key)).or_insert(socket);
+                *turn += networks.len();
+                dials.spawn(dial(network.clone(), peer.clone(), *turn, REDIAL_PAUSE));
             }
         }
         Some(())
@@ -224,10 +248,21 @@ impl Exchange {
     }
 }
 
-async fn dial(network: Network, peer: Origin, turn: usize) {
-    if turn > 0 {
-        sleep(REDIAL_PAUSE).await;
+/// How many addresses the name with most of them has.
+async fn most_addresses(peers: &[Origin], local: SocketAddr) -> usize {
+    let count = |peer: Origin| async move { addresses_of(&peer, local).await.len() };
+    let counts = peers.iter().cloned().map(|peer| timeout(COUNTING_MAX, count(peer)));
+    counts.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().max().unwrap_or(1)
+}
+
+async fn forward(socket: usize, mut events: Events, to: mpsc::Sender<(usize, Event)>) {
+    while let Some(event) = events.recv().await {
+        to.send((socket, event)).await.ok();
     }
+}
+
+async fn dial(network: Network, peer: Origin, turn: usize, pause: Duration) {
+    sleep(pause).await;
     let (key, address) = look_up(peer, network.local_addr(), turn).await;
     network.dial(key.0, address);
 }

@@ -86,7 +86,7 @@ impl Statement {
 
     /// Whether these bytes begin as such a file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
-        bytes.starts_with(FILE_LABEL)
+        bytes.starts_with(FILE_LABEL) || (!bytes.is_empty() && FILE_LABEL.starts_with(bytes))
     }
 
     /// Reads such a file, without checking what it says.

@@ -21,7 +21,7 @@ pub(crate) fn withdrawal(launch: &Launch) -> Vec<u8> {
     withdrawal_of(launch, "pub/patch.manifest", "pub/publisher.key")
 }
 
-fn withdrawal_of(launch: &Launch, manifest: &str, key: &str) -> Vec<u8> {
+pub(crate) fn withdrawal_of(launch: &Launch, manifest: &str, key: &str) -> Vec<u8> {
     let manifest = files::read_manifest(&launch.path(manifest)).unwrap();
     let publisher = files::read_key(&launch.path(key)).unwrap();
     let change = Change::Withdrawal { reason: "crashes".into() };

@@ -9,12 +9,12 @@ use std::{fs, thread};
 use patchswarm_runtime::files;
 use patchswarm_trust::{Change, Statement};
 
-use crate::harness::{Launch, MIB, SLOWLY, free_port};
+use crate::harness::{Launch, MIB, Process, SLOWLY, free_port};
 use crate::http::Site;
 use crate::statements::{AS_PUBLISHER, STATEMENT, announce, origin_at};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
-use crate::withdrawals::{kept_by_origin, withdrawal};
+use crate::withdrawals::{kept_by_origin, withdrawal, withdrawal_of};
 
 fn redirect(caller: &mut TcpStream, path: &str) {
     write!(caller, "HTTP/1.1 302 \r\nLocation: {path}\r\nConnection: close\r\n\r\n").ok();
@@ -132,10 +132,44 @@ fn a_running_player_that_is_cut_off_looks_beside_its_manifests_url() {
 #[test]
 fn one_that_was_cut_short_is_not_taken_for_none() {
     let launch = Launch::new(MIB, "--open");
-    launch.write(STATEMENT, &withdrawal(&launch)[..60]);
     for manifest in ["pub/patch.manifest".into(), manifest_on_the_web(&launch)] {
-        let mut player = launch.start(&format!("get {manifest} --output patch"));
-        player.expect_failure(3, "not a whole patchswarm statement");
+        for len in [10, 60] {
+            launch.write(STATEMENT, &withdrawal(&launch)[..len]);
+            let mut player = launch.start(&format!("get {manifest} --output patch"));
+            player.expect_failure(3, "not a whole patchswarm statement");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an empty upload passes for no statement")]
+fn nor_is_one_whose_upload_left_nothing() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write(STATEMENT, "");
+    let line = format!("get {} --output patch", manifest_on_the_web(&launch));
+    let code = launch.start(&line).end().0;
+    assert_ne!(code, Some(0), "known issue: an empty upload passes for no statement");
+}
+
+/// The dead address sorts first, and a dial to it takes longer than the update waits.
+#[test]
+fn a_last_look_reaches_an_origin_whose_name_has_a_dead_address_too() {
+    let launch = updates::released("--open");
+    let moved = format!("--origins-down --move-origin 0=two.test:{}", launch.port);
+    let publisher = format!("{MANIFEST} --publisher-key pub2/publisher.key");
+    launch.fail(&format!("amend {publisher} {moved}"), 7, "has not heard yet");
+    let (file, live) = (format!("{MANIFEST}.statement"), format!("127.0.0.200:{}", launch.port));
+    let amendment = launch.read(&file);
+    launch.write(&file, withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
+    let line = format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
+    let mut origin = Process::spawn(launch.command(&format!("{line} --listen {live}")));
+    origin.expect("withdrawn");
+    launch.write(&file, amendment);
+
+    let hosts = "127.0.0.200 two.test\n127.0.0.1 two.test\n";
+    match launch.start_with_hosts(hosts, &format!("update {MANIFEST} --install v2")) {
+        Some(mut update) => update.expect_failure(11, "crashes"),
+        None => crate::skip("this test needs a mount namespace"),
     }
 }
 

@@ -238,3 +238,17 @@ fn friends_that_a_neighbour_names_unasked_do_not_pass_for_our_own_choice() {
     rig.wait(INTERVAL / 4);
     assert!(rig.dials.contains_key(&id(FAR)));
 }
+
+/// See journal/bugs/a-moved-seeder-was-never-dialled.md.
+#[test]
+#[should_panic(expected = "known issue: two stale addresses shut out an origin's word")]
+fn an_origins_word_counts_beside_a_stale_hint_and_a_stale_memory() {
+    let mut rig = bereft_player();
+    rig.restart_with(&[contact(FAR, 1000)]);
+    rig.wait(INTERVAL * 8);
+    introduce(&mut rig, ORIGIN, 2000);
+    assert!(
+        dials_soon(&mut rig, 2000),
+        "known issue: two stale addresses shut out an origin's word"
+    );
+}

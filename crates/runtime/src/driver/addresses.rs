@@ -6,7 +6,7 @@ use patchswarm_net::Address;
 use patchswarm_trust::{Origin, PeerId};
 
 /// Those that a socket at `local` can reach. Looked up at every dial, since the studio may move an origin.
-pub(super) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
+pub(crate) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
     let found = tokio::net::lookup_host(&origin.address).await.into_iter().flatten();
     found.filter(|address| address.is_ipv4() == local.is_ipv4()).collect()
 }

@@ -39,7 +39,7 @@ use crate::record::Record;
 use crate::report::{Reports, Speedometer};
 use crate::workers::Workers;
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
-pub(crate) use addresses::look_up;
+pub(crate) use addresses::{addresses_of, look_up};
 use budget::Budget;
 use keeper::Keeper;
 use links::Links;
