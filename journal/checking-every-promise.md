@@ -175,7 +175,7 @@ The tighter judge found nothing more in the twelve histories, and caught all 24 
 **F2** says that a changed part is "not served". A lingering player now fetches a true copy of that part into memory, and serves that. The promise is about the part of
 the saved output, which is still neither written nor served, so it holds.
 
-The verdicts in the list are those of build E. A promise that an earlier build broke in a rare way says so, since a few runs cannot show that it is mended.
+The verdicts in the list were then those of build E. A promise that an earlier build broke in a rare way says so, since a few runs cannot show that it is mended.
 
 At `0a99bfa`, histories 918501 and 918502 held in full, and so did every situation. In 918503 two right clocks were refused within 0.2 s of all three origins thawing (5f).
 After the fix for a game that is started during a pause, 927301 held, and 927304 broke 5f three times in the same way.
@@ -231,3 +231,44 @@ saves, and one more polluter that a restart let go.
 - 5f is not judged if `refused` and `corrected` carry the same time, as they did in 7300006, nor after a correction.
 - A sent vector is not compared with its inputs' span, and 4b does not look at blocks that are taken from a culprit. Both held under the second checker.
 - In the lab's checker, a player whose disk has ever rotted never counts as a holder again.
+
+## The check at `9fd30f8`
+
+An independent tester ran ten histories on eight cores, four at a time. Other work shared the cores, which were 57 to 82% busy on average. No history was repeated.
+Nine exited with 1, and 7400006 with 3. In 728,735 blocks that were computed again, 1,071 checks of a save and 344 injectors, no bad block passed, no output was wrong,
+and no honest peer was expelled. The verdicts in the list are now those of this check, and of the last one for what was not run.
+
+| seed | launch | times | broken |
+| --- | --- | --- | --- |
+| 7400001 | file | 2.48, 2.48 | 4a, L7 |
+| 7400002 | release | 1.10, 1.30 | L7 |
+| 7400003 | folder | 1.13, 1.16 | 5f |
+| 7400004 | open file | 0.82, 1.05 | L7 |
+| 7400005 | release | 2.53, 2.53 | 4a, 4c |
+| 7400006 | folder | 0.89, 1.87 | none |
+| 7400007 | file | 2.20, 2.20 | 4c, 5a, L7 |
+| 7400008 | open release | 0.93, 1.08 | L7 |
+| 7400009 | folder | 0.90, 1.24 | L7 |
+| 7400010 | file | 2.16, 2.16 | 4a |
+
+All ten used excuses. In all an origin served with a wrong clock (5e), and a failed system call ended some players. In six a wrong clock passed with no right origin in reach.
+In nine, 4a was not judged for some injectors, for want of a holder or a witness in reach. In 7400010 one was never shut out, since its only victim lost power within a second (4e).
+
+| promise | what happened | a known issue then? |
+| --- | --- | --- |
+| 4a, 4c | Every late peer was a player whose UDP had been blocked, at `T` = 2 s. | [yes](bugs/a-silent-link-kept-a-player-from-tcp.md) |
+| 5f | A newcomer was refused for 0.1 s, half a second after an origin had restarted and its clock had gone wrong. | [probably this one](bugs/one-wrong-origin-refuses-right-clocks.md) |
+| L7 | Players sent up to 0.89 Mbit/s under a limit of 0.5, and 2.74 under 2. Of 105 spans, 104 were in a partition. `send` in `crates/net/src/nat.rs` does not count signals, and there are many while no origin answers. | no |
+| 5a | A player waited 22 s for its last two blocks. It asked two backlogged players and an attacker in turn, and none of its three seeders. It then finished. This was seen once, and its cause is not proved. | no |
+| L5 | In a set case, `cancel` keeps a download that was copied or has lost its state folder, 4 of 4. It now says so. | no |
+
+**To trace L7**, shorter histories ran with partitions as their only random fault. Seed 7400102 broke nothing. With every partition made a cut of the origins for 20 s, seed 7400009 broke L7 15 times,
+and 6 times at `223af2b`, so the bug is not new. A count of packets at the router had 17 of 425 spans over the judge's limit, and none without the signals. With no such faults, that seed held in full.
+A small set case with no NATs or seeders kept to the limit in four partitions of four.
+
+**At `b7326b4`**, five commits earlier, the situations held all 231 expectations, and the 18 scripts for the operator's bugs and for a lock that outlives its peer found them mended.
+The set cases of the last check ran once each. The site that drops UDP, the restarted witness, the lossy mirror, the dead first address and the stale flaw are mended, and so is
+the firewall at the default interval (1.44T). An origin's name is still not reached over IPv6. The three cases that list an IPv4 and an IPv6 origin cannot be set up, since `publish` now refuses them.
+At `9fd30f8` the situations held all 231 too, at 51 MB/s for 6b.
+
+**Not run:** `repeat`, a crowd, `--tamper`, K5, the other scripts that first showed the bugs, and anything on commits after `9fd30f8`.
