@@ -16,4 +16,7 @@ them](a-rotating-name-server-gave-dials-a-dead-address.md) had made that certain
 
 **Cost.** As many sockets and handshakes as a name has addresses, and up to 1 s more if a lookup is slow.
 
-**Independent check.** None yet.
+**Independent check.** With two to eight addresses, one of them live, an update refused the withdrawn release, and `withdraw` and `amend` reached the
+origin (3 of 3 in each case). But the release was still installed or saved with nine addresses, after a lookup that took over 1 s, by a resumed `get`
+with three addresses, and on a 512 kbit/s uplink with two addresses and 16 neighbours that had gone (each 3 of 3); and since every socket dials every
+neighbour, eight addresses on a 256 kbit/s uplink let it through in 10 of 18 runs, against none of 15 before the fix.
