@@ -12,6 +12,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | partly mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
 | S1 | [An update that had failed just before its first change later installed a withdrawn release](an-untouched-game-counted-as-begun.md) | new | partly mended |
+| S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | partly mended |
 | S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -50,6 +51,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | no fix is possible |
 | S3 | [No event comes while a manifest is fetched](a-slow-manifest-is-fetched-in-silence.md) | new | open |
+| S3 | [Signals are not counted against `--up-mbit`](signals-pass-the-limit-on-what-is-sent.md) | new | open |
+| S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 
 ## Mended
 
@@ -95,7 +98,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [On Windows, a folder or a download of another user passed for our own](windows-compared-no-owners.md) | new | mended |
 | S1 | [On Windows, a pak was rewritten under a game that had mapped it](windows-update-rewrote-a-mapped-pak.md) | W5 | mended |
 | S1 | [On macOS, `update` never noticed a program that had a file open](macos-update-saw-no-running-game.md) | K19b | mended |
-| S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | mended |
 | S1 | [One error from a mirror passed for there being no withdrawal](a-mirrors-error-passed-for-no-withdrawal.md) | new | mended |
 | S1 | [One failed `stat` made `update` overwrite a mod, and exit with 0](update-took-an-error-for-absence.md) | F4 | mended |
 | S1 | [One flipped bit in an origin's state folder undid a withdrawal](rot-undid-a-kept-withdrawal.md) | new | mended |
@@ -310,7 +312,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new | mended |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 | mended |
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
-| S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | mended |
 | S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |

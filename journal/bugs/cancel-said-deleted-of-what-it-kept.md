@@ -1,6 +1,6 @@
 # `cancel` said that it had deleted a download that it kept, and kept one that it could delete
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the promises, and one of the fixes to files.
 
@@ -19,3 +19,6 @@ deletes just those. Where 1f and L5 conflict, as for a download that nothing pro
 
 **Independent check.** An independent tester ran the six first cases again, and eight early cancels of a folder, with a player's file, links, a swapped copy, a damaged
 `paths.json` and a repair. Each message was true and nothing of the player's was deleted; 12 cancels of a half updated game said that the download is kept.
+
+**Still open.** `cancel` keeps a download that was copied or has lost its state folder, and says so, since it may hold the player's own files. The expected failure is
+`a_cancel_deletes_a_download_whose_state_folder_was_lost`.

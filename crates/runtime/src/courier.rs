@@ -30,6 +30,9 @@ const SOCKETS_MAX: usize = 8;
 /// A name that takes longer to look up is taken to have one address.
 const COUNTING_MAX: Duration = Duration::from_secs(1);
 
+/// Between first dials, in the order of the peers. Each sends 2.4 KB, so this suits 256 kbit/s.
+const DIAL_GAP: Duration = Duration::from_millis(75);
+
 /// So that a peer that refuses us at once is not called in a loop.
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
 
@@ -97,7 +100,8 @@ fn known_peers(options: &Options) -> Vec<Origin> {
         let address = contact.address.direct.filter(|_| !is_origin)?;
         Some(Origin { key: contact.peer, address: address.to_string() })
     };
-    remembered.iter().chain(&options.contacts).filter_map(as_callee).collect()
+    remembered.retain(|old| options.contacts.iter().all(|named| named.peer != old.peer));
+    options.contacts.iter().chain(&remembered).filter_map(as_callee).collect()
 }
 
 /// And the manifest's server, and any mirror that an answer names.
@@ -146,20 +150,20 @@ impl Exchange {
     ) -> Result<Self, Error> {
         let (sender, events) = mpsc::channel(1);
         let (mut networks, mut forwarders) = (Vec::<Network>::new(), JoinSet::new());
-        let mut wanted = 1;
-        while networks.len() < wanted {
+        let mut counts = BTreeMap::new();
+        while networks.len() < counts.values().copied().fold(1, usize::max) {
             let mut config = base_config(manifest, rand::random());
             config.listen = from.unwrap_or(config.listen);
             let (network, own) = Network::bind(config).await?;
             if networks.is_empty() {
-                wanted = most_addresses(peers, network.local_addr()).await.min(SOCKETS_MAX);
+                counts = count_addresses(peers, network.local_addr()).await;
             }
             forwarders.spawn(forward(networks.len(), own, sender.clone()));
             networks.push(network);
         }
         let (answered, informed) = (BTreeSet::new(), BTreeSet::new());
         let mut exchange = Self { manifest: manifest.clone(), replaced: None, answered, informed };
-        timeout(time, exchange.run(&networks, events, peers, is_enough)).await.ok();
+        timeout(time, exchange.run(&networks, events, peers, &counts, is_enough)).await.ok();
         let shut_down = |network: Network| async move { network.shutdown().await };
         networks.into_iter().map(shut_down).collect::<JoinSet<_>>().join_all().await;
         Ok(exchange)
@@ -170,15 +174,19 @@ impl Exchange {
         networks: &[Network],
         mut events: mpsc::Receiver<(usize, Event)>,
         peers: &[Origin],
+        address_counts: &BTreeMap<PeerId, usize>,
         is_enough: impl Fn(&Self) -> bool,
     ) -> Option<()> {
         let ours = self.manifest.clone();
         let mut awaited: BTreeMap<_, _> = peers.iter().map(|peer| (peer.key, peer)).collect();
         let (mut links, mut dials) = (BTreeMap::new(), JoinSet::new());
         let mut turns = BTreeMap::new();
-        for (socket, network) in networks.iter().enumerate() {
-            for &peer in awaited.values() {
-                dials.spawn(dial(network.clone(), peer.clone(), socket, Duration::ZERO));
+        // No more dials than addresses, or they would crowd each other off a slow line.
+        let sockets = |peer: &Origin| address_counts.get(&peer.key).copied().unwrap_or(1);
+        for peer in peers.iter().filter(|peer| awaited[&peer.key] == *peer) {
+            for (socket, network) in networks.iter().enumerate().take(sockets(peer)) {
+                let pause = DIAL_GAP * dials.len() as u32;
+                dials.spawn(dial(network.clone(), peer.clone(), socket, pause));
             }
         }
         while !is_enough(self) {
@@ -207,7 +215,7 @@ impl Exchange {
             };
             if let Some(&peer) = lost.and_then(|key| awaited.get(&key)) {
                 let turn = turns.entry((socket, peer.key)).or_insert(socket);
-                *turn += networks.len();
+                *turn += sockets(peer);
                 dials.spawn(dial(network.clone(), peer.clone(), *turn, REDIAL_PAUSE));
             }
         }
@@ -248,11 +256,13 @@ impl Exchange {
     }
 }
 
-/// How many addresses the name with most of them has.
-async fn most_addresses(peers: &[Origin], local: SocketAddr) -> usize {
-    let count = |peer: Origin| async move { addresses_of(&peer, local).await.len() };
+/// How many sockets each of these needs. Those whose lookups are slow are left out.
+async fn count_addresses(peers: &[Origin], local: SocketAddr) -> BTreeMap<PeerId, usize> {
+    let count = |peer: Origin| async move {
+        (peer.key, addresses_of(&peer, local).await.len().clamp(1, SOCKETS_MAX))
+    };
     let counts = peers.iter().cloned().map(|peer| timeout(COUNTING_MAX, count(peer)));
-    counts.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().max().unwrap_or(1)
+    counts.collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
 }
 
 async fn forward(socket: usize, mut events: Events, to: mpsc::Sender<(usize, Event)>) {

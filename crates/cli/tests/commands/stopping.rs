@@ -151,6 +151,23 @@ fn a_cancel_before_the_manifest_has_come_deletes_only_what_is_known_to_be_a_down
 }
 
 #[test]
+#[should_panic(expected = "known issue: a download that nothing proves ours is kept")]
+fn a_cancel_deletes_a_download_whose_state_folder_was_lost() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player = launch.get("out", "");
+    player.expect("started");
+    player.terminate().end();
+    let line = "get pub/patch.manifest --output out --state lost --json --commands";
+    let ((input, mut orders), mut command) = (io::pipe().unwrap(), launch.command(line));
+    command.args(["--listen", "127.0.0.1:0"]).stdin(input);
+    let mut player = Process::spawn(command);
+    player.expect("started");
+    writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+    player.end();
+    assert!(!launch.has("out.partial"), "known issue: a download that nothing proves ours is kept");
+}
+
+#[test]
 fn a_cancel_that_keeps_the_download_says_so() {
     for launch in [Launch::new(MIB, "--open"), crate::folders::folder_launch(1, "--open")] {
         let mut player = launch.get("out", "");

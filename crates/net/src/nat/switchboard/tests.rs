@@ -91,3 +91,27 @@ async fn a_seeder_gets_few_punches_and_each_sends_under_three_times_its_cost() {
     assert!(!got.is_empty());
     assert!(got.iter().sum::<usize>() <= TAKEN_MAX.1 * 3 * cost, "{} packets", got.len());
 }
+
+/// See journal/bugs/signals-pass-the-limit-on-what-is-sent.md.
+#[tokio::test]
+#[should_panic(expected = "known issue: signals pass the limit")]
+async fn signals_keep_to_the_limit_on_what_is_sent() {
+    const LIMIT: u64 = 32_000;
+    let origin = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let relays = vec![origin.local_addr().unwrap().to_string()];
+    let config = Config { up_limit: Some(LIMIT), links_max: 4096, relays, ..config(1) };
+    let (player, _events) = Network::bind(config).await.unwrap();
+    for key in 2..=255 {
+        let callee = iroh::SecretKey::from_bytes(&[key; 32]).public();
+        player.dial(*callee.as_bytes(), Address { direct: None, home: Some(0) });
+    }
+    let (mut bytes, mut buffer) = (0, [0; 2048]);
+    let count = async {
+        loop {
+            let len = origin.recv(&mut buffer).await.unwrap();
+            bytes += Signal::decode(&buffer[..len]).map_or(0, |_| len + PACKET_HEADERS);
+        }
+    };
+    timeout(std::time::Duration::from_secs(5), count).await.ok();
+    assert!(bytes as u64 <= 5 * LIMIT / 8, "known issue: signals pass the limit: {bytes} bytes");
+}
