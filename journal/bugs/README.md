@@ -297,6 +297,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The heads of a mirror's answers did not count against `--down-mbit`](the-heads-of-answers-were-not-counted.md) | new | mended |
 | S3 | [The help, and errors about a malformed URL, still showed its password](passwords-in-refused-urls-were-printed.md) | new | mended |
 | S3 | [The judge of histories and the lab's checker let too much pass](the-judges-let-too-much-pass.md) | new | mended |
+| S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
 | S3 | [The simulator queued calls in a downlink without limit](the-simulator-queued-calls-without-limit.md) | new | mended |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 | mended |

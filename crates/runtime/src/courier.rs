@@ -30,8 +30,11 @@ const SOCKETS_MAX: usize = 8;
 /// A name that takes longer to look up is taken to have one address.
 const COUNTING_MAX: Duration = Duration::from_secs(1);
 
-/// Between first dials, in the order of the peers. Each sends 2.4 KB, so this suits 256 kbit/s.
+/// Between first dials. Each sends 2.4 KB, so this suits 256 kbit/s.
 const DIAL_GAP: Duration = Duration::from_millis(75);
+
+/// However many they are, they all leave within this time: every peer's first address, and then the rest.
+const FIRST_DIALS_MAX: Duration = Duration::from_millis(1500);
 
 /// So that a peer that refuses us at once is not called in a loop.
 const REDIAL_PAUSE: Duration = Duration::from_millis(200);
@@ -183,11 +186,13 @@ impl Exchange {
         let mut turns = BTreeMap::new();
         // No more dials than addresses, or they would crowd each other off a slow line.
         let sockets = |peer: &Origin| address_counts.get(&peer.key).copied().unwrap_or(1);
-        for peer in peers.iter().filter(|peer| awaited[&peer.key] == *peer) {
-            for (socket, network) in networks.iter().enumerate().take(sockets(peer)) {
-                let pause = DIAL_GAP * dials.len() as u32;
-                dials.spawn(dial(network.clone(), peer.clone(), socket, pause));
-            }
+        let callees = || peers.iter().filter(|peer| awaited[&peer.key] == *peer);
+        let on =
+            |socket| callees().filter(move |it| socket < sockets(it)).map(move |it| (socket, it));
+        let first_dials: Vec<_> = (0..networks.len()).flat_map(on).collect();
+        for (place, &(socket, peer)) in first_dials.iter().enumerate() {
+            let pause = first_pause(place, first_dials.len());
+            dials.spawn(dial(networks[socket].clone(), peer.clone(), socket, pause));
         }
         while !is_enough(self) {
             let (socket, event) = events.recv().await?;
@@ -275,4 +280,19 @@ async fn dial(network: Network, peer: Origin, turn: usize, pause: Duration) {
     sleep(pause).await;
     let (key, address) = look_up(peer, network.local_addr(), turn).await;
     network.dial(key.0, address);
+}
+
+fn first_pause(place: usize, count: usize) -> Duration {
+    DIAL_GAP.min(FIRST_DIALS_MAX / count as u32) * place as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn first_dials_are_spread_out_and_the_last_has_time_for_its_answer() {
+        assert_eq!([0, 1].map(|place| first_pause(place, 2)), [Duration::ZERO, DIAL_GAP]);
+        assert!(first_pause(199, 200) <= ASKING_MAX / 2);
+    }
 }

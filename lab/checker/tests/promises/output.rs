@@ -63,6 +63,17 @@ fn rot_after_a_save_is_no_breach_until_that_file_is_reported_again() {
 }
 
 #[test]
+fn rot_between_the_renaming_and_the_report_is_no_breach_but_rot_in_the_download_is() {
+    for (saved_output, broken) in [(true, &[][..]), (false, &["1d", "5a"])] {
+        let mut launch = Launch::clean();
+        forget_looks(&mut launch, ANN);
+        launch.see(ANN, 7.999, timeline::Event::Rot { saved_output });
+        launch.look(ANN, 8.01, Moment::Saved, Some(false));
+        launch.breaks(broken);
+    }
+}
+
+#[test]
 fn a_saved_file_that_was_changed_is_left_as_it_is_until_a_restart() {
     for file in [None, Some(true)] {
         let mut launch = Launch::clean();

@@ -1,0 +1,18 @@
+# The lab blamed a player for rot that it had put into the finished output
+
+Found as new. Severity S3. Mended.
+
+**Found by.** A developer, when `bad_disks::on_real_processes` failed in a full run of the tests.
+
+**How it showed.** The checker reported 1d, 1b and 5a. The timeline has the harness flipping bytes in the output, which already had its name, 0.64 ms
+before the player's `saved` line.
+
+**Cause.** The test was wrong. That rot came after the last hash, and the harness puts such a file's time back, so no player could know. The checker
+excused it only after the line.
+
+**Fix.** It also does so between the renaming and the line, if that process has just made the peer's first output. Rot in a download, or in an output
+that an earlier run left, is judged as before. The scenario is unchanged.
+
+**Test.** `rot_between_the_renaming_and_the_report_is_no_breach_but_rot_in_the_download_is` in `lab/checker/tests/promises/output.rs`.
+
+**Cost.** None. The same race at a second save, after a repair, would still fail a run.
