@@ -23,7 +23,8 @@ origin (3 of 3 in each case). But the release was still installed or saved with 
 with three addresses, and on a 512 kbit/s uplink with two addresses and 16 neighbours that had gone (each 3 of 3); and since every socket dials every
 neighbour, eight addresses on a 256 kbit/s uplink let it through in 10 of 18 runs, against none of 15 before the fix. With one paced dial for each
 address, that tester's script on slow lines gave exit 11 in 24 runs of 24. No test in the project shows the crowding. A third tester found that, with
-over 40 addresses, the pacing left the last ones undialled. They now all leave within 1.5 s; nobody independent has checked that.
+over 40 addresses, the pacing left the last ones undialled. They now all leave within 1.5 s. The testers' scripts, slow lines included, then gave the right exit in 42 runs of 42,
+the slowest update after 2.7 s of its 3. A second reader notes that an origin's later addresses now wait behind the neighbours.
 
 **Still open.** A player that has the whole download waits only 3 s for an origin. So it can miss a withdrawal if the origin's name has dead addresses and it is a resumed `get`, if
 there are more than eight, or if the lookup takes over a second. Left to try: let the transport dial all of a name's addresses at once. The expected failure is

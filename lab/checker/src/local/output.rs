@@ -7,6 +7,9 @@ use super::{Case, Findings};
 use crate::Promise;
 use crate::spans::{NEVER, Time};
 
+/// Microseconds from the renaming of an output to the line that reports it. One sync lies between.
+const REPORT_DELAY_MAX: Time = 50_000;
+
 /// Judges the harness's looks, given the times at which the peer said that it had saved.
 pub(super) fn judge(case: &Case, out: &mut Findings, saves: &[Time]) {
     // In an update the record's save is only the download's. The wait ends when the player is told
@@ -60,7 +63,8 @@ fn judge_looks(case: &Case, out: &mut Findings, saves: &[Time]) {
             Event::Output { moment, hash } => {
                 let right = hash.is_some_and(|hash| hash.0 == case.output_hash);
                 out.conduct.ends_with_file = right;
-                if right || spoiled > last_save || (overtaken.is_some() && overtaken == last_save) {
+                let was_overtaken = hash.is_some() && overtaken.is_some() && overtaken == last_save;
+                if right || spoiled > last_save || was_overtaken {
                     continue;
                 }
                 match (moment, hash) {
@@ -92,7 +96,10 @@ fn judge_hands_off(case: &Case, out: &mut Findings, saves: &[Time]) {
         match event {
             Event::Up { .. } => (started, spoiled) = (Some(time), false),
             Event::Wiped | Event::RolledBack { .. } => (started, spoiled) = (None, false),
-            Event::Rot { saved_output: true } => spoiled |= started.is_some_and(has_saved),
+            Event::Rot { saved_output: true } => {
+                spoiled |= started.is_some_and(has_saved)
+                    || saves.iter().any(|&save| overtakes(case, time, save));
+            }
             Event::Output { hash, moment } if spoiled => {
                 spoiled = moment != Moment::Killed;
                 let what = match hash {
@@ -139,7 +146,10 @@ fn overtakes(case: &Case, rot: Time, save: Time) -> bool {
                 Event::Output { hash: Some(_), .. } | Event::Rot { saved_output: true }
             )
     });
-    (started..save).contains(&rot) && !had_output
+    (started..save).contains(&rot)
+        && save - rot <= REPORT_DELAY_MAX
+        && !had_output
+        && !case.plan.is_update()
 }
 
 fn promise_of_save(case: &Case, time: Time) -> Promise {
