@@ -112,7 +112,7 @@ impl Outcome {
     }
 }
 
-fn load(name: &str) -> Scenario {
+pub(crate) fn load(name: &str) -> Scenario {
     Scenario::load(&folder().join(name.replace('_', "-")).with_extension("toml")).unwrap()
 }
 

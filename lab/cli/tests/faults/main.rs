@@ -2,6 +2,7 @@
 //!
 //! A launch must keep every promise, and must show that its attacks and faults were felt.
 
+mod far_keys;
 mod launch;
 mod routers;
 
@@ -11,9 +12,10 @@ use patchswarm_scenario::{AttackKind, FaultKind, Nat, Role, Scenario};
 
 use launch::{Outcome, folder};
 
-/// For each scenario, the figures of its report that must be above zero.
+/// For each scenario, the figures of its report that must be above zero. Those after `simulated` depend on a
+/// race, which only the simulator always runs the same way; `far_keys` asks for them on real processes.
 macro_rules! scenarios {
-    ($($name:ident: $felt:expr,)*) => {
+    ($($name:ident: [$($felt:literal),*] $(simulated [$raced:literal])?,)*) => {
         const TESTED: &[&str] = &[$(stringify!($name)),*];
 
         $(mod $name {
@@ -22,13 +24,13 @@ macro_rules! scenarios {
             #[test]
             fn on_real_processes() {
                 let Some(outcome) = launch::for_real(stringify!($name)) else { return };
-                judge(&outcome, &$felt);
+                judge(&outcome, &[$($felt),*]);
                 outcome.verify_a_proof_afresh();
             }
 
             #[test]
             fn simulated() {
-                judge(&launch::simulated(stringify!($name)), &$felt);
+                judge(&launch::simulated(stringify!($name)), &[$($felt,)* $($raced)?]);
             }
         })*
     };
@@ -46,9 +48,9 @@ scenarios! {
     cut_off_region: ["/blocks/passed_hash", "/blocks/failed_source"],
     stonewalled: ["/blocks/passed_hash", "/blocks/failed_source"],
     turn_takers: ["/blocks/passed_mac"],
-    four_hops: ["/blocks/passed_mac", "/blocks/failed_mac"],
+    four_hops: ["/blocks/passed_mac"] simulated ["/blocks/failed_mac"],
     home_routers: ["/blocks/passed_mac"],
-    padded_stamps: ["/blocks/failed_mac"],
+    padded_stamps: ["/blocks/passed_mac"] simulated ["/blocks/failed_mac"],
     surrounded: ["/attacks/eclipse/links"],
     many_tickets: ["/attacks/hoard/links", "/attacks/burn/bad_blocks"],
 }
