@@ -101,6 +101,44 @@ fn faults_reach_the_timeline_and_a_kept_run_is_judged_alike() {
     }
 }
 
+/// The first player has long saved when it is restarted, and is paused before it can say so again.
+#[test]
+fn rot_waits_until_a_running_player_has_reported_its_output() {
+    let scenario = "
+        name = 'rot'
+        seed = 1
+        patch_mib = 0.5
+        key_interval_s = 0.5
+        max_skew_s = 0.5
+        deadline_s = 90
+        group = [
+            { name = 'origin', role = 'origin', count = 1, up_mbit = 50, down_mbit = 50 },
+            { name = 'home', role = 'player', count = 1, up_mbit = 8, down_mbit = 8 },
+            { name = 'late', role = 'player', count = 1, up_mbit = 8, down_mbit = 8, arrive_s = [8, 8] },
+        ]
+        fault = [
+            { group = 'home', at_s = 5, kind = 'crash', for_s = 0.5 },
+            { group = 'home', at_s = 5.5, kind = 'pause', for_s = 0.5 },
+            { group = 'home', at_s = 5.5, kind = 'rot' },
+        ]";
+    let temporary = tempfile::tempdir().unwrap();
+    let here = temporary.path();
+    assert!(run(here, scenario).args(["--keep", "kept"]).status().unwrap().success());
+
+    let (_, timeline) = RunFolder::new(here.join("kept")).load().unwrap();
+    let told = |event| match event {
+        Event::Up { .. } => Some("up"),
+        Event::Output { moment: Moment::Killed, hash: Some(_) } => Some("found"),
+        Event::Output { moment: Moment::Saved, .. } => Some("saved"),
+        Event::Rot { .. } => Some("rot"),
+        _ => None,
+    };
+    let entries = timeline.entries.iter().filter(|entry| entry.peer == 1);
+    let story = entries.filter_map(|entry| told(entry.event)).collect::<Vec<_>>().join(" ");
+    // A starved machine may not have saved by the crash.
+    assert!(!story.contains("found") || story.ends_with("found up saved rot"), "{story}");
+}
+
 #[test]
 fn a_killed_lab_leaves_no_process_and_no_file() {
     let temporary = tempfile::tempdir().unwrap();

@@ -1,21 +1,17 @@
 //! Faults of a peer's disk: wipes, rollbacks and rot.
 
+mod rot;
+
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use patchswarm_scenario::RunFolder;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use rustix::fs::{SeekFrom, seek};
+
+pub(crate) use rot::Target;
 
 /// The one file of a state folder that every fault spares.
 pub(crate) const IDENTITY_FILE: &str = "identity.key";
-
-/// Enough to hit several generations, both whole and half-received, and few
-/// enough that most of the file stays good.
-const ROTTEN_BYTES: usize = 8;
 
 /// The files of one peer that faults can reach. Its record is not among them.
 pub(crate) struct Disk {
@@ -70,39 +66,11 @@ impl Disk {
         fs::remove_dir(folder)
     }
 
-    /// Flips bytes of the stored patch. Returns `None` if nothing is stored yet,
-    /// and otherwise whether the file is now a saved output.
-    pub(crate) fn rot(&self, seed: u64) -> io::Result<Option<bool>> {
-        let open =
-            |path: PathBuf| unless_missing(File::options().read(true).write(true).open(path));
+    /// The stored patch, if there is one yet. The download is tried first, so a renaming hides nothing.
+    pub(crate) fn target(&self) -> io::Result<Option<Target>> {
         let places = self.source.clone().into_iter().chain([self.partial(), self.output.clone()]);
-        let Some(file) = places.map(open).find_map(Result::transpose).transpose()? else {
-            return Ok(None);
-        };
-        let written = written_ranges(&file)?;
-        let total: u64 = written.iter().map(|range| range.end - range.start).sum();
-        if total == 0 {
-            return Ok(None);
-        }
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let modified = file.metadata()?.modified()?;
-        for _ in 0..ROTTEN_BYTES {
-            let nth = rng.random_range(0..total) as usize;
-            let offset = written.iter().cloned().flatten().nth(nth).expect("nth is below total");
-            let mut byte = [0];
-            if file.read_at(&mut byte, offset)? == 1 {
-                file.write_all_at(&[byte[0] ^ rng.random_range(1..=u8::MAX)], offset)?;
-            }
-        }
-        // Asked afterwards, since the peer may have saved this very file meanwhile.
-        let output = unless_missing(fs::metadata(&self.output))?;
-        let is_output = output.map(|output| output.ino()) == Some(file.metadata()?.ino());
-        // Rot moves no time, which is how a restarted player tells it from an edit. In a download
-        // the time is left to move, since nothing else could reveal rot just after the last hash.
-        if is_output {
-            file.set_modified(modified)?;
-        }
-        Ok(Some(is_output))
+        let open = |path: PathBuf| unless_missing(Target::open(&path, &self.output));
+        places.map(open).find_map(Result::transpose).transpose()
     }
 
     fn partial(&self) -> PathBuf {
@@ -160,19 +128,6 @@ fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// A download starts as one big hole, where rot would hit nothing.
-fn written_ranges(file: &File) -> io::Result<Vec<std::ops::Range<u64>>> {
-    let (mut ranges, mut end) = (Vec::new(), 0);
-    loop {
-        let start = match seek(file, SeekFrom::Data(end)) {
-            Err(rustix::io::Errno::NXIO) => return Ok(ranges),
-            start => start?,
-        };
-        end = seek(file, SeekFrom::Hole(start))?;
-        ranges.push(start..end);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -212,19 +167,14 @@ mod tests {
     }
 
     #[test]
-    fn rot_finds_the_data_in_a_sparse_file() {
+    fn rot_is_aimed_at_the_download_and_then_at_the_output() {
         let home = tempfile::tempdir().unwrap();
         let disk = downloading(home.path());
-        let file = File::create(disk.partial()).unwrap();
-        file.set_len(8 << 20).unwrap();
-        assert_eq!(disk.rot(1).unwrap(), None);
-
-        file.write_all_at(&[7; 1 << 16], 2 << 20).unwrap();
-        assert_eq!(disk.rot(1).unwrap(), Some(false));
-        let bytes = fs::read(disk.partial()).unwrap();
-        assert!(bytes[2 << 20..][..1 << 16].iter().any(|&byte| byte != 7));
-
+        let aim = || disk.target().unwrap().map(|target| target.was_output);
+        assert_eq!(aim(), Some(false));
         fs::rename(disk.partial(), &disk.output).unwrap();
-        assert_eq!(disk.rot(2).unwrap(), Some(true));
+        assert_eq!(aim(), Some(true));
+        disk.wipe().unwrap();
+        assert_eq!(aim(), None);
     }
 }

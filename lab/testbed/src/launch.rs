@@ -5,6 +5,7 @@ mod audit;
 mod ending;
 mod faults;
 mod resume;
+mod rot;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::os::unix::process::ExitStatusExt;
@@ -73,7 +74,7 @@ struct Slot {
     process: Option<Process>,
     /// Set from when the process is told to end until it has: when to stop asking nicely.
     kill_at_us: Option<u64>,
-    /// Steps that are due, and wait for the process to end or for an errand on its disk.
+    /// Steps that are due, and wait for the process to end or report, or for an errand on its disk.
     backlog: VecDeque<Step>,
     disk_busy: bool,
     /// It ended unasked, so the rest of its steps do not apply.
@@ -83,6 +84,7 @@ struct Slot {
     /// When each of its snapshots was taken.
     snapshots_us: BTreeMap<usize, u64>,
     inspections: Vec<Inspection>,
+    rots: rot::Rots,
     audit: Audit,
     paused: bool,
 }
@@ -207,6 +209,8 @@ impl<'a> Launch<'a> {
         while let Some(done) = self.errands.take_done() {
             self.note_errand(done)?;
         }
+        // A rot may have been waiting for a report, or for an output to be taken back.
+        (0..self.slots.len()).try_for_each(|peer| self.advance(peer))?;
         let now_us = sys::now_us();
         for slot in self.slots.iter().filter(|slot| slot.kill_at_us.is_some_and(|t| t <= now_us)) {
             slot.signal(Signal::KILL);
@@ -228,7 +232,7 @@ impl<'a> Launch<'a> {
         let remains = process.try_reap()?;
         for news in process.news() {
             if news == News::Saved {
-                self.inspect(peer, Moment::Saved)?;
+                self.hear_of_save(peer)?;
                 self.stop_awaiting(peer);
             }
             self.follow_news(peer, &news);
@@ -264,10 +268,12 @@ impl<'a> Launch<'a> {
             self.note_at(done.at_us, peer, event)?;
         }
         self.slots[peer].disk_busy = false;
+        self.end_rot(peer)?;
         self.advance(peer)
     }
 
     fn inspect(&mut self, peer: PeerIndex, moment: Moment) -> Result<()> {
+        self.hide_rot(peer)?;
         let planned = &self.stage.plan.peers[peer];
         if planned.role == Role::Player && planned.honest() {
             let output = self.stage.folder.output(planned);
@@ -320,6 +326,7 @@ impl Slot {
             frozen_at_us: None,
             snapshots_us: BTreeMap::new(),
             inspections: Vec::new(),
+            rots: rot::Rots::default(),
             audit,
             paused: false,
         }

@@ -7,9 +7,6 @@ use super::{Case, Findings};
 use crate::Promise;
 use crate::spans::{NEVER, Time};
 
-/// Microseconds from the renaming of an output to the line that reports it. One sync lies between.
-const REPORT_DELAY_MAX: Time = 50_000;
-
 /// Judges the harness's looks, given the times at which the peer said that it had saved.
 pub(super) fn judge(case: &Case, out: &mut Findings, saves: &[Time]) {
     // In an update the record's save is only the download's. The wait ends when the player is told
@@ -47,15 +44,12 @@ pub(super) fn judge(case: &Case, out: &mut Findings, saves: &[Time]) {
 fn judge_looks(case: &Case, out: &mut Findings, saves: &[Time]) {
     // When the harness last spoiled a saved file, and last took any file away.
     let (mut spoiled, mut removed) = (None, None);
-    let (mut ever_spoiled, mut overtaken) = (false, None);
+    let mut ever_spoiled = false;
     for &(time, event) in case.events {
         let last_save = saves.iter().copied().rfind(|&save| save <= time);
         match event {
-            Event::Rot { saved_output: true } => {
-                (spoiled, ever_spoiled) = (Some(time), true);
-                overtaken = saves.iter().copied().find(|&save| overtakes(case, time, save));
-            }
-            Event::Wiped => (spoiled, overtaken, removed) = (None, None, Some(time)),
+            Event::Rot { saved_output: true } => (spoiled, ever_spoiled) = (Some(time), true),
+            Event::Wiped => (spoiled, removed) = (None, Some(time)),
             // The earlier copy may hold a file that had rotted.
             Event::RolledBack { .. } => {
                 (spoiled, removed) = (ever_spoiled.then_some(time), Some(time));
@@ -63,8 +57,7 @@ fn judge_looks(case: &Case, out: &mut Findings, saves: &[Time]) {
             Event::Output { moment, hash } => {
                 let right = hash.is_some_and(|hash| hash.0 == case.output_hash);
                 out.conduct.ends_with_file = right;
-                let was_overtaken = hash.is_some() && overtaken.is_some() && overtaken == last_save;
-                if right || spoiled > last_save || was_overtaken {
+                if right || spoiled > last_save {
                     continue;
                 }
                 match (moment, hash) {
@@ -96,10 +89,7 @@ fn judge_hands_off(case: &Case, out: &mut Findings, saves: &[Time]) {
         match event {
             Event::Up { .. } => (started, spoiled) = (Some(time), false),
             Event::Wiped | Event::RolledBack { .. } => (started, spoiled) = (None, false),
-            Event::Rot { saved_output: true } => {
-                spoiled |= started.is_some_and(has_saved)
-                    || saves.iter().any(|&save| overtakes(case, time, save));
-            }
+            Event::Rot { saved_output: true } => spoiled |= started.is_some_and(has_saved),
             Event::Output { hash, moment } if spoiled => {
                 spoiled = moment != Moment::Killed;
                 let what = match hash {
@@ -127,29 +117,10 @@ fn confirmed(case: &Case, save: Time) -> bool {
             Some(hash.is_some_and(|hash| hash.0 == case.output_hash))
         }
         // The harness spoiled the file before it looked, which is no fault of the peer's.
-        Event::Rot { saved_output: true } if time >= save || overtakes(case, time, save) => {
-            Some(true)
-        }
+        Event::Rot { saved_output: true } if time >= save => Some(true),
         _ => None,
     });
     next.unwrap_or(false)
-}
-
-/// Whether this rot hit a new output between its renaming and the line that reports it. The last hash
-/// comes before both, and the harness puts the file's time back, so no peer could have known.
-fn overtakes(case: &Case, rot: Time, save: Time) -> bool {
-    let started = case.life.process_at(save).map_or(NEVER, |process| process.span.from);
-    let had_output = case.events.iter().any(|&(time, event)| {
-        time < rot
-            && matches!(
-                event,
-                Event::Output { hash: Some(_), .. } | Event::Rot { saved_output: true }
-            )
-    });
-    (started..save).contains(&rot)
-        && save - rot <= REPORT_DELAY_MAX
-        && !had_output
-        && !case.plan.is_update()
 }
 
 fn promise_of_save(case: &Case, time: Time) -> Promise {

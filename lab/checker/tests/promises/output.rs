@@ -63,29 +63,13 @@ fn rot_after_a_save_is_no_breach_until_that_file_is_reported_again() {
 }
 
 #[test]
-fn rot_between_the_renaming_and_the_report_is_no_breach_but_rot_in_the_download_is() {
-    let wrong = &["1d", "5a"][..];
-    for (at, saved_output, broken) in
-        [(7.999, true, &[][..]), (7.999, false, wrong), (7.9, true, wrong)]
-    {
+fn rot_that_comes_before_the_report_is_never_excused() {
+    for (at, saved_output) in [(7.999, true), (7.999, false), (7.9, true)] {
         let mut launch = Launch::clean();
         forget_looks(&mut launch, ANN);
         launch.see(ANN, at, timeline::Event::Rot { saved_output });
         launch.look(ANN, 8.01, Moment::Saved, Some(false));
-        launch.breaks(broken);
-    }
-}
-
-#[test]
-fn an_output_that_rotted_just_before_its_report_is_neither_removed_nor_overwritten() {
-    for (file, broken) in [(None, &["1c", "1f"][..]), (Some(true), &["1f"])] {
-        let mut launch = Launch::clean();
-        forget_looks(&mut launch, ANN);
-        launch.see(ANN, 7.999, timeline::Event::Rot { saved_output: true });
-        launch.look(ANN, 8.01, Moment::Saved, Some(false));
-        launch.kill(ANN, 8.6);
-        launch.look(ANN, 8.6, Moment::Killed, file);
-        launch.breaks(broken);
+        launch.breaks(&["1d", "5a"]);
     }
 }
 

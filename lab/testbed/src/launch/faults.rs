@@ -30,7 +30,13 @@ impl Launch<'_> {
             if slot.kill_at_us.is_some() || slot.disk_busy {
                 return Ok(());
             }
-            let Some(step) = slot.backlog.pop_front() else { return Ok(()) };
+            // A rot that waits holds up no other step, for one of them may be what it waits for.
+            let waits =
+                |step: &Step| matches!(step.action, Action::Rot(..)) && self.must_rot_wait(peer);
+            let next = self.slots[peer].backlog.iter().position(|step| !waits(step));
+            let Some(step) = next.and_then(|it| self.slots[peer].backlog.remove(it)) else {
+                return Ok(());
+            };
             let name = &self.stage.plan.peers[peer].name;
             self.perform(peer, step)
                 .with_context(|| format!("{name}: {:?} failed", step.action))?;
@@ -68,7 +74,12 @@ impl Launch<'_> {
                 self.slots[peer].snapshots_us.insert(number, sys::now_us());
                 self.on_disk(peer, due_us, move |disk| Ok(disk.snapshot(number).map(|()| None)?));
             }
-            Action::Rot(_, seed) => self.rot(peer, seed, due_us),
+            Action::Rot(_, seed) => {
+                if !self.rot(peer, seed, due_us)? {
+                    self.slots[peer].backlog.push_front(step);
+                    return Ok(());
+                }
+            }
             Action::Pause(_) => self.halt(peer, false)?,
             Action::Freeze(_) => self.halt(peer, true)?,
             Action::Resume(_) => self.wake(peer)?,
@@ -92,6 +103,7 @@ impl Launch<'_> {
         let niceness = self.peer_niceness + if is_player { PLAYER_NICENESS } else { 0 };
         let process = Process::spawn(command, &self.stage.log(peer), niceness, watch)?;
         self.slots[peer].process = Some(process);
+        self.slots[peer].rots.reported = false;
         Ok(())
     }
 
@@ -112,14 +124,8 @@ impl Launch<'_> {
         }
     }
 
-    fn rot(&mut self, peer: PeerIndex, seed: u64, due_us: u64) {
-        self.overwrite(peer, due_us, move |disk| {
-            Ok(disk.rot(seed)?.map(|saved_output| Event::Rot { saved_output }))
-        });
-    }
-
     /// For work that writes in place, and must not show in a hash of an earlier moment.
-    fn overwrite(
+    pub(super) fn overwrite(
         &mut self,
         peer: PeerIndex,
         due_us: u64,
