@@ -12,8 +12,10 @@ for an invented name. And a peer that names a culprit and then stays silent is b
 **Fix.** A request for a culprit that we have named and since forgotten is answered with `LackProofs`. So is one whose proof is pushed out while it waits to be sent. Names are remembered for 64 intervals at least.
 The tester's script then showed no ban, in one run of a debug build on a busy machine.
 
-**Test.** `a_request_for_one_that_was_named_and_then_forgotten_is_refused` in `crates/protocol/tests/rules/limits.rs`.
+Since then a peer keeps the proof of every culprit that it names, for 256 intervals at least, and so answers with the proof itself.
 
-**Cost.** `LackProofs` has one more use, which its receiver need not tell from the others.
+**Test.** `a_flood_does_not_make_us_forget_one_that_we_have_named` in `crates/protocol/tests/rules/late_culprits.rs`.
+
+**Cost.** None now.
 
 **Independent check.** The same flood of 100,000 proofs was run twice more on real processes. No honest peer banned another, and all four players that came during or after it saved.

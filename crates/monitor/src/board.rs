@@ -12,6 +12,9 @@ use patchswarm_update::Release;
 use crate::estimate::Estimate;
 use crate::history::History;
 
+/// The newest proofs of an open patch take the places of older ones. This is well over what its disk holds.
+const OPEN_EXPULSIONS_MAX: usize = 100_000;
+
 pub(crate) struct Board {
     pub(crate) manifest: Manifest,
     /// Origins only, since no other peer has a dashboard.
@@ -33,7 +36,7 @@ pub(crate) struct Board {
     pub(crate) withdrawn: bool,
     pub(crate) swarm: Option<Estimate>,
     pub(crate) history: History,
-    /// Origins only. One for each proof on disk, so no longer than the peer's own list.
+    /// Origins only. One for each proof on disk, so not much longer than the peer's own list.
     pub(crate) expulsions: BTreeMap<PeerId, Expulsion>,
 }
 
@@ -132,5 +135,8 @@ impl Board {
         let at = written.unwrap_or_else(|_| SystemTime::now()).duration_since(UNIX_EPOCH);
         let at_ms = at.unwrap_or_default().as_millis() as u64;
         self.expulsions.insert(culprit, Expulsion { at_ms, proof: proof.into() });
+        if self.manifest.terms().open && self.expulsions.len() >= OPEN_EXPULSIONS_MAX {
+            self.expulsions.retain(|_, it| it.proof.exists());
+        }
     }
 }

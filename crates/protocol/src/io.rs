@@ -138,6 +138,11 @@ pub enum Output {
     Work(Job),
     /// Keep this proof across restarts, and answer with [`Input::ProofSynced`].
     KeepProof(Box<Conviction>),
+    /// The same, for [`crate::Settings::convicted_late`]: an open patch has had too many culprits
+    /// for this one to be kept for good.
+    KeepLateProof(Box<Conviction>),
+    /// Delete one of those.
+    DropLateProof(PeerId),
     /// Keep this across restarts, for [`crate::Settings::memos`].
     Remember(Memo),
     /// Keep this ticket, handed out by an origin of an open patch, across restarts.

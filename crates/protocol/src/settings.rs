@@ -60,6 +60,8 @@ pub struct Settings {
     pub stored: Stored,
     /// The culprits of the proofs that earlier runs kept, each verified again by the driver.
     pub convicted: Vec<PeerId>,
+    /// The same for those of [`crate::Output::KeepLateProof`], oldest first.
+    pub convicted_late: Vec<PeerId>,
     /// All that earlier runs gave to [`crate::Output::Remember`], oldest first.
     pub memos: Vec<Memo>,
     /// Peers to try besides the origins: from an earlier run, or from the launcher.

@@ -123,6 +123,7 @@ fn open(
         selection: custody.patch().selected.as_ref().map(Selected::selection),
         stored,
         convicted: evidence.culprits()?,
+        convicted_late: evidence.late().culprits_by_age()?,
         memos,
         contacts: [options.contacts.as_slice(), &resume.contacts].concat(),
         waited,

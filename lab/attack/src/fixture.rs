@@ -69,6 +69,7 @@ impl Launch {
             role: Role::Player,
             stored: Stored::Nothing,
             convicted: Vec::new(),
+            convicted_late: Vec::new(),
             memos: Vec::new(),
             contacts: Vec::new(),
             waited: Duration::ZERO,

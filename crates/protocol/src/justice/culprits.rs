@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::surplus::Surplus;
 use crate::context::Context;
 use crate::wire::Tally;
-use crate::{Event, Output, Time};
+use crate::{Event, LinkId, Output, Settings, Time};
 
 /// Promise 3b lets a suspended peer back in at most 16 intervals after it first calls.
 const LAPSE_INTERVALS: f64 = 15.5;
@@ -40,15 +40,10 @@ pub(crate) struct Culprits {
 }
 
 impl Culprits {
-    /// The driver has verified the proofs against `proven` again, and we the logs that name `listed`.
-    pub(crate) fn restore(
-        cx: &Context,
-        proven: &[PeerId],
-        listed: &[PeerId],
-        memos: &[Memo],
-    ) -> Self {
+    /// The driver has verified the proofs in the `settings` again, and we the logs that name `listed`.
+    pub(crate) fn restore(cx: &mut Context, settings: &Settings, listed: &[PeerId]) -> Self {
         let mut culprits = Self::default();
-        for &culprit in proven.iter().take(Surplus::begins_after(&cx.manifest)) {
+        for &culprit in settings.convicted.iter().take(Surplus::begins_after(&cx.manifest)) {
             culprits.count(culprit);
             culprits.proven.insert(culprit);
         }
@@ -56,7 +51,13 @@ impl Culprits {
             culprits.count(culprit);
             culprits.listed.insert(culprit);
         }
-        for memo in memos {
+        for &culprit in &settings.convicted_late {
+            match culprits.is_known(&culprit) {
+                true => cx.outputs.push_back(Output::DropLateProof(culprit)),
+                false => culprits.surplus.keep(cx, culprit),
+            }
+        }
+        for memo in &settings.memos {
             match *memo {
                 Memo::Contact(peer, wall_ms) if culprits.is_suspended(&peer) => {
                     let passed = Duration::from_millis(cx.wall_ms.saturating_sub(wall_ms));
@@ -74,7 +75,12 @@ impl Culprits {
     }
 
     pub(crate) fn is_proven(&self, peer: &PeerId) -> bool {
-        self.proven.contains(peer) || self.surplus_proof(peer).is_some()
+        self.proven.contains(peer) || self.is_surplus(peer)
+    }
+
+    /// Whether we shut this peer out only until newer culprits take its place.
+    pub(crate) fn is_surplus(&self, peer: &PeerId) -> bool {
+        self.surplus.contains(peer)
     }
 
     /// The driver has every proof but these.
@@ -82,15 +88,14 @@ impl Culprits {
         self.surplus.proof(peer)
     }
 
-    /// Whether to name this one of the surplus to our neighbours.
-    pub(crate) fn may_tell_of(&mut self, cx: &Context, peer: PeerId, is_our_work: bool) -> bool {
-        self.surplus.may_tell_of(cx, peer, is_our_work)
+    /// A new one of the surplus waits to be kept, and named to our neighbours.
+    pub(crate) fn line_up(&mut self, cx: &Context, peer: PeerId, from: Option<LinkId>) {
+        self.surplus.line_up(cx, peer, from);
     }
 
-    /// We named it to our neighbours, and newer ones have pushed it out. A request for its proof must
-    /// be refused, since one who names a culprit and then stays silent is banned.
-    pub(crate) fn is_forgotten(&self, peer: &PeerId) -> bool {
-        self.surplus.was_told(peer) && !self.is_known(peer)
+    /// Those of the surplus to name now, each with the neighbour that brought it.
+    pub(crate) fn take_turns(&mut self, cx: &mut Context) -> Vec<(PeerId, Option<LinkId>)> {
+        self.surplus.take_turns(cx)
     }
 
     /// Those of the surplus that a new neighbour is told of.
@@ -130,7 +135,7 @@ impl Culprits {
     /// The only way to expel for good: it takes a verified proof. Says whether the proof is new.
     pub(crate) fn convict(&mut self, cx: &mut Context, conviction: Conviction) -> bool {
         let culprit = conviction.culprit();
-        let is_counted = self.is_known(&culprit) && self.surplus_proof(&culprit).is_none();
+        let is_counted = self.is_known(&culprit) && !self.is_surplus(&culprit);
         if !is_counted && self.tally.count as usize >= Surplus::begins_after(&cx.manifest) {
             let is_new = self.surplus.add(conviction);
             if is_new {
@@ -138,6 +143,7 @@ impl Culprits {
             }
             return is_new;
         }
+        self.surplus.remove(cx, culprit);
         self.count(culprit);
         if !self.proven.insert(culprit) {
             return false;
@@ -150,7 +156,8 @@ impl Culprits {
     }
 
     /// Says whether we had taken the proof to be there.
-    pub(crate) fn lose_proof(&mut self, culprit: PeerId) -> bool {
+    pub(crate) fn lose_proof(&mut self, cx: &mut Context, culprit: PeerId) -> bool {
+        self.surplus.remove(cx, culprit);
         let was_proven = self.proven.remove(&culprit);
         self.lost.extend(was_proven.then_some(culprit));
         was_proven
@@ -160,6 +167,7 @@ impl Culprits {
     pub(crate) fn list(&mut self, cx: &mut Context, names: &[PeerId]) -> Vec<PeerId> {
         let mut suspended = Vec::new();
         for &peer in names {
+            self.surplus.remove(cx, peer);
             suspended.extend(self.count(peer).then_some(peer));
             self.listed.insert(peer);
         }
@@ -195,7 +203,6 @@ impl Culprits {
 
     /// Adds a peer to the tally unless it is known already, and says whether it did.
     fn count(&mut self, peer: PeerId) -> bool {
-        self.surplus.remove(&peer);
         let is_new = !self.is_known(&peer);
         if is_new {
             self.tally.count += 1;

@@ -184,10 +184,6 @@ impl Proofs {
         let may_lead_up = routes.claims_route(link) && !routes.is_child(cx, link);
         let (mut lacked, mut put_off) = (Vec::new(), Vec::new());
         for &name in names {
-            if culprits.is_forgotten(&name) {
-                put_off.push(name);
-                continue;
-            }
             if !culprits.is_proven(&name) {
                 lacked.extend(culprits.is_listed(&name).then_some(name));
                 let len = neighbour.waits_for.len();

@@ -281,11 +281,6 @@ impl Machine for Node {
         {
             return Some(Output::Send(*link, Message::Proof(Box::new(proof.clone()))));
         }
-        if let Output::SendProof(link, culprit) = &output
-            && self.evidence.culprits.is_forgotten(culprit)
-        {
-            return Some(Output::Send(*link, Message::LackProofs(vec![*culprit])));
-        }
         if let Output::Send(link, message) = &output
             && let bytes @ 1.. = message.answer_len(&self.cx.manifest)
             && let Some(neighbour) = self.mesh.neighbour(*link)

@@ -26,6 +26,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(60);
 pub(super) struct Keeper {
     state: Arc<State>,
     pub(super) proofs: Proofs,
+    pub(super) late_proofs: Proofs,
     pub(super) memos: Memos,
     /// For this patch, in all runs.
     pub(super) sent_bytes: u64,
@@ -51,6 +52,7 @@ impl Keeper {
         Self {
             statements: KeptStatements::new(state.clone(), &settings.manifest),
             state,
+            late_proofs: Proofs::late(evidence.late(), &settings.convicted_late),
             proofs: Proofs::new(evidence, floods, settings.role, &settings.convicted),
             memos: Memos::new(memos),
             sent_bytes: 0,
@@ -73,6 +75,7 @@ impl Keeper {
     pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Vec<Contact>) {
         self.statements.tick(now.monotonic);
         self.proofs.try_again();
+        self.late_proofs.try_again();
         self.memos.tick();
         if self.next_resume <= now.monotonic && self.resume.is_idle() {
             self.next_resume = now.monotonic + RESUME_EVERY;
@@ -95,6 +98,7 @@ impl Keeper {
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
         tokio::select! {
             result = self.proofs.finished() => result,
+            result = self.late_proofs.finished() => result,
             result = self.memos.finished() => result,
             result = self.resume.finished() => result,
             result = self.data.finished() => result,
@@ -109,6 +113,7 @@ impl Keeper {
         self.statements.finish().await?;
         self.memos.finish().await?;
         self.proofs.finish().await?;
+        self.late_proofs.finish().await?;
         self.resume.settle().await
     }
 

@@ -281,6 +281,7 @@ impl Driver {
 
         self.workers.submit(&mut self.jobs);
         self.keeper.proofs.flush();
+        self.keeper.late_proofs.flush();
         self.news.extend(self.keeper.memos.flush());
         self.record.flush()?;
         self.links.flush();

@@ -35,6 +35,14 @@ impl Driver {
                     self.untold.insert(conviction.culprit());
                     self.keeper.proofs.keep(conviction.into());
                 }
+                Output::KeepLateProof(conviction) => {
+                    self.untold.insert(conviction.culprit());
+                    self.keeper.late_proofs.keep(conviction.into());
+                }
+                Output::DropLateProof(culprit) => {
+                    self.untold.remove(&culprit);
+                    self.keeper.late_proofs.discard(culprit);
+                }
                 Output::Remember(memo) => self.keeper.memos.remember(memo),
                 Output::KeepTicket(ticket) => self.keeper.keep_ticket(&ticket),
                 Output::Save if self.saved_at.is_some() => {
@@ -53,7 +61,8 @@ impl Driver {
 
     /// If it has rotted, the machine is told so and fetches it again.
     fn proof_against(&mut self, culprit: PeerId) -> Option<Proof> {
-        match self.keeper.proofs.get(&culprit) {
+        let kept = self.keeper.proofs.get(&culprit).transpose();
+        match kept.or_else(|| self.keeper.late_proofs.get(&culprit).transpose()).transpose() {
             Ok(Some(proof)) => return Some(proof),
             Err(Error::File { reason, .. }) if !platform::is_unreadable(&reason) => {}
             Err(Error::HeldOpen { .. }) => {}
@@ -95,11 +104,13 @@ impl Driver {
 
     /// Like a save, an expulsion is declared only once no power cut can undo it.
     pub(super) fn declare_expulsions(&mut self) {
-        for culprit in self.keeper.proofs.take_synced() {
-            self.inputs.push(Input::ProofSynced(culprit));
-            if self.untold.remove(&culprit) {
-                let proof = self.keeper.proofs.evidence().path(&culprit).to_path_buf();
-                self.news.push(Report::Expelled { culprit, proof });
+        for proofs in [&mut self.keeper.proofs, &mut self.keeper.late_proofs] {
+            for culprit in proofs.take_synced() {
+                self.inputs.push(Input::ProofSynced(culprit));
+                if self.untold.remove(&culprit) {
+                    let proof = proofs.evidence().path(&culprit).to_path_buf();
+                    self.news.push(Report::Expelled { culprit, proof });
+                }
             }
         }
     }

@@ -29,7 +29,8 @@ type Batch = Vec<Arc<Conviction>>;
 /// No list here is longer than that of the culprits.
 pub(super) struct Proofs {
     evidence: Evidence,
-    floods: Journal<Proof>,
+    /// `None` for proofs that may be deleted, which a journal would bring back.
+    floods: Option<Journal<Proof>>,
     held: BTreeMap<PeerId, Arc<Conviction>>,
     held_max: usize,
     /// How many more may go to the disk.
@@ -63,10 +64,20 @@ impl Proofs {
     ) -> Self {
         Self {
             room: evidence.proofs_max().saturating_sub(kept_before.len()),
-            evidence,
-            floods,
-            held: BTreeMap::new(),
+            floods: Some(floods),
             held_max: if role == Role::Player { 0 } else { HELD_MAX },
+            ..Self::late(evidence, kept_before)
+        }
+    }
+
+    /// For an open patch's late proofs. The node bounds their number, and their pace.
+    pub(super) fn late(evidence: Evidence, kept_before: &[PeerId]) -> Self {
+        Self {
+            room: usize::MAX,
+            evidence,
+            floods: None,
+            held: BTreeMap::new(),
+            held_max: 0,
             unwritten: Vec::new(),
             refused: Vec::new(),
             has_warned: false,
@@ -95,6 +106,16 @@ impl Proofs {
             true => self.unwritten.push(conviction),
             false => self.write(conviction),
         }
+    }
+
+    /// A file that cannot be deleted now is dropped again after the next start.
+    pub(super) fn discard(&mut self, culprit: PeerId) {
+        self.held.remove(&culprit);
+        for batch in [&mut self.unwritten, &mut self.refused, &mut self.unsynced] {
+            batch.retain(|it| it.culprit() != culprit);
+        }
+        self.inherited.retain(|&it| it != culprit);
+        self.evidence.path(&culprit).remove_file().ok();
     }
 
     /// `None` if it has rotted or is gone.
@@ -144,7 +165,7 @@ impl Proofs {
         if !self.unsynced.is_empty() && self.syncing.is_idle() {
             let (evidence, floods) = (self.evidence.clone(), self.floods.clone());
             let batch = std::mem::take(&mut self.unsynced);
-            self.syncing.start(move || Ok(sync(&evidence, &floods, batch)));
+            self.syncing.start(move || Ok(sync(&evidence, floods.as_ref(), batch)));
         }
         if !self.inherited.is_empty() {
             let (evidence, culprits) = (self.evidence.clone(), std::mem::take(&mut self.inherited));
@@ -213,11 +234,11 @@ impl Proofs {
     }
 }
 
-fn sync(evidence: &Evidence, floods: &Journal<Proof>, batch: Batch) -> Done<PeerId> {
+fn sync(evidence: &Evidence, floods: Option<&Journal<Proof>>, batch: Batch) -> Done<PeerId> {
     let culprits: Vec<_> = batch.iter().map(|it| it.culprit()).collect();
-    let synced = match batch.len() <= FEW {
-        true => evidence.sync(&culprits),
-        false => {
+    let synced = match floods.filter(|_| batch.len() > FEW) {
+        None => evidence.sync(&culprits),
+        Some(floods) => {
             let appended = floods.append(batch.iter().map(|it| it.proof()));
             appended.and_then(|()| floods.sync()).inspect_err(|_| floods.forget_unsynced())
         }

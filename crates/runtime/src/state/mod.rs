@@ -63,7 +63,8 @@ pub fn share_identity(from: &Path, to: &Path) -> Result<(), Error> {
 
 /// The culprit and the file of each proof that a state folder holds for this patch, unverified.
 pub fn proofs(state: &Path, manifest: &Manifest) -> Result<Vec<(PeerId, PathBuf)>, Error> {
-    let files = Evidence::at(&Place::named_folder(state), manifest).files()?;
+    let evidence = Evidence::at(&Place::named_folder(state), manifest);
+    let files = [evidence.files()?, evidence.late().files()?].concat();
     Ok(files.into_iter().map(|(culprit, place)| (culprit, place.to_path_buf())).collect())
 }
 

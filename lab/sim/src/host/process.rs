@@ -225,7 +225,8 @@ impl Host {
             Output::Close(link) => process.net.close(link, now),
             Output::Shun(address) => process.net.shun(address, now),
             Output::Work(job) => process.workers.submit(job, now),
-            Output::KeepProof(conviction) => {
+            Output::DropLateProof(culprit) => _ = self.state.proofs.remove(&culprit),
+            Output::KeepProof(conviction) | Output::KeepLateProof(conviction) => {
                 self.state.proofs.insert(conviction.culprit(), conviction.proof().clone());
                 process.net.inputs.push_back(Input::ProofSynced(conviction.culprit()));
             }

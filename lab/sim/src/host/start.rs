@@ -147,6 +147,8 @@ impl Host {
             ticket: ticket.or_else(|| self.state.ticket.clone()),
             stored,
             convicted: self.state.proofs.keys().copied().collect(),
+            // No simulated launch has so many culprits.
+            convicted_late: Vec::new(),
             memos: self.state.memos.clone(),
             contacts,
             waited: Duration::from_nanos(self.now - *self.state.begun.get_or_insert(self.now)),

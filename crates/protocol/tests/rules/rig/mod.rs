@@ -89,6 +89,7 @@ impl Rig {
             ticket: (role != Role::Origin).then(|| launch.ticket(name)),
             stored: if role == Role::Player { Stored::Nothing } else { Stored::Everything },
             convicted: Vec::new(),
+            convicted_late: Vec::new(),
             memos: Vec::new(),
             contacts: Vec::new(),
             waited: Duration::ZERO,
@@ -148,7 +149,8 @@ impl Rig {
         }
         settings.seed = rng.random();
         settings.contacts = [hints, &self.node.contacts()].concat();
-        settings.convicted = self.proofs.keys().copied().collect();
+        let is_for_good = |it: &PeerId| !settings.convicted_late.contains(it);
+        settings.convicted = self.proofs.keys().copied().filter(is_for_good).collect();
         settings.memos = self.memos.clone();
         let (manifest, identity) = (settings.manifest.clone(), settings.identity.clone());
         self.store = Store::new(manifest, identity, disk.clone(), rng).with_labels(labels.clone());
@@ -233,6 +235,15 @@ impl Rig {
                 Output::KeepProof(conviction) => {
                     self.proofs.insert(conviction.culprit(), conviction.proof().clone());
                     unsynced.extend((!self.holds_syncs).then_some(conviction.culprit()));
+                }
+                Output::KeepLateProof(conviction) => {
+                    self.proofs.insert(conviction.culprit(), conviction.proof().clone());
+                    self.settings.convicted_late.push(conviction.culprit());
+                    unsynced.extend((!self.holds_syncs).then_some(conviction.culprit()));
+                }
+                Output::DropLateProof(culprit) => {
+                    self.proofs.remove(&culprit);
+                    self.settings.convicted_late.retain(|&it| it != culprit);
                 }
                 Output::Remember(memo) => self.memos.push(memo),
                 Output::Save => self.saving = true,

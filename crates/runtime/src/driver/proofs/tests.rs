@@ -142,3 +142,27 @@ async fn a_source_writes_a_proof_again_when_its_file_rots_or_else_says_that_it_i
     proofs.finish().await.unwrap();
     assert_eq!(proofs.evidence.culprits().unwrap(), [culprits[0]]);
 }
+
+#[tokio::test]
+async fn late_proofs_are_kept_apart_and_no_journal_brings_back_one_that_was_dropped() {
+    let folder = TempDir::new().unwrap();
+    let mut for_good = None;
+    let (mut proofs, culprits) = peer_with(30, &folder, Role::Origin, |proofs| {
+        for_good = Some(proofs.evidence.clone());
+        *proofs = Proofs::late(proofs.evidence.late(), &[]);
+    });
+    proofs.finish().await.unwrap();
+    assert_eq!(sorted(proofs.take_synced()), culprits);
+    proofs.discard(culprits[0]);
+    for (at, culprit) in culprits[1..].iter().rev().enumerate() {
+        let file = std::fs::File::options().write(true).open(&*proofs.evidence.path(culprit));
+        let time =
+            std::time::UNIX_EPOCH + std::time::Duration::from_secs(1 << 30 | (at as u64) << 2);
+        file.unwrap().set_modified(time).unwrap();
+    }
+
+    let for_good = for_good.unwrap();
+    for_good.recover().unwrap();
+    assert!(for_good.culprits().unwrap().is_empty());
+    assert!(for_good.late().culprits_by_age().unwrap().iter().eq(culprits[1..].iter().rev()));
+}
