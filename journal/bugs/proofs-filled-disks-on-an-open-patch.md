@@ -19,14 +19,23 @@ once to every neighbour, at up to 32 in an interval, and the newest 32 to each n
 The tester's case was run twice afterwards. The first run ran out of time on an overloaded machine. In the second, all three honest peers knew the polluter within 0.02 s. None wrote its proof, and a seeder that was
 restarted linked to it again and took one block.
 
-**Test.** `an_open_patch_keeps_only_so_many_proofs_on_disk` in `crates/runtime/src/driver/proofs/tests.rs`. `an_open_patch_keeps_only_so_many_culprits_in_memory`
-and the tests after it, above all `a_later_culprit_is_named_once_to_every_neighbour_and_to_new_ones`, in `crates/protocol/tests/rules/limits.rs`.
+Now the ones that are named are also written to disk and reported as expulsions, and the last 16,384 of them stay shut out over a restart. Their files have names of their own, so that they
+never take the place of a proof that is kept for good, and no log lists them. One that comes when the interval's 32 are used up is no longer passed over, but waits for up to eight intervals.
+The neighbours that sent them take turns, so a flood holds up only what comes the same way.
+
+We did not make logs drop their oldest entries. A log that never ends lets the tester's flood of 600 proofs a second go on for ever: 19 KB/s of entries to every player, and 1.6 MB/s of proofs to every seeder.
+
+**Test.** `an_open_patch_keeps_only_so_many_proofs_on_disk` and `late_proofs_are_kept_apart_and_no_journal_brings_back_one_that_was_dropped` in `crates/runtime/src/driver/proofs/tests.rs`. All of
+`crates/protocol/tests/rules/late_culprits.rs`, above all `a_later_culprit_is_reported_and_stays_out_over_a_restart`.
 
 **Cost.** Two promises conflict. Where keys are free, no bounded disk can remember every culprit, and no line can carry all their proofs. Two hops from its witness, a proof against a real polluter
-looks like one against a throwaway key. On an open patch a culprit can return under a new key anyway.
+looks like one against a throwaway key. On an open patch a culprit can return under a new key anyway. The later proofs take up to 50 MB more of the disk, 64 small synced files in an interval during a flood, and two more seconds of one core at a start.
 
-**Still open.** Once an open patch has had 65,536 culprits, which one attacker can arrange in minutes, later proofs are not written to disk or reported as expulsions, so a peer that restarts must hear of them again. And a polluter that comes during a flood of them is shut out only by those
-who catch it. Left to try: logs that drop their oldest entries, which would help once a flood has ended. The expected failure is `so_is_one_that_comes_in_a_flood_of_throwaway_keys`.
+**What cannot be mended.** The tester's flood is 600 proofs a second, or 13 Mbit/s, and one machine can make 7,000. A slow line carries neither, and nothing tells a peer which of them to leave out.
+A throwaway key can even call and inject a block, and is then as real a polluter as any.
+
+**Still open.** Once an open patch has had 65,536 culprits, which one attacker can arrange in minutes, a polluter whose proof comes the same way as a flood of others may be shut out only by those who catch it.
+Any other stays out until 16,384 newer ones have come, and a newcomer is told of only the newest 32. No bounded disk or line can do for all; a patch with tickets has no such limit. The expected failure is `nor_does_it_hide_one_that_comes_the_same_way`.
 
 **Independent check.** Real peers that were handed 70,000 proofs against throwaway keys, in two minutes, stayed at about 100 MiB or less. In both runs that followed it up, a polluter that two peers then caught was still
 linked to the origin twelve intervals later, left no proof on any disk, and was let in again by a seeder that restarted.
