@@ -1,17 +1,17 @@
-# Signals are not counted against `--up-mbit`
+# Signals were not counted against `--up-mbit`
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester, in the check of every promise.
 
 **How it showed.** In six histories of ten, players that were cut off from the origins sent up to 78% more than their limit. Without the signals they
 kept to it.
 
-**Cause.** With no origin in reach, each call is asked of up to twelve peers, and signals are neither metered nor paced.
+**Cause.** With no origin in reach, each call is asked of up to twelve peers, and signals were neither metered nor paced. Nor were the answers to others' signals.
 
-**Fix.** None yet. `send` in `crates/net/src/nat.rs` should meter them, and calls should wait for room.
+**Fix.** Under a limit every signal is counted, and the links make up for it. Counting alone would let signals stop blocks and evidence. So calls take turns in a quarter of the limit, and answers
+have another quarter, beyond which those to the addresses that ask most are dropped first. Registering and probing never wait.
 
-**Test.** `signals_keep_to_the_limit_on_what_is_sent` in `crates/net/src/nat/switchboard/tests.rs`.
+**Test.** `signals_keep_to_the_limit_on_what_is_sent` and `answers_to_signals_keep_to_the_limit_on_what_is_sent` in `crates/net/src/nat/switchboard/tests.rs`. Both were run without the fix, and failed.
 
-**Still open.** While many of its calls through NATs go unanswered, as when the origins are cut off, a player can pass `--up-mbit` by most of that
-limit again. The expected failure is `signals_keep_to_the_limit_on_what_is_sent`.
+**Cost.** Under a low limit, a player that is cut off from the origins asks fewer peers before a call runs out of time: about a hundred requests a second at 0.5 Mbit/s.

@@ -319,6 +319,12 @@ impl Pacer {
         self.budget.count_sent_elsewhere(bytes);
     }
 
+    /// Likewise, for bytes that share the links' socket and their queue.
+    pub(crate) fn count_signal(&mut self, bytes: usize, now: Instant) {
+        self.shared.meter.add(bytes);
+        self.advance_budget(now);
+    }
+
     fn advance_budget(&mut self, now: Instant) {
         self.budget.advance(self.shared.meter.take(), std::mem::take(&mut self.lost), now);
     }

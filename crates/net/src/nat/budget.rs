@@ -32,7 +32,7 @@ const MAPPING_LIFE: Duration = Duration::from_secs(30);
 /// The least time between probes, over all scans: 2,000 a second, or a megabit.
 const PROBE_GAP: Duration = Duration::from_micros(500);
 /// A probe's size on the wire.
-pub(super) const PROBE_BITS: f64 = 560.0;
+const PROBE_BITS: f64 = 560.0;
 /// No scan begins while those under way are expected to take this long, since all would time out.
 const BACKLOG_MAX: Duration = Duration::from_millis(1500);
 

@@ -111,7 +111,15 @@ async fn keep_calling(
         let is_asked = |it: Introducer| it == home || (is_cut_off && !it.is_origin());
         let mut asked = nat.introducers.all();
         asked.retain(|&it| is_asked(it) || round == ASK_ALL_AT);
-        join_all(asked.into_iter().map(|it| ask(nat, it, call))).await;
+        // An origin's name may need looking up. The others are asked one by one, so that under a
+        // limit a new call does not wait for all of every other call's.
+        let (origins, others): (Vec<_>, Vec<_>) = asked.into_iter().partition(|it| it.is_origin());
+        let one_by_one = async {
+            for other in others {
+                ask(nat, other, call).await;
+            }
+        };
+        tokio::join!(biased; join_all(origins.into_iter().map(|it| ask(nat, it, call))), one_by_one);
         let mut asked_again = Vec::new();
         loop {
             let news = tokio::select! {

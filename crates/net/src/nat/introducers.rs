@@ -15,7 +15,8 @@ use tokio::{
 };
 
 use super::{
-    Nat, direct, lock, send,
+    Nat, direct, lock,
+    sending::{send, send_call},
     signal::{Cookie, Reach, Request, Signal, Token},
     surroundings,
 };
@@ -248,7 +249,12 @@ pub(super) async fn ask(
     let address = address_of(nat, id).await?;
     let (token, cookie) = lock(&nat.introducers.state).entry(id).map(|it| (it.token, it.cookie))?;
     let request = request(token, cookie);
-    send(nat, &direct(address), &Signal::Request { token, cookie, request }).await;
+    let is_call = matches!(request, Request::Call { .. });
+    let (path, signal) = (direct(address), Signal::Request { token, cookie, request });
+    match is_call {
+        true => send_call(nat, &path, &signal).await,
+        false => send(nat, &path, &signal).await,
+    }
     Some(())
 }
 

@@ -21,7 +21,7 @@ use tokio::{
 
 use super::{
     Nat,
-    budget::{PROBE_BITS, Reservation, Side},
+    budget::{Reservation, Side},
     direct,
     introducers::Introducer,
     lock, send,
@@ -194,8 +194,6 @@ async fn scan(
         for path in batch {
             send(nat, path, probe).await;
         }
-        // The pacer predicts the uplink's queue from all that is sent.
-        nat.lines.meter(Line::Internet).add(batch.len() * PROBE_BITS as usize / 8);
         due = turn + pause;
         pause += BATCH_PAUSE.1;
     }

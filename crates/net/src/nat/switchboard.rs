@@ -19,7 +19,7 @@ use super::{
     introducers::{Introducer, ask},
     probing::{Attempt, Heard},
     rendezvous::{Keeper, Rendezvous, Route},
-    send,
+    sending::send_answer,
     signal::{Nonce, Permit, Request, Signal, Way},
     subscriber,
 };
@@ -74,7 +74,8 @@ impl Switchboard {
                 let allow = |key| nat.config.serve_relay.as_ref().is_none_or(|it| (it.allow)(key));
                 let (from, request) = (Route { remote, local }, (token, cookie, request));
                 let (to, answer) = self.rendezvous.handle(Instant::now(), from, request, allow)?;
-                send(&nat, &FourTuple::Ip { remote: to.remote, local: to.local }, &answer).await;
+                let to = FourTuple::Ip { remote: to.remote, local: to.local };
+                send_answer(&nat, &path, &to, &answer).await;
             }
             Signal::Sighting { token, cookie, seen, renew_s } => {
                 let from = nat.introducers.holder_of(token)?;
@@ -97,7 +98,7 @@ impl Switchboard {
             }
             Signal::Probe { nonce, to } => {
                 nat.endpoint.id().as_bytes().starts_with(&to).then_some(())?;
-                send(&nat, &path, &Signal::Echo { nonce }).await;
+                send_answer(&nat, &path, &path, &Signal::Echo { nonce }).await;
                 self.settle(nonce, Settled::Probed);
                 nat.attempts.tell(nonce, Heard::Path(path));
             }

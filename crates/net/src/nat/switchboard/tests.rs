@@ -92,9 +92,7 @@ async fn a_seeder_gets_few_punches_and_each_sends_under_three_times_its_cost() {
     assert!(got.iter().sum::<usize>() <= TAKEN_MAX.1 * 3 * cost, "{} packets", got.len());
 }
 
-/// See journal/bugs/signals-pass-the-limit-on-what-is-sent.md.
 #[tokio::test]
-#[should_panic(expected = "known issue: signals pass the limit")]
 async fn signals_keep_to_the_limit_on_what_is_sent() {
     const LIMIT: u64 = 32_000;
     let origin = UdpSocket::bind("127.0.0.1:0").await.unwrap();
@@ -113,5 +111,26 @@ async fn signals_keep_to_the_limit_on_what_is_sent() {
         }
     };
     timeout(std::time::Duration::from_secs(5), count).await.ok();
-    assert!(bytes as u64 <= 5 * LIMIT / 8, "known issue: signals pass the limit: {bytes} bytes");
+    assert!(bytes as u64 <= 5 * LIMIT / 8, "{bytes} bytes");
+}
+
+#[tokio::test]
+async fn answers_to_signals_keep_to_the_limit_on_what_is_sent() {
+    const LIMIT: u64 = 32_000;
+    let start = Instant::now();
+    let config = Config { up_limit: Some(LIMIT), ..config(1) };
+    let (player, _events) = Network::bind(config).await.unwrap();
+    let stranger = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let look = Signal::Request { token: [0; 8], cookie: [0; 8], request: Request::Look };
+    let signals = [look.encode(), Signal::probe([0; 8], &player.id()).encode()];
+    let mut bytes = 0;
+    for signal in signals.iter().cycle() {
+        stranger.send_to(signal, player.local_addr()).await.unwrap();
+        let answer = timeout(Duration::from_millis(1), stranger.recv(&mut [0; 2048])).await;
+        bytes += answer.map_or(0, |len| len.unwrap() + PACKET_HEADERS);
+        if bytes > 2_000 {
+            break;
+        }
+    }
+    assert!(8.0 * bytes as f64 / start.elapsed().as_secs_f64() < LIMIT as f64);
 }

@@ -1,0 +1,104 @@
+//! The parts of a configured limit that calls may take, and answers to others' signals.
+//!
+//! Signals go ahead of everything on the links, which then make up for them. So those that can
+//! come in any number get only a part. Scans have a [budget](super::budget) of their own.
+
+use std::{
+    net::IpAddr,
+    num::NonZero,
+    time::{Duration, Instant},
+};
+
+use lru::LruCache;
+use patchswarm_pacing::Bucket;
+
+use crate::budget::bytes_per_second;
+
+/// Calls get one part in so many of the limit, and answers another.
+const LIMIT_PARTS: f64 = 4.0;
+/// How much of its part each may save up. Control can follow such a burst almost at once.
+const PART_SAVED: Duration = Duration::from_millis(400);
+/// Once half of that is spent, one address gets one part in so many of the answers.
+const ASKER_PARTS: u32 = 4;
+/// The addresses that we remember having answered meanwhile.
+const ASKERS_MAX: NonZero<usize> = NonZero::new(256).unwrap();
+
+pub(super) struct Shares {
+    /// In bytes a second.
+    limit: Option<f64>,
+    calls: Bucket<Instant>,
+    answers: Bucket<Instant>,
+    /// All who ask through a relay count as one.
+    askers: LruCache<Option<IpAddr>, Bucket<Instant>>,
+}
+
+impl Shares {
+    pub(super) fn new(now: Instant) -> Self {
+        let askers = LruCache::sparse(ASKERS_MAX);
+        Self { limit: None, calls: Bucket::new(now), answers: Bucket::new(now), askers }
+    }
+
+    /// In bits a second.
+    pub(super) fn set_limit(&mut self, limit: Option<u64>) {
+        self.limit = limit.map(bytes_per_second);
+    }
+
+    pub(super) fn has_limit(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// How long the next call must wait.
+    pub(super) fn call_wait(&self, now: Instant) -> Duration {
+        self.calls.debt(now).saturating_sub(PART_SAVED)
+    }
+
+    pub(super) fn on_called(&mut self, bytes: usize, now: Instant) {
+        self.calls.charge(now, self.cost(bytes));
+    }
+
+    /// Whether there is room for this answer. Whoever gets none asks again.
+    pub(super) fn may_answer(&mut self, asker: Option<IpAddr>, bytes: usize, now: Instant) -> bool {
+        let (cost, debt) = (self.cost(bytes), self.answers.debt(now));
+        let has_room = debt <= PART_SAVED / 2
+            || (debt <= PART_SAVED && {
+                let own = self.askers.get_or_insert_mut(asker, || Bucket::new(now));
+                own.spend(now, cost * ASKER_PARTS, Duration::ZERO)
+            });
+        if has_room {
+            self.answers.charge(now, cost);
+        }
+        has_room
+    }
+
+    fn cost(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(self.limit.map_or(0.0, |it| bytes as f64 * LIMIT_PARTS / it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ceaseless_asker_gets_a_quarter_of_the_limit_and_others_their_answers() {
+        let (mut now, mut bytes) = (Instant::now(), 0);
+        let mut shares = Shares::new(now);
+        shares.set_limit(Some(800_000));
+        let from = |host: u8| Some(IpAddr::from([192, 0, 2, host]));
+        for tick in 1..=100_000 {
+            now += Duration::from_micros(100);
+            bytes += 80 * usize::from(shares.may_answer(from(1), 80, now));
+            assert!(tick % 1_000 != 0 || shares.may_answer(from(2), 80, now));
+        }
+        assert!((230_000..260_000).contains(&bytes), "{bytes}");
+    }
+
+    #[test]
+    fn without_a_limit_no_signal_is_held_back() {
+        let now = Instant::now();
+        let mut shares = Shares::new(now);
+        shares.on_called(usize::MAX, now);
+        assert!(shares.call_wait(now).is_zero());
+        assert!((0..100_000).all(|_| shares.may_answer(None, 80, now)));
+    }
+}
