@@ -1,18 +1,21 @@
-# A stranger's QUIC pings can fill a slow source's uplink with acknowledgements
+# A stranger's pings could fill a slow source's uplink with acknowledgements
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent tester, while trying to break [the limit on callers](a-redialler-stopped-a-slow-source.md).
 
 **How it showed.** A stranger with no ticket sent 1 Mbit/s of pings, on eight paths, to an origin with an uplink of 1.5 Mbit/s. Its player fell from 10.5 blocks a second to 0.1.
 
-**Cause.** QUIC's own packets go ahead of all blocks, and only handshakes have a limit. The limit on packets that bring no frame sees only the channel's.
+**Cause.** QUIC's own packets go ahead of all blocks, and only handshakes had a limit. The channel's pings, challenges and requests for an echo were likewise all answered, until
+128 KiB of them had ended the link, and a stranger could then call again.
 
-**Fix.** None yet. Left to try: count what QUIC sends on each connection, close one that goes over a few kB a second, and charge those bytes to its address as handshakes are charged. Closing alone would
-not do, since the tester's stranger called again every few seconds.
+**Fix.** Nothing is closed, so calling again gains nothing: we just answer less. All that QUIC sends on a connection has an allowance, also during its handshake and after its close (`vendor/`, patch 23).
+A handshake that drew repeats is charged for them, even if it then finishes. In the channel, a packet that is short and ends no frame gets a prompt answer only once a second, or once for each packet
+that is long or ends a frame.
 
-**Test.** The expected failure below, in `crates/net/tests/links/quic.rs`.
+**Test.** `a_caller_that_pings_without_end_gets_few_answers` in `crates/net/tests/links/quic.rs`, and `short_packets_that_end_no_frame_get_few_answers_and_a_frame_its_own_at_once` in
+`crates/net/src/channel/tests.rs`. Both were run without the fix, and failed. The first replaces an expected failure that asked for the link to be closed. The tests that open many paths now lift the
+allowance, so that they still reach the code that they attack.
 
-**Cost.** None.
-
-**Still open.** A stranger that sends QUIC pings at about two thirds of a peer's uplink speed can keep it from serving blocks. The expected failure is `a_caller_that_pings_without_end_loses_its_link`.
+**Cost.** One more patch to carry. After a run of lost acknowledgements on an idle link, the next may wait half a second. The first attempt kept QUIC from following a link that changed its port four times
+in a row, so what a link carries now earns it more.

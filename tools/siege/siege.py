@@ -115,7 +115,7 @@ def count_deeds(callers, neighbours):
     deeds = Counter({name: count.value for name, count in DEEDS.items()})
     for run, victim in zip(callers, MEMORY_MIB):
         lines = run.log.read_text().splitlines()
-        for deed in "stalled handshakes", "links closed with a long goodbye", "gaps on many paths, and addresses to probe":
+        for deed in "stalled handshakes", "links closed with a long goodbye", "pings with gaps, and addresses to probe":
             deeds[f"{deed}, at the {victim}"] = lines.count(deed)
     for run in neighbours:
         counts = [json.loads(it.read_text()) for it in Path(run.name).glob("*deeds*")]

@@ -3,6 +3,7 @@
 //! It calls until it is killed, and prints each deed's name as it is done.
 
 #[path = "../tests/links/quic/caller.rs"]
+#[allow(dead_code, reason = "only the tests can open many paths")]
 mod caller;
 #[path = "../tests/links/quic/tls.rs"]
 #[allow(dead_code, reason = "the tests also play a server")]
@@ -55,12 +56,14 @@ fn repeat(attack: impl Fn() + Sync) {
 
 fn misuse_paths(victim: &Victim, third_party: SocketAddr) {
     let mut caller = Caller::dial(victim, &[]);
-    let paths = caller.open_paths(Duration::from_secs(2));
+    // A real peer answers too little for more paths to open.
+    assert!(caller.finish_handshake());
+    let paths = [noq_proto::PathId::ZERO];
     caller.reach_out(&[third_party]);
     for round in 0..4_000 {
         let pings = caller.pings(&paths);
         pings.iter().filter(|_| round % 70 == 0).for_each(|ping| caller.send(ping));
     }
-    println!("gaps on many paths, and addresses to probe");
+    println!("pings with gaps, and addresses to probe");
     thread::sleep(Duration::from_secs(1));
 }

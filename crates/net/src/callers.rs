@@ -17,7 +17,7 @@ use iroh::{RelayUrl, TransportAddr};
 use lru::LruCache;
 use patchswarm_pacing::{Bucket, HandshakePrice};
 
-use crate::nat;
+use crate::{budget::HANDSHAKE_BYTES, nat};
 
 /// QUIC sends its answer twice more to a caller that goes no further, so that costs as much again as these.
 const REPEATS: u32 = 2;
@@ -29,16 +29,22 @@ pub(crate) struct Callers {
     unproven_max: usize,
     proven: LruCache<Source, (Share, Bucket<Instant>)>,
     uplink: Bucket<Instant>,
-    unfinished: Unfinished,
+    extras: Extras,
 }
 
-/// The handshakes that have come to nothing since callers were last charged for such.
+/// What handshakes have cost beyond their price, in handshakes, since callers were last charged for that.
 #[derive(Clone, Default)]
-pub(crate) struct Unfinished(Arc<AtomicU32>);
+pub(crate) struct Extras(Arc<AtomicU32>);
 
-impl Unfinished {
-    pub(crate) fn add(&self) {
-        self.0.fetch_add(1, Relaxed);
+impl Extras {
+    pub(crate) fn on_unfinished(&self) {
+        self.0.fetch_add(REPEATS, Relaxed);
+    }
+
+    /// A caller can draw as many repeats, and then finish after all.
+    pub(crate) fn on_finished(&self, sent_bytes: u64) {
+        let cost = (sent_bytes as f64 / HANDSHAKE_BYTES).round() as u32;
+        self.0.fetch_add(cost.saturating_sub(1).min(REPEATS), Relaxed);
     }
 }
 
@@ -74,12 +80,12 @@ impl Callers {
             unproven_max: links_max.div_ceil(16),
             proven: LruCache::sparse(NonZero::<usize>::MIN.saturating_add(4 * links_max)),
             uplink: Bucket::new(now),
-            unfinished: Unfinished::default(),
+            extras: Extras::default(),
         }
     }
 
-    pub(crate) fn unfinished(&self) -> Unfinished {
-        self.unfinished.clone()
+    pub(crate) fn extras(&self) -> Extras {
+        self.extras.clone()
     }
 
     /// An address may hold no more places than are left, so it leaves half for the next.
@@ -89,7 +95,7 @@ impl Callers {
         room: Room,
         now: Instant,
     ) -> Verdict {
-        let repeats = self.unfinished.0.swap(0, Relaxed).saturating_mul(REPEATS);
+        let repeats = self.extras.0.swap(0, Relaxed);
         if let Some(price) = room.price {
             (0..repeats).for_each(|_| price.charge(&mut self.uplink, now));
         }
@@ -178,7 +184,7 @@ mod tests {
         for tick in 0..3_000 {
             now += Duration::from_millis(20);
             if tick >= 150 && answered[tick - 150] {
-                callers.unfinished().add();
+                callers.extras().on_unfinished();
             }
             answered.push(call(&mut callers, 1, room, now).is_some());
         }

@@ -3,6 +3,7 @@
 //! QUIC opens the link, keeps its paths and closes it. Its streams could carry the frames too, but
 //! at twice the processor time: `journal/packets-beside-quic.md` has the figures.
 
+mod answers;
 mod arrivals;
 mod batch;
 mod flight;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use patchswarm_pacing::Lane;
 
 use self::{
+    answers::{Answers, LATE_ACK_DELAY, WORTH_ANSWER},
     arrivals::{ACK_DELAY, Arrivals},
     flight::{Flight, Load},
     inbox::Inbox,
@@ -54,6 +56,7 @@ pub struct Channel {
     inboxes: [Inbox; 3],
     arrivals: Arrivals,
     waste: Waste,
+    answers: Answers,
     /// What the next packet must have in it.
     owes_credit: bool,
     owes_ping: bool,
@@ -120,6 +123,7 @@ impl Channel {
             inboxes: frame_max.map(Inbox::new),
             arrivals: Arrivals::default(),
             waste: Waste::new(now),
+            answers: Answers::new(now),
             owes_credit: false,
             owes_ping: false,
             owes_response: None,
@@ -230,7 +234,7 @@ impl Channel {
             |&(_, number): &(u32, u32)| number < PACKETS_MAX && !self.arrivals.has(number);
         let Some((_, number)) = header.filter(is_fresh) else { return Ok(false) };
         let Some(mut parts) = self.opening.open(packet) else { return Ok(false) };
-        let mut ack_delay = None;
+        let (mut ack_delay, mut challenge, first) = (None, None, arrivals.len());
         while !parts.is_empty() {
             match Part::decode(&mut parts).ok_or(Misuse("a malformed packet"))? {
                 Part::Piece(piece) => {
@@ -265,13 +269,16 @@ impl Channel {
                 }
                 Part::Note(note) => arrivals.push(Arrival::Note(note)),
                 Part::Ping(_) => ack_delay = Some(Duration::ZERO),
-                Part::Challenge(token) => {
-                    self.owes_response = Some(token);
-                    arrivals.push(Arrival::Challenged);
-                }
+                Part::Challenge(token) => challenge = Some(token),
                 Part::Response(token) => arrivals.push(Arrival::Response(token)),
             }
         }
+        let asks = ack_delay.is_some() || challenge.is_some();
+        if !self.may_answer(len, asks, &mut arrivals[first..], now) {
+            (ack_delay, challenge) = (ack_delay.and(Some(LATE_ACK_DELAY)), None);
+        }
+        self.owes_response = challenge.or(self.owes_response);
+        arrivals.extend(challenge.map(|_| Arrival::Challenged));
         self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
         let is_newest = number >= self.arrivals.end();
         self.flight.traffic.missed_packets += u64::from(number.saturating_sub(self.arrivals.end()));
@@ -320,6 +327,26 @@ impl Channel {
             true => Ok(()),
             false => Err(Misuse("the key is used up")),
         }
+    }
+
+    /// Takes what a packet has `brought`. If it gets no prompt answer, its notes get no echo.
+    fn may_answer(
+        &mut self,
+        len: usize,
+        asks: bool,
+        brought: &mut [Arrival],
+        now: Instant,
+    ) -> bool {
+        let has_frame = brought.iter().any(|it| matches!(it, Arrival::Frame(..)));
+        let asks =
+            asks || brought.iter().any(|it| matches!(it, Arrival::Note(it) if it.wants_echo));
+        let may = !asks || self.answers.allow(has_frame || len >= WORTH_ANSWER, now);
+        for arrival in brought {
+            if let Arrival::Note(note) = arrival {
+                note.wants_echo &= may;
+            }
+        }
+        may
     }
 
     fn owes_packet(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::{
     convert::Infallible,
     future::pending,
+    mem::replace,
     net::SocketAddr,
     time::{Duration, Instant},
 };
@@ -41,6 +42,8 @@ const MUTE_AFTER: Duration = Duration::from_millis(1500);
 const FIRST_LOOK: Duration = Duration::from_millis(250);
 /// QUIC is asked for at most one ping in this long.
 const PING_PAUSE: Duration = Duration::from_millis(50);
+/// QUIC may send one byte more for so many that the channel has carried.
+const CARRIED_PER_QUIC_BYTE: u64 = 32;
 /// An IPv6 header is this much longer than an IPv4 one.
 const IPV6_EXTRA: usize = 20;
 
@@ -81,7 +84,7 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
         }
         never = follow_paths(host, link, &connection) => match never {},
         never = judge_udp(host, link, (&connection, at), &in_trouble), if uses_udp => match never {},
-        never = ping(&ping_quic, &connection, &in_trouble) => match never {},
+        never = ping(host, link, (&ping_quic, &connection), &in_trouble) => match never {},
     };
     host.connections().remove(&link);
     if uses_udp {
@@ -166,10 +169,21 @@ async fn judge_udp(
     }
 }
 
-async fn ping(asked: &Notify, connection: &Connection, in_trouble: &Notify) -> Infallible {
+/// The link may have moved, for which QUIC must send full packets. What it has carried pays for those.
+async fn ping(
+    host: &Host,
+    link: u64,
+    (asked, connection): (&Notify, &Connection),
+    in_trouble: &Notify,
+) -> Infallible {
+    let mut counted = 0;
     loop {
         asked.notified().await;
         in_trouble.notify_one();
+        let traffic = host.pacer_of(link).channel(link).map(Channel::traffic);
+        let carried = traffic.map_or(counted, |it| it.delivered_bytes + it.received_bytes);
+        connection
+            .add_allowance((carried - replace(&mut counted, carried)) / CARRIED_PER_QUIC_BYTE);
         connection.paths().iter().for_each(|path| path.ping());
         sleep(PING_PAUSE).await;
     }

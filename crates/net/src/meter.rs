@@ -4,30 +4,48 @@ use std::{
     any::Any,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
 
-use iroh::endpoint::{Controller, ControllerFactory};
+use iroh::endpoint::{Controller, ControllerFactory, SendAllowance};
 
-use crate::wire::PACKET_HEADERS;
+use crate::{budget::HANDSHAKE_BYTES, wire::PACKET_HEADERS};
 
 /// QUIC sends only a handshake and a few small packets, so its window never needs to change.
 const QUIC_WINDOW: u64 = 48_000;
 
+/// What QUIC may send on one connection. It goes ahead of all blocks, and any stranger can make us
+/// answer. An idle link needs an eighth of this rate, and a change of address two full packets.
+const QUIC_ALLOWANCE: SendAllowance = SendAllowance {
+    handshake: 3 * HANDSHAKE_BYTES as u64,
+    fresh: 1_000,
+    bytes_per_second: 256,
+    saved: 4_000,
+    datagram_overhead: PACKET_HEADERS,
+};
+
 /// Bytes on the link, with headers, acknowledgements, handshakes and retransmissions.
 #[derive(Debug, Default)]
-pub(crate) struct Meter(AtomicUsize);
+pub(crate) struct Meter {
+    bytes: AtomicUsize,
+    /// Only tests say so.
+    allows_all: AtomicBool,
+}
 
 impl Meter {
     pub(crate) fn add(&self, bytes: usize) {
-        self.0.fetch_add(bytes, Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
     }
 
     /// What was added since the last call.
     pub(crate) fn take(&self) -> usize {
-        self.0.swap(0, Relaxed)
+        self.bytes.swap(0, Relaxed)
+    }
+
+    pub(crate) fn allow_all(&self) {
+        self.allows_all.store(true, Relaxed);
     }
 }
 
@@ -35,6 +53,10 @@ impl Meter {
 impl ControllerFactory for Meter {
     fn build(self: Arc<Self>, _: Instant, mtu: u16) -> Box<dyn Controller> {
         Box::new(Metered { meter: self, mtu })
+    }
+
+    fn allowance(&self) -> Option<SendAllowance> {
+        (!self.allows_all.load(Relaxed)).then_some(QUIC_ALLOWANCE)
     }
 }
 

@@ -40,6 +40,7 @@ impl Arrivals {
     }
 
     /// Records a packet. `delay` is how long its acknowledgement may wait, if it needs one.
+    /// One that may wait longer than is usual is never urgent.
     pub(super) fn add(&mut self, number: u32, delay: Option<Duration>, now: Instant) {
         let is_in_order = number == self.end();
         self.seen.insert(number..number + 1);
@@ -52,8 +53,8 @@ impl Arrivals {
         let Some(delay) = delay else { return };
         let (count, due) = self.owed.unwrap_or((0, now + delay));
         // The sender should hear of a loss at once.
-        let is_urgent = !is_in_order || delay.is_zero() || count + 1 >= PACKETS_PER_ACK;
-        self.owed = Some((count + 1, if is_urgent { due.min(now) } else { due }));
+        let is_urgent = delay <= ACK_DELAY && (!is_in_order || count + 1 >= PACKETS_PER_ACK);
+        self.owed = Some((count + 1, due.min(if is_urgent { now } else { now + delay })));
         self.latest_at = Some(now);
     }
 

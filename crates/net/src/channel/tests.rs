@@ -210,3 +210,24 @@ fn a_packet_that_was_taken_for_a_replay_is_never_acknowledged() {
     let ack = pair.ends[1].arrivals.take_ack(pair.now).unwrap();
     assert_eq!(ack.ranges.into_iter().flatten().find(|number| !taken.contains(number)), None);
 }
+
+#[test]
+fn short_packets_that_end_no_frame_get_few_answers_and_a_frame_its_own_at_once() {
+    let note = Part::Note(Note { wants_echo: true, ..Note::default() });
+    for part in [Part::Ping(0), Part::Credit([0; 3]), Part::Challenge(1), note] {
+        let (mut pair, mut answers) = (Pair::new(0, 0.0), 0);
+        for _ in 0..1_000 {
+            pair.now += STEP;
+            // The first is left out, since a gap is told of at once.
+            let [_, packet] = [(); 2].map(|()| pair.ends[0].write_raw(&part.to_vec(), pair.now));
+            let arrivals = pair.receive(1, packet.unwrap().seal());
+            let asks = |it: &&Arrival| matches!(it, Arrival::Note(note) if note.wants_echo);
+            answers += arrivals.iter().filter(asks).count() + pair.written(1).len();
+        }
+        assert!((4..=12).contains(&answers), "{answers} answers in 2 s to {part:?}");
+
+        pair.push(0, Lane::Control, 1);
+        pair.written(0).into_iter().for_each(|packet| _ = pair.receive(1, packet));
+        assert!(pair.ends[1].deadline().unwrap() <= pair.now + ACK_DELAY);
+    }
+}

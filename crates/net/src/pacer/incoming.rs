@@ -104,6 +104,7 @@ impl Pacer {
                 // What went to the old address is lost, and the answer to a ping shows that.
                 if state.route.on_response(token) {
                     state.channel.ping();
+                    state.ping_quic.notify_one();
                 }
             }
         }
