@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use iroh::{Endpoint, endpoint::Connection};
+use iroh::{Endpoint, PublicKey, endpoint::Connection};
 use tokio::sync::{Semaphore, broadcast};
 
 use crate::{
@@ -80,6 +80,21 @@ impl Host {
 
     pub(crate) fn next_serial(&self, line: Line) -> u64 {
         self.next_link.fetch_add(1, Relaxed) * 2 + line as u64
+    }
+
+    pub(crate) fn is_linked_to(&self, peer: &PublicKey) -> bool {
+        self.connections().values().any(|it| it.remote_id() == *peer)
+    }
+
+    /// Whether any link by UDP that leaves the home's network answers its probes, if we have one.
+    pub(crate) fn is_answered_by_udp(&self) -> Option<bool> {
+        let connections = self.connections();
+        let by_udp = connections.iter().filter(|&(&link, connection)| {
+            Line::of(link) == Line::Internet && connection.paths().iter().any(|it| !it.is_relay())
+        });
+        let mut answers = by_udp
+            .filter_map(|(&link, _)| self.pacer().channel(link).map(|it| !it.is_unanswered()));
+        Some(answers.next()? || answers.any(|it| it))
     }
 
     pub(crate) fn connections(&self) -> MutexGuard<'_, HashMap<u64, Connection>> {

@@ -33,11 +33,13 @@ const ASK_ALL_AT: u32 = 2;
 /// must wait. It gives the dial up, and a later one tries again.
 const DIRECT_LINKS_ENOUGH: usize = 3;
 
-/// Takes no time if the peer is not behind a NAT, and our UDP works.
+/// Takes no time if the peer is not behind a NAT, and our UDP works. If that `is_suspect`, TCP is
+/// tried too, and takes over unless UDP answers first.
 pub(crate) async fn locate(
     nat: &Arc<Nat>,
     peer: PublicKey,
     address: Address,
+    is_suspect: bool,
 ) -> Option<TransportAddr> {
     if let Some(home) = address.home {
         let path = meet(nat, peer.as_bytes(), address, Introducer::Origin(home)).await?;
@@ -45,7 +47,7 @@ pub(crate) async fn locate(
     }
     let at = reachable(address.direct?);
     let tries_udp = !nat.falls_back(&peer);
-    if tries_udp && !nat.doubts_udp_to(Some(at)) {
+    if tries_udp && !is_suspect && !nat.doubts_udp_to(Some(at)) {
         return Some(TransportAddr::Ip(at));
     }
     let path = tunnel::race(nat, peer, at, tries_udp).await;

@@ -75,6 +75,25 @@ pub(super) async fn race(
     }
 }
 
+/// Whether the peer answers by TCP, and has lately turned no caller away.
+pub(crate) async fn has_room_by_tcp(peer: PublicKey, at: SocketAddr) -> bool {
+    ask_owner(peer, at).await.is_some_and(|owner| !owner.is_busy)
+}
+
+/// For a peer that has just answered by TCP.
+pub(crate) async fn open_tunnel(
+    nat: &Arc<Nat>,
+    peer: PublicKey,
+    at: SocketAddr,
+) -> Option<TransportAddr> {
+    let mut attempt = Attempt::new(nat.clone(), rand::random());
+    let (probe, paths) = (Signal::probe(attempt.nonce, peer.as_bytes()), [path(at, peer)?]);
+    tokio::select! {
+        heard = timeout(OPENING_MAX, attempt.hear()) => heard.ok().map(|_| paths[0].remote().into()),
+        never = repeat(nat, &paths, &probe) => match never {},
+    }
+}
+
 /// iroh keeps calling a relay for a minute. The address may be gossip, and a stranger's, so we
 /// first ask once whose relay it is.
 pub(super) async fn ask_owner(peer: PublicKey, at: SocketAddr) -> Option<Owner> {

@@ -1,6 +1,6 @@
 //! Firewalls that pass some UDP, or that come on later. Host 1 is an origin, and host 3 a player.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use patchswarm_net::{Address, Config, Event, Lane};
 use tokio::time::{sleep, timeout};
@@ -186,24 +186,35 @@ async fn a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_quic() {
     panic!("the seeder was never dialled by TCP");
 }
 
-/// No evidence reaches it meanwhile. See journal/bugs/a-silent-link-kept-a-player-from-tcp.md.
+async fn is_next_dial_by_tcp(player: &mut Peer, origin: &mut Peer) -> bool {
+    player.network.dial(origin.network.id(), at_origin());
+    let ended = player.wait(|event| match event {
+        Event::Linked { link, .. } => Some(Some(link)),
+        Event::DialFailed { .. } => Some(None),
+        _ => None,
+    });
+    ended.await.is_some_and(|link| !is_direct(player, link))
+}
+
+/// The protocol dials again after one and a half key intervals of silence, which leaves it half of one
+/// to expel a polluter in. So that dial must not wait until the firewall has been noticed.
 #[tokio::test]
-#[should_panic(expected = "known issue: a firewall is noticed too late for a short key interval")]
-async fn a_firewall_that_comes_on_is_noticed_within_two_key_intervals_of_a_second() {
-    const ISSUE: &str = "known issue: a firewall is noticed too late for a short key interval";
-    // A link that was in trouble already is given up sooner, so once would not show it.
-    for _ in 0..3 {
-        let Some(mut internet) = Internet::new() else { panic!("{ISSUE} (not tried here)") };
+async fn an_origin_that_a_new_firewall_has_silenced_is_reached_by_the_next_dial() {
+    for dropped in ["@th,64,2 0", ""] {
+        let Some(mut internet) = Internet::new() else { return };
         let (mut origin, _power) = origin(&mut internet, 1, true).await;
-        let (player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
-        player.network.send(0, Lane::Control, pattern(1));
-        sleep(Duration::from_secs(4)).await;
-        let start = Instant::now();
-        drop_udp(&internet, "");
-        player.network.send(0, Lane::Control, pattern(1));
-        while !player.network.doubts_udp() {
-            sleep(Duration::from_millis(50)).await;
-            assert!(start.elapsed() < Duration::from_secs(2), "{ISSUE}");
-        }
+        let (mut player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+        drop_udp(&internet, dropped);
+        assert!(is_next_dial_by_tcp(&mut player, &mut origin).await, "{dropped}");
     }
+}
+
+/// As after a partition, when no link is left and the origin answers every signal.
+#[tokio::test]
+async fn an_origin_is_reached_by_the_first_dial_if_only_handshakes_are_dropped() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    drop_udp(&internet, "@th,64,1 1");
+    assert!(is_next_dial_by_tcp(&mut player, &mut origin).await);
 }

@@ -1,0 +1,150 @@
+//! The caller's part of opening a link.
+
+use std::{future::pending, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+
+use iroh::{
+    EndpointAddr, PublicKey, TransportAddr,
+    endpoint::{ConnectOptions, Connection},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{HANDSHAKE_MAX, HANDSHAKE_WAIT_MAX, line_to, local_transport, room_for_handshake};
+use crate::{
+    Address, Event,
+    host::Host,
+    lines::Line,
+    linked::{Opened, run},
+    nat::{self, Failure},
+};
+
+/// An unanswered dial gives up its turn once the uplink could have carried this many handshakes.
+/// Its packet is repeated, and one through a relay costs three of them at least.
+const DIAL_TURN_HANDSHAKES: u32 = 9;
+/// After this a dial starts out of turn, so that dials to the dead never hold up one to the living.
+const DIAL_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A handshake by UDP has had two tries by now. One that we depend on is then tried by TCP as well.
+const TCP_BESIDE_AFTER: Duration = Duration::from_secs(1);
+
+pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address: Address) {
+    let Ok(id) = PublicKey::from_bytes(&peer) else {
+        return host.reporter.report_to(swarm, Event::DialFailed { peer });
+    };
+    let dial = Dial { host: &host, swarm, id, address };
+    // A peer that is cut off dials again and again. When the path returns, all those dials would
+    // get through together and fill its uplink with handshakes, so the first ends the rest.
+    let mut answered = host.answered.subscribe();
+    let overtaken = async { while answered.recv().await != Ok((swarm, peer)) {} };
+    let connected = tokio::select! {
+        connected = host.nat.dial(address.direct, || dial.open()) => connected,
+        () = overtaken => None,
+    };
+    drop(answered);
+    match connected {
+        Some(opened) => {
+            host.answered.send((swarm, peer)).ok();
+            let remote = opened.remote.clone();
+            if run(&host, opened).await {
+                dial.blame_udp(&remote, Failure::Mute);
+            }
+        }
+        None => host.reporter.report_to(swarm, Event::DialFailed { peer }),
+    }
+}
+
+struct Dial<'a> {
+    host: &'a Host,
+    swarm: usize,
+    id: PublicKey,
+    address: Address,
+}
+
+impl Dial<'_> {
+    async fn open(&self) -> Option<Opened> {
+        let &Self { host, id, address, .. } = self;
+        let place = host.places.clone().try_acquire_owned().ok()?;
+        // The owner dials a neighbour again when it has heard nothing for too long, and has no time
+        // for us to find out why.
+        let is_suspect = host.is_linked_to(&id) || host.is_answered_by_udp() == Some(false);
+        let remote = nat::locate(&host.nat, id, address, is_suspect).await?;
+        let turn = timeout(DIAL_WAIT_MAX, host.dialling.acquire()).await;
+        timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host)).await.ok()?;
+        let turn_max =
+            (host.pacer().handshake_time() * DIAL_TURN_HANDSHAKES).min(DIAL_WAIT_MAX / 2);
+        let mut connecting = pin!(self.connect_either_way(remote));
+        let prompt = timeout(turn_max, &mut connecting).await;
+        drop(turn);
+        let (connection, remote) = match prompt {
+            Ok(outcome) => outcome?,
+            Err(_) => connecting.await?,
+        };
+        Some(Opened { connection, line: line_to(host, &remote), remote, place })
+    }
+
+    /// A firewall may drop only handshakes. The first one goes on, so a slow peer stays on UDP.
+    async fn connect_either_way(
+        &self,
+        remote: TransportAddr,
+    ) -> Option<(Connection, TransportAddr)> {
+        let nat = &self.host.nat;
+        let mut first = pin!(self.connect(remote.clone()));
+        let answers_by_tcp = async {
+            sleep(TCP_BESIDE_AFTER).await;
+            match self.public(&remote) {
+                // Most other such dials are to players that have left.
+                Some(at)
+                    if (nat.is_origin_at(Some(at))
+                        || self.host.is_answered_by_udp() != Some(true))
+                        && nat::has_room_by_tcp(self.id, at).await =>
+                {
+                    at
+                }
+                _ => pending().await,
+            }
+        };
+        let at = tokio::select! {
+            outcome = &mut first => return outcome,
+            at = answers_by_tcp => at,
+        };
+        let by_tcp = async {
+            let path = nat::open_tunnel(nat, self.id, at).await?;
+            timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(self.host)).await.ok()?;
+            self.connect(path).await
+        };
+        tokio::select! {
+            biased;
+            Some(connected) = first => Some(connected),
+            Some(connected) = by_tcp => Some(connected),
+            else => None,
+        }
+    }
+
+    async fn connect(&self, remote: TransportAddr) -> Option<(Connection, TransportAddr)> {
+        let host = self.host;
+        let alpn = host.reporter.alpn_of(self.swarm)?;
+        let mut options = ConnectOptions::new();
+        if line_to(host, &remote) == Line::Local {
+            options = options.with_transport_config(local_transport(host));
+        }
+        let target = EndpointAddr::from_parts(self.id, [remote.clone()]);
+        let connect = async {
+            host.endpoint.connect_with_opts(target, &alpn, options).await.ok()?.await.ok()
+        };
+        let outcome = timeout(HANDSHAKE_MAX, connect).await;
+        let connection = outcome.inspect_err(|_| self.blame_udp(&remote, Failure::Unanswered));
+        Some((connection.ok()??, remote))
+    }
+
+    fn blame_udp(&self, remote: &TransportAddr, how: Failure) {
+        if let Some(at) = self.public(remote) {
+            self.host.nat.on_udp_failed(self.id, at, how);
+        }
+    }
+
+    /// The address, if this is UDP to a peer that is behind no NAT.
+    fn public(&self, remote: &TransportAddr) -> Option<SocketAddr> {
+        match *remote {
+            TransportAddr::Ip(at) if self.address.home.is_none() => Some(at),
+            _ => None,
+        }
+    }
+}
