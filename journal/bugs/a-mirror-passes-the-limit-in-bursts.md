@@ -1,16 +1,17 @@
-# A mirror passes `--down-mbit` in bursts
+# A mirror passed `--down-mbit` in bursts
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester, who tried to break the fixes to mirrors.
 
 **How it showed.** Under a limit of 1 Mbit/s the mean was 1.00, but the worst 5 s had 2.62.
 
-**Cause.** Only our reads are held back, so each new connection first fills its buffer at the line's speed.
+**Cause.** Only our reads were held back, so each new connection first filled its buffer at the line's speed.
 
-**Fix.** None yet. Under a limit we could ask for about a second's worth at a time, and pay for it beforehand.
+**Fix.** Under a limit, each request waits for its turn and asks for 0.4 s of it, which is paid for beforehand. A manifest is fetched in the same way, and again as a whole if its slices are not plainly of one
+file. A server that ignores ranges cannot be held back by us, except by our reads.
 
-**Test.** `a_mirror_keeps_to_the_limit_from_its_first_byte` in `crates/cli/tests/commands/slow_web.rs`.
+**Test.** `a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit` and `a_manifest_that_is_replaced_between_slices_is_no_mix` in `crates/mirror/tests/slices.rs`, and
+`a_mirror_keeps_to_the_limit_from_its_first_byte` in `crates/cli/tests/commands/slow_web.rs`, whose server now honours the range. The first and the last were run without the fix, and failed.
 
-**Still open.** Each new connection to a mirror passes `--down-mbit` for a moment, by as much as the system's buffer holds. The expected failure is
-`a_mirror_keeps_to_the_limit_from_its_first_byte`.
+**Cost.** A player with a limit makes up to 2.5 requests a second for large files. A request that fails has still used its 0.4 s.

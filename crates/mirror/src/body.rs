@@ -3,7 +3,9 @@
 use std::ops::{Deref, Range};
 use std::time::Duration;
 
-use reqwest::header::{ACCEPT_ENCODING, CONNECTION, LOCATION, RANGE};
+use reqwest::header::{
+    ACCEPT_ENCODING, CONNECTION, CONTENT_RANGE, ETAG, HeaderValue, LAST_MODIFIED, LOCATION, RANGE,
+};
 use reqwest::{Client, Response, StatusCode, Url, Version};
 use tokio::time::{Instant, timeout};
 
@@ -12,6 +14,9 @@ use crate::FetchError;
 /// A server must answer within this long, and then send [`TRICKLE_BYTES`] in each such time.
 const STALL: Duration = Duration::from_secs(10);
 const TRICKLE_BYTES: usize = 16 << 10;
+
+/// About what a server sends to open a connection with TLS, most of it certificates.
+const TLS_HANDSHAKE: usize = 4_500;
 
 /// More are taken for a loop.
 const REDIRECTS_MAX: usize = 10;
@@ -47,6 +52,18 @@ impl Body {
         let headers = self.response.headers().iter();
         32 + 2 * 72
             + headers.map(|(name, value)| name.as_str().len() + value.len() + 4).sum::<usize>()
+    }
+
+    /// The same for another request like it, if that needs a new connection.
+    pub(crate) fn connection_len(&self) -> usize {
+        3 * 72 + if self.url.scheme() == "https" { TLS_HANDSHAKE } else { 0 }
+    }
+
+    /// For a range: the whole file's length, and what else the server says of its version.
+    pub(crate) fn version(&self) -> Option<(u64, [Option<HeaderValue>; 2])> {
+        let header = |name| self.response.headers().get(name).cloned();
+        let len = header(CONTENT_RANGE)?.to_str().ok()?.rsplit_once('/')?.1.parse().ok()?;
+        Some((len, [ETAG, LAST_MODIFIED].map(header)))
     }
 
     pub(crate) fn is_range(&self) -> bool {

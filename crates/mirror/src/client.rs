@@ -1,5 +1,8 @@
 //! The requests. Whatever a server sends, they take bounded time and memory.
 
+mod small;
+
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -13,8 +16,10 @@ use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::sync::{OnceCell, RwLock};
 use tokio::time::{Instant, sleep};
 
+pub use self::small::SmallFile;
 use crate::body::Body;
 use crate::ranges::{self, Piece};
+use crate::throttle::Prepaid;
 use crate::{FetchError, Throttle};
 
 /// A generation may hold thousands of small files, and each costs a round trip.
@@ -33,15 +38,6 @@ pub struct Client(reqwest::Client);
 /// A [`Client`] that is made at its first use, since most players never need one. Clones share it.
 #[derive(Clone, Debug, Default)]
 pub struct LazyClient(Arc<OnceCell<Client>>);
-
-/// What [`Client::get_small`] brings.
-#[derive(Debug)]
-pub struct SmallFile {
-    /// The whole file.
-    pub bytes: Vec<u8>,
-    /// Where it lies, if the server redirected us.
-    pub moved_to: Option<String>,
-}
 
 /// What [`Client::generation`] brings.
 pub struct Delivery {
@@ -100,25 +96,6 @@ impl Client {
         Ok(Delivery { generation: checked.ok_or(FetchError::Wrong)?, setback })
     }
 
-    /// Fetches a whole file of at most `len_max` bytes.
-    pub async fn get_small(
-        &self,
-        url: &str,
-        len_max: usize,
-        throttle: &Throttle,
-    ) -> Result<SmallFile, FetchError> {
-        let url = parse(url)?;
-        let (mut body, mut bytes) = (Body::get(&self.0, &url, None).await?, Vec::new());
-        while let Some(chunk) = body.read().await? {
-            if bytes.len() + chunk.len() > len_max {
-                return Err(FetchError::TooLong);
-            }
-            bytes.extend_from_slice(&chunk);
-            throttle.pass(chunk.len()).await;
-        }
-        Ok(SmallFile { bytes, moved_to: (body.url != url).then(|| body.url.into()) })
-    }
-
     /// Once some pieces have come, one failure must not throw them away: of a thousand requests,
     /// one nearly always fails.
     async fn insist(
@@ -158,28 +135,49 @@ impl Client {
         mut place: &mut [u8],
         throttle: &Throttle,
     ) -> Result<(), FetchError> {
+        let mut url = url.clone();
+        while !place.is_empty() {
+            let start = range.end - place.len() as u64;
+            let (mut body, mut prepaid) = self.ask(&url, start..range.end, throttle).await?;
+            let len = match body.is_range() {
+                true => prepaid.bytes as usize,
+                false if start == 0 => place.len(),
+                false => return Err(FetchError::IgnoresRanges),
+            };
+            let mut slice = place.split_off_mut(..len).expect("no more is paid for than is wanted");
+            while !slice.is_empty() {
+                let chunk = body.read().await?.ok_or(FetchError::Truncated)?;
+                let (filled, rest) = slice.split_at_mut(chunk.len().min(slice.len()));
+                filled.copy_from_slice(&chunk[..filled.len()]);
+                slice = rest;
+                throttle.pass(chunk.len(), &mut prepaid).await;
+            }
+            url = body.url;
+        }
+        Ok(())
+    }
+
+    /// Asks for as much of the start of a range as the limit allows at once.
+    async fn ask(
+        &self,
+        url: &Url,
+        Range { start, end }: Range<u64>,
+        throttle: &Throttle,
+    ) -> Result<(Body, Prepaid), FetchError> {
         throttle.uplink.request(url.as_str()).await;
-        let body = Body::get(&self.0, url, Some(range)).await;
+        let prepaid = throttle.prepay(end - start).await;
+        let body = Body::get(&self.0, url, Some(&(start..start + prepaid.bytes))).await;
         let answered_at = body.as_ref().map_or(url, |body| &body.url);
         if answered_at != url {
             throttle.uplink.request(answered_at.as_str()).await;
         }
-        if !body.as_ref().is_ok_and(|body| body.keeps_connection(range.end - range.start)) {
+        let is_kept = body.as_ref().is_ok_and(|body| body.keeps_connection(end - start));
+        if !is_kept {
             throttle.uplink.connection(answered_at.as_str()).await;
         }
-        let mut body = body?;
-        throttle.pass_head(body.head_len()).await;
-        if !body.is_range() && range.start > 0 {
-            return Err(FetchError::IgnoresRanges);
-        }
-        while !place.is_empty() {
-            let chunk = body.read().await?.ok_or(FetchError::Truncated)?;
-            let (filled, rest) = place.split_at_mut(chunk.len().min(place.len()));
-            filled.copy_from_slice(&chunk[..filled.len()]);
-            place = rest;
-            throttle.pass(chunk.len()).await;
-        }
-        Ok(())
+        let body = body?;
+        throttle.count_overhead(body.head_len() + if is_kept { 0 } else { body.connection_len() });
+        Ok((body, prepaid))
     }
 }
 

@@ -13,6 +13,12 @@ const BURST: Duration = Duration::from_millis(50);
 /// The swarm's bytes hold mirrors back for no longer than this.
 const SWARM_DEBT_MAX: Duration = Duration::from_secs(2);
 
+/// Under a limit, one request asks for what it allows in this time. An answer comes at the line's
+/// speed, into the system's buffer, however slowly we read.
+const SLICE_TIME: Duration = Duration::from_millis(400);
+/// But for no less than this, or the heads would take much of the limit.
+const SLICE_MIN: u64 = 4_000;
+
 /// Headers count towards the limit, and take this share of a full TCP packet.
 const HEADER_SHARE: f64 = 0.045;
 
@@ -36,7 +42,15 @@ struct Account {
     swarm_bytes: u64,
 }
 
-/// The account just after a mirror's bytes were charged.
+/// Bytes that were charged before they were asked for.
+#[derive(Default)]
+pub(crate) struct Prepaid {
+    pub(crate) bytes: u64,
+    /// They count only while this is the limit.
+    bits_per_s: Option<u64>,
+}
+
+/// The account at the moment from which a mirror waits.
 #[derive(Clone, Copy)]
 struct Turn {
     bucket: Bucket<Instant>,
@@ -80,26 +94,48 @@ impl Throttle {
         }
     }
 
+    pub(crate) fn has_limit(&self) -> bool {
+        self.account().bits_per_s.is_some()
+    }
+
     /// All that mirrors have sent, good or bad.
     pub fn mirror_bytes(&self) -> u64 {
         self.account().mirror_bytes
     }
 
-    /// Counts bytes from a mirror, and waits until more may be read.
-    pub(crate) async fn pass(&self, bytes: usize) {
-        let turn = self.account().take_turn(bytes as u64);
-        self.uplink.acknowledge(bytes).await;
-        self.wait(turn).await;
-    }
-
-    /// The same for the head of an answer, which for a small file is much of it, but is no data.
-    pub(crate) async fn pass_head(&self, bytes: usize) {
-        let turn = {
+    /// Waits until the next request may go, and pays for as much of what is `wanted` as it may ask for.
+    pub(crate) async fn prepay(&self, wanted: u64) -> Prepaid {
+        let (turn, prepaid) = {
             let mut account = self.account();
-            account.charge(bytes as u64);
-            account.take_turn(0)
+            let (turn, bits_per_s) = (account.take_turn(0), account.bits_per_s);
+            let slice = bits_per_s.map(|it| (it as f64 / 8.0 * SLICE_TIME.as_secs_f64()) as u64);
+            let bytes = slice.map_or(wanted, |slice| slice.max(SLICE_MIN).min(wanted));
+            account.charge(bytes);
+            (turn, Prepaid { bytes, bits_per_s })
         };
         self.wait(turn).await;
+        prepaid
+    }
+
+    /// Counts bytes from a mirror. Beyond those that are `prepaid`, waits until more may be read.
+    pub(crate) async fn pass(&self, bytes: usize, prepaid: &mut Prepaid) {
+        let turn = {
+            let mut account = self.account();
+            let holds = prepaid.bits_per_s == account.bits_per_s;
+            let paid = if holds { prepaid.bytes.min(bytes as u64) } else { 0 };
+            prepaid.bytes -= paid;
+            account.mirror_bytes += paid;
+            (paid < bytes as u64).then(|| account.take_turn(bytes as u64 - paid))
+        };
+        self.uplink.acknowledge(bytes).await;
+        if let Some(turn) = turn {
+            self.wait(turn).await;
+        }
+    }
+
+    /// Counts what comes besides the data, which for a small file is much. The next request waits for it.
+    pub(crate) fn count_overhead(&self, bytes: usize) {
+        self.account().charge(bytes as u64);
     }
 
     async fn wait(&self, turn: Turn) {

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Launch, MIB, PATIENCE, Process};
-use crate::web::{Nginx, reply, scripted};
+use crate::web::{Nginx, reply, scripted, scripted_by_head};
 
 #[test]
 fn a_site_that_redirects_missing_files_to_plain_http_has_no_statement() {
@@ -42,14 +42,16 @@ fn events_come_while_a_slow_server_sends_the_manifest() {
 
 /// What the server could write, less what its own socket still holds, has reached the player.
 #[test]
-#[should_panic(expected = "known issue: a new connection fills its buffer")]
 fn a_mirror_keeps_to_the_limit_from_its_first_byte() {
     let (launch, (sender, written)) = (Launch::new(MIB, "--open"), mpsc::channel());
     let patch = launch.bytes.clone();
-    let url = scripted(move |path, caller| {
+    let url = scripted_by_head(move |path, head, caller| {
         if path != "/patch" {
             return reply(caller, 404, b"");
         }
+        let range = head.iter().find_map(|it| it.strip_prefix("range: bytes=")?.split_once('-'));
+        let (first, last) = range.unwrap();
+        let patch = &patch[first.parse().unwrap()..=last.parse().unwrap()];
         rustix::net::sockopt::set_socket_send_buffer_size(&*caller, 4096).unwrap();
         write!(caller, "HTTP/1.1 206 \r\nContent-Length: {}\r\n\r\n", patch.len()).unwrap();
         caller.set_write_timeout(Some(Duration::from_secs(1))).unwrap();
@@ -60,5 +62,5 @@ fn a_mirror_keeps_to_the_limit_from_its_first_byte() {
     });
     let _player = launch.get("out", &format!("--mirror {url}/patch --down-mbit 0.032"));
     let arrived = written.recv_timeout(PATIENCE).unwrap().saturating_sub(8192);
-    assert!(arrived <= 5 * 4000, "known issue: a new connection fills its buffer: {arrived}");
+    assert!(arrived <= 5 * 4000, "{arrived} bytes came at once");
 }
