@@ -53,6 +53,11 @@ impl Owner {
     pub(crate) fn tell(&self, event: Told) {
         self.events.send(event).ok();
     }
+
+    /// For an event that would be stale by the time that a launcher that is behind read it.
+    pub(crate) fn tell_if_room(&self, event: Told) {
+        self.events.try_send(event).ok();
+    }
 }
 
 impl Job {

@@ -12,8 +12,9 @@ pub(crate) type Work = fn(Request, &Owner) -> Result<(), Failure>;
 
 pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     let (state, early) = (files::with_suffix(&request.path, ".state"), owner.controls());
+    let tell = |report| owner.tell_if_room(Told::of_peer(&report));
     let loaded =
-        runtime::load_manifest_unless_stopped(&request.manifest, request.publisher, &early);
+        runtime::load_manifest_unless_stopped(&request.manifest, request.publisher, &early, &tell);
     let runtime::Loaded { manifest, found_at } = loaded.map_err(|error| match error {
         runtime::Error::Stopped if early.is_cancelled() => {
             runtime::cancel_download(&request.path, request.state.as_ref().unwrap_or(&state))
@@ -37,11 +38,12 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
 
 pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure> {
     let Request { manifest, publisher, path, .. } = &request;
-    let early = owner.controls();
-    let loaded = match update::load_manifest_unless_stopped(manifest, *publisher, path, &early) {
-        Err(update::Error::Stopped) => return Err(stopped(&early)),
-        loaded => loaded?,
-    };
+    let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
+    let loaded =
+        match update::load_manifest_unless_stopped(manifest, *publisher, path, &early, &tell) {
+            Err(update::Error::Stopped) => return Err(stopped(&early)),
+            loaded => loaded?,
+        };
     request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let defaults = update::Options::new(loaded.manifest, request.path.clone());
     let Request { linger, allow_older, disk_max, .. } = request;

@@ -7,13 +7,14 @@ use std::time::Duration;
 use clap::Args;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_runtime::{
-    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, cancel_download, files,
+    Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, Report, cancel_download, files,
     load_manifest_unless_stopped, peer_key,
 };
 use patchswarm_trust::PeerId;
 
 use crate::http::HttpArgs;
 use crate::log::LogArgs;
+use crate::outlet::EVENTS;
 use crate::payloads;
 
 #[derive(Debug, Args)]
@@ -223,8 +224,16 @@ impl PeerArgs {
         suffix: &str,
         controls: &Controls,
     ) -> Result<Options, Error> {
-        let loaded = load_manifest_unless_stopped(&self.manifest, self.publisher, controls)?;
+        let tell = |report| self.show_early(&report);
+        let loaded = load_manifest_unless_stopped(&self.manifest, self.publisher, controls, &tell)?;
         self.options_for(loaded, part, files::with_suffix(beside, suffix))
+    }
+
+    /// For a report that comes before there is a peer, and so a screen.
+    pub(crate) fn show_early(&self, report: &Report) {
+        if let Some(line) = serde_json::to_string(report).ok().filter(|_| self.json) {
+            EVENTS.send(&line);
+        }
     }
 
     pub(crate) fn options_for(

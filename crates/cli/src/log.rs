@@ -61,6 +61,7 @@ pub(crate) fn report(report: &Report) {
                 "progress"
             );
         }
+        Report::Fetching { done_bytes } => debug!(done_bytes, "fetching the manifest"),
         Report::Checking { done_bytes, total_bytes } => info!(done_bytes, total_bytes, "checking"),
         Report::Amended { serial, origins, mirrors } => {
             info!(serial, ?origins, ?mirrors, "the publisher has changed the servers");

@@ -173,6 +173,7 @@ impl Screen {
             &Report::Checking { done_bytes, total_bytes } => {
                 return self.progress(done_bytes, total_bytes, "checking what is on disk".into());
             }
+            Report::Fetching { .. } => return None,
             Report::Amended { .. } => "the publisher has changed the origins or mirrors".into(),
             // The error that follows says it all.
             Report::Withdrawn { .. } => return None,

@@ -76,7 +76,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         Error::Stopped if steering.controls().is_cancelled() => Failure::Cancelled,
         error => error.into(),
     };
-    let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &steering.controls())
+    let (controls, tell) = (steering.controls(), |report| args.peer.show_early(&report));
+    let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &controls, &tell)
         .map_err(told)?;
     let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
     let mut peer = args.peer.options_for(loaded, part, Options::default_state(install))?;

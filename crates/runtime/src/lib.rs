@@ -72,7 +72,7 @@ pub use driver::backlog::Backlog;
 pub use error::Error;
 pub use host::Host;
 pub use location::{
-    Loaded, is_url, load_manifest, load_manifest_unless_stopped, read_statements,
+    Loaded, Tell, is_url, load_manifest, load_manifest_unless_stopped, read_statements,
     statement_location,
 };
 pub use options::{Limits, Manners, Options, Part};

@@ -1,5 +1,6 @@
 //! Reading a manifest from a file or from the web.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -7,13 +8,18 @@ use patchswarm_mirror::{Client, LazyClient, SmallFile, Throttle, without_passwor
 use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
-use crate::{Controls, Error, Options, workers};
+use crate::{Controls, Error, Options, Report, workers};
 
 /// How long a player waits for the origins, and then for the mirrors. It may well be offline.
 pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+
+const FETCHING_EVERY: Duration = Duration::from_secs(1);
+
+/// Takes the reports that come before there is a peer.
+pub type Tell<'a> = &'a (dyn Fn(Report) + Sync);
 
 /// A manifest, and what was seen on the way to it.
 #[derive(Clone, Debug)]
@@ -31,17 +37,20 @@ pub struct Loaded {
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
 pub fn load_manifest(location: &Path, pinned: Option<PeerId>) -> Result<Manifest, Error> {
-    load_manifest_unless_stopped(location, pinned, &Controls::default()).map(|it| it.manifest)
+    load_manifest_unless_stopped(location, pinned, &Controls::default(), &drop)
+        .map(|it| it.manifest)
 }
 
 /// The same, but a fetch from the web ends in [`Error::Stopped`] once `controls` are stopped.
+/// Meanwhile it will `tell` of itself with [`Report::Fetching`], which must not block.
 pub fn load_manifest_unless_stopped(
     location: &Path,
     pinned: Option<PeerId>,
     controls: &Controls,
+    tell: Tell,
 ) -> Result<Loaded, Error> {
     let (manifest, found_at) = match as_url(location) {
-        Some(url) => fetch_manifest(url, pinned.is_some(), controls)?,
+        Some(url) => fetch_manifest(url, pinned.is_some(), controls, tell)?,
         None => (files::read_manifest(location)?, behind_link(location)?),
     };
     if let Some(pinned) = pinned.filter(|&pinned| pinned != manifest.publisher()) {
@@ -51,7 +60,7 @@ pub fn load_manifest_unless_stopped(
     let mut statements = Vec::new();
     for beside in std::iter::once(location).chain(found_at.as_deref()).map(statement_location) {
         statements.extend(match as_url(&beside) {
-            Some(url) => fetch_statements(url, controls)?,
+            Some(url) => fetch_statements(url, controls, tell)?,
             None => read_statements(beside)?,
         });
     }
@@ -129,8 +138,8 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 
 /// Whatever a web server sends for a missing file counts as none. But one that fails to answer may
 /// have a withdrawal.
-fn fetch_statements(url: &str, controls: &Controls) -> Result<Vec<Statement>, Error> {
-    match get(url, Statement::LEN_MAX, controls) {
+fn fetch_statements(url: &str, controls: &Controls, tell: Tell) -> Result<Vec<Statement>, Error> {
+    match get(url, Statement::LEN_MAX, controls, tell) {
         Ok(file) => statements_in(&file)
             .map_err(|reason| Error::Statement { path: without_password(url).into(), reason }),
         Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
@@ -143,18 +152,19 @@ fn fetch_manifest(
     url: &str,
     is_pinned: bool,
     controls: &Controls,
+    tell: Tell,
 ) -> Result<(Manifest, Option<PathBuf>), Error> {
     if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
-    let file = get(url, SMALL_FILE_MAX as usize, controls)?;
+    let file = get(url, SMALL_FILE_MAX as usize, controls, tell)?;
     let manifest = Manifest::from_bytes(&file.bytes)
         .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })?;
     Ok((manifest, file.moved_to.map(PathBuf::from)))
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.
-fn get(url: &str, len_max: usize, controls: &Controls) -> Result<SmallFile, Error> {
+fn get(url: &str, len_max: usize, controls: &Controls, tell: Tell) -> Result<SmallFile, Error> {
     let get = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::System)?;
@@ -164,6 +174,7 @@ fn get(url: &str, len_max: usize, controls: &Controls) -> Result<SmallFile, Erro
             tokio::select! {
                 biased;
                 () = limit_until_stopped(&throttle, controls) => Err(Error::Stopped),
+                never = report_fetching(&throttle, tell) => match never {},
                 bytes = fetch => {
                     bytes.map_err(|reason| Error::Fetch { url: without_password(url), reason })
                 }
@@ -173,6 +184,13 @@ fn get(url: &str, len_max: usize, controls: &Controls) -> Result<SmallFile, Erro
         bytes
     };
     std::thread::scope(|scope| workers::join(scope.spawn(get)))
+}
+
+async fn report_fetching(throttle: &Throttle, tell: Tell<'_>) -> Infallible {
+    loop {
+        tokio::time::sleep(FETCHING_EVERY).await;
+        tell(Report::Fetching { done_bytes: throttle.mirror_bytes() });
+    }
 }
 
 async fn limit_until_stopped(throttle: &Throttle, controls: &Controls) {

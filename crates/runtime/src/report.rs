@@ -29,6 +29,9 @@ const RATE_MEMORY: Duration = Duration::from_secs(5);
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Report {
+    /// Before all others, about once a second, while the manifest or a statement comes from the web.
+    /// The bytes are those of that file.
+    Fetching { done_bytes: u64 },
     /// The peer is on the network, under this key and at this address.
     Started { peer: PeerId, role: Role, listen: SocketAddr },
     /// About once a second.

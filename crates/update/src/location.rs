@@ -17,7 +17,7 @@ pub fn load_manifest(
     pinned: Option<PeerId>,
     install: &Path,
 ) -> Result<Manifest, Error> {
-    load_manifest_unless_stopped(location, pinned, install, &Controls::default())
+    load_manifest_unless_stopped(location, pinned, install, &Controls::default(), &drop)
         .map(|it| it.manifest)
 }
 
@@ -28,9 +28,11 @@ pub fn load_manifest_unless_stopped(
     pinned: Option<PeerId>,
     install: &Path,
     controls: &Controls,
+    tell: runtime::Tell,
 ) -> Result<runtime::Loaded, Error> {
     let recorded = if pinned.is_none() { pinned_publisher(install)? } else { None };
-    let loaded = runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls);
+    let loaded =
+        runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls, tell);
     // A captive portal answers with a web page.
     if let Err(error @ (Failed::Fetch { .. } | Failed::Manifest { .. } | Failed::Statement { .. })) =
         &loaded

@@ -1,7 +1,7 @@
 //! Web servers that are slow, odd, or quicker than a player's limit.
 
 use std::io::Write;
-use std::sync::mpsc;
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 
 use crate::harness::{Launch, MIB, PATIENCE, Process};
@@ -23,21 +23,23 @@ fn a_site_that_redirects_missing_files_to_plain_http_has_no_statement() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no event comes")]
 fn events_come_while_a_slow_server_sends_the_manifest() {
     let launch = Launch::new(100, "--open");
     let manifest = launch.read("pub/patch.manifest");
     let pin = patchswarm_trust::Manifest::from_bytes(&manifest).unwrap().publisher();
+    let has_heard = Arc::new(Barrier::new(2));
+    let may_answer = has_heard.clone();
     let url = scripted(move |path, caller| match path {
         "/manifest" => {
-            std::thread::sleep(Duration::from_secs(4));
+            may_answer.wait();
             reply(caller, 200, &manifest);
         }
         _ => reply(caller, 404, b""),
     });
     let mut player = launch.start(&format!("get {url}/manifest --publisher {pin} --output out"));
+    assert_eq!(player.expect("fetching")["done_bytes"], 0);
+    has_heard.wait();
     player.expect("started");
-    assert!(player.seen.len() > 1, "known issue: no event comes before the manifest");
 }
 
 /// What the server could write, less what its own socket still holds, has reached the player.
