@@ -1,6 +1,6 @@
 # A player tried only one address of an origin's name, and could wait for ever beside a live origin
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent tester of the promises, on real processes.
 
@@ -8,14 +8,13 @@ Found as new. Severity S2. Partly mended.
 
 **Cause.** Every dial, probe and signal went to the first address in the family of the player's socket.
 
-**Fix.** Dials take the addresses in turn, signals move on from one that does not answer, and a probe tries four. The first of the tester's players now saves. The others need peers that speak to
-sources in both families at once, which has not been tried.
+**Fix.** Dials take the addresses in turn, signals move on from one that does not answer, and a probe tries four. The first of the tester's players now saves.
+For the others, every peer at `0.0.0.0` now listens on IPv6 as well if an origin has a name, a source by TCP too. A name's IPv6 addresses are used if it has no IPv4 address that the machine has a route to.
 
 **Test.** `a_dead_address_under_an_origins_name_stalls_nobody` in `crates/cli/tests/commands/stalls.rs`, and `the_addresses_of_a_name_are_tried_in_turn_until_one_answers` in `crates/net/src/nat/introducers.rs`.
+For IPv6, the tests in `crates/net/tests/links/families.rs`, and `an_origin_whose_name_has_only_an_ipv6_address_is_in_reach` in `crates/runtime/src/driver/addresses.rs`. Those were run without the fix, and failed.
 
-**Cost.** After a link to a live address has ended, the next dial may go to a dead one.
+**Cost.** After a link to a live address has ended, the next dial may go to a dead one. Sources whose origins have names have an IPv6 port open.
+A player with only IPv6 has no path to peers that are known by IPv4 alone, and a machine whose route for IPv4 leads nowhere is taken to have one.
 
 **Independent check.** Players saved in 14 of 14 runs with one or two dead addresses beside the live one. Where the name server rotated its answers some took 14 s instead of 4 or 9, and with two dead addresses of three `withdraw` reached nobody in 2 runs of 3, and said so.
-
-**Still open.** An origin that is listed by name is reached only over IPv4, unless it and the player are both given `--listen [::]:PORT`. So a player with only IPv6 waits for ever. The expected failure is
-`an_origin_whose_name_has_only_an_ipv6_address_is_in_reach`.

@@ -25,23 +25,28 @@ const RTT_INITIAL: Duration = Duration::from_millis(150);
 /// How many of the system's free UDP ports are tried for one that is free on TCP too.
 const PORT_TRIES: usize = 32;
 
-/// Also takes the TCP port of the same number, for a peer that serves a relay.
+/// Also takes the TCP port of the same number, for a peer that serves a relay. IPv6 beside IPv4
+/// is taken only if it can be had.
 pub(crate) async fn bind(
     config: &Config,
     meter: &Arc<Meter>,
     ports: &Ports,
-) -> Result<(Endpoint, Option<TcpListener>), BindError> {
+) -> Result<(Endpoint, Vec<TcpListener>), BindError> {
     let mut tries = 1..if config.listen.port() == 0 { PORT_TRIES } else { 1 };
     loop {
         let endpoint = bind_udp(config, meter.clone(), ports.clone()).await?;
         let address = endpoint.bound_sockets().first().copied().unwrap_or(config.listen);
         match config.serve_relay.as_ref().map(|_| Relay::listen(address)).transpose() {
-            Ok(listener) => return Ok((endpoint, listener)),
+            Ok(None) => return Ok((endpoint, Vec::new())),
+            Ok(Some(listener)) => {
+                let beside = endpoint.bound_sockets().get(1).and_then(|&it| Relay::listen(it).ok());
+                return Ok((endpoint, [listener].into_iter().chain(beside).collect()));
+            }
             Err(_) if tries.next().is_some() => endpoint.close().await,
             Err(error) if config.is_origin() => return Err(error),
             Err(error) => {
                 tracing::warn!("players without UDP cannot use this seeder: {error}");
-                return Ok((endpoint, None));
+                return Ok((endpoint, Vec::new()));
             }
         }
     }

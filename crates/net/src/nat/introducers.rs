@@ -266,7 +266,7 @@ pub(super) async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> 
         return Some(address);
     }
     let found = lookup_host(&name).await.into_iter().flatten();
-    let found = found.filter(|address| address.is_ipv4() == nat.config.listen.is_ipv4()).collect();
+    let found = surroundings::usable_addresses(found.collect(), nat.config.listen);
     let mut state = lock(state);
     let entry = state.entry(id).filter(|entry| entry.name == name)?;
     // Another request may have looked it up meanwhile.

@@ -1,25 +1,31 @@
 //! What lies between this machine and the internet, judged from others' sightings of us.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, SocketAddrV6, UdpSocket};
 
 use super::signal::{Kind, Reach};
 use crate::Config;
 
-/// `sockets` are the addresses that we have bound, and `remote` is any that the first can reach.
+/// `sockets` are the addresses that we have bound, and `remote` is any that one of them can reach.
+/// Sightings by IPv6 count only if there are no others.
 pub(super) fn reach(
     sockets: &[SocketAddr],
     remote: SocketAddr,
     sightings: &[SocketAddr],
 ) -> Option<Reach> {
-    let bound = *sockets.first()?;
-    let kind = kind(bound.port(), sightings.iter().copied().filter(|&it| !is_own(bound, it)));
-    let local = match source_towards(bound, remote) {
+    let by_ipv4 = sightings.iter().any(|it| it.ip().to_canonical().is_ipv4());
+    let is_beside = !by_ipv4 && sockets.len() > 1;
+    let bound = *sockets.get(usize::from(is_beside))?;
+    let counted =
+        sightings.iter().copied().filter(|it| it.ip().to_canonical().is_ipv4() == by_ipv4);
+    let kind = kind(bound.port(), counted.clone().filter(|&it| !is_own(bound, it)));
+    let remote = [remote].into_iter().chain(counted).find(|it| it.is_ipv4() == bound.is_ipv4());
+    let local = match remote.and_then(|remote| source_towards(bound, remote)) {
         Some(SocketAddr::V4(local)) if !local.ip().is_loopback() => Some(local),
         _ => None,
     };
     // A public peer is better known by its IPv4 address, which everybody can call.
-    let ipv6 = sockets.get(1).filter(|_| kind != Kind::Public).and_then(|&it| global_ipv6(it));
-    Some(Reach { kind, mapped: None, local, ipv6 })
+    let ipv6 = sockets.get(1).filter(|_| kind != Kind::Public || is_beside);
+    Some(Reach { kind, mapped: None, local, ipv6: ipv6.and_then(|&it| global_ipv6(it)) })
 }
 
 /// Two origins show whether the outside port depends on the destination. With only one we go by
@@ -38,12 +44,30 @@ fn is_own(bound: SocketAddr, seen: SocketAddr) -> bool {
     bound.port() == seen.port() && UdpSocket::bind((seen.ip(), 0)).is_ok()
 }
 
-/// The IPv6 address to bind as well, for a player that listens on every IPv4 address of a machine
-/// that has both.
+/// The IPv6 address to bind as well, for a peer that listens on every IPv4 address. A player needs
+/// it if its machine has both, and any peer if an origin's name may lead to IPv6.
 pub(crate) fn ipv6_beside(config: &Config) -> Option<SocketAddr> {
     let any = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), config.listen.port());
-    let is_wanted = config.listen.ip() == Ipv4Addr::UNSPECIFIED && config.serve_relay.is_none();
-    (is_wanted && global_ipv6(any).is_some()).then_some(any)
+    let has_names = config.relays.iter().any(|it| it.parse::<SocketAddrV4>().is_err());
+    let is_wanted = || has_names || (config.serve_relay.is_none() && global_ipv6(any).is_some());
+    (config.listen.ip() == Ipv4Addr::UNSPECIFIED && is_wanted()).then_some(any)
+}
+
+/// Those of the addresses `found` under an origin's name that a peer which listens at `local` uses.
+///
+/// IPv4 comes first, since it is the address that the origin sees and passes on, and everybody can
+/// call it. IPv6 is used if the name or this machine's routes leave nothing else.
+pub fn usable_addresses(found: Vec<SocketAddr>, local: SocketAddr) -> Vec<SocketAddr> {
+    let (ipv4, ipv6): (Vec<_>, Vec<_>) = found.into_iter().partition(SocketAddr::is_ipv4);
+    let has_route = |from: IpAddr, to: &[SocketAddr]| {
+        to.iter().any(|&it| source_towards((from, 0).into(), it).is_some())
+    };
+    let needs_ipv6 = || {
+        local.ip().is_unspecified()
+            && has_route(Ipv6Addr::UNSPECIFIED.into(), &ipv6)
+            && !has_route(local.ip(), &ipv4)
+    };
+    if local.is_ipv6() || needs_ipv6() { ipv6 } else { ipv4 }
 }
 
 fn global_ipv6(bound: SocketAddr) -> Option<SocketAddrV6> {

@@ -2,13 +2,13 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use patchswarm_net::Address;
+use patchswarm_net::{Address, usable_addresses};
 use patchswarm_trust::{Origin, PeerId};
 
 /// Those that a socket at `local` can reach. Looked up at every dial, since the studio may move an origin.
 pub(crate) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
     let found = tokio::net::lookup_host(&origin.address).await.into_iter().flatten();
-    found.filter(|address| address.is_ipv4() == local.is_ipv4()).collect()
+    usable_addresses(found.collect(), local)
 }
 
 /// A name may have dead addresses beside a live one, so dials take them in `turn`.
@@ -44,10 +44,10 @@ mod tests {
 
     /// With no brackets, `::1` is resolved as a name is, and to an IPv6 address alone.
     #[tokio::test]
-    #[should_panic(expected = "known issue: an origin's name is reached only over IPv4")]
     async fn an_origin_whose_name_has_only_an_ipv6_address_is_in_reach() {
         let origins = [Origin { key: PeerId([1; 32]), address: "::1:7400".into() }];
         let found = addresses_of(&origins[0], default_listen(None, &origins)).await;
-        assert!(!found.is_empty(), "known issue: an origin's name is reached only over IPv4");
+        let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
+        assert_eq!(found.len(), usize::from(has_ipv6));
     }
 }
