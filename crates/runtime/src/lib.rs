@@ -67,7 +67,8 @@ mod workers;
 
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
-pub use courier::{Exchange, ask_for_statements, exchange_statements};
+pub use courier::{ask_for_statements, exchange_statements};
+pub use driver::Exchange;
 pub use driver::backlog::Backlog;
 pub use error::Error;
 pub use host::Host;

@@ -10,7 +10,7 @@ use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::{Controls, Error, Options, Report, workers};
 
-/// How long a player waits for the origins, and then for the mirrors. It may well be offline.
+/// How long a player waits for a peer that it has dialled, or for a mirror. It may well be offline.
 pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.

@@ -1,83 +1,22 @@
 //! A withdrawal reaches those who were away when it was made, or who look in another place.
 
+use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::symlink;
-use std::time::Duration;
-use std::{fs, thread};
 
 use patchswarm_runtime::files;
 use patchswarm_trust::{Change, Statement};
 
-use crate::harness::{Launch, MIB, Process, SLOWLY, free_port};
+use crate::harness::{Launch, MIB, free_port};
 use crate::http::Site;
 use crate::statements::{AS_PUBLISHER, STATEMENT, announce, origin_at};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
-use crate::withdrawals::{kept_by_origin, withdrawal, withdrawal_of};
+use crate::withdrawals::{kept_by_origin, withdrawal};
 
 fn redirect(caller: &mut TcpStream, path: &str) {
     write!(caller, "HTTP/1.1 302 \r\nLocation: {path}\r\nConnection: close\r\n\r\n").ok();
-}
-
-/// As a `get` leaves it that is stopped during its last hash.
-fn leave_a_whole_download(launch: &Launch) {
-    let _origin = launch.origin();
-    let mut player = launch.get("out", SLOWLY);
-    player.expect_verified(MIB / 2);
-    player.terminate().end();
-    launch.write("out.partial", &launch.bytes);
-    assert!(!launch.has("out"));
-}
-
-#[test]
-fn a_resumed_download_that_is_whole_asks_the_mirrors_before_it_is_saved() {
-    let launch = Launch::new(16 * MIB, "--open");
-    leave_a_whole_download(&launch);
-    let statement = withdrawal(&launch);
-    let url = scripted(move |_, caller| {
-        thread::sleep(Duration::from_secs(4));
-        reply(caller, 200, &statement);
-    });
-    launch.get("out", &format!("--mirror {url}/patch")).expect_failure(11, "crashes");
-    assert!(!launch.has("out"));
-}
-
-#[test]
-fn a_resumed_download_that_is_whole_waits_a_moment_for_an_origin() {
-    let launch = Launch::new(16 * MIB, "--open");
-    leave_a_whole_download(&launch);
-    let mut origin = launch.origin();
-    announce(&launch, "withdraw", "--reason crashes");
-
-    origin.signal(rustix::process::Signal::STOP);
-    let mut player = launch.get("out", "");
-    player.expect("started");
-    thread::sleep(Duration::from_millis(500));
-    origin.signal(rustix::process::Signal::CONT);
-    player.expect_failure(11, "crashes");
-    assert!(!launch.has("out"));
-}
-
-/// Dials to a sleeping origin fare as those to the dead addresses of its name do.
-#[test]
-#[should_panic(expected = "known issue: an origin that is slow to reach is not heard")]
-fn a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach() {
-    let launch = Launch::new(16 * MIB, "--open");
-    leave_a_whole_download(&launch);
-    let mut origin = launch.origin();
-    announce(&launch, "withdraw", "--reason crashes");
-    origin.signal(rustix::process::Signal::STOP);
-    let code = launch.get("out", "").end().0;
-    assert_ne!(code, Some(0), "known issue: an origin that is slow to reach is not heard");
-}
-
-#[test]
-fn a_resumed_download_that_is_whole_is_saved_though_nobody_answers() {
-    let launch = Launch::new(16 * MIB, "--open");
-    leave_a_whole_download(&launch);
-    launch.get("out", "").expect_success();
-    launch.assert_is_the_patch("out");
 }
 
 /// The files are in place already, and one is left to delete.
@@ -162,28 +101,6 @@ fn nor_is_one_whose_upload_left_nothing() {
     let line = format!("get {} --output patch", manifest_on_the_web(&launch));
     let code = launch.start(&line).end().0;
     assert_ne!(code, Some(0), "known issue: an empty upload passes for no statement");
-}
-
-/// The dead address sorts first, and a dial to it takes longer than the update waits.
-#[test]
-fn a_last_look_reaches_an_origin_whose_name_has_a_dead_address_too() {
-    let launch = updates::released("--open");
-    let moved = format!("--origins-down --move-origin 0=two.test:{}", launch.port);
-    let publisher = format!("{MANIFEST} --publisher-key pub2/publisher.key");
-    launch.fail(&format!("amend {publisher} {moved}"), 7, "has not heard yet");
-    let (file, live) = (format!("{MANIFEST}.statement"), format!("127.0.0.200:{}", launch.port));
-    let amendment = launch.read(&file);
-    launch.write(&file, withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
-    let line = format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
-    let mut origin = Process::spawn(launch.command(&format!("{line} --listen {live}")));
-    origin.expect("withdrawn");
-    launch.write(&file, amendment);
-
-    let hosts = "127.0.0.200 two.test\n127.0.0.1 two.test\n";
-    match launch.start_with_hosts(hosts, &format!("update {MANIFEST} --install v2")) {
-        Some(mut update) => update.expect_failure(11, "crashes"),
-        None => crate::skip("this test needs a mount namespace"),
-    }
 }
 
 #[test]

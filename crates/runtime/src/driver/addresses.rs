@@ -6,13 +6,13 @@ use patchswarm_net::{Address, usable_addresses};
 use patchswarm_trust::{Origin, PeerId};
 
 /// Those that a socket at `local` can reach. Looked up at every dial, since the studio may move an origin.
-pub(crate) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
+pub(super) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
     let found = tokio::net::lookup_host(&origin.address).await.into_iter().flatten();
     usable_addresses(found.collect(), local)
 }
 
 /// A name may have dead addresses beside a live one, so dials take them in `turn`.
-pub(crate) async fn look_up(origin: Origin, local: SocketAddr, turn: usize) -> (PeerId, Address) {
+pub(super) async fn look_up(origin: Origin, local: SocketAddr, turn: usize) -> (PeerId, Address) {
     let direct = in_turn(addresses_of(&origin, local).await, turn);
     (origin.key, Address { direct, home: None })
 }

@@ -6,8 +6,10 @@
 mod addresses;
 pub(crate) mod backlog;
 mod budget;
+mod calls;
 mod chore;
 mod enquiries;
+mod exchange;
 mod keeper;
 mod kept_statements;
 mod links;
@@ -15,6 +17,7 @@ mod memos;
 mod mirrors;
 mod outputs;
 mod proofs;
+mod question;
 mod saving;
 mod seeders;
 mod stalls;
@@ -39,12 +42,14 @@ use crate::record::Record;
 use crate::report::{Reports, Speedometer};
 use crate::workers::Workers;
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
-pub(crate) use addresses::{addresses_of, look_up};
 use budget::Budget;
+pub(crate) use calls::Patience;
+pub use exchange::Exchange;
 use keeper::Keeper;
 use links::Links;
 pub(crate) use links::base_config;
 use mirrors::Mirrors;
+pub(crate) use question::Question;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};
 
@@ -154,7 +159,7 @@ impl Driver {
             news: vec![Report::Started { peer, role, listen }],
         };
         if is_resumed {
-            driver.ask_before_saving();
+            driver.ask_before_saving(options);
         }
         driver.totals.generations_damaged = rotten.len() as u64;
         driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
@@ -211,6 +216,9 @@ impl Driver {
                 fetched = self.mirrors.fetched() => {
                     let now = self.at.now.monotonic;
                     self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
+                }
+                statements = self.audience.answer() => {
+                    statements.iter().for_each(|statement| _ = self.adopt(statement));
                 }
                 result = self.saving.finished() => finished = Some(result?),
                 result = self.keeper.finished() => result?,

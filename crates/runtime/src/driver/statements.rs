@@ -5,17 +5,23 @@
 //! us one gets a receipt, but only once no power cut can make us forget it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_protocol::{Input, LinkId, Role, Time};
 use patchswarm_trust::{Change, PeerId, Statement, StatementError};
-use tokio::time::MissedTickBehavior;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, sleep};
 
-use super::Driver;
-use crate::location::ASKING_MAX;
-use crate::{Error, Report};
+use super::exchange::Exchange;
+use super::question::Question;
+use super::{Driver, joined};
+use crate::{Error, Options, Report};
+
+/// For the peer's own dial to an origin, which nearly always makes a resumed download's question needless.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// How long a neighbour has to answer a withdrawal with its own copy, before its link is closed.
 const ANSWER_MAX: Duration = Duration::from_secs(2);
@@ -34,8 +40,8 @@ const CALL_ORIGINS_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Audience {
     origins: BTreeMap<LinkId, PeerId>,
-    /// Until when a save waits for an origin to speak.
-    awaits_origin_until: Option<Time>,
+    /// What a save waits for, unless an origin speaks first.
+    question: JoinSet<Result<Exchange, Error>>,
     /// When each was last sent our statement.
     told_at: BTreeMap<LinkId, Time>,
     owed_receipts: BTreeSet<LinkId>,
@@ -50,6 +56,12 @@ pub(super) struct Audience {
 }
 
 impl Audience {
+    /// Waits for the question to end, and returns what it has brought. Safe to cancel.
+    pub(super) async fn answer(&mut self) -> Vec<Statement> {
+        let Some(answer) = self.question.join_next().await else { return pending().await };
+        joined(answer).iter().flat_map(|it| it.manifest.statements().cloned()).collect()
+    }
+
     fn forget(&mut self, link: LinkId) {
         self.told_at.remove(&link);
         self.origins.remove(&link);
@@ -68,7 +80,7 @@ impl Driver {
             && message.lane() == Lane::Control
             && self.audience.origins.contains_key(link)
         {
-            self.audience.awaits_origin_until = None;
+            self.audience.question = JoinSet::new();
         }
         match &input {
             Input::Linked { link, peer, .. } => {
@@ -118,14 +130,17 @@ impl Driver {
 
     /// A download that is resumed may be whole already, and so be saved with no word from anyone. Any
     /// mirror may have supplied it.
-    pub(super) fn ask_before_saving(&mut self) {
-        self.audience.awaits_origin_until = Some(self.at.now.monotonic + ASKING_MAX);
+    pub(super) fn ask_before_saving(&mut self, options: &Options) {
+        let question = Question::new(self.links.manifest(), options);
+        self.audience.question.spawn(async {
+            sleep(HEAD_START).await;
+            question.ask().await
+        });
         self.mirrors.await_every_word();
     }
 
     pub(super) fn may_save(&self) -> bool {
-        self.audience.awaits_origin_until.is_none_or(|until| until <= self.at.now.monotonic)
-            && !self.mirrors.enquiries.hold_the_save()
+        self.audience.question.is_empty() && !self.mirrors.enquiries.hold_the_save()
     }
 
     /// To be called at every turn.

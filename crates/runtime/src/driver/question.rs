@@ -1,0 +1,57 @@
+//! A player asks the origins, and the peers that it knows of, whether its patch is withdrawn.
+
+use std::net::SocketAddr;
+
+use patchswarm_protocol::wire::Contact;
+use patchswarm_trust::{Manifest, Origin};
+
+use super::calls::Patience;
+use super::exchange::Exchange;
+use super::links::base_config;
+use crate::location::ASKING_MAX;
+use crate::state::remembered_contacts;
+use crate::{Error, Options};
+
+/// How many of the neighbours that it remembers a player asks, besides the origins.
+const NEIGHBOURS_ASKED: usize = 16;
+
+pub(crate) struct Question {
+    manifest: Manifest,
+    peers: Vec<Origin>,
+    from: Option<SocketAddr>,
+    patience: Patience,
+}
+
+impl Question {
+    pub(crate) fn new(manifest: &Manifest, options: &Options) -> Self {
+        Self {
+            manifest: manifest.clone(),
+            peers: [manifest.terms().origins.clone(), known_peers(options)].concat(),
+            // On any port, since a peer of ours may be serving on the one that is named.
+            from: options.listen.map(|listen| SocketAddr::new(listen.ip(), 0)),
+            patience: Patience::players(ASKING_MAX, options.limits.up),
+        }
+    }
+
+    pub(crate) async fn ask(self) -> Result<Exchange, Error> {
+        let Self { manifest, peers, from, patience } = self;
+        let mut config = base_config(&manifest, rand::random());
+        config.listen = from.unwrap_or(config.listen);
+        Exchange::with(&manifest, config, &peers, patience, Exchange::is_settled).await
+    }
+}
+
+/// Those that the user has named, and some from the last run, seeders first.
+fn known_peers(options: &Options) -> Vec<Origin> {
+    let mut remembered = remembered_contacts(&options.state, &options.manifest);
+    remembered.retain(|contact| contact.address.home.is_none());
+    remembered.sort_by_key(|contact| !contact.seeder);
+    remembered.truncate(NEIGHBOURS_ASKED);
+    let as_callee = |contact: &Contact| {
+        let is_origin = options.manifest.origin_index(&contact.peer).is_some();
+        let address = contact.address.direct.filter(|_| !is_origin)?;
+        Some(Origin { key: contact.peer, address: address.to_string() })
+    };
+    remembered.retain(|old| options.contacts.iter().all(|named| named.peer != old.peer));
+    options.contacts.iter().chain(&remembered).filter_map(as_callee).collect()
+}
