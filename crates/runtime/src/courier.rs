@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use patchswarm_mirror::LazyClient;
-use patchswarm_trust::{Manifest, Origin, Statement};
+use patchswarm_trust::{Manifest, Origin};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
 
 use crate::driver::{Exchange, Patience, Question, base_config, joined};
-use crate::location::{ASKING_MAX, enquire, manifest_urls};
+use crate::location::{ASKING_MAX, insist, manifest_urls};
 use crate::{Controls, Error, Options, amended_manifest};
 
 /// So that a mirror that fails is asked about six times.
@@ -26,47 +25,46 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
 
 /// The manifest under the latest statement that an origin has or, if none answers, a peer that we
 /// know of or a mirror. For a player that is about to act on what it has. Blocks likewise, or until
-/// `controls` are stopped.
+/// `controls` are stopped. If no peer answers, a damaged statement on the web is an error.
 pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
     let manifest = amended_manifest(&options.state, &options.manifest)?;
     let question = Question::new(&manifest, options);
     let ask = async {
-        match question.ask().await {
-            Ok(exchange) if exchange.is_settled() => exchange.manifest,
-            Ok(exchange) => ask_mirrors(&exchange.manifest, options).await,
-            Err(_) => ask_mirrors(&manifest, options).await,
+        let (so_far, is_alone) = match question.ask().await {
+            Ok(exchange) if exchange.is_settled() => return Ok(exchange.manifest),
+            Ok(exchange) => (exchange.manifest, exchange.answered.is_empty()),
+            Err(_) => (manifest.clone(), true),
+        };
+        match ask_mirrors(&so_far, options).await {
+            (latest, Some(damage)) if is_alone && latest.withdrawal().is_none() => Err(damage),
+            (latest, _) => Ok(latest),
         }
     };
     block_on(async {
         tokio::select! {
             amended = ask => amended,
-            () = controls.stopped() => manifest.clone(),
+            () = controls.stopped() => Ok(manifest.clone()),
         }
-    })
+    })?
 }
 
-/// And the manifest's server, and any mirror that an answer names.
-async fn ask_mirrors(manifest: &Manifest, options: &Options) -> Manifest {
+/// And the manifest's server, and any mirror that an answer names. Also returns the error for a
+/// statement that is damaged.
+async fn ask_mirrors(manifest: &Manifest, options: &Options) -> (Manifest, Option<Error>) {
     let (client, mut answers) = (LazyClient::default(), JoinSet::new());
     let own = [options.mirrors.clone(), manifest_urls(options)].concat();
-    let (mut manifest, mut asked) = (manifest.clone(), BTreeSet::new());
+    let (mut manifest, mut asked, mut damage) = (manifest.clone(), BTreeSet::new(), None);
     loop {
         for url in manifest.terms().mirrors.iter().chain(&own) {
             if asked.insert(url.clone()) {
-                answers.spawn(timeout(ASKING_MAX, ask_until_answered(url.clone(), client.clone())));
+                let (url, client) = (url.clone(), client.clone());
+                answers.spawn(async move { insist(&url, &client, MIRROR_PAUSE, ASKING_MAX).await });
             }
         }
-        let Some(answer) = answers.join_next().await else { return manifest };
-        manifest = manifest.amended_by_any(&joined(answer).unwrap_or_default());
-    }
-}
-
-/// An error does not say that there is no statement.
-async fn ask_until_answered(mirror: String, client: LazyClient) -> Vec<Statement> {
-    loop {
-        match enquire(&mirror, &client).await {
-            Some(statements) => return statements,
-            None => sleep(MIRROR_PAUSE).await,
+        match answers.join_next().await.map(joined) {
+            Some(Ok(statements)) => manifest = manifest.amended_by_any(&statements),
+            Some(Err(error)) => damage = Some(error),
+            None => return (manifest, damage),
         }
     }
 }

@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Client, LazyClient, SmallFile, Throttle, without_password};
-use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
+use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, without_password};
+use patchswarm_trust::{Manifest, PeerId, Statement};
+use tokio::time::{sleep, timeout};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::{Controls, Error, Options, Report, workers};
@@ -60,7 +61,9 @@ pub fn load_manifest_unless_stopped(
     let mut statements = Vec::new();
     for beside in std::iter::once(location).chain(found_at.as_deref()).map(statement_location) {
         statements.extend(match as_url(&beside) {
-            Some(url) => fetch_statements(url, controls, tell)?,
+            Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
+                fetch_statements(url, client, throttle).await
+            })?,
             None => read_statements(beside)?,
         });
     }
@@ -90,29 +93,39 @@ pub fn statement_location(beside: &Path) -> PathBuf {
     format!("{path}{}.statement{query}", if is_host_only { "/patch" } else { "" }).into()
 }
 
-/// A mirror's statements, unchecked. `None` if it has not said whether it has any.
-pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Option<Vec<Statement>> {
-    let url = statement_location(mirror.as_ref());
-    let (client, unlimited) = (client.get().await.ok()?, Throttle::default());
-    match client.get_small(url.to_str()?, Statement::LEN_MAX, &unlimited).await {
-        Ok(file) => statements_in(&file).ok(),
-        Err(error) => error.means_absent().then(Vec::new),
-    }
+/// A mirror's statements, unchecked. An error does not say that there are none.
+pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Result<Vec<Statement>, Error> {
+    let url = statement_location(mirror.as_ref()).to_string_lossy().into_owned();
+    let client = client.get().await.map_err(failure_at(&url))?;
+    fetch_statements(&url, &client, &Throttle::default()).await
+}
+
+/// Asks until the mirror answers, or for `time`. After that it is taken to have no statement, unless
+/// it has sent a damaged one, which is the error.
+pub(crate) async fn insist(
+    mirror: &str,
+    client: &LazyClient,
+    pause: Duration,
+    time: Duration,
+) -> Result<Vec<Statement>, Error> {
+    let mut so_far = Ok(Vec::new());
+    let asking = async {
+        loop {
+            match enquire(mirror, client).await {
+                Ok(statements) => return statements,
+                damage @ Err(Error::Statement { .. }) => so_far = damage,
+                Err(_) => {}
+            }
+            sleep(pause).await;
+        }
+    };
+    timeout(time, asking).await.map_or(so_far, Ok)
 }
 
 /// Beside which a running peer looks for statements, as it does on the mirrors.
 pub(crate) fn manifest_urls(options: &Options) -> Vec<String> {
     let places = options.location.iter().chain(&options.found_at);
     places.filter_map(|it| as_url(it)).map(String::from).collect()
-}
-
-/// Some sites answer with a page of their own for any file that they lack. But a statement that was
-/// cut short may have been a withdrawal.
-fn statements_in(file: &SmallFile) -> Result<Vec<Statement>, StatementError> {
-    match Statement::looks_like_file(&file.bytes) {
-        true => Statement::from_file(&file.bytes),
-        false => Ok(Vec::new()),
-    }
 }
 
 fn as_url(location: &Path) -> Option<&str> {
@@ -137,14 +150,42 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 }
 
 /// Whatever a web server sends for a missing file counts as none. But one that fails to answer may
-/// have a withdrawal.
-fn fetch_statements(url: &str, controls: &Controls, tell: Tell) -> Result<Vec<Statement>, Error> {
-    match get(url, Statement::LEN_MAX, controls, tell) {
-        Ok(file) => statements_in(&file)
-            .map_err(|reason| Error::Statement { path: without_password(url).into(), reason }),
-        Err(Error::Fetch { reason, .. }) if reason.means_absent() => Ok(Vec::new()),
-        Err(error) => Err(error),
+/// have a withdrawal, and a file that is there and damaged may have been one.
+async fn fetch_statements(
+    url: &str,
+    client: &Client,
+    throttle: &Throttle,
+) -> Result<Vec<Statement>, Error> {
+    let bytes = match client.get_small(url, Statement::LEN_MAX, throttle).await {
+        Ok(file) => file.bytes,
+        Err(error) if error.means_absent() => return Ok(Vec::new()),
+        Err(error) => return Err(failure_at(url)(error)),
+    };
+    if !Statement::looks_like_file(&bytes) {
+        // Some sites send a page, or nothing, for any file that they lack. Does this one?
+        let is_usual = match client.get_small(&absent_twin(url), Statement::LEN_MAX, throttle).await
+        {
+            Ok(usual) => usual.bytes.is_empty() || !bytes.is_empty(),
+            Err(FetchError::TooLong | FetchError::SentElsewhere) => !bytes.is_empty(),
+            Err(error) if error.means_absent() => false,
+            Err(error) => return Err(failure_at(url)(error)),
+        };
+        if is_usual {
+            return Ok(Vec::new());
+        }
     }
+    Statement::from_file(&bytes)
+        .map_err(|reason| Error::Statement { path: without_password(url).into(), reason })
+}
+
+/// A URL that is like this statement's, and at which nobody uploads anything.
+fn absent_twin(url: &str) -> String {
+    let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
+    format!("{path}.absent.statement{query}")
+}
+
+fn failure_at(url: &str) -> impl FnOnce(FetchError) -> Error {
+    move |reason| Error::Fetch { url: without_password(url), reason }
 }
 
 /// Also returns the URL at which it lay, if that is another.
@@ -157,31 +198,36 @@ fn fetch_manifest(
     if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
-    let file = get(url, SMALL_FILE_MAX as usize, controls, tell)?;
+    let file = on_the_web(url, controls, tell, async |client, throttle| {
+        client.get_small(url, SMALL_FILE_MAX as usize, throttle).await.map_err(failure_at(url))
+    })?;
     let manifest = Manifest::from_bytes(&file.bytes)
         .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })?;
     Ok((manifest, file.moved_to.map(PathBuf::from)))
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.
-fn get(url: &str, len_max: usize, controls: &Controls, tell: Tell) -> Result<SmallFile, Error> {
+fn on_the_web<T: Send>(
+    url: &str,
+    controls: &Controls,
+    tell: Tell,
+    fetch: impl AsyncFnOnce(&Client, &Throttle) -> Result<T, Error> + Send,
+) -> Result<T, Error> {
     let get = || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(Error::System)?;
         let throttle = Throttle::default();
-        let fetch = async { Client::new()?.get_small(url, len_max, &throttle).await };
-        let bytes = runtime.block_on(async {
+        let fetch = async { fetch(&Client::new().map_err(failure_at(url))?, &throttle).await };
+        let fetched = runtime.block_on(async {
             tokio::select! {
                 biased;
                 () = limit_until_stopped(&throttle, controls) => Err(Error::Stopped),
                 never = report_fetching(&throttle, tell) => match never {},
-                bytes = fetch => {
-                    bytes.map_err(|reason| Error::Fetch { url: without_password(url), reason })
-                }
+                fetched = fetch => fetched,
             }
         });
         runtime.shutdown_timeout(LOOKUP_WAIT);
-        bytes
+        fetched
     };
     std::thread::scope(|scope| workers::join(scope.spawn(get)))
 }

@@ -13,7 +13,7 @@ use crate::http::Site;
 use crate::statements::{AS_PUBLISHER, STATEMENT, announce, origin_at};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
-use crate::withdrawals::{kept_by_origin, withdrawal};
+use crate::withdrawals::{kept_by_origin, withdrawal, withdrawal_of};
 
 fn redirect(caller: &mut TcpStream, path: &str) {
     write!(caller, "HTTP/1.1 302 \r\nLocation: {path}\r\nConnection: close\r\n\r\n").ok();
@@ -94,13 +94,58 @@ fn one_that_was_cut_short_is_not_taken_for_none() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an empty upload passes for no statement")]
 fn nor_is_one_whose_upload_left_nothing() {
     let launch = Launch::new(MIB, "--open");
-    launch.write(STATEMENT, "");
-    let line = format!("get {} --output patch", manifest_on_the_web(&launch));
-    let code = launch.start(&line).end().0;
-    assert_ne!(code, Some(0), "known issue: an empty upload passes for no statement");
+    for upload in [&[][..], &[0; 100]] {
+        launch.write(STATEMENT, upload);
+        let line = format!("get {} --output patch", manifest_on_the_web(&launch));
+        launch.start(&line).expect_failure(3, "not a whole patchswarm statement");
+    }
+}
+
+#[test]
+fn a_site_that_sends_nothing_for_any_file_that_it_lacks_stops_nobody() {
+    let launch = Launch::new(MIB, "--open");
+    let manifest = launch.read("pub/patch.manifest");
+    let pin = patchswarm_trust::Manifest::from_bytes(&manifest).unwrap().publisher();
+    let url = scripted(move |path, caller| {
+        reply(caller, 200, if path == "/manifest" { &manifest } else { &[] });
+    });
+    launch.start(&format!("get {url}/manifest --publisher {pin} --output patch")).expect_success();
+}
+
+/// The option for a mirror of the patch, on which the statement's upload has left these bytes.
+fn mirror_with(launch: &Launch, upload: &[u8]) -> String {
+    let (patch, upload) = (launch.bytes.clone(), upload.to_vec());
+    let url = scripted(move |path, caller| match path {
+        "/patch" => reply(caller, 200, &patch),
+        "/patch.statement" => reply(caller, 200, &upload),
+        _ => reply(caller, 404, b""),
+    });
+    format!("--mirror {url}/patch")
+}
+
+#[test]
+fn one_that_was_cut_short_on_a_mirror_stops_a_player_that_reaches_no_peer_and_no_other() {
+    let launch = Launch::new(1000, "--open");
+    let uploads = [&withdrawal(&launch)[..60], &[]].map(|upload| mirror_with(&launch, upload));
+    let players = [launch.get("cut", &uploads[0]), launch.get("empty", &uploads[1])];
+    for mut player in players {
+        player.expect_failure(3, "not a whole patchswarm statement");
+    }
+    assert!(!launch.has("cut") && !launch.has("empty"));
+
+    let _origin = launch.origin();
+    launch.get("cut", &uploads[0]).expect_success();
+}
+
+#[test]
+fn a_last_look_does_not_take_one_that_was_cut_short_for_none() {
+    let launch = updates::released("--open");
+    let upload = withdrawal_of(&launch, MANIFEST, "pub2/publisher.key");
+    let url = scripted(move |_, caller| reply(caller, 200, &upload[..60]));
+    let line = format!("update {MANIFEST} --install v2 --mirror {url}");
+    launch.start(&line).expect_failure(3, "not a whole patchswarm statement");
 }
 
 #[test]

@@ -1,16 +1,17 @@
 //! Asks web mirrors for the statement that they may have beside the patch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::time::Duration;
 
 use patchswarm_mirror::LazyClient;
 use patchswarm_trust::Statement;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::joined;
-use crate::location::enquire;
+use crate::Error;
+use crate::location::{enquire, insist};
 
 /// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
 const ENQUIRY_MAX: Duration = Duration::from_secs(10);
@@ -18,15 +19,21 @@ const ENQUIRY_MAX: Duration = Duration::from_secs(10);
 /// Between requests to a mirror that holds up a save.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// The error is for a file that is there, and damaged.
+type Answer = Result<Vec<Statement>, Error>;
+
 /// Mirrors are named by their URLs.
 #[derive(Default)]
 pub(super) struct Enquiries {
-    running: JoinSet<Option<(String, Vec<Statement>)>>,
+    /// Each ends in the mirror, whether that has now been `heard`, and its answer.
+    running: JoinSet<Option<(String, bool, Answer)>>,
     asked: BTreeSet<String>,
     /// Those that have answered at least once, or have held up the save for as long as they may.
     heard: BTreeSet<String>,
     /// Those that have supplied part of the patch.
     used: BTreeSet<String>,
+    /// Those whose last answer was a damaged file.
+    damaged: BTreeMap<String, Error>,
     statements: Vec<Statement>,
 }
 
@@ -35,8 +42,12 @@ impl Enquiries {
         self.asked.insert(mirror.into());
         let (mirror, client) = (mirror.to_owned(), client.clone());
         self.running.spawn(async move {
-            let statements = timeout(ENQUIRY_MAX, enquire(&mirror, &client)).await.ok()??;
-            Some((mirror, statements))
+            let answer = match timeout(ENQUIRY_MAX, enquire(&mirror, &client)).await.ok()? {
+                Ok(statements) => Ok(statements),
+                Err(damage @ Error::Statement { .. }) => Err(damage),
+                Err(_) => return None,
+            };
+            Some((mirror, answer.is_ok(), answer))
         });
     }
 
@@ -51,16 +62,8 @@ impl Enquiries {
         }
         let (mirror, client) = (mirror.to_owned(), client.clone());
         self.running.spawn(async move {
-            let insist = async {
-                loop {
-                    match enquire(&mirror, &client).await {
-                        Some(statements) => return statements,
-                        None => sleep(RETRY_PAUSE).await,
-                    }
-                }
-            };
-            let statements = timeout(ENQUIRY_MAX, insist).await.unwrap_or_default();
-            Some((mirror, statements))
+            let answer = insist(&mirror, &client, RETRY_PAUSE, ENQUIRY_MAX).await;
+            Some((mirror, true, answer))
         });
     }
 
@@ -72,9 +75,20 @@ impl Enquiries {
     /// Waits for a request to end. Safe to cancel.
     pub(super) async fn answered(&mut self) {
         let Some(answer) = self.running.join_next().await else { return pending().await };
-        let Some((mirror, statements)) = joined(answer) else { return };
-        self.heard.insert(mirror);
-        self.statements.extend(statements);
+        let Some((mirror, is_heard, answer)) = joined(answer) else { return };
+        self.heard.extend(is_heard.then(|| mirror.clone()));
+        match answer {
+            Ok(statements) => {
+                self.damaged.remove(&mirror);
+                self.statements.extend(statements);
+            }
+            Err(error) => _ = self.damaged.insert(mirror, error),
+        }
+    }
+
+    /// Names a file that may have been a withdrawal.
+    pub(super) fn take_damage(&mut self) -> Option<Error> {
+        self.damaged.pop_first().map(|(_, error)| error)
     }
 
     /// One that a mirror has sent. It has not been checked.

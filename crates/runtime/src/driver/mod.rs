@@ -269,6 +269,7 @@ impl Driver {
         self.mind_budget();
         self.use_mirrors()?;
         if self.may_save() && std::mem::take(&mut self.wants_save) {
+            self.check_statements_on_the_web()?;
             self.saving.ask();
         }
         if self.next_tick <= now.monotonic {

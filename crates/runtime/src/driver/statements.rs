@@ -143,6 +143,15 @@ impl Driver {
         self.audience.question.is_empty() && !self.mirrors.enquiries.hold_the_save()
     }
 
+    /// For a player that reaches no peer, a damaged statement on the web may be the only sign of a
+    /// withdrawal. It is not signed, so it stops nobody who has a neighbour.
+    pub(super) fn check_statements_on_the_web(&mut self) -> Result<(), Error> {
+        match self.role == Role::Player && self.audience.told_at.is_empty() {
+            true => self.mirrors.enquiries.take_damage().map_or(Ok(()), Err),
+            false => Ok(()),
+        }
+    }
+
     /// To be called at every turn.
     pub(super) fn give_receipts(&mut self) {
         if !self.keeper.statements.are_synced() {
