@@ -98,6 +98,9 @@ fn open(
         if let Err(error) = state.keep_statements(manifest) {
             tracing::warn!(%error, "the publisher's statement was not saved");
         }
+        if let Err(error) = give_name_back(options, &state, stopped) {
+            tracing::warn!(%error, "the output did not get its name back");
+        }
         return Err(Error::Withdrawn(reason.into()));
     }
     let (identity, ticket) = credentials(options, &state)?;
@@ -134,6 +137,18 @@ fn open(
     };
     let kept = Kept { evidence, floods, memos: journal };
     Ok(Some(Opened { settings, state, kept, custody, verified, clock, record }))
+}
+
+/// An output that was taken back for a repair, which will now never be made.
+fn give_name_back(options: &Options, state: &Arc<State>, stopped: GiveUp) -> Result<(), Error> {
+    let Part::Player { output, repair: false, .. } = &options.part else { return Ok(()) };
+    if Download::awaits_its_name(options.place(output), &options.manifest)?
+        && let Some((Custody::Download(download), ..)) =
+            open_patch(options, &state.identity()?, state, stopped)?
+    {
+        download.put_back()?;
+    }
+    Ok(())
 }
 
 fn credentials(options: &Options, state: &State) -> Result<(Identity, Option<Ticket>), Error> {

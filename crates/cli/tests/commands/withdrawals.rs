@@ -259,23 +259,57 @@ fn an_output_that_has_rotted_keeps_its_name_if_the_patch_turns_out_to_be_withdra
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: only the run that found the rot")]
-fn an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of_the_withdrawal() {
-    let launch = Launch::new(MIB + 5, "--open");
+/// Leaves the rotten output at `out.partial`, with no origin running.
+fn find_rot_and_die(launch: &Launch, rotten: &str) -> Vec<u8> {
     let mut origin = launch.origin();
     launch.get("out", "").expect_success();
     origin.kill().end();
-    launch.rot("out");
+    launch.rot(rotten);
+    let before = launch.read(rotten);
     let mut first = launch.get("out", "");
-    while !launch.has("out.partial") {
-        first.expect("progress");
-    }
+    first.expect("started");
     first.kill().end();
+    assert!(launch.has("out.partial"));
+    before
+}
 
-    let _origin = launch.origin();
-    launch.succeed(WITHDRAW);
-    fs::remove_file(launch.path(STATEMENT)).unwrap();
+#[test]
+fn an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of_the_withdrawal() {
+    for is_beside_the_manifest in [false, true] {
+        let folder = crate::folders::folder_launch(GENERATION, "--open");
+        let file = Launch::new(MIB + 5, "--open");
+        for (launch, rotten) in [(file, "out"), (folder, "out/data/world")] {
+            let before = find_rot_and_die(&launch, rotten);
+            let _origin = launch.origin();
+            launch.succeed(WITHDRAW);
+            if !is_beside_the_manifest {
+                fs::remove_file(launch.path(STATEMENT)).unwrap();
+            }
+            launch.get("out", "").expect_failure(11, "crashes");
+            assert!(launch.read(rotten) == before && !launch.has("out.repairing"));
+        }
+    }
+}
+
+/// Only the first generation can be had, so the repair cannot end.
+#[test]
+fn one_that_is_half_repaired_does_not() {
+    let launch = Launch::new(MIB + 5, "--open");
+    find_rot_and_die(&launch, "out");
+    let mut served = launch.bytes.clone();
+    served[GENERATION..].fill(0);
+    let url = crate::web::scripted_by_head(move |path, head, caller| {
+        let range = head.iter().find_map(|it| it.strip_prefix("range: bytes=")?.split_once('-'));
+        let Some((first, last)) = range.filter(|_| path == "/patch") else {
+            return reply(caller, 404, b"");
+        };
+        reply(caller, 206, &served[first.parse().unwrap()..=last.parse().unwrap()]);
+    });
+    let mut repair = launch.get("out", &format!("--mirror {url}/patch"));
+    repair.expect_verified(GENERATION);
+    repair.kill().end();
+
+    launch.write(STATEMENT, withdrawal(&launch));
     launch.get("out", "").expect_failure(11, "crashes");
-    assert!(launch.has("out"), "known issue: only the run that found the rot gives the name back");
+    assert!(!launch.has("out"));
 }

@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use patchswarm_trust::{Identity, Manifest};
+use patchswarm_trust::{Identity, Manifest, PatchId};
 
 use super::aside::Aside;
 use super::careful::Careful;
 use super::lent::Lent;
 use super::names::{Names, Past, exists};
 use super::scan::GiveUp;
-use super::storage::Version;
+use super::storage::{Storage, Version};
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext, Place};
@@ -39,8 +39,9 @@ pub(crate) struct Download {
     /// Held across every rename and truncation, each of which first asks whether its save is
     /// still wanted.
     stage: Mutex<Stage>,
-    /// Whether this run found it as the output.
+    /// Whether this run found it as the output, or as an output to which no repair had written.
     was_output: bool,
+    id: PatchId,
     is_folder: bool,
 }
 
@@ -96,9 +97,13 @@ impl Download {
             false => open::partial(&names, manifest, past, &aside)?,
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
+        let was_output = in_place || (!repair && is_as_taken_back(&names, &*file, manifest)?);
+        if !was_output {
+            names.drop_note()?;
+        }
         let labels = open::labels(&state.labels());
         let careful = Arc::new(Careful::new(file.clone(), aside.clone(), layout));
-        let lent = Arc::new(Lent::new(careful.clone()));
+        let lent = Arc::new(Lent::new(careful.clone(), names.clone()));
         let patch = Patch::new(file, lent.clone(), labels, aside, manifest, identity);
         let download = Self {
             patch: Patch { selected, ..patch },
@@ -106,7 +111,8 @@ impl Download {
             careful,
             names,
             repair,
-            was_output: in_place,
+            was_output,
+            id: manifest.id(),
             is_folder: manifest.listing().is_some(),
             is_ours: true.into(),
             state: state.clone(),
@@ -256,7 +262,7 @@ impl Download {
                 self.patch.aside.take(partial, partial.file_name().unwrap_or_default().as_ref())?;
             }
             self.state.keep_ownership(output, Ownership::Left(file.version()?.fingerprint))?;
-            self.names.mark()?;
+            self.names.mark(self.may_be_put_back().then_some(self.id))?;
         }
         file.rename(output, partial)?;
         *stage = Stage::Partial;
@@ -265,9 +271,22 @@ impl Download {
         file.allow_writes(partial)
     }
 
+    fn may_be_put_back(&self) -> bool {
+        self.was_output && !self.repair && !self.lent.is_written()
+    }
+
     fn stage(&self) -> MutexGuard<'_, Stage> {
         self.stage.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// Whether the partial is an output to which no repair has written, and which still has its shape.
+fn is_as_taken_back(names: &Names, file: &dyn Storage, manifest: &Manifest) -> Result<bool, Error> {
+    if !names.is_unwritten(manifest.id())? {
+        return Ok(false);
+    }
+    let (version, layout) = (file.version()?, manifest.layout());
+    Ok(version.fits(layout.size()) || version.fits(working_len(layout)))
 }
 
 #[cfg(test)]

@@ -6,15 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_protocol::store::Disk;
 
+use super::names::Names;
+
 pub(super) struct Lent {
     disk: Arc<dyn Disk>,
+    names: Names,
     returned: AtomicBool,
     is_written: AtomicBool,
 }
 
 impl Lent {
-    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, returned: false.into(), is_written: false.into() }
+    pub(super) fn new(disk: Arc<dyn Disk>, names: Names) -> Self {
+        Self { disk, names, returned: false.into(), is_written: false.into() }
     }
 
     pub(super) fn is_written(&self) -> bool {
@@ -37,7 +40,10 @@ impl Disk for Lent {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.is_written.store(true, Ordering::SeqCst);
+        if !self.is_written() {
+            self.names.drop_note().map_err(io::Error::other)?;
+            self.is_written.store(true, Ordering::SeqCst);
+        }
         match self.returned.load(Ordering::SeqCst) {
             true => Err(io::Error::other("the output is saved, and held read-only")),
             false => self.disk.write(offset, bytes),

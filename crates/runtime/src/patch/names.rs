@@ -1,18 +1,26 @@
 //! The names that a download goes by, and what can be proved of whatever is at `OUTPUT.partial`.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
+
+use patchswarm_trust::PatchId;
 
 use super::folder::remove_listed;
 use crate::Error;
 use crate::files::{self, Access, FileContext, Kind, Lock, Place};
 use crate::state::{Fingerprint, Known, Ownership, State, known_in};
 
+/// With a patch's id, the note in a mark: the partial is that patch's output, and no repair has
+/// written to it yet.
+const UNWRITTEN: &str = "no repair has been written to this copy of ";
+
+#[derive(Clone)]
 pub(super) struct Names {
     pub(super) output: Place,
     pub(super) partial: Place,
-    /// An empty file that is there while `partial` is something that was once the output. It is not
-    /// in the state folder, which may be lost, and it holds for every patch.
+    /// A file that is there while `partial` is something that was once the output. It is not
+    /// in the state folder, which may be lost, and it holds for every patch. It is empty, or has the
+    /// note [`UNWRITTEN`].
     mark: Place,
 }
 
@@ -108,18 +116,53 @@ impl Names {
         Ok(Ownership::Downloading(Fingerprint::of_birth(&found)))
     }
 
-    /// To be called before the output is renamed to `partial`.
-    pub(super) fn mark(&self) -> Result<(), Error> {
+    /// To be called before the output is renamed to `partial`. If it is `unwritten`, it may get its
+    /// name back until the note is [dropped](Self::drop_note).
+    pub(super) fn mark(&self, unwritten: Option<PatchId>) -> Result<(), Error> {
+        self.unmark();
+        let write = |mut file: std::fs::File| {
+            // Without the note, only this run can give the name back.
+            unwritten.map(|patch| file.write_all(format!("{UNWRITTEN}{patch}").as_bytes()));
+            file.sync_all()
+        };
         match self.mark.open(Access::CreateNew) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            made => made.and_then(|file| file.sync_all()).to("create", &self.mark)?,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => self.drop_note()?,
+            made => made.and_then(write).to("create", &self.mark)?,
         }
         files::sync_folder_of(&self.mark)
     }
 
+    pub(super) fn is_unwritten(&self, patch: PatchId) -> Result<bool, Error> {
+        Ok(self.note()? == Some(patch.to_string().into_bytes()) && exists(&self.partial)?)
+    }
+
+    /// To be called before anything is written to `partial`.
+    pub(super) fn drop_note(&self) -> Result<(), Error> {
+        if self.note()?.is_some() {
+            let emptied = self.mark.open(Access::Write).and_then(|file| file.set_len(0));
+            emptied.to("write", &self.mark)?;
+        }
+        // Even if it is empty: the run that emptied it may have died before it synced that.
+        if files::if_present(self.mark.kind()).to("read", &self.mark)? == Some(Kind::File) {
+            self.mark.open(Access::Sync).and_then(|it| it.sync_all()).to("sync", &self.mark)?;
+        }
+        Ok(())
+    }
+
+    /// What follows [`UNWRITTEN`] in the mark.
+    fn note(&self) -> Result<Option<Vec<u8>>, Error> {
+        let found = files::if_present(self.mark.symlink_metadata()).to("read", &self.mark)?;
+        if !found.is_some_and(|it| it.is_file() && it.len() > 0) {
+            return Ok(None);
+        }
+        let bytes = files::read_own(self.mark.clone()).to("read", &self.mark)?;
+        Ok(bytes.and_then(|it| Some(it.strip_prefix(UNWRITTEN.as_bytes())?.to_vec())))
+    }
+
     /// A mark that stays only makes us more careful than we need be.
     pub(super) fn unmark(&self) {
-        let is_ours = self.mark.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
+        let is_ours = self.mark.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() == 0)
+            || matches!(self.note(), Ok(Some(_)));
         if is_ours && matches!(exists(&self.partial), Ok(false)) {
             files::remove_if_present(&self.mark).ok();
         }

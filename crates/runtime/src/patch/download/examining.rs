@@ -1,9 +1,11 @@
 //! What a start makes of the partial or the output that it finds.
 
+use patchswarm_trust::Manifest;
+
 use super::{Download, Found, Stage, Verified};
 use crate::Error;
-use crate::files::{self, FileContext};
-use crate::patch::names::Past;
+use crate::files::{self, FileContext, Place};
+use crate::patch::names::{Names, Past, exists};
 use crate::patch::scan::GiveUp;
 use crate::patch::storage::{Version, ensure_room, ranges_of};
 use crate::state::Ownership;
@@ -105,7 +107,7 @@ impl Download {
     /// what they had. To be called once no job runs any more.
     pub(crate) fn put_back(&self) -> Result<(), Error> {
         let (file, size, mut stage) = (&self.patch.file, self.patch.layout.size(), self.stage());
-        if *stage != Stage::Partial || !self.was_output || self.repair || self.lent.is_written() {
+        if *stage != Stage::Partial || !self.may_be_put_back() {
             return Ok(());
         }
         file.ensure_at(&self.names.partial)?;
@@ -118,6 +120,11 @@ impl Download {
         files::sync_folder_of(&self.names.output)?;
         self.names.unmark();
         Ok(())
+    }
+
+    /// Whether an earlier run may have left something to [put back](Self::put_back).
+    pub(crate) fn awaits_its_name(output: Place, manifest: &Manifest) -> Result<bool, Error> {
+        Ok(Names::new(output.clone()).is_unwritten(manifest.id())? && !exists(&output)?)
     }
 
     fn sync_found_output(&self, is_as_saved: bool) -> Result<(), Error> {
