@@ -7,16 +7,18 @@ Found as new. Severity S1. Partly mended.
 **How it showed.** The origin was up and had confirmed the withdrawal. An update that had its download installed the release. With four addresses,
 `withdraw` reached nobody.
 
-**Cause.** Addresses were dialled one after another, and a dead one takes 3.2 s, where the last look has 3. [Sorting
-them](a-rotating-name-server-gave-dials-a-dead-address.md) had made that certain for some names.
+**Cause.** Addresses were dialled one after another, and a dead one takes 3.2 s, where the last look had 3 in all. [Sorting
+them](a-rotating-name-server-gave-dials-a-dead-address.md) had made that certain for some names. Three fixes then tried to fit all dials into those 3 s: with a socket for each
+address, with pauses, and with shorter pauses. Each left out some address, or crowded it off a slow line.
 
-**Fix.** The last look, `amend` and `withdraw` dial up to eight addresses of a name at once, each from a socket of its own. At first every socket
-dialled every peer, which crowded the origin off a slow line; now each peer is dialled once for each of its addresses,
-origins first and 75 ms apart.
+**Fix.** The asking has no limit in all any more. It ends when an origin has answered or anybody has shown a withdrawal, or else once every name has been looked up and a dial to every
+address has run its course. Dials leave from one socket, origins' first, and far enough apart for 256 kbit/s. The last look, `amend`, `withdraw` and a resumed `get` all ask so.
 
-**Test.** `a_last_look_reaches_an_origin_whose_name_has_a_dead_address_too` in `crates/cli/tests/commands/withdrawals_missed.rs`.
+**Test.** `a_resumed_download_that_is_whole_tries_every_address_of_an_origin` and `a_last_look_waits_for_a_slow_name_server` in `crates/cli/tests/commands/withdrawals_asked_for.rs` were run without
+the last fix, and failed. `a_last_look_reaches_an_origin_whose_name_has_a_dead_address_too` is the first case. The tests in `crates/runtime/src/driver/calls.rs` show the order and the spacing.
 
-**Cost.** As many sockets and handshakes as a name has addresses, and up to 1 s more if a lookup is slow.
+**Cost.** Nothing while an origin answers at its first address. When all are down, an update waits about 3.5 s and 0.23 s more for each address of an origin or a known peer, where it waited 3 s: 7 s with 16 neighbours that have gone.
+A resumed `get` waits 1 s more than that, counted from its start. A name server that does not answer costs 10 s, and a low `--up-mbit` stretches the gaps. `withdraw` took 15 s, not 7, with 96 dead addresses.
 
 **Independent check.** With two to eight addresses, one of them live, an update refused the withdrawn release, and `withdraw` and `amend` reached the
 origin (3 of 3 in each case). But the release was still installed or saved with nine addresses, after a lookup that took over 1 s, by a resumed `get`
@@ -25,7 +27,7 @@ neighbour, eight addresses on a 256 kbit/s uplink let it through in 10 of 18 run
 address, that tester's script on slow lines gave exit 11 in 24 runs of 24. No test in the project shows the crowding. A third tester found that, with
 over 40 addresses, the pacing left the last ones undialled. They now all leave within 1.5 s. The testers' scripts, slow lines included, then gave the right exit in 42 runs of 42,
 the slowest update after 2.7 s of its 3. A second reader notes that an origin's later addresses now wait behind the neighbours.
+After the last fix the developer ran 26 of those testers' cases, and 14 with the live address given last, among them 20 addresses, a lookup of 4 s and a lost question. Each gave the right exit.
 
-**Still open.** A player that has the whole download waits only 3 s for an origin. So it can miss a withdrawal if the origin's name has dead addresses and it is a resumed `get`, if
-there are more than eight, or if the lookup takes over a second. Left to try: let the transport dial all of a name's addresses at once. The expected failure is
-`a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.
+**Still open.** A player that has the whole download saves it if no origin answers a whole dial, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
+just as if the origins were down and nothing withdrawn, and then it must finish. The expected failure is `a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.
