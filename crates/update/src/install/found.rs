@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use patchswarm_runtime::files::{self, FileContext, Marks};
 use patchswarm_trust::Digest;
@@ -185,6 +185,30 @@ pub(super) fn is_unchanged(
         | (Some(Found::Other), Some(Found::Other)) => true,
         _ => false,
     })
+}
+
+/// Whether `path` holds the file that a survey found in the stage. We have moved it or set its mode
+/// since, so its change time says nothing.
+pub(super) fn is_as_staged(path: &Path, then: &FoundFile, piece_len: u32) -> Result<bool, Error> {
+    let Some(Found::File(now)) = look(path)? else { return Ok(false) };
+    if then.is_settled && (now.len, now.stamp.1) == (then.len, then.stamp.1) {
+        return Ok(true);
+    }
+    let now = hashed(path, then.len, piece_len, &Pace::unwatched())?;
+    Ok(now.as_ref().and_then(Found::as_file).is_some_and(|now| now.pieces == then.pieces))
+}
+
+/// Looks at a path in the stage. A file that we have only just written is first made to look older,
+/// so that any later write shows. Where that fails, it will be hashed again instead.
+pub(super) fn look_in_stage(disk: &Disk, path: &Path) -> Result<Option<Found>, Error> {
+    match look(path)? {
+        Some(Found::File(file)) if !file.is_settled => {
+            let opened = disk.place(path).open_at_once(files::Access::Write);
+            opened.and_then(|file| file.set_modified(SystemTime::now() - 2 * TIME_STEP)).ok();
+            look(path)
+        }
+        found => Ok(found),
+    }
 }
 
 /// Hashes nothing.
