@@ -73,6 +73,7 @@ impl Job<'_> {
             return Ok(());
         }
         let (folders, files) = walk(&top)?;
+        self.note_taking(files.iter().map(|(path, _)| path), &folders)?;
         // Whoever has a file open may yet write to it. Nobody else will, now that it has moved.
         let users = disk.lasting_users(&files.iter().map(|(_, file)| file.clone()).collect())?;
         let versions = self.versions_at(files.iter().map(|(path, _)| path));
@@ -106,7 +107,7 @@ impl Job<'_> {
         let mut shelved = BTreeSet::new();
         for (path, file) in files {
             // Only a listed path is sure to be Unicode, so the rest keep their own last name.
-            let mut to = disk.own(&format!("{shelf}/{path}"));
+            let mut to = disk.own(&format!("{SET_ASIDE}/{shelf}/{path}"));
             to.set_file_name(file.file_name().unwrap_or_default());
             let folder = to.parent().unwrap_or(disk.root());
             if shelved.insert(folder.to_path_buf()) {
@@ -120,12 +121,12 @@ impl Job<'_> {
         disk.sync_all(&shelved)
     }
 
-    fn unused_shelf(&self) -> Result<String, Error> {
+    pub(super) fn unused_shelf(&self) -> Result<u64, Error> {
         let mut number = 1_u64;
         while is_present(&self.disk.own(&format!("{SET_ASIDE}/{number}")))? {
             number += 1;
         }
-        Ok(format!("{SET_ASIDE}/{number}"))
+        Ok(number)
     }
 
     /// For each path, folded, what the known builds have there in any spelling, and their piece lengths.

@@ -198,17 +198,19 @@ pub(super) fn is_as_staged(path: &Path, then: &FoundFile, piece_len: u32) -> Res
     Ok(now.as_ref().and_then(Found::as_file).is_some_and(|now| now.pieces == then.pieces))
 }
 
-/// Looks at a path in the stage. A file that we have only just written is first made to look older,
-/// so that any later write shows. Where that fails, it will be hashed again instead.
-pub(super) fn look_in_stage(disk: &Disk, path: &Path) -> Result<Option<Found>, Error> {
-    match look(path)? {
-        Some(Found::File(file)) if !file.is_settled => {
-            let opened = disk.place(path).open_at_once(files::Access::Write);
-            opened.and_then(|file| file.set_modified(SystemTime::now() - 2 * TIME_STEP)).ok();
-            look(path)
-        }
-        found => Ok(found),
+/// Makes what we have only just staged look older, so that any later write shows. Where that fails,
+/// the file is hashed again instead.
+pub(super) fn settle_staged(disk: &Disk) -> Result<(), Error> {
+    if !reading::is_folder(&disk.stage())? {
+        return Ok(());
     }
+    for path in reading::children(&disk.stage())? {
+        if matches!(look(&path)?, Some(Found::File(file)) if !file.is_settled) {
+            let opened = disk.place(&path).open_at_once(files::Access::Write);
+            opened.and_then(|file| file.set_modified(SystemTime::now() - 2 * TIME_STEP)).ok();
+        }
+    }
+    Ok(())
 }
 
 /// Hashes nothing.

@@ -116,6 +116,7 @@ impl<'a> Job<'a> {
 
         let mut plans = 0;
         loop {
+            found::settle_staged(self.disk)?;
             let mut survey = self.survey()?;
             self.take_back_if_untouched(&survey)?;
             self.heed_withdrawal(supply)?;
@@ -229,14 +230,19 @@ impl<'a> Job<'a> {
             if survey.is_stale(self.pace) {
                 return Ok(false);
             }
-            self.rewrite(&rewrite, survey)?;
+            self.rewrite(&rewrite, &changes, survey)?;
         }
         Ok(true)
     }
 
-    fn rewrite(&mut self, rewrite: &Rewrite, survey: &Survey) -> Result<(), Error> {
+    fn rewrite(
+        &mut self,
+        rewrite: &Rewrite,
+        changes: &changes::Changes,
+        survey: &Survey,
+    ) -> Result<(), Error> {
         let (disk, before) = (self.disk, self.record.clone());
-        self.mark_unready(survey)?;
+        self.mark_unready(changes, &Vec::from_iter(rewrite.paths()), survey)?;
         rewrite.begin(disk)?;
         let finished = rewrite.finish(disk, self.pace);
         let is_refused = matches!(finished, Err(Error::FileInUse { .. }));

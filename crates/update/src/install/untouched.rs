@@ -2,61 +2,187 @@
 //!
 //! The record must say "begun" before that change, so it may say so of a game that is untouched. Such
 //! a game can be played, and a withdrawal must still keep the release out.
+//!
+//! The player may have done anything since. So only the paths that the update was to change count,
+//! and there only what the update would have left: something of the release, or an old file that
+//! has reached the updater's folder.
 
-use patchswarm_trust::{Digest, PatchId};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use patchswarm_trust::PatchId;
+use serde::{Deserialize, Serialize};
 
 use super::Job;
+use super::changes::{Changes, Fate};
+use super::disk::SET_ASIDE;
 use super::download::Supply;
 use super::found::Found;
+use super::reading::{is_folder, is_present};
 use super::record::{self, Record};
 use super::rewrite::Rewrite;
 use super::room::agreeing;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::Entry;
+use crate::format::{Entry, Kind, is_listable};
 
 pub(super) const NAME: &str = "before";
 
-/// The release that began, the shape of what it found, the record that it replaced, and how near to
-/// the release each entry was.
-type Before = (PatchId, Digest, Option<record::Kept>, Vec<usize>);
+/// Kept until the game is known to have changed, or not to have.
+#[derive(Serialize, Deserialize)]
+struct Before {
+    release: PatchId,
+    /// The one that says "begun" has replaced this.
+    record: Option<record::Kept>,
+    /// Where the player's own files were to go.
+    shelf: u64,
+    paths: Vec<Planned>,
+}
+
+/// A path that the update was to change.
+#[derive(Serialize, Deserialize)]
+struct Planned {
+    path: String,
+    was: Was,
+    nearness: usize,
+    /// What the installed version has there.
+    old: Vec<Arc<Entry>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Was {
+    Nothing,
+    Folder,
+    /// It was to be rewritten in place, in the stage.
+    Pak,
+    /// It was to be set aside.
+    Theirs,
+    Other,
+}
 
 impl Job<'_> {
     /// To be called before the record says that this release has begun.
-    pub(super) fn keep_what_was_before(&self, survey: &Survey) -> Result<(), Error> {
+    pub(super) fn keep_what_was_before(
+        &self,
+        changes: &Changes,
+        paks: &[&str],
+        survey: &Survey,
+    ) -> Result<(), Error> {
         if self.has_begun() {
             return Ok(());
         }
-        let record = self.record.as_ref().map(Record::to_kept);
-        let before: Before =
-            (self.release.manifest().id(), shape(survey), record, self.nearness(survey));
+        let earlier = self.earlier_builds(survey);
+        let planned = |path: &str| {
+            let was = match survey.installed.get(path) {
+                None => Was::Nothing,
+                Some(Found::Folder) => Was::Folder,
+                _ if paks.contains(&path) => Was::Pak,
+                _ if changes.cleared.get(path) == Some(&Fate::SetAside) => Was::Theirs,
+                _ => Was::Other,
+            };
+            let old = earlier.iter().filter_map(|build| survey.entry_at(path, build));
+            let old = old.map(|entry| Arc::new(entry.clone())).collect();
+            Planned { path: path.into(), was, nearness: self.nearness(path, survey), old }
+        };
+        let marked = changes.marked.iter().map(|&(path, _)| path);
+        let before = Before {
+            release: self.release.manifest().id(),
+            record: self.record.as_ref().map(Record::to_kept),
+            shelf: self.unused_shelf()?,
+            paths: changes.paths().chain(marked).map(planned).collect(),
+        };
         self.disk.keep(NAME, &before)
+    }
+
+    /// To be called before files that were taken out of these paths are cleared away, since they are
+    /// the only sign of who took them. They lie in `folders`.
+    pub(super) fn note_taking<'p>(
+        &self,
+        paths: impl Iterator<Item = &'p String>,
+        folders: &[PathBuf],
+    ) -> Result<(), Error> {
+        let disk = self.disk;
+        if !is_present(&disk.own(NAME))? {
+            return Ok(());
+        }
+        for path in paths {
+            if !disk.reaches(path)? || !is_present(&disk.listed(path))? {
+                // Their new names must be safe before the old ones are gone.
+                disk.sync_all(&folders.iter().cloned().collect())?;
+                disk.sync_way_to(&disk.own(SET_ASIDE))?;
+                return self.note_change_at(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// The change is synced first, or a power cut could undo it and leave the note forgotten.
+    fn note_change_at(&self, path: &str) -> Result<(), Error> {
+        let way = path.match_indices('/').map(|(at, _)| &path[..at]);
+        for folder in way.chain([""]) {
+            if self.disk.reaches(folder)? && is_folder(&self.disk.listed(folder))? {
+                self.disk.sync(&self.disk.listed(folder))?;
+            }
+        }
+        self.disk.forget(NAME)
     }
 
     pub(super) fn take_back_if_untouched(&mut self, survey: &Survey) -> Result<(), Error> {
         if !self.has_begun() {
             return Ok(());
         }
-        let Some((release, found, record, was_near)) = self.disk.recall::<Before>(NAME)? else {
-            return Ok(());
+        let is_ours = |before: &Before| {
+            before.release == self.release.manifest().id()
+                && before.paths.iter().all(|planned| is_listable(&planned.path))
         };
-        let is_nearer = self.nearness(survey).iter().zip(&was_near).any(|(now, then)| now > then);
-        if (release, found) != (self.release.manifest().id(), shape(survey)) || is_nearer {
-            return Ok(());
+        let Some(before) = self.disk.recall(NAME)?.filter(is_ours) else { return Ok(()) };
+        for planned in &before.paths {
+            if self.is_our_work(planned, before.shelf, survey)? {
+                return self.note_change_at(&planned.path);
+            }
+        }
+        // A power cut may have lost a file that we were moving, or the player has deleted it. Either
+        // way nothing of the release is here, and yet the old game is not whole.
+        let is_missing =
+            |it: &&Planned| it.was != Was::Nothing && !survey.installed.contains_key(&it.path);
+        let missing: Vec<_> = before.paths.iter().filter(is_missing).collect();
+        let mut is_whole = missing.iter().all(|planned| planned.was == Was::Folder);
+        for folder in missing {
+            is_whole = is_whole
+                && self.disk.reaches(&folder.path)?
+                && self.disk.make_folder(&self.disk.listed(&folder.path))?;
         }
         // A killed run may have put a file back, and not synced that.
         let folders = survey.installed.iter().filter(|(_, it)| matches!(it, Found::Folder));
-        let folders = folders.map(|(path, _)| path.as_str()).chain([""]);
+        let planned = before.paths.iter().filter(|it| it.was == Was::Folder).map(|it| &it.path);
+        let folders = folders.map(|(path, _)| path).chain(planned).map(String::as_str).chain([""]);
         self.disk.sync_all(&folders.map(|path| self.disk.listed(path)).collect())?;
-        self.set_record(record.and_then(Record::from_kept))
+        let mut record = before.record.and_then(Record::from_kept);
+        record.iter_mut().for_each(|record| record.installed.ready &= is_whole);
+        self.set_record(record)?;
+        self.disk.forget(NAME)
     }
 
-    /// For each entry, how many of its pieces are in place, and one more if it is whole. Whatever an
-    /// update puts in a file's place is nearer to the release, and a player's edit is not.
-    fn nearness(&self, survey: &Survey) -> Vec<usize> {
-        let entries = self.release.index().build.entries().iter();
-        let pieces = |entry: &Entry| survey.file(&entry.path).map_or(0, |it| agreeing(entry, it));
-        entries.map(|entry| pieces(entry) + usize::from(survey.has(entry))).collect()
+    fn is_our_work(&self, planned: &Planned, shelf: u64, survey: &Survey) -> Result<bool, Error> {
+        let Planned { path, was, nearness, old } = planned;
+        let is_shelved = *was == Was::Theirs
+            && is_present(&self.disk.own(&format!("{SET_ASIDE}/{shelf}/{path}")))?;
+        let Some(found) = survey.installed.get(path) else {
+            return Ok(is_shelved || (*was == Was::Pak && survey.staged.contains_key(path)));
+        };
+        let is_new = self.release.index().build.find(path).is_some_and(|new| found.is(new));
+        Ok(self.nearness(path, survey) > *nearness
+            && !old.iter().any(|old| found.is(old) && has_mode_of(old, found))
+            && (*was != Was::Theirs || is_shelved || is_new))
+    }
+
+    /// How many of the release's pieces are in place, one more if all is, and one more for its mode.
+    /// Whatever an update puts at a path is nearer to the release, and a player's edit is not.
+    fn nearness(&self, path: &str, survey: &Survey) -> usize {
+        let new = self.release.index().build.find(path);
+        let Some((new, found)) = new.zip(survey.installed.get(path)) else { return 0 };
+        let whole = if found.is(new) { 1 + usize::from(has_mode_of(new, found)) } else { 0 };
+        whole + found.as_file().map_or(0, |file| agreeing(new, file))
     }
 
     /// A journal too is written before anything changes. Another release's is then given up unasked,
@@ -80,13 +206,9 @@ impl Job<'_> {
     }
 }
 
-/// Of names, kinds and modes alone, since times and numbers change when a game is moved.
-fn shape(survey: &Survey) -> Digest {
-    let mut all = Vec::new();
-    for (path, found) in &survey.installed {
-        let link = if let Found::Link(target) = found { Some(target) } else { None };
-        let file = found.as_file().map(|it| it.executable);
-        all.push((path, matches!(found, Found::Folder), link, file));
+fn has_mode_of(entry: &Entry, found: &Found) -> bool {
+    match (&entry.kind, found) {
+        (Kind::File { executable, .. }, Found::File(file)) => file.executable != Some(!executable),
+        _ => true,
     }
-    Digest::of(&postcard::to_stdvec(&all).expect("plain data"))
 }

@@ -185,6 +185,27 @@ fn a_withdrawal_keeps_a_release_out_wherever_a_crash_has_left_the_game_untouched
 }
 
 #[test]
+fn after_any_crash_a_withdrawn_release_is_finished_or_kept_out_altogether() {
+    let edited = tree([("link-like", file(50, 9)), ("maps", file(51, 9))]);
+    let (mut old, new) = versions();
+    old.insert("link-like".into(), file(52, 9));
+    for edited in [Tree::new(), edited] {
+        let case = Case::new((old.clone(), new.clone()), u64::MAX);
+        let case = Case { edited, is_recorded: true, ..case };
+        let before = read_tree(case.player().root());
+        case.sweep(|mut player, _| {
+            let result = player.update(&Made { is_withdrawn: true, ..case.made.clone() });
+            case.assert_is_sound(&player, result.is_ok());
+            let record = installed(player.root()).unwrap().unwrap();
+            if record.release != case.made.release.manifest().id() {
+                let is_old = |(path, node)| before.get(&path) == Some(&node);
+                assert!(read_tree(player.root()).into_iter().all(is_old));
+            }
+        });
+    }
+}
+
+#[test]
 fn a_pak_that_is_shortened_to_see_whether_it_is_mapped_is_whole_again_after_any_crash() {
     let case = Case { sight: Sight::AllButMappings, ..in_place(0) };
     case.sweep(|player, _| case.finish_in_place(player));

@@ -58,14 +58,67 @@ fn a_new_file_that_was_placed_and_then_damaged_still_counts_as_a_change() {
     player.assert_holds(&[&new]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a deleted file")]
-fn a_file_that_the_player_deletes_does_not_let_a_withdrawn_release_in() {
-    let build = |pak| tree([("intro", file(3, 9)), ("pak", file(pak, PIECE))]);
-    let (old, new) = (build(1), build(2));
+/// A game with a record, of which the next release changes `pak`, adds `bonus` and drops `intro`.
+/// The player has edited `settings` and lost `music`, which both releases have alike.
+fn killed_before_its_first_change() -> (Player, Made) {
+    let same = || [("music", file(6, 9)), ("readme", file(7, 9)), ("settings", file(8, 9))];
+    let (mut old, mut new) = (tree(same()), tree(same()));
+    old.extend(tree([("empty", Node::Folder), ("intro", file(3, 9)), ("pak", file(1, PIECE))]));
+    new.extend(tree([("bonus", file(4, 9)), ("pak", file(2, PIECE))]));
     let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
-    kill_after(&mut player, "installed", &made);
-    fs::remove_file(player.path("intro")).unwrap();
-    let result = player.update(&Made { is_withdrawn: true, ..made });
-    assert!(result.is_err(), "known issue: a deleted file passes for the update's own work");
+    player.update(&release(&old, &[])).unwrap();
+    lay_out(player.root(), &tree([("settings", file(5, 20))]));
+    fs::remove_file(player.path("music")).unwrap();
+    let root = player.root().to_owned();
+    player.gate = Some(Box::new(move |_, _| match installed(&root).unwrap().unwrap().ready {
+        true => Ok(()),
+        false => Err(io::Error::other("killed")),
+    }));
+    player.refusal(&made);
+    (player, Made { is_withdrawn: true, ..made })
+}
+
+#[test]
+fn a_file_that_the_player_deletes_does_not_let_a_withdrawn_release_in() {
+    for (path, is_ready) in
+        [("readme", true), ("settings", false), ("intro", false), ("pak", false)]
+    {
+        let (mut player, withdrawn) = killed_before_its_first_change();
+        fs::remove_file(player.path(path)).unwrap();
+        for _ in 0..2 {
+            assert!(player.update(&withdrawn).unwrap_err().to_string().contains("withdrawn"));
+            assert!(!player.path("bonus").exists());
+            let record = installed(player.root()).unwrap().unwrap();
+            assert_ne!(record.release, withdrawn.release.manifest().id());
+            assert_eq!(record.ready, is_ready, "{path}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_added_or_reset_or_given_another_mode() {
+    let meddlings = [
+        ("bonus", file(9, 9)),
+        ("music", file(6, 9)),
+        ("settings", file(8, 9)),
+        ("readme", Node::Program(noise(7, 9))),
+        ("pak", Node::Program(noise(1, PIECE))),
+    ];
+    for meddling in meddlings {
+        let (mut player, withdrawn) = killed_before_its_first_change();
+        lay_out(player.root(), &tree([meddling]));
+        assert!(player.refusal(&withdrawn).to_string().contains("withdrawn"));
+        assert!(installed(player.root()).unwrap().unwrap().ready);
+    }
+}
+
+/// Nothing shows whether the update has removed it.
+#[test]
+fn an_empty_folder_that_is_missing_is_made_again() {
+    let (mut player, withdrawn) = killed_before_its_first_change();
+    let before = read_tree(player.root());
+    fs::remove_dir(player.path("empty")).unwrap();
+    assert!(player.update(&withdrawn).unwrap_err().to_string().contains("withdrawn"));
+    player.assert_holds(&[&before]);
+    assert!(installed(player.root()).unwrap().unwrap().ready);
 }
