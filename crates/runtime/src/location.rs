@@ -97,7 +97,7 @@ pub fn statement_location(beside: &Path) -> PathBuf {
 pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Result<Vec<Statement>, Error> {
     let url = statement_location(mirror.as_ref()).to_string_lossy().into_owned();
     let client = client.get().await.map_err(failure_at(&url))?;
-    fetch_statements(&url, &client, &Throttle::default()).await
+    fetch_statements(&url, client, &Throttle::default()).await
 }
 
 /// Asks until the mirror answers, or for `time`. After that it is taken to have no statement, unless
