@@ -180,6 +180,15 @@ fn repair_overwrites_a_file_that_never_matched() {
     }
 }
 
+/// Without them a restart would forget who signed the blocks that have no verdict yet.
+#[test]
+fn a_seeder_labels_the_blocks_that_it_fetches() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    launch.seed("copy", "--repair --state state").expect("matched");
+    assert!(!launch.read("state/labels").is_empty());
+}
+
 #[test]
 fn damaged_state_files_are_dropped() {
     let launch = Launch::new(MIB, "--open");

@@ -81,10 +81,11 @@ impl Node {
         self.update_shelf();
     }
 
-    /// Only a download looks there after a restart.
+    /// Only a download or a source's repair looks there after a restart.
     fn update_shelf(&mut self) {
         let failed = self.evidence.accusations.unproven().map(|it| it.0);
-        let is_download = self.cx.role == Role::Player && !self.saved;
+        let is_download =
+            if self.cx.role == Role::Player { !self.saved } else { !self.inventory.is_complete() };
         self.shelf.update(&mut self.cx, failed.chain(self.gate.spares()).filter(|_| is_download));
     }
 

@@ -17,6 +17,8 @@ pub(crate) struct Announcer {
     hungry: BTreeSet<LinkId>,
     greetings: BTreeMap<LinkId, Allowance>,
     said_complete: bool,
+    /// When we last took that back, because something had rotted.
+    retracted_at: Option<Time>,
     sent_at: Option<Time>,
 }
 
@@ -31,14 +33,21 @@ impl Announcer {
             return cx.blame(link, Fault::Flood);
         }
         self.hungry.insert(link);
-        if !inventory.is_complete() || cx.payload != 0 {
+        let complete = self.may_say_complete(cx, inventory);
+        if !complete || cx.payload != 0 {
             let ranks =
                 (0..cx.generations()).map(|generation| (generation, inventory.rank(generation)));
             send_ranks(cx, link, &ranks.filter(|&(_, rank)| rank > 0).collect::<Vec<_>>());
         }
-        if inventory.is_complete() {
+        if complete {
             cx.send(link, Message::HaveAll);
         }
+    }
+
+    /// Taking it back costs every neighbour a greeting, and rot may be found and mended many times in an
+    /// interval. So for an interval after, only the ranks tell that we are whole again.
+    fn may_say_complete(&self, cx: &Context, inventory: &Inventory) -> bool {
+        inventory.is_complete() && self.retracted_at.is_none_or(|at| cx.now - at >= cx.interval)
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -60,7 +69,7 @@ impl Announcer {
         (checking, busy): (bool, bool),
         everyone: impl Iterator<Item = LinkId>,
     ) -> bool {
-        let complete = inventory.is_complete();
+        let complete = self.may_say_complete(cx, inventory);
         let turned = complete != self.said_complete;
         let pause = match (checking, busy) {
             (true, _) => cx.interval * 9 / 8,
@@ -80,7 +89,10 @@ impl Announcer {
                 cx.send(link, Message::HaveAll);
             }),
             (true, true) => everyone.for_each(|link| cx.send(link, Message::HaveAll)),
-            (true, false) => everyone.for_each(|link| send_ranks(cx, link, &ranks)),
+            (true, false) => {
+                self.retracted_at = Some(cx.now);
+                everyone.for_each(|link| send_ranks(cx, link, &ranks));
+            }
             (false, true) => {}
             (false, false) => self.hungry.iter().for_each(|&link| send_ranks(cx, link, &ranks)),
         }

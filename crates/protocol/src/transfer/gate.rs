@@ -7,6 +7,7 @@ use patchswarm_trust::{Block, PeerId, Ticket};
 
 use super::hash_gate::HashGate;
 use super::partial::Waiting;
+use super::recent::Recent;
 use super::{BUDGET_MIB, FULL, Inventory};
 use crate::context::Context;
 use crate::justice::FailedBlock;
@@ -19,10 +20,19 @@ pub(super) const SPARES_MAX: usize = 3 * FULL as usize;
 /// Spares beyond these take their room from the blocks that we may ask for.
 const SPARES_FREE: usize = 2 * FULL as usize;
 
+/// Nothing is judged before it is written, so only what the disk has taken in this part of an interval may
+/// wait for it, and so much more.
+const BACKLOG_PARTS: u32 = 8;
+const BACKLOG_MIB: usize = 2;
+
 #[derive(Default)]
 pub(crate) struct Gate {
     /// Blocks whose signatures are being verified.
     arriving: BTreeMap<Arrival, Arriving>,
+    /// When those before them were done.
+    written: Recent,
+    /// When over half of [`Self::backlog_max`] last waited.
+    backed_up_at: Option<Time>,
     /// Blocks that have no slot, oldest first.
     pub(super) spares: Vec<Waiting>,
     /// Since when they have left the download no room to go on.
@@ -78,6 +88,17 @@ impl Gate {
         (self.arriving.len() + evidence) as u32 + self.judging
     }
 
+    /// How many more blocks may be on their way to us, if they have lately come faster than the disk took them.
+    pub(super) fn room_on_disk(&self, cx: &Context) -> Option<u32> {
+        let room = self.backlog_max(cx).saturating_sub(self.arriving.len() as u32);
+        (room == 0 || self.backed_up_at.is_some_and(|at| cx.now - at < cx.interval)).then_some(room)
+    }
+
+    fn backlog_max(&self, cx: &Context) -> u32 {
+        self.written.count_within(cx.now, cx.interval / BACKLOG_PARTS)
+            + cx.blocks_in_mib(BACKLOG_MIB)
+    }
+
     pub(crate) fn spare_bytes(&self, cx: &Context) -> u64 {
         (self.spares.len() * cx.manifest.layout().block_len()) as u64
     }
@@ -125,6 +146,9 @@ impl Gate {
                 record_us: cx.record_us,
             },
         );
+        if self.arriving.len() as u32 > self.backlog_max(cx) / 2 {
+            self.backed_up_at = Some(cx.now);
+        }
         cx.work(Task::Receive { arrived, sender: (signer, ticket), slot });
         inventory.forget_requested(generation, 0);
         placed == Some(None)
@@ -142,6 +166,8 @@ impl Gate {
         else {
             return;
         };
+        self.written.keep(cx.now, cx.interval / BACKLOG_PARTS);
+        self.written.add(cx.now);
         let Some(held) = held else {
             inventory.remove(generation, &[arrival]);
             return cx.blame(link, Fault::Garbage);

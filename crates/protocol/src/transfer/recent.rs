@@ -1,4 +1,4 @@
-//! Counts the blocks that have lately moved on one link.
+//! Counts the blocks that have lately moved on one link, or to the disk.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +23,10 @@ impl Recent {
 
     pub(super) fn count(&self) -> u32 {
         self.0.len() as u32
+    }
+
+    pub(super) fn count_within(&self, now: Time, span: Duration) -> u32 {
+        self.count() - self.0.partition_point(|&at| now - at > span) as u32
     }
 
     pub(super) fn clear(&mut self) {

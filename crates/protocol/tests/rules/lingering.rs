@@ -1,9 +1,10 @@
-//! A player that stays after its save carries the whole patch, even if its copy rots.
+//! A source, or a player that stays after its save, carries the whole patch even if its copy rots.
 
 use patchswarm_protocol::Role;
 use patchswarm_protocol::store::Disk;
 use patchswarm_protocol::wire::Message;
 
+use crate::imports::import;
 use crate::rig::{Flaw, GENERATION_LEN, INTERVAL, Launch, Rig};
 use crate::{HONEST, TAKER};
 
@@ -60,4 +61,22 @@ fn nothing_is_fetched_again_that_no_neighbour_lacks() {
     rig.hang_up(TAKER);
     rig.wait(INTERVAL);
     assert_eq!(rig.upload(HONEST, 1, Flaw::None), 0);
+}
+
+#[test]
+fn a_source_that_mends_much_rot_takes_back_have_all_only_once_in_an_interval() {
+    let mut rig = Rig::new(&Launch::of_generations(6), Role::Seeder);
+    rig.link(TAKER);
+    let said = |rig: &mut Rig| rig.take(TAKER, |it| matches!(it, Message::HaveAll).then_some(()));
+    assert_eq!(said(&mut rig).len(), 1);
+    for generation in 0..6 {
+        rig.disk.rot(generation as usize * GENERATION_LEN);
+        assert!(!serves(&mut rig, generation));
+        rig.wait(INTERVAL / 20);
+        import(&mut rig, generation);
+        assert!(serves(&mut rig, generation));
+    }
+    assert_eq!(said(&mut rig).len(), 0);
+    rig.wait(INTERVAL);
+    assert_eq!(said(&mut rig).len(), 1);
 }

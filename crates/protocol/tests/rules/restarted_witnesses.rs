@@ -3,13 +3,13 @@
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::store::Disk;
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Event, Kept, Verdict};
+use patchswarm_protocol::{Event, Kept, Role, Stored, Verdict};
 use patchswarm_trust::Digest;
 
 use crate::audits::{beside_a_holder, launch, tenths_to_expel, victim};
 use crate::imports::import;
 use crate::leftovers::{LABEL_LEN, blocks_to_finish, killed_player};
-use crate::rig::{Flaw, MemoryDisk, Name, ORIGIN, Rig};
+use crate::rig::{Flaw, Launch, MemoryDisk, Name, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, keyed_player};
 
 const BLOCK_LEN: usize = 64;
@@ -207,4 +207,16 @@ fn a_polluter_is_caught_though_its_only_victims_disk_lost_the_block() {
     rig.labels.write(0, &[0; 64 * LABEL_LEN]).unwrap();
     restart_and_check(&mut rig);
     assert!(rig.has_accused(ATTACKER), "known issue: the only copy of a bad block is gone");
+}
+
+#[test]
+fn a_seeder_that_is_fetching_its_copy_is_a_witness_too() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    rig.disk.rot(0);
+    rig.settings.stored = Stored::Unknown;
+    restart_and_check(&mut rig);
+    let forgery = rig.forgery();
+    upload_spare(&mut rig, ATTACKER, forgery);
+    restart_and_check(&mut rig);
+    assert!(rig.has_accused(ATTACKER));
 }

@@ -62,12 +62,13 @@ impl Source {
         let guard =
             Guard::new(file.clone(), careful.clone(), manifest, path.into(), repair, state.clone());
         let guard = Arc::new(guard);
+        let labels = open::labels(&state.labels());
         let mut source = Self {
             path: path.into(),
             repair,
             state: state.clone(),
             unconfirmed: !is_withdrawn && !guard.is_ours()? && manifest.layout().size() > SMALL_MAX,
-            patch: Patch::new(file, guard.clone(), None, aside, manifest, identity),
+            patch: Patch::new(file, guard.clone(), labels, aside, manifest, identity),
             guard,
             careful,
             rotten_at_start: Vec::new(),

@@ -1,0 +1,32 @@
+//! A block is judged only once it is written, so a slow disk must slow the requests.
+
+use std::time::Duration;
+
+use crate::HONEST;
+use crate::paced::{Holder, is_time_for, millis, player, run, seconds};
+use crate::rig::INTERVAL;
+
+/// 6.5 MB/s, on a line that is ten times as fast.
+const WRITE_TIME: Duration = millis(40);
+
+#[test]
+fn no_block_waits_long_for_a_disk_that_is_slower_than_the_line() {
+    let mut rig = player(8, true);
+    rig.holds_jobs = true;
+    let mut holders =
+        [0, 1, 2].map(|it| Holder::link(&mut rig, HONEST + 100 + it, millis(1), millis(20)));
+    let mut longest = Duration::ZERO;
+    let took = run(&mut rig, seconds(30), |rig| {
+        holders.iter_mut().for_each(|holder| holder.step(rig));
+        while let Some(place) = rig.jobs.iter().position(|job| !job.writes()) {
+            rig.finish_job(place);
+        }
+        longest = longest.max(WRITE_TIME * rig.jobs.len() as u32);
+        if is_time_for(rig, WRITE_TIME) && !rig.jobs.is_empty() {
+            rig.finish_job(0);
+        }
+    });
+    assert!(longest < INTERVAL, "a write waited for {longest:?}");
+    // The disk is still kept busy.
+    assert!(took.is_some_and(|took| took < WRITE_TIME * 8 * 32 * 3 / 2), "{took:?}");
+}
