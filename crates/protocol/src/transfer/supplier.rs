@@ -68,6 +68,8 @@ pub(super) struct Supplier {
     /// Since its last block that added something, it has refused a request, sent a useless block,
     /// or let a turn at a refetch pass.
     pub(super) has_refused: bool,
+    /// It has sent a block that added something, and has not stood still since.
+    pub(super) has_helped: bool,
     /// Grows with every useless block and unfounded refusal, and wears off with good blocks.
     pub(super) demerits: u32,
     /// How many blocks it must deliver to make up for those that it took on and did not.
@@ -118,6 +120,7 @@ impl Supplier {
             delivered_ever: 0,
             stalls: 0,
             has_refused: false,
+            has_helped: false,
             demerits: 0,
             arrears: 0,
             refetches: 0,
@@ -172,6 +175,11 @@ impl Supplier {
     /// It has been asked on this link, and has let us down.
     pub(super) fn has_failed(&self) -> bool {
         self.stalls + self.misses > 0 || (self.arrears > 0 && self.asked_at > self.linked_at)
+    }
+
+    /// Only a useful block earns this, and one failure ends it.
+    pub(super) fn is_proven(&self) -> bool {
+        self.has_helped && !self.has_refused
     }
 
     /// Whether the end of its link is a letdown. Its misses would otherwise never count. But honest

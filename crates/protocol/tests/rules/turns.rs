@@ -1,5 +1,6 @@
 //! Every holder gets its turn, however good the others look and however their turns end.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use patchswarm_protocol::wire::{Message, Request};
@@ -220,4 +221,61 @@ fn many_fresh_tickets_or_a_larger_bait_take_no_more_of_the_room() {
 fn fresh_tickets_that_sit_on_requests_do_not_take_the_room_for_all() {
     let [alone, beside] = [0, 3].map(|count| download_beside_hogs(count, 64, true).unwrap());
     assert!(beside < alone * 2, "fresh tickets take the room for requests: {alone:?}, {beside:?}");
+}
+
+/// The turns begin when three blocks are missing, and the `waiting` have not been asked yet. The
+/// other has just delivered all the rest.
+fn at_the_last_blocks(deliverer: Name, waiting: Range<Name>) -> Rig {
+    let mut rig = player(1, true);
+    waiting.clone().for_each(|name| rig.link_holder(name));
+    link_colluder(&mut rig, 5);
+    rig.idle(STEP);
+    rig.link_holder(deliverer);
+    rig.upload_all(deliverer, Flaw::None);
+    for _ in 0..12 {
+        rig.hang_up(5);
+        link_colluder(&mut rig, 5);
+    }
+    waiting.chain([deliverer]).for_each(|name| say_serving(&mut rig, name, true));
+    rig.hang_up(5);
+    rig
+}
+
+/// It sends what it is asked for, and the others only show that they are alive.
+fn last_blocks_from(rig: &mut Rig, name: Name, others: Range<Name>) -> Option<Duration> {
+    run(rig, seconds(60), |rig| {
+        for Request { generation, blocks, .. } in rig.requests(name) {
+            for _ in 0..blocks {
+                let block = rig.mix(name, generation, Flaw::None);
+                rig.say(name, Message::Block(block));
+            }
+        }
+        others.clone().chain([name]).for_each(|name| say_serving(rig, name, true));
+    })
+}
+
+#[test]
+fn the_last_blocks_do_not_wait_out_backlogged_holders_beside_one_that_delivers() {
+    let took = last_blocks_from(&mut at_the_last_blocks(HONEST, 10..16), HONEST, 10..16);
+    assert!(took.is_some_and(|took| took < seconds(5)), "{took:?}");
+}
+
+/// A colluder holds the blocks until it could be asked again.
+#[test]
+fn one_that_has_delivered_goes_ahead_of_the_turns_only_until_it_fails() {
+    for stalls in [false, true] {
+        let mut rig = at_the_last_blocks(ATTACKER, 10..11);
+        let owed = rig.requests(ATTACKER);
+        assert!(!owed.is_empty());
+        [10, ATTACKER].into_iter().for_each(|name| say_serving(&mut rig, name, false));
+        rig.wait(if stalls { seconds(6) } else { STEP });
+        for Request { generation, blocks, .. } in owed {
+            rig.say(ATTACKER, Message::Shortfall { generation, blocks });
+        }
+        link_colluder(&mut rig, 5);
+        rig.wait(seconds(3));
+        [10, ATTACKER].into_iter().for_each(|name| say_serving(&mut rig, name, true));
+        rig.hang_up(5);
+        assert!(rig.requests(ATTACKER).is_empty() && !rig.requests(10).is_empty(), "{stalls}");
+    }
 }

@@ -2,7 +2,8 @@
 //!
 //! A neighbour can look as good as it likes, and a new link always does. So it is the time since its
 //! last turn that counts here, and a new link starts at the back. Each turn ends in bounded time,
-//! so every holder that stays linked gets one, however the others' turns end.
+//! so every holder that stays linked gets one, however the others' turns end. Only a useful block buys
+//! a request out of turn, so there are no more of those than the download has blocks.
 
 use super::Download;
 use crate::LinkId;
@@ -50,6 +51,7 @@ impl Download {
         self.letdowns = self.letdowns.saturating_sub(1);
         self.update(link, |supplier| {
             (supplier.arrears, supplier.has_refused) = (supplier.arrears.saturating_sub(1), false);
+            supplier.has_helped = true;
         });
     }
 
