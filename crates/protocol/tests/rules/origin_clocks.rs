@@ -86,9 +86,7 @@ fn a_doubt_ends_when_somebody_bears_the_origin_out_and_not_when_a_doubter_leaves
     assert!(!doubts(&mut rig));
 }
 
-/// See journal/bugs/a-frozen-origin-with-one-neighbour.md.
 #[test]
-#[should_panic(expected = "known issue: an origin's doubt ends when its only doubter restarts")]
 fn a_doubt_outlasts_a_restart_of_the_last_doubter() {
     let mut rig = origin_among(&players(&[FAR_MS; 2]));
     rig.hang_up(11);
@@ -97,12 +95,10 @@ fn a_doubt_outlasts_a_restart_of_the_last_doubter() {
     rig.wait(INTERVAL);
     assert!(rig.link(10));
     rig.vote(10, FAR_MS);
-    assert!(doubts(&mut rig), "known issue: an origin's doubt ends when its only doubter restarts");
+    assert!(doubts(&mut rig));
 }
 
-/// See journal/bugs/a-frozen-origin-with-one-neighbour.md.
 #[test]
-#[should_panic(expected = "known issue: a third time ends an origin's doubt")]
 fn a_doubt_outlasts_a_caller_that_agrees_with_nobody() {
     let mut rig = origin_among(&players(&[FAR_MS; 2]));
     rig.hang_up(11);
@@ -111,7 +107,36 @@ fn a_doubt_outlasts_a_caller_that_agrees_with_nobody() {
     rig.vote(12, -2 * FAR_MS);
     rig.wait(INTERVAL / 4);
     rig.hang_up(12);
-    assert!(doubts(&mut rig), "known issue: a third time ends an origin's doubt");
+    assert!(doubts(&mut rig));
+}
+
+#[test]
+fn an_origin_that_was_outvoted_refuses_nobody_until_it_is_borne_out() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    [10, 11].into_iter().for_each(|name| rig.hang_up(name));
+    rig.wait(INTERVAL);
+    rig.say(ASKER, Message::Seal(Digest([1; 32])));
+    rig.wait(INTERVAL / 100);
+    assert_eq!(last_span(&mut rig).unwrap()[1] as u64, u64::MAX);
+
+    assert!(rig.link(10) && rig.link(11));
+    rig.vote(10, 0);
+    assert_eq!((doubts(&mut rig), stated(&mut rig)), (false, [0, 0]));
+    rig.hang_up(10);
+    rig.vote(11, FAR_MS);
+    assert_eq!((doubts(&mut rig), stated(&mut rig)), (false, [0, 0]));
+}
+
+/// A wrong origin hears just the same from right clocks. See journal/bugs/a-wrong-clock-alone-with-a-doubted-origin.md.
+#[test]
+#[should_panic(expected = "known issue: a wrong clock that is alone with a doubted origin passes")]
+fn a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    rig.hang_up(11);
+    assert!(
+        !doubts(&mut rig),
+        "known issue: a wrong clock that is alone with a doubted origin passes"
+    );
 }
 
 #[test]

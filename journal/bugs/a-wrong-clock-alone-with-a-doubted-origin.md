@@ -1,0 +1,21 @@
+# A wrong clock passes if it is left alone with an origin that was outvoted
+
+Found as new. Severity S3. No fix is possible.
+
+**Found by.** A developer, in fresh stress launches with every attack.
+
+**How it showed.** In seed 33000100, three clocks that were 17 s ahead made a right origin doubt itself, and left. Its one remaining neighbour had been stepped back by 8 s, and was served. The checker reports 5e, and 5f for a doubt that outlasts its votes.
+
+**Cause.** An origin that has been outvoted [takes one neighbour's word against its own](a-frozen-origin-with-one-neighbour.md), until somebody bears it out. Two histories look the same to everyone:
+
+1. The origin is right, and all who have called it since its doubt began are wrong. 5e asks that the last be refused.
+2. Every wall clock is shifted, so that the last caller is right and the origin wrong. 5f asks that it be served, and 5a that the swarm behind it finish.
+
+**Fix.** None can keep both. It is served: no check of a block rests on a clock, and refusing it stranded right players on real processes. One right neighbour of the origin ends it. The checker was not changed, and reports these launches.
+
+**Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`.
+
+**Cost.** None.
+
+**Still open.** Once wrong clocks or liars have outvoted a right origin, it serves wrong clocks until some neighbour agrees with it. No bad block passes for it.
+The expected failure is `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called`.
