@@ -13,7 +13,8 @@ use crate::{Event, Fault, LinkId, Output, Role};
 /// Added to every timeout that is counted in key intervals, for queues and round trips.
 pub(super) const SLACK: Duration = Duration::from_secs(2);
 
-/// An isolated neighbour that falls silent may have no way to call us back, so we call it this often.
+/// An isolated neighbour that falls silent, or loses its place, may have no way to call us back. So we
+/// call it this often.
 const CALLS_AFTER_CUT: u8 = 64;
 
 impl Mesh {
@@ -85,6 +86,10 @@ impl Mesh {
     pub(crate) fn close(&mut self, cx: &mut Context, id: LinkId, why: CloseReason) {
         if let Some(link) = self.links.get(&id).filter(|_| why == CloseReason::Full) {
             self.line.keep_number(link.peer, link.number);
+            if link.isolated && link.dialled {
+                self.book.owe_calls(&link.peer, CALLS_AFTER_CUT);
+                self.book.record(cx.now, &link.peer, Outcome::Full);
+            }
         }
         turn_away(cx, id, why);
         self.forget(cx, id, None);
@@ -133,6 +138,7 @@ impl Mesh {
             }
             self.close(cx, id, CloseReason::Rewiring);
         }
+        self.end_visit(cx);
 
         let (pause, idle) = match needs.starved {
             true => (cx.interval / 4, cx.interval * 2 + SLACK),

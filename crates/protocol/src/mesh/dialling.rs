@@ -265,14 +265,16 @@ impl Mesh {
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
             Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,
             Want::Route => urgency > Urgency::Calm || self.dialler.is_lonely,
-            Want::Stranded => self.is_small(cx) && self.has_room_for_guests(),
+            Want::Stranded => self.is_small(cx) && self.has_room_for_a_visit(cx),
         }
     }
 
     /// Whether we have room to call peers only because no origin has named them.
     fn explores(&self, cx: &Context) -> bool {
         let mut origins = self.admitted().filter(|(_, it)| it.role == Some(Role::Origin));
-        !self.is_crowded(cx) && origins.any(|(_, link)| link.has_introduced)
+        !self.is_crowded(cx)
+            && self.has_room_for_guests()
+            && origins.any(|(_, link)| link.has_introduced)
     }
 
     /// Twice as many as have few takers, so the number doubles while nearly all of them do.

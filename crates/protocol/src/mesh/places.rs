@@ -10,6 +10,7 @@ use std::time::Duration;
 use patchswarm_trust::{PeerId, Ticket};
 use rand::RngExt;
 
+use super::history::Outcome;
 use super::{Link, Mesh};
 use crate::context::Context;
 use crate::time::Allowance;
@@ -18,6 +19,13 @@ use crate::{LinkId, Role, Time};
 
 /// Further places for peers that no origin answers. Others can look elsewhere when we are full.
 const GUESTS_MAX: usize = 16;
+
+/// Of the guests that we have called, so many keep their places. The rest of the room is for callers,
+/// and for visits, since those that stay may all be liars.
+const CALLED_GUESTS: usize = GUESTS_MAX / 2;
+
+/// A visit lasts for so many intervals, and then until another has begun.
+const VISIT_INTERVALS: u32 = 4;
 
 /// More than the attackers of a full launch have tickets. Past it, a lot decides who makes way.
 const QUEUE_MAX: usize = 16_384;
@@ -74,9 +82,32 @@ impl Role {
 }
 
 impl Mesh {
-    /// Half of those places are kept for callers.
+    fn called_guests(&self) -> impl Iterator<Item = LinkId> {
+        self.guests.iter().copied().filter(|id| self.links[id].dialled)
+    }
+
     pub(super) fn has_room_for_guests(&self) -> bool {
-        self.guests.iter().filter(|id| self.links[id].dialled).count() < GUESTS_MAX / 2
+        self.called_guests().count() < CALLED_GUESTS
+    }
+
+    fn has_had_its_visit(&self, cx: &Context, id: LinkId) -> bool {
+        cx.now - self.links[&id].opened_at >= cx.interval * VISIT_INTERVALS
+    }
+
+    pub(super) fn has_room_for_a_visit(&self, cx: &Context) -> bool {
+        self.called_guests().skip(CALLED_GUESTS).all(|id| self.has_had_its_visit(cx, id))
+    }
+
+    /// The visitor goes back among those who wait for a first call, or new names could keep it out.
+    pub(super) fn end_visit(&mut self, cx: &mut Context) {
+        let visitors = Vec::from_iter(self.called_guests().skip(CALLED_GUESTS));
+        let may_go =
+            |&&id: &&LinkId| self.has_had_its_visit(cx, id) && self.line.spared != Some(id);
+        if let Some(&id) = visitors.iter().find(may_go).filter(|_| visitors.len() > 1) {
+            let peer = self.links[&id].peer;
+            self.close(cx, id, CloseReason::Full);
+            self.book.record(cx.now, &peer, Outcome::Untried);
+        }
     }
 
     /// Whether the new link may stay, perhaps at another's cost.

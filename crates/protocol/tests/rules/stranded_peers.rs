@@ -246,26 +246,69 @@ fn neighbours_that_keep_changing_their_word_draw_only_so_much_news() {
     assert!((100..=2 * 768).contains(&told), "{told}");
 }
 
+fn go_on(rig: &mut Rig) {
+    rig.key_round(ORIGIN);
+    rig.wait(INTERVAL / 100);
+}
+
+/// It has called so many that pose as stranded, and they stay.
+fn seeder_among_posers(count: Name) -> Rig {
+    let mut rig = crowded_seeder();
+    (0..3).for_each(|_| go_on(&mut rig));
+    for name in 60..60 + count {
+        rig.say(HONEST, news([name]));
+        rig.wait(INTERVAL / 100);
+        link_isolated(&mut rig, name, true);
+        go_on(&mut rig);
+    }
+    rig
+}
+
 #[test]
-#[should_panic(expected = "known issue: colluders held the places for the stranded")]
 fn colluders_that_pose_as_stranded_do_not_keep_us_from_calling_one_that_is() {
-    let is_called = |colluders: Name| {
-        let mut rig = crowded_seeder();
-        let go_on = |rig: &mut Rig| {
-            rig.key_round(ORIGIN);
-            rig.wait(INTERVAL / 100);
-        };
-        (0..3).for_each(|_| go_on(&mut rig));
-        for name in 60..60 + colluders {
-            rig.say(HONEST, news([name]));
-            rig.wait(INTERVAL / 100);
-            link_isolated(&mut rig, name, true);
-            go_on(&mut rig);
-        }
+    for colluders in [7, 8, 9, 16] {
+        let mut rig = seeder_among_posers(colluders);
         rig.say(HONEST, news([50]));
         (0..4).for_each(|_| go_on(&mut rig));
-        rig.dials.contains_key(&id(50))
-    };
-    assert!(is_called(7));
-    assert!(is_called(8), "known issue: colluders held the places for the stranded");
+        assert!(rig.dials.contains_key(&id(50)), "{colluders}");
+    }
+}
+
+/// None of them can call us.
+#[test]
+fn stranded_peers_take_turns_at_a_visit_and_the_first_eight_keep_their_places() {
+    let (mut rig, visitors) = (seeder_among_posers(8), [50, 51, 52]);
+    rig.say(HONEST, news(visitors));
+    let mut visits = [0; 3];
+    for _ in 0..120 {
+        for (name, visits) in visitors.into_iter().zip(&mut visits) {
+            if rig.dials.remove(&id(name)).is_some() {
+                link_isolated(&mut rig, name, true);
+                *visits += 1;
+            }
+        }
+        go_on(&mut rig);
+    }
+    assert!(visits.iter().all(|visits| (3..=30).contains(visits)), "{visits:?}");
+    assert!((60..68).all(|name| rig.link_to(name).is_some()));
+}
+
+#[test]
+fn a_stranded_peer_that_we_called_is_called_again_if_callers_take_its_place() {
+    let mut rig = crowded_seeder();
+    (0..3).for_each(|_| go_on(&mut rig));
+    rig.say(HONEST, news([50]));
+    rig.wait(INTERVAL / 100);
+    link_isolated(&mut rig, 50, true);
+    rig.dials.clear();
+    for _ in 0..12 {
+        for name in 300..700 {
+            if rig.link_to(name).is_none() {
+                link_isolated(&mut rig, name, false);
+            }
+        }
+        go_on(&mut rig);
+    }
+    assert!(rig.link_to(50).is_none());
+    assert!(rig.dials.contains_key(&id(50)));
 }
