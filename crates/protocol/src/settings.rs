@@ -66,6 +66,8 @@ pub struct Settings {
     pub memos: Vec<Memo>,
     /// Peers to try besides the origins: from an earlier run, or from the launcher.
     pub contacts: Vec<Contact>,
+    /// So many at the end of those have answered no dial of ours, and no origin has named them.
+    pub unproven_contacts: usize,
     /// How long this download has already been waited for, in earlier runs and between them.
     pub waited: Duration,
     /// How long a player goes on serving once it has the patch.

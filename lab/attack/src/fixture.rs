@@ -72,6 +72,7 @@ impl Launch {
             convicted_late: Vec::new(),
             memos: Vec::new(),
             contacts: Vec::new(),
+            unproven_contacts: 0,
             waited: Duration::ZERO,
             linger: Duration::MAX,
             block_cost: self.manifest.layout().block_len(),

@@ -1,5 +1,6 @@
 //! A bounded sample of the swarm's addresses.
 
+mod draws;
 mod eviction;
 
 use std::collections::BTreeMap;
@@ -7,12 +8,9 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use patchswarm_trust::PeerId;
-use rand::RngExt;
-use rand::seq::{IndexedRandom, SliceRandom};
 
-use self::eviction::GOSSIP_KEPT;
 use super::gossip::Introducers;
-use super::history::{History, Outcome, Urgency};
+use super::history::{History, Outcome};
 use crate::Time;
 use crate::context::Context;
 use crate::wire::Contact;
@@ -21,10 +19,12 @@ use crate::wire::Contact;
 const ENTRIES_MAX: usize = 256;
 
 /// A peer may have moved since we met it or an origin named it, or whoever says so may be wrong. So
-/// it can have two entries, which are dialled on their own accounts.
+/// each kind of word can have an entry beside the main one, and all are dialled on their own accounts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Slot {
     Main,
+    Launchers,
+    Origins,
     Rumour,
 }
 
@@ -73,6 +73,11 @@ impl Entry {
         other.address.direct.is_some_and(|it| self.contact.address.direct != Some(it))
     }
 
+    /// Anyone can make up such contacts: by naming them, or by calling us under throwaway keys.
+    fn is_unproven(&self) -> bool {
+        self.is_gossip || !(self.history.reachable || self.is_known_to_origin)
+    }
+
     fn may_dial_directly(&self, introducers: &Introducers) -> bool {
         let direct = self.contact.address.direct.filter(|_| self.is_gossip && !self.is_prepaid);
         direct.is_none_or(|address| introducers.may_dial(&self.introducer, address))
@@ -88,9 +93,10 @@ impl Book {
         self.entries.len()
     }
 
-    /// After a restart all contacts count as our own, so gossip keeps only its relay.
-    pub(super) fn worth_keeping(&self) -> impl Iterator<Item = Contact> {
-        self.entries.values().filter_map(|entry| {
+    /// Those that are `unproven`, or the others. After a restart all contacts count as our own, so
+    /// gossip keeps only its relay.
+    pub(super) fn worth_keeping(&self, unproven: bool) -> impl Iterator<Item = Contact> {
+        self.entries.values().filter(move |it| it.is_unproven() == unproven).filter_map(|entry| {
             let mut contact = entry.contact;
             let is_stripped = contact.address.direct.take_if(|_| entry.is_gossip).is_some();
             (!is_stripped || contact.address.home.is_some()).then_some(contact)
@@ -121,18 +127,21 @@ impl Book {
     }
 
     /// The launcher's word, or one from before a restart. Either may be out of date, so both stand.
-    pub(super) fn insert_given(&mut self, cx: &mut Context, contact: Contact) {
+    pub(super) fn insert_given(&mut self, cx: &mut Context, contact: Contact, is_unproven: bool) {
         let main = self.entries.get(&(contact.peer, Slot::Main));
+        let mut key = (contact.peer, Slot::Main);
         if main.is_some_and(|it| it.lacks_address_of(&contact)) {
-            self.entries.remove(&(contact.peer, Slot::Rumour));
-            self.add(cx, contact, Slot::Rumour, cx.id);
+            key.1 = Slot::Launchers;
+            self.entries.remove(&key);
+            self.add(cx, contact, key.1, cx.id);
         } else {
             self.insert(cx, contact, cx.id);
         }
+        self.entries.entry(key).and_modify(|it| it.history.reachable = !is_unproven);
     }
 
-    /// Another's word. Nothing replaces an address that we saw, but once that has failed an origin's
-    /// word stands beside it. Gossip never replaces an origin's word, and an origin's replaces gossip.
+    /// Another's word. Nothing replaces an address that we saw, and gossip never replaces an origin's
+    /// word, but once those have failed it stands beside them. An origin's word replaces gossip.
     /// Otherwise the old address must have failed.
     pub(super) fn insert(&mut self, cx: &mut Context, contact: Contact, introducer: PeerId) {
         if contact.peer == cx.id || cx.manifest.origin_index(&contact.peer).is_some() {
@@ -141,19 +150,20 @@ impl Book {
         let is_known_to_origin = cx.manifest.origin_index(&introducer).is_some();
         let is_gossip = introducer != cx.id && !is_known_to_origin;
         let mut key = (contact.peer, Slot::Main);
-        if let Some(main) = self.entries.get(&key).filter(|it| is_gossip && !it.is_gossip) {
-            if main.introducer == cx.id || !main.is_doubted_by(&contact) {
+        let is_better = |it: &Entry| it.introducer == cx.id || (is_gossip && !it.is_gossip);
+        let mut better = self.entries.range(keys(&contact.peer)).filter(|(_, it)| is_better(it));
+        let is_new_address = better.all(|(_, it)| it.lacks_address_of(&contact));
+        if let Some(main) = self.entries.get_mut(&key).filter(|it| !it.is_gossip) {
+            let is_ours = main.introducer == cx.id;
+            let may_have_moved = main.is_doubted_by(&contact) && (is_new_address || !is_ours);
+            if is_gossip && !may_have_moved {
                 return;
+            } else if is_gossip {
+                key.1 = Slot::Rumour;
+            } else if is_known_to_origin && is_ours && may_have_moved {
+                (main.is_known_to_origin, main.is_unasked) = (true, false);
+                key.1 = Slot::Origins;
             }
-            key.1 = Slot::Rumour;
-        }
-        if let Some(main) = self.entries.get_mut(&key).filter(|it| it.introducer == cx.id)
-            && is_known_to_origin
-            && main.history.failures > 0
-            && main.lacks_address_of(&contact)
-        {
-            (main.is_known_to_origin, main.is_unasked) = (true, false);
-            key.1 = Slot::Rumour;
         }
         if let Some(entry) = self.entries.get_mut(&key) {
             entry.is_known_to_origin |= is_known_to_origin;
@@ -247,7 +257,7 @@ impl Book {
 
     /// First-hand knowledge.
     pub(super) fn met(&mut self, cx: &mut Context, mut contact: Contact, dialled: bool) {
-        self.entries.remove(&(contact.peer, Slot::Rumour));
+        self.remove_all_but_main(&contact.peer);
         let key = (contact.peer, Slot::Main);
         let known = self.entries.get(&key);
         let reachable = dialled || known.is_some_and(|entry| entry.history.reachable);
@@ -277,89 +287,12 @@ impl Book {
 
     pub(super) fn remove(&mut self, peer: &PeerId) {
         self.entries.remove(&(*peer, Slot::Main));
-        self.entries.remove(&(*peer, Slot::Rumour));
+        self.remove_all_but_main(peer);
     }
 
-    /// Draws the likeliest contact to dial: the untried first, then the lowest in `order`.
-    ///
-    /// Half the draws pick an introducer first, so that attackers who name only each other get
-    /// one share of our dials each, however many addresses they name.
-    pub(super) fn draw_best<K: Ord>(
-        &mut self,
-        cx: &mut Context,
-        urgency: Urgency,
-        suits: impl Fn(&Context, &Entry) -> bool,
-        order: impl Fn(&Entry) -> K,
-    ) -> Option<Contact> {
-        let mut due = self.due(cx, urgency, suits);
-        let doubt =
-            |entry: &Entry| (entry.history.outcome != Outcome::Untried, entry.history.failures);
-        let least = due.iter().map(|entry| doubt(entry)).min()?;
-        due.retain(|entry| doubt(entry) == least);
-        if cx.rng.random() {
-            let mut introducers: Vec<PeerId> = due.iter().map(|entry| entry.introducer).collect();
-            introducers.sort_unstable();
-            introducers.dedup();
-            let introducer = *introducers.choose(&mut cx.rng)?;
-            due.retain(|entry| entry.introducer == introducer);
+    fn remove_all_but_main(&mut self, peer: &PeerId) {
+        for slot in [Slot::Launchers, Slot::Origins, Slot::Rumour] {
+            self.entries.remove(&(*peer, slot));
         }
-        due.shuffle(&mut cx.rng);
-        let key = due.into_iter().min_by_key(|entry| order(entry))?.key();
-        self.dial(cx.now, key)
-    }
-
-    /// Goes round all the contacts, those that answered last time first. Two draws in three go to
-    /// those that are known to take calls, so fresh gossip cannot keep us from the one way back.
-    /// But not to one that has only just failed, or a few dead ones would keep us from all the others.
-    /// In a flood of gossip, half of the remaining draws pass it over.
-    pub(super) fn draw_in_turn(
-        &mut self,
-        cx: &mut Context,
-        urgency: Urgency,
-        suits: impl Fn(&Context, &Entry) -> bool,
-    ) -> Option<Contact> {
-        let mut due = self.due(cx, urgency, suits);
-        due.shuffle(&mut cx.rng);
-        let reachable = !due.is_empty() && cx.rng.random_ratio(2, 3);
-        let is_flooded = due.iter().filter(|it| it.is_gossip).count() >= GOSSIP_KEPT;
-        let shuns_gossip = is_flooded && cx.rng.random();
-        let next =
-            due.into_iter().min_by_key(|Entry { history, calls_owed, is_gossip, .. }| {
-                let has_answered = matches!(history.outcome, Outcome::Linked | Outcome::Full);
-                let due_at = history.due_at(cx, urgency, 1);
-                let is_pressing =
-                    history.reachable && (has_answered || cx.now - due_at >= cx.interval / 4);
-                let is_news = *calls_owed > 0 && history.outcome == Outcome::Untried;
-                let is_passed_over = if reachable { !is_pressing } else { history.reachable };
-                (is_passed_over, shuns_gossip && *is_gossip, !has_answered, !is_news, due_at)
-            });
-        self.dial(cx.now, next?.key())
-    }
-
-    fn due(
-        &self,
-        cx: &Context,
-        urgency: Urgency,
-        suits: impl Fn(&Context, &Entry) -> bool,
-    ) -> Vec<&Entry> {
-        let is_due = |entry: &&Entry| {
-            entry.history.due_at(cx, urgency, 1) <= cx.now
-                && suits(cx, entry)
-                && (entry.contact.address.home.is_some()
-                    || entry.may_dial_directly(&self.introducers))
-        };
-        self.entries.values().filter(is_due).collect()
-    }
-
-    fn dial(&mut self, now: Time, key: Key) -> Option<Contact> {
-        let entry = self.entries.get_mut(&key)?;
-        let mut contact = entry.contact;
-        contact.address.direct.take_if(|_| !entry.may_dial_directly(&self.introducers));
-        if let Some(address) = contact.address.direct.filter(|_| entry.is_gossip) {
-            self.introducers.dialled(&entry.introducer, address);
-        }
-        (entry.is_prepaid, entry.calls_owed) = (false, entry.calls_owed.saturating_sub(1));
-        entry.history.record(now, Outcome::Silent);
-        Some(contact)
     }
 }

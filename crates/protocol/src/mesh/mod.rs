@@ -87,8 +87,8 @@ impl Mesh {
         let mut book = Book::default();
         let mut directory = Directory::default();
         // The best come first, and so go in last.
-        for &contact in settings.contacts.iter().rev() {
-            book.insert_given(cx, contact);
+        for (from_end, &contact) in settings.contacts.iter().rev().enumerate() {
+            book.insert_given(cx, contact, from_end < settings.unproven_contacts);
             if cx.role == Role::Origin {
                 directory.called(cx, contact, 0);
             }
@@ -182,11 +182,17 @@ impl Mesh {
         self.links.len() - self.strangers.len()
     }
 
-    /// Neighbours first: they are the likeliest to be there after a restart.
-    pub(crate) fn contacts(&self) -> Vec<Contact> {
+    /// Neighbours first: they are the likeliest to be there after a restart. The unproven go last,
+    /// and are counted.
+    pub(crate) fn contacts(&self) -> (Vec<Contact>, usize) {
         let (linked, mut seen) = (self.links.values().filter_map(Link::contact), BTreeSet::new());
-        let all = linked.chain(self.directory.contacts()).chain(self.book.worth_keeping());
-        all.filter(|contact| seen.insert(contact.peer)).collect()
+        let mut is_new = |contact: &Contact| seen.insert(contact.peer);
+        let best = linked.chain(self.directory.contacts()).chain(self.book.worth_keeping(false));
+        let mut all: Vec<Contact> = best.filter(&mut is_new).collect();
+        let proven = all.len();
+        all.extend(self.book.worth_keeping(true).filter(is_new));
+        let unproven = all.len() - proven;
+        (all, unproven)
     }
 
     pub(crate) fn heard(&mut self, cx: &Context, id: LinkId, message: &Message) {

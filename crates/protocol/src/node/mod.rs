@@ -142,6 +142,11 @@ impl Node {
 
     /// Peers worth trying after a restart, the best first.
     pub fn contacts(&self) -> Vec<Contact> {
+        self.mesh.contacts().0
+    }
+
+    /// The same, and [`Settings::unproven_contacts`].
+    pub fn contacts_to_keep(&self) -> (Vec<Contact>, usize) {
         self.mesh.contacts()
     }
 

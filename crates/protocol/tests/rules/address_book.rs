@@ -84,15 +84,12 @@ fn a_peer_that_has_moved_since_we_met_is_called_where_an_origin_says() {
     assert!(dials_soon(&mut rig, 1000) && dials_soon(&mut rig, FAR));
 }
 
-/// See journal/bugs/a-moved-seeder-was-never-dialled.md.
 #[test]
-#[should_panic(expected = "known issue: a neighbour's word for a moved peer is ignored")]
 fn a_peer_that_has_moved_since_we_met_is_called_where_a_neighbour_says() {
     let mut rig = bereft_player();
     introduce(&mut rig, HONEST, 1000);
     rig.wait(INTERVAL * 8);
-    let is_called = rig.dialled_addresses.contains(&at(1000));
-    assert!(is_called, "known issue: a neighbour's word for a moved peer is ignored");
+    assert!(rig.dialled_addresses.contains(&at(1000)) && dials_soon(&mut rig, FAR));
 }
 
 #[test]
@@ -118,9 +115,7 @@ fn gossip_from_before_a_restart_does_not_shut_out_an_origins_word() {
     assert!(dials_soon(&mut rig, FAR));
 }
 
-/// See journal/bugs/a-neighbour-erased-the-only-address.md.
 #[test]
-#[should_panic(expected = "known issue: gossip from before a restart delays the dials")]
 fn an_origins_word_does_not_wait_behind_names_from_before_a_restart() {
     let mut rig = player();
     introduce(&mut rig, ORIGIN, FAR);
@@ -130,8 +125,21 @@ fn an_origins_word_does_not_wait_behind_names_from_before_a_restart() {
         rig.wait(INTERVAL * 2);
     }
     rig.restart();
-    let is_prompt = (0..4).all(|_| dials_soon(&mut rig, FAR));
-    assert!(is_prompt, "known issue: gossip from before a restart delays the dials");
+    assert!((0..4).all(|_| dials_soon(&mut rig, FAR)));
+}
+
+#[test]
+fn an_origins_word_does_not_wait_behind_throwaway_callers() {
+    for restarts in 0..3 {
+        let mut rig = player();
+        introduce(&mut rig, ORIGIN, FAR);
+        for name in 1000..1200 {
+            assert!(rig.link(name));
+            rig.hang_up(name);
+        }
+        (0..restarts).for_each(|_| rig.restart());
+        assert!((0..4).all(|_| dials_soon(&mut rig, FAR)), "{restarts}");
+    }
 }
 
 #[test]
@@ -189,8 +197,9 @@ fn invented_names_push_out_neither_an_origins_word_nor_another_neighbours() {
     }
 }
 
-/// How often a seeder with links enough calls a peer that has left, if the teller keeps naming it.
-fn calls_to_one_that_left(teller: Name, port: u16) -> u32 {
+/// How often a seeder with links enough calls a peer that has left, if the teller keeps naming it:
+/// at its former address, and anywhere else.
+fn calls_to_one_that_left(teller: Name, port: u16) -> [u32; 2] {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
     (100..120).for_each(|name| assert!(rig.link(name)));
     assert!(rig.link(ORIGIN) && rig.link(ATTACKER));
@@ -199,21 +208,24 @@ fn calls_to_one_that_left(teller: Name, port: u16) -> u32 {
     assert!(rig.greet(FAR));
     rig.hang_up(FAR);
     rig.dials.clear();
+    rig.dialled_addresses.clear();
     for _ in 0..10 {
         rig.say(teller, news([contact(FAR, port)]));
         rig.key_round(ORIGIN);
     }
-    rig.dials.get(&id(FAR)).copied().unwrap_or(0)
+    let at_former = rig.dialled_addresses.iter().filter(|&&it| it == at(FAR)).count() as u32;
+    [at_former, rig.dials.get(&id(FAR)).copied().unwrap_or(0) - at_former]
 }
 
+/// Its bytes pay for one dial to each network.
 #[test]
 fn whoever_says_that_a_former_neighbour_is_stranded_pays_for_the_calls() {
-    assert_eq!([FAR, 1000].map(|port| calls_to_one_that_left(ATTACKER, port)), [1, 1]);
+    assert_eq!([FAR, 1000].map(|port| calls_to_one_that_left(ATTACKER, port)), [[1, 0], [1, 1]]);
 }
 
 #[test]
 fn a_call_that_was_paid_for_at_an_origin_goes_to_no_other_address() {
-    assert_eq!(calls_to_one_that_left(ORIGIN, 1000), 0);
+    assert_eq!(calls_to_one_that_left(ORIGIN, 1000), [0, 0]);
 }
 
 /// A player stops looking for others once it has links enough of its own choosing.
@@ -239,16 +251,11 @@ fn friends_that_a_neighbour_names_unasked_do_not_pass_for_our_own_choice() {
     assert!(rig.dials.contains_key(&id(FAR)));
 }
 
-/// See journal/bugs/a-moved-seeder-was-never-dialled.md.
 #[test]
-#[should_panic(expected = "known issue: two stale addresses shut out an origin's word")]
 fn an_origins_word_counts_beside_a_stale_hint_and_a_stale_memory() {
     let mut rig = bereft_player();
     rig.restart_with(&[contact(FAR, 1000)]);
     rig.wait(INTERVAL * 8);
     introduce(&mut rig, ORIGIN, 2000);
-    assert!(
-        dials_soon(&mut rig, 2000),
-        "known issue: two stale addresses shut out an origin's word"
-    );
+    assert!(dials_soon(&mut rig, 2000));
 }

@@ -23,6 +23,9 @@ const RESUME_EVERY: Duration = Duration::from_secs(5);
 /// about to be decoded in place, so syncing often would write the patch twice.
 const SYNC_EVERY: Duration = Duration::from_secs(60);
 
+/// Whom the node knows, and how many of the last are unproven.
+type Contacts = (Vec<Contact>, usize);
+
 pub(super) struct Keeper {
     state: Arc<State>,
     pub(super) proofs: Proofs,
@@ -72,7 +75,7 @@ impl Keeper {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Vec<Contact>) {
+    pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Contacts) {
         self.statements.tick(now.monotonic);
         self.proofs.try_again();
         self.late_proofs.try_again();
@@ -107,7 +110,7 @@ impl Keeper {
     }
 
     /// Downloaded data is left to the system to write back, so that stopping is quick.
-    pub(super) async fn finish(&mut self, contacts: Vec<Contact>, now: Now) -> Result<(), Error> {
+    pub(super) async fn finish(&mut self, contacts: Contacts, now: Now) -> Result<(), Error> {
         self.resume.settle().await?;
         self.keep_resume(contacts, now);
         self.statements.finish().await?;
@@ -117,7 +120,7 @@ impl Keeper {
         self.resume.settle().await
     }
 
-    fn keep_resume(&mut self, mut contacts: Vec<Contact>, now: Now) {
+    fn keep_resume(&mut self, (mut contacts, mut unproven): Contacts, now: Now) {
         let (state, waited) = (self.state.clone(), self.waited.0 + (now.monotonic - self.waited.1));
         let sent_bytes = self.sent_bytes;
         let with_spare = self.next_spare_resume <= now.monotonic;
@@ -127,9 +130,10 @@ impl Keeper {
         self.resume.start(move || {
             // A peer that is cut off for now should not forget whom it knew.
             if contacts.is_empty() {
-                contacts = state.resume().contacts;
+                Resume { contacts, unproven, .. } = state.resume();
             }
-            let resume = Resume { sent_bytes, ..Resume::new(contacts, waited, now.wall_ms) };
+            let resume =
+                Resume { sent_bytes, unproven, ..Resume::new(contacts, waited, now.wall_ms) };
             let spare = || if with_spare { state.keep_spare_resume(&resume) } else { Ok(()) };
             // These are only hints, not worth ending a download for.
             if let Err(error) = state.keep_resume(&resume).and_then(|()| spare()) {

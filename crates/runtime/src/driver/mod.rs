@@ -181,7 +181,7 @@ impl Driver {
             last.for_each(|report| self.reports.send(report));
         }
         let recorded = self.record.flush();
-        let contacts = self.machine.node().contacts();
+        let contacts = self.machine.node().contacts_to_keep();
         self.keeper.sent_bytes = self.sent_in_all();
         let ((), kept) =
             tokio::join!(self.links.shutdown(), self.keeper.finish(contacts, self.at.now));
@@ -284,7 +284,7 @@ impl Driver {
             }
             self.saving.tick(self.machine.node())?;
             self.keeper.sent_bytes = self.sent_in_all();
-            self.keeper.tick(now, || self.machine.node().contacts());
+            self.keeper.tick(now, || self.machine.node().contacts_to_keep());
             self.inputs.extend(self.keeper.proofs.scrub().map(Input::ProofLost));
         }
 

@@ -13,6 +13,9 @@ const GAP_MAX: Duration = Duration::from_secs(10 * 60);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Resume {
     pub(crate) contacts: Vec<Contact>,
+    /// See [`patchswarm_protocol::Settings::unproven_contacts`].
+    #[serde(default)]
+    pub(crate) unproven: usize,
     /// Since the download first started. Counted on the monotonic clock, except between runs.
     pub(crate) waited_ms: u32,
     /// When this was written.
@@ -26,6 +29,7 @@ impl Resume {
     pub(crate) fn new(contacts: Vec<Contact>, waited: Duration, wall_ms: u64) -> Self {
         Self {
             contacts,
+            unproven: 0,
             waited_ms: waited.as_millis().try_into().unwrap_or(u32::MAX),
             wall_ms,
             sent_bytes: 0,

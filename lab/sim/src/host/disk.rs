@@ -18,5 +18,6 @@ pub(super) struct State {
     pub(super) proofs: BTreeMap<PeerId, Proof>,
     pub(super) memos: Vec<Memo>,
     pub(super) contacts: Vec<Contact>,
+    pub(super) unproven_contacts: usize,
     pub(super) ticket: Option<Ticket>,
 }

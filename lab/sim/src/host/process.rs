@@ -298,7 +298,7 @@ impl Host {
         process.sample_at = self.now + SAMPLE_EVERY;
         let received_bytes = process.received_bytes();
         let Some(node) = process.program.node() else { return };
-        self.state.contacts = node.contacts();
+        (self.state.contacts, self.state.unproven_contacts) = node.contacts_to_keep();
         self.record(Event::Sample { received_bytes, progress: node.progress() });
     }
 }

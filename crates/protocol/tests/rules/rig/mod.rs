@@ -92,6 +92,7 @@ impl Rig {
             convicted_late: Vec::new(),
             memos: Vec::new(),
             contacts: Vec::new(),
+            unproven_contacts: 0,
             waited: Duration::ZERO,
             linger: Duration::MAX,
             block_cost,
@@ -148,9 +149,10 @@ impl Rig {
             settings.stored = Stored::Unknown;
         }
         settings.seed = rng.random();
-        settings.contacts = [hints, &self.node.contacts()].concat();
         let is_for_good = |it: &PeerId| !settings.convicted_late.contains(it);
         settings.convicted = self.proofs.keys().copied().filter(is_for_good).collect();
+        let (kept, unproven) = self.node.contacts_to_keep();
+        (settings.contacts, settings.unproven_contacts) = ([hints, &kept].concat(), unproven);
         settings.memos = self.memos.clone();
         let (manifest, identity) = (settings.manifest.clone(), settings.identity.clone());
         self.store = Store::new(manifest, identity, disk.clone(), rng).with_labels(labels.clone());
