@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_trust::{
-    Block, CHUNK_COLUMNS, LOG_PAGE_LEN, LogPart, Manifest, NONCE_STEPS_MAX, PRINTS_MAX, Review,
-    Scope, TagPage,
+    Block, CHUNK_COLUMNS, Change, LOG_PAGE_LEN, LogPart, MIRRORS_MAX, Manifest, NONCE_STEPS_MAX,
+    ORIGINS_MAX, PRINTS_MAX, Review, Scope, TagPage,
 };
 use serde::Serialize;
 
@@ -163,6 +163,13 @@ impl Message {
             Self::Proof(_) | Self::UrgentProof(_) | Self::Excerpt(_) => {
                 self.encoded_len() <= HEADER_MAX
             }
+            // Any stranger may send one, and an empty string takes 24 times its byte in memory.
+            Self::Statement(statement) => match &statement.change {
+                Change::Servers { origins, mirrors, .. } => {
+                    origins.len() <= ORIGINS_MAX && mirrors.len() <= MIRRORS_MAX
+                }
+                Change::Withdrawal { .. } => true,
+            },
             Self::Inquiry { sketch, .. } => sketch.prints.len() <= PRINTS_MAX,
             Self::Audit { audit, .. } => match &audit.scope {
                 Scope::Whole(_) => true,
@@ -208,7 +215,7 @@ fn extend(frame: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use patchswarm_coding::{Coefficients, Tag};
-    use patchswarm_trust::{BatchSignature, ChainId, Digest, PageId, Signature};
+    use patchswarm_trust::{BatchSignature, ChainId, Digest, PageId, Signature, Statement};
 
     use super::*;
 
@@ -228,6 +235,18 @@ mod tests {
         let longer = [&frame[..], &[0]].concat();
         let mut others = (0..=longer.len()).filter(|&len| len != frame.len());
         assert!(others.all(|len| Message::decode(Lane::Bulk, &longer[..len]).is_err()));
+    }
+
+    #[test]
+    fn a_statement_with_more_servers_than_a_patch_can_have_is_malformed() {
+        let is_read = |origins, mirrors| {
+            let [origins, mirrors] = [origins, mirrors].map(|count| vec![String::new(); count]);
+            let change = Change::Servers { serial: 1, origins, mirrors };
+            let statement = Box::new(Statement { change, signature: Signature([0; 64]) });
+            Message::decode(Lane::Control, &Message::Statement(statement).encode()).is_ok()
+        };
+        assert!(is_read(ORIGINS_MAX, MIRRORS_MAX));
+        assert!(!is_read(ORIGINS_MAX + 1, 0) && !is_read(1, MIRRORS_MAX + 1));
     }
 
     #[test]
