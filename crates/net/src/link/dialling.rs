@@ -1,6 +1,12 @@
 //! The caller's part of opening a link.
 
-use std::{future::pending, net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    net::SocketAddr,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use iroh::{
     EndpointAddr, PublicKey, TransportAddr,
@@ -22,6 +28,8 @@ use crate::{
 const DIAL_TURN_HANDSHAKES: u32 = 9;
 /// After this a dial starts out of turn, so that dials to the dead never hold up one to the living.
 const DIAL_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How often a dial looks for room under the limit, which any answered dial may free.
+const ROOM_CHECK: Duration = Duration::from_millis(25);
 /// A handshake by UDP has had two tries by now. One that we depend on is then tried by TCP as well.
 const TCP_BESIDE_AFTER: Duration = Duration::from_secs(1);
 
@@ -67,7 +75,12 @@ impl Dial<'_> {
         let is_suspect = host.is_linked_to(&id) || host.is_answered_by_udp() == Some(false);
         let remote = nat::locate(&host.nat, id, address, is_suspect).await?;
         let turn = timeout(DIAL_WAIT_MAX, host.dialling.acquire()).await;
-        timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host)).await.ok()?;
+        let room = async {
+            let reserved = self.room_for_repeats(&remote).await;
+            room_for_handshake(host).await;
+            reserved
+        };
+        let reserved = timeout(HANDSHAKE_WAIT_MAX, room).await.ok()?;
         let turn_max =
             (host.pacer().handshake_time() * DIAL_TURN_HANDSHAKES).min(DIAL_WAIT_MAX / 2);
         let mut connecting = pin!(self.connect_either_way(remote));
@@ -77,7 +90,20 @@ impl Dial<'_> {
             Ok(outcome) => outcome?,
             Err(_) => connecting.await?,
         };
+        host.nat.shares().give_back_repeats(reserved, Instant::now());
         Some(Opened { connection, line: line_to(host, &remote), remote, place })
+    }
+
+    /// Origins are few, and dials to the dead must not keep us from them.
+    async fn room_for_repeats(&self, remote: &TransportAddr) -> Duration {
+        let nat = &self.host.nat;
+        while !nat.is_origin_at(self.public(remote)) {
+            if let Some(reserved) = nat.shares().reserve_repeats(Instant::now()) {
+                return reserved;
+            }
+            sleep(ROOM_CHECK).await;
+        }
+        Duration::ZERO
     }
 
     /// A firewall may drop only handshakes. The first one goes on, so a slow peer stays on UDP.

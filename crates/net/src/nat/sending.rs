@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::transports::FourTuple;
 use tokio::time::{sleep, timeout};
 
-use super::{Nat, lock, signal::Signal, socket_address, subscriber};
+use super::{Nat, signal::Signal, socket_address, subscriber};
 use crate::{lines::Line, wire::PACKET_HEADERS};
 
 /// How long a signal may wait for room in the socket.
@@ -18,7 +18,7 @@ pub(super) async fn send(nat: &Nat, path: &FourTuple, signal: &Signal) {
     let bytes = signal.encode();
     // With no limit, the pacer needs only the scans, to predict the uplink's queue. The rest have no
     // bound then, and must not stop the links where the uplink is faster than we guess.
-    if lock(&nat.shares).has_limit() || matches!(signal, Signal::Probe { .. }) {
+    if nat.shares().has_limit() || matches!(signal, Signal::Probe { .. }) {
         nat.lines.pacer(Line::Internet).count_signal(bytes.len() + PACKET_HEADERS, Instant::now());
     }
     timeout(SEND_WAIT_MAX, nat.endpoint.send_other_datagram(path, &bytes)).await.ok();
@@ -27,11 +27,11 @@ pub(super) async fn send(nat: &Nat, path: &FourTuple, signal: &Signal) {
 /// Waits for its turn among the calls.
 pub(super) async fn send_call(nat: &Nat, path: &FourTuple, signal: &Signal) {
     let turn = nat.calling.lock().await;
-    let wait = lock(&nat.shares).call_wait(Instant::now());
+    let wait = nat.shares().call_wait(Instant::now());
     if !wait.is_zero() {
         sleep(wait).await;
     }
-    lock(&nat.shares).on_called(size(signal), Instant::now());
+    nat.shares().on_called(size(signal), Instant::now());
     drop(turn);
     send(nat, path, signal).await;
 }
@@ -39,7 +39,7 @@ pub(super) async fn send_call(nat: &Nat, path: &FourTuple, signal: &Signal) {
 /// Sends what a signal that came this way has `asked` for, if there is room.
 pub(super) async fn send_answer(nat: &Nat, asked: &FourTuple, path: &FourTuple, signal: &Signal) {
     let asker = socket_address(&asked.remote().into()).map(|it| subscriber(it.ip()));
-    if lock(&nat.shares).may_answer(asker, size(signal), Instant::now()) {
+    if nat.shares().may_answer(asker, size(signal), Instant::now()) {
         send(nat, path, signal).await;
     }
 }

@@ -1,7 +1,8 @@
 //! The parts of a configured limit that calls may take, and answers to others' signals.
 //!
 //! Signals go ahead of everything on the links, which then make up for them. So those that can
-//! come in any number get only a part. Scans have a [budget](super::budget) of their own.
+//! come in any number get only a part. Scans have a [budget](super::budget) of their own. QUIC's repeats
+//! of a handshake cannot be held back either, so each dial first sets room aside for them.
 
 use std::{
     net::IpAddr,
@@ -12,7 +13,7 @@ use std::{
 use lru::LruCache;
 use patchswarm_pacing::Bucket;
 
-use crate::budget::bytes_per_second;
+use crate::budget::{HANDSHAKE_BYTES, bytes_per_second};
 
 /// Calls get one part in so many of the limit, and answers another.
 const LIMIT_PARTS: f64 = 4.0;
@@ -22,12 +23,18 @@ const PART_SAVED: Duration = Duration::from_millis(400);
 const ASKER_PARTS: u32 = 4;
 /// The addresses that we remember having answered meanwhile.
 const ASKERS_MAX: NonZero<usize> = NonZero::new(256).unwrap();
+/// What QUIC sends, after the first packet, for a dial that gets no answer.
+const REPEAT_BYTES: f64 = 2.3 * HANDSHAKE_BYTES;
+/// Those get one part in so many of the limit, and may save up this much of it.
+const REPEAT_PARTS: f64 = 2.0;
+const REPEATS_SAVED: Duration = Duration::from_secs(1);
 
-pub(super) struct Shares {
+pub(crate) struct Shares {
     /// In bytes a second.
     limit: Option<f64>,
     calls: Bucket<Instant>,
     answers: Bucket<Instant>,
+    repeats: Bucket<Instant>,
     /// All who ask through a relay count as one.
     askers: LruCache<Option<IpAddr>, Bucket<Instant>>,
 }
@@ -35,11 +42,12 @@ pub(super) struct Shares {
 impl Shares {
     pub(super) fn new(now: Instant) -> Self {
         let askers = LruCache::sparse(ASKERS_MAX);
-        Self { limit: None, calls: Bucket::new(now), answers: Bucket::new(now), askers }
+        let [calls, answers, repeats] = [Bucket::new(now); 3];
+        Self { limit: None, calls, answers, repeats, askers }
     }
 
     /// In bits a second.
-    pub(super) fn set_limit(&mut self, limit: Option<u64>) {
+    pub(crate) fn set_limit(&mut self, limit: Option<u64>) {
         self.limit = limit.map(bytes_per_second);
     }
 
@@ -68,6 +76,17 @@ impl Shares {
             self.answers.charge(now, cost);
         }
         has_room
+    }
+
+    /// Sets room aside for a dial, if there is any. Returns what to give back if it is answered.
+    pub(crate) fn reserve_repeats(&mut self, now: Instant) -> Option<Duration> {
+        let Some(limit) = self.limit else { return Some(Duration::ZERO) };
+        let cost = Duration::from_secs_f64(REPEAT_BYTES * REPEAT_PARTS / limit);
+        self.repeats.spend(now, cost, REPEATS_SAVED).then_some(cost)
+    }
+
+    pub(crate) fn give_back_repeats(&mut self, reserved: Duration, now: Instant) {
+        self.repeats.give_back(now, reserved);
     }
 
     fn cost(&self, bytes: usize) -> Duration {

@@ -1,6 +1,7 @@
 //! Handshakes over a path that loses and delays packets.
 
 use std::{
+    collections::HashSet,
     io::{Write, stderr},
     net::SocketAddr,
     sync::Arc,
@@ -127,4 +128,36 @@ async fn a_handshake_that_is_given_up_sends_few_packets() {
     let dials = (1..=40).map(|number| initials_sent(server.network.local_addr(), number));
     let counts = futures_util::future::join_all(dials).await;
     assert!(counts.iter().all(|&count| count <= 30), "{counts:?}");
+}
+
+/// QUIC repeats each of them unasked, a moment later.
+#[tokio::test]
+async fn under_a_limit_no_more_dials_go_unanswered_than_it_has_room_to_repeat() {
+    /// In bytes: the limit for a second, and what a dial repeats.
+    const LIMIT: f64 = 250_000.0;
+    const REPEATED: f64 = 6_000.0;
+    let start = Instant::now();
+    let mut player =
+        Peer::start(Config { up_limit: Some(8 * LIMIT as u64), links_max: 256, ..config(1) }).await;
+    player.network.assume_uplink(1_000_000_000);
+    let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    for key in 2..202 {
+        let peer = iroh::SecretKey::from_bytes(&[key; 32]).public();
+        player
+            .network
+            .dial(*peer.as_bytes(), Address { direct: silent.local_addr().ok(), home: None });
+    }
+    let (mut dials, mut failed, mut packet) = (HashSet::new(), 0, [0; 1500]);
+    while failed < 200 {
+        tokio::select! {
+            event = player.events.recv() => failed += u32::from(matches!(event, Some(Event::DialFailed { .. }))),
+            from = silent.recv_from(&mut packet) => if from.unwrap().1 == player.network.local_addr() {
+                // Its connection id.
+                dials.insert(packet[6..14].to_vec());
+            }
+        }
+        let room = (1.1 + start.elapsed().as_secs_f64()) * LIMIT / 2.0;
+        assert!(dials.len() as f64 * REPEATED <= room, "{} dials", dials.len());
+    }
+    assert!(!dials.is_empty());
 }
