@@ -140,7 +140,7 @@ fn stranger(alpn: Vec<u8>) -> Config {
 }
 
 /// Says this to the origin as a stranger, and waits until it hangs up.
-fn say_to_origin(launch: &Launch, message: &Message) {
+fn say_to_origin(launch: &Launch, messages: &[Message]) {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     let config = stranger(wire::alpn(&manifest));
     let origin = manifest.terms().origins[0].key.0;
@@ -150,7 +150,9 @@ fn say_to_origin(launch: &Launch, message: &Message) {
         network.dial(origin, address);
         loop {
             match events.recv().await.unwrap() {
-                Event::Linked { link, .. } => network.send(link, Lane::Control, message.encode()),
+                Event::Linked { link, .. } => {
+                    messages.iter().for_each(|it| network.send(link, Lane::Control, it.encode()));
+                }
                 Event::DialFailed { .. } => network.dial(origin, address),
                 Event::Closed { .. } => return,
                 _ => {}
@@ -192,7 +194,7 @@ fn a_forged_withdrawal_costs_its_sender_the_link_and_stops_nobody_even_from_a_mi
     launch.write("patch.statement", Statement::to_file([&forged]));
 
     let mut origin = launch.origin();
-    say_to_origin(&launch, &Message::Statement(Box::new(forged)));
+    say_to_origin(&launch, &[Message::Statement(Box::new(forged))]);
     while origin.expect("progress")["totals"]["links_cut"] == 0 {}
     launch.get("out", "").expect_success();
     drop(origin);
@@ -201,6 +203,24 @@ fn a_forged_withdrawal_costs_its_sender_the_link_and_stops_nobody_even_from_a_mi
     launch
         .get("second", &format!("--mirror {} --down-mbit 8", nginx.http("patch")))
         .expect_success();
+}
+
+/// Or each handshake would buy a stranger hundreds of checks. A true one shows whether it was looked at.
+#[test]
+fn after_a_forged_statement_no_more_from_that_link_are_checked() {
+    let launch = Launch::new(MIB, "--open");
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let forged_and_true = ["pub/origin-0.key", "pub/publisher.key"].map(|path| {
+        let (key, reason) = (files::read_key(&launch.path(path)).unwrap(), "no".into());
+        Message::Statement(Box::new(Statement::issue(
+            &manifest,
+            &key,
+            Change::Withdrawal { reason },
+        )))
+    });
+    let _origin = launch.origin();
+    say_to_origin(&launch, &forged_and_true);
+    launch.get("out", "").expect_success();
 }
 
 #[test]

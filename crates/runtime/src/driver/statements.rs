@@ -53,6 +53,8 @@ pub(super) struct Audience {
     closing: BTreeSet<LinkId>,
     /// Whether one of those brought the withdrawal. Its sender will call again.
     awaits_a_call: bool,
+    /// Those that have sent a forged statement. Hundreds more may wait behind it, each with a signature to check.
+    forgers: BTreeSet<LinkId>,
 }
 
 impl Audience {
@@ -66,6 +68,7 @@ impl Audience {
         self.told_at.remove(&link);
         self.origins.remove(&link);
         self.closing.remove(&link);
+        self.forgers.remove(&link);
         for links in [&mut self.owed_receipts, &mut self.given_receipts, &mut self.withdrawn] {
             links.remove(&link);
         }
@@ -90,8 +93,10 @@ impl Driver {
                 self.tell(*link);
             }
             Input::Closed(link) => self.audience.forget(*link),
+            Input::Message(link, _) if self.audience.forgers.contains(link) => return None,
             Input::Message(link, Message::Statement(statement)) => {
                 if self.adopt(statement).is_err() {
+                    self.audience.forgers.insert(*link);
                     return Some(Input::Garbage(*link)).filter(|_| !self.is_withdrawn());
                 }
                 if !self.audience.given_receipts.contains(link) {
