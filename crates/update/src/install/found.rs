@@ -54,6 +54,9 @@ pub(super) struct FoundFile {
     /// Whether writing to it is allowed, and would change nothing under another name or a
     /// program that we cannot see.
     pub(super) is_rewritable: bool,
+    /// Whether it has a hard link elsewhere. A rewrite's journal has no use for that.
+    #[serde(skip)]
+    has_other_names: bool,
     pub(super) pieces: Vec<Digest>,
     stamp: Stamp,
     /// Whether the file was old enough that any later write must change its stamp.
@@ -72,7 +75,22 @@ impl Found {
         }
     }
 
-    /// The same, as far as can be told without hashing.
+    /// Whether its mode is the entry's, where it has one.
+    pub(super) fn has_mode_of(&self, entry: &Entry) -> bool {
+        match (self, &entry.kind) {
+            (Self::File(file), Kind::File { executable, .. }) => {
+                file.executable != Some(!executable)
+            }
+            _ => true,
+        }
+    }
+
+    /// Then a change of its mode would show under those names too.
+    pub(super) fn has_other_names(&self) -> bool {
+        self.as_file().is_some_and(|file| file.has_other_names)
+    }
+
+    /// Like [`is`](Self::is), as far as can be told without hashing.
     pub(super) fn is_shaped_like(&self, entry: &Entry) -> bool {
         match (self, &entry.kind) {
             (Self::File(file), Kind::File { len, .. }) => file.len == *len,
@@ -97,6 +115,7 @@ impl FoundFile {
             is_rewritable: !metadata.permissions().readonly()
                 && names == 1
                 && platform::has_owners_rights(metadata),
+            has_other_names: names > 1,
             pieces: Vec::new(),
             stamp: (metadata.len(), time, mark),
             is_settled: modified.is_some_and(|at| at.elapsed().is_ok_and(|age| age > TIME_STEP)),

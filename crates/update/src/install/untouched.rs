@@ -24,7 +24,7 @@ use super::rewrite::Rewrite;
 use super::room::agreeing;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::{Entry, Kind, is_listable};
+use crate::format::{Entry, is_listable};
 
 pub(super) const NAME: &str = "before";
 
@@ -172,7 +172,7 @@ impl Job<'_> {
         };
         let is_new = self.release.index().build.find(path).is_some_and(|new| found.is(new));
         Ok(self.nearness(path, survey) > *nearness
-            && !old.iter().any(|old| found.is(old) && has_mode_of(old, found))
+            && !old.iter().any(|old| found.is(old) && found.has_mode_of(old))
             && (*was != Was::Theirs || is_shelved || is_new))
     }
 
@@ -181,7 +181,7 @@ impl Job<'_> {
     fn nearness(&self, path: &str, survey: &Survey) -> usize {
         let new = self.release.index().build.find(path);
         let Some((new, found)) = new.zip(survey.installed.get(path)) else { return 0 };
-        let whole = if found.is(new) { 1 + usize::from(has_mode_of(new, found)) } else { 0 };
+        let whole = if found.is(new) { 1 + usize::from(found.has_mode_of(new)) } else { 0 };
         whole + found.as_file().map_or(0, |file| agreeing(new, file))
     }
 
@@ -203,12 +203,5 @@ impl Job<'_> {
         }
         self.check_paths_unused(rewrite.paths())?;
         rewrite.finish(self.disk, self.pace).map(drop)
-    }
-}
-
-fn has_mode_of(entry: &Entry, found: &Found) -> bool {
-    match (&entry.kind, found) {
-        (Kind::File { executable, .. }, Found::File(file)) => file.executable != Some(!executable),
-        _ => true,
     }
 }
