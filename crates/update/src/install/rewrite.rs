@@ -122,8 +122,13 @@ impl Rewrite {
         if reading::is_present(&disk.own(POSITION))? {
             return Ok(false);
         }
+        Self::abandon(disk).map(|()| true)
+    }
+
+    /// Whatever it has in the stage stays there, as the makings of the new files.
+    pub(super) fn abandon(disk: &Disk) -> Result<(), Error> {
         mapping::put_back_last_byte(disk)?;
-        drop_journal(disk).map(|()| true)
+        drop_journal(disk)
     }
 
     pub(super) fn begin(&self, disk: &Disk) -> Result<(), Error> {

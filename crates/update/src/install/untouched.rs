@@ -192,6 +192,10 @@ impl Job<'_> {
         rewrite: &Rewrite,
         supply: &mut dyn Supply,
     ) -> Result<(), Error> {
+        // No update leaves a journal beside such a record. The player has put a backup over the game.
+        if self.record.as_ref().is_some_and(|record| record.installed.ready) {
+            return Rewrite::abandon(self.disk);
+        }
         if rewrite.is_undone(self.disk)? {
             let is_unwanted = !self.has_begun() || {
                 supply.ask_about_withdrawal()?;

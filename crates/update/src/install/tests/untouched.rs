@@ -122,3 +122,37 @@ fn an_empty_folder_that_is_missing_is_made_again() {
     player.assert_holds(&[&before]);
     assert!(installed(player.root()).unwrap().unwrap().ready);
 }
+
+#[test]
+fn a_backup_that_is_put_over_a_half_rewritten_game_stays_whole_while_it_is_called_ready() {
+    let (old, new) = many_paks(2);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.update(&release(&old, &[])).unwrap();
+    let record = fs::read(player.path(".patchswarm/installed")).unwrap();
+    player.wishes.disk_max = 50 * PIECE as u64;
+    player.kill_at("rewrite/position.new");
+    player.update(&made).unwrap_err();
+    assert!(!player.path("0").exists());
+    lay_out(player.root(), &old);
+    fs::write(player.path(".patchswarm/installed"), record).unwrap();
+    fs::remove_file(Disk::new(player.root()).unwrap().staged("1")).unwrap();
+
+    let root = player.root().to_owned();
+    player.gate = Some(Box::new(move |_, _| {
+        let is_ready = installed(&root).unwrap().unwrap().ready;
+        assert!(!is_ready || ["0", "1"].iter().all(|pak| root.join(pak).exists()));
+        Ok(())
+    }));
+    player.update(&made).unwrap();
+    player.assert_holds(&[&new]);
+}
+
+/// Each begins with another piece in the new build.
+pub(super) fn many_paks(count: u64) -> (Tree, Tree) {
+    let build = |start| {
+        let pak =
+            |number| Node::File([noise(start, PIECE), noise(10 + number, 60 * PIECE)].concat());
+        (0..count).map(|number| (number.to_string(), pak(number))).collect()
+    };
+    (build(1), build(2))
+}
