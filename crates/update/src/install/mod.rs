@@ -245,7 +245,9 @@ impl<'a> Job<'a> {
         self.mark_unready(changes, &Vec::from_iter(rewrite.paths()), survey)?;
         rewrite.begin(disk)?;
         let finished = rewrite.finish(disk, self.pace);
-        let is_refused = matches!(finished, Err(Error::FileInUse { .. }));
+        let is_refused = finished.as_ref().is_err_and(rewrite::is_refusal);
+        // Otherwise the journal still needs whatever lies unjudged.
+        let is_refused = is_refused && Rewrite::unfinished(disk)?.is_none();
         if finished.is_ok() || is_refused {
             self.judge_taken()?;
         }

@@ -86,6 +86,11 @@ impl Pace {
         Self::new(Controls::default(), Arc::new(drop))
     }
 
+    /// For work that can be stopped, within a phase that has been told already.
+    pub(super) fn untold(&self) -> Self {
+        Self { tell: Arc::new(drop), ..self.clone() }
+    }
+
     /// Whether a withdrawal ends a pause, and the update with it.
     pub(super) fn heed_withdrawals(&self, heeds: bool) {
         self.heeds_withdrawals.store(heeds, Ordering::SeqCst);

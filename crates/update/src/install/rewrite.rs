@@ -153,10 +153,12 @@ impl Rewrite {
             disk.make_own_folder(&disk.stage())?;
             disk.sync_way_to(&disk.stage())?;
         }
-        if stashed.is_none() && !self.take_files(disk)? {
+        let Schedule { block_len, ref batches, .. } = self.schedule;
+        let steps = batches.iter().skip(stashed.unwrap_or(0)).flat_map(|batch| &batch.steps);
+        let meter = pace.start(Phase::Rewriting, steps.map(|step| step.written_bytes()).sum());
+        if stashed.is_none() && !self.take_files(disk, pace)? {
             return Ok(false);
         }
-        let Schedule { block_len, ref batches, .. } = self.schedule;
         let path = disk.own(STASH);
         let stash = disk.open(&path, self.schedule.stash_len())?;
         let mut old = OldBytes {
@@ -165,9 +167,6 @@ impl Rewrite {
             slots: BTreeMap::new(),
             block_len,
         };
-        let steps = batches.iter().skip(stashed.unwrap_or(0)).flat_map(|batch| &batch.steps);
-        let meter = pace.start(Phase::Rewriting, steps.map(|step| step.written_bytes()).sum());
-
         for (number, batch) in batches.iter().enumerate() {
             if Some(number) > stashed {
                 let mut bytes = vec![0; block_len as usize];
@@ -195,20 +194,26 @@ impl Rewrite {
         drop_journal(disk).map(|()| true)
     }
 
-    /// Moves the files to the stage. If one of them is no longer the one that the plan was made
-    /// for, or is in use, the rewrite is given up.
-    fn take_files(&self, disk: &Disk) -> Result<bool, Error> {
+    /// Moves the files to the stage, and gives them their room. If one of them is no longer the one
+    /// that the plan was made for, is in use, or cannot grow, the rewrite is given up.
+    fn take_files(&self, disk: &Disk, pace: &Pace) -> Result<bool, Error> {
+        let old = |path| Some((path, self.surveyed.get(path)?.as_file()?));
+        let paks: Vec<_> = self.paths().filter_map(old).collect();
         let take_all = || {
             mapping::put_back_last_byte(disk)?;
-            let take =
-                |so_far, (path, old)| Ok(so_far && taking::take(disk, path, old, self.piece_len)?);
-            let old = |path| Some((path, self.surveyed.get(path)?.as_file()?));
-            self.paths().filter_map(old).try_fold(true, take)
+            if !taking::take(disk, &paks, self.piece_len, pace)? {
+                return Ok(false);
+            }
+            for file in self.targets.keys().map(|&file| &self.files[file as usize]) {
+                disk.open(&disk.staged(&file.path), file.len)?;
+            }
+            Ok(true)
         };
         let taken = take_all();
-        if matches!(taken, Ok(false) | Err(Error::FileInUse { .. })) {
+        if taken.as_ref().map_or_else(is_refusal, |is_taken| !is_taken) {
             // Nothing has been overwritten, so the next survey starts afresh.
-            self.paths().try_for_each(|path| taking::put_back(disk, path))?;
+            mapping::put_back_last_byte(disk)?;
+            paks.iter().try_for_each(|(path, old)| taking::put_back(disk, path, old))?;
             drop_journal(disk)?;
         }
         taken
@@ -236,6 +241,14 @@ impl Rewrite {
         }
         disk.sync_all(&written)
     }
+}
+
+/// Whether the paks are put back after this error, if none has been written to.
+pub(super) fn is_refusal(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::FileInUse { .. } | Error::Runtime(patchswarm_runtime::Error::DiskFull { .. })
+    )
 }
 
 fn drop_journal(disk: &Disk) -> Result<(), Error> {

@@ -1,6 +1,9 @@
 //! An update dies after it has said that it has begun, and something else happens before the next.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use super::*;
+use crate::install::disk::Change;
 use crate::installed;
 
 /// The next update dies at its first change, once the file of its own with this name is there.
@@ -155,4 +158,42 @@ pub(super) fn many_paks(count: u64) -> (Tree, Tree) {
         (0..count).map(|number| (number.to_string(), pak(number))).collect()
     };
     (build(1), build(2))
+}
+
+#[test]
+fn a_pak_that_cannot_grow_is_put_back_and_the_game_stays_ready() {
+    let (old, mut new) = many_paks(2);
+    for node in new.values_mut() {
+        if let Node::File(bytes) = node {
+            bytes.extend(noise(3, PIECE));
+        }
+    }
+    let mut player = Player::with(&old);
+    player.update(&release(&old, &[])).unwrap();
+    player.wishes.disk_max = 50 * PIECE as u64;
+    let (pak, is_refused) = (Disk::new(player.root()).unwrap().staged("1"), AtomicBool::new(false));
+    player.gate = Some(Box::new(move |change, path| {
+        match change == Change::Write && path == pak && !is_refused.swap(true, Ordering::SeqCst) {
+            true => Err(io::ErrorKind::FileTooLarge.into()),
+            false => Ok(()),
+        }
+    }));
+    assert_eq!(player.refusal(&release(&new, &[&old])).code(), patchswarm_runtime::Code::NoSpace);
+    assert!(installed(player.root()).unwrap().unwrap().ready);
+}
+
+#[test]
+fn many_paks_are_taken_together() {
+    let (old, new) = many_paks(40);
+    let (mut player, syncs) = (Player::with(&old), Arc::new(Mutex::new(0)));
+    player.wishes.disk_max = 55 * PIECE as u64;
+    let (root, seen) = (player.root().canonicalize().unwrap(), syncs.clone());
+    player.gate = Some(Box::new(move |change, path| {
+        let is_taking = root.join(".patchswarm/rewrite/journal").exists()
+            && !root.join(".patchswarm/rewrite/stash").exists();
+        *seen.lock().unwrap() += usize::from(is_taking && change == Change::Sync && path == root);
+        Ok(())
+    }));
+    assert_eq!(player.update(&release(&new, &[&old])).unwrap().plan().1.len(), 40);
+    assert!(*syncs.lock().unwrap() < 10);
 }
