@@ -141,7 +141,16 @@ impl Controls {
 
     /// Makes `other` wish what these do. A peer that has been stopped stays so.
     pub fn copy_to(&self, other: &Self) {
-        let (mut ours, culprits) = (self.wishes(), std::mem::take(&mut *self.wanted_proofs()));
+        self.give(self.wishes(), other);
+    }
+
+    /// The same, but a cancel only stops `other`. For an owner that decides itself what to delete.
+    pub fn copy_all_but_a_cancel_to(&self, other: &Self) {
+        self.give(Wishes { discard: false, ..self.wishes() }, other);
+    }
+
+    fn give(&self, mut ours: Wishes, other: &Self) {
+        let culprits = std::mem::take(&mut *self.wanted_proofs());
         culprits.into_iter().for_each(|culprit| other.fetch_proof(culprit));
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.

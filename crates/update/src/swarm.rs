@@ -94,10 +94,10 @@ impl Supply for Swarm {
             let owner = &pace.controls;
             let steer = move || {
                 while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
-                    owner.copy_to(&controls);
+                    owner.copy_all_but_a_cancel_to(&controls);
                 }
             };
-            pace.controls.copy_to(peer.controls());
+            pace.controls.copy_all_but_a_cancel_to(peer.controls());
             thread::scope(|scope| {
                 scope.spawn(steer);
                 while let Some(report) = peer.next_report() {
@@ -167,5 +167,30 @@ impl Supply for Swarm {
     /// Whatever ended this peer will end the next too, if it matters.
     fn end(&mut self) {
         self.finish().ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::{Identity, Layout, Manifest, Terms};
+
+    use super::*;
+
+    /// A half updated game may need what it has fetched, which only the update knows.
+    #[test]
+    fn a_cancel_only_stops_the_peer() {
+        let (identity, folder) = (Identity::from_bytes(&[1; 32]), tempfile::tempdir().unwrap());
+        let terms = Terms { open: true, ..Terms::example(identity.id()) };
+        let manifest = Manifest::publish(&[0][..], Layout::new(1, 64).unwrap(), terms, &identity);
+        let mut options = crate::Options::new(manifest.unwrap(), folder.path().into()).peer;
+        // It ends before it calls anybody.
+        options.publisher = Some(Identity::from_bytes(&[2; 32]).id());
+        let mut swarm = Swarm::new(options, false, Pace::unwatched());
+        let download = Download::empty(&swarm.options.manifest);
+        swarm.pace.controls.cancel();
+        swarm.start(&download, &folder.path().join("payload")).unwrap();
+        let Running { controls, thread, .. } = swarm.running.take().unwrap();
+        thread.join().unwrap().ok();
+        assert!(controls.is_stopped() && !controls.is_cancelled());
     }
 }
