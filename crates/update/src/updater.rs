@@ -11,7 +11,7 @@ use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
-use crate::install::{Disk, Download, Job, POLL, Pace, Supply, Wishes, place_of};
+use crate::install::{Disk, Download, Job, POLL, Pace, Supply, Wishes, kept_manifest, place_of};
 use crate::swarm::Swarm;
 use crate::{Error, Release, Report};
 
@@ -123,7 +123,21 @@ fn backlog_max(report: &Report) -> usize {
     }
 }
 
+/// A URL may have gone back to an older release, which is refused, while the game is half updated to
+/// the one that it gave before. That one must then be finished, as if the URL gave nothing.
 fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
+    let updated = update(options, pace);
+    if let (Err(error @ Error::Older { .. }), Some(location)) = (&updated, &options.peer.location)
+        && let Some(manifest) = kept_manifest(&options.install, location)?
+    {
+        tracing::warn!(%error, "the game is half updated, so the same release is used again");
+        let peer = runtime::Options { manifest, found_at: None, ..options.peer.clone() };
+        return update(&Options { peer, ..options.clone() }, pace);
+    }
+    updated
+}
+
+fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     let Options { install, linger, allow_older, disk_max, peer } = options;
     let location = peer.location.clone();
     let signer = peer.manifest.publisher();

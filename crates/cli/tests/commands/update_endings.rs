@@ -17,26 +17,40 @@ use crate::web::{reply, scripted};
 
 #[test]
 fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
-    assert_a_rewrite_ends_despite(404, (7, "404"));
+    assert_a_rewrite_ends_despite(404, |_| b"<html>".into(), (7, "404"));
 }
 
 #[test]
 fn a_rewrite_ends_though_its_manifests_url_gives_a_web_page() {
-    assert_a_rewrite_ends_despite(200, (3, "manifest"));
+    assert_a_rewrite_ends_despite(200, |_| b"<html>".into(), (3, "manifest"));
+}
+
+#[test]
+fn a_rewrite_ends_though_its_manifests_url_has_gone_back_to_an_older_release() {
+    let older = |launch: &Launch| {
+        updates::release(launch, "v1", "--out pub1 --open --keys pub2 --number 1");
+        launch.read("pub1/public/release.manifest")
+    };
+    assert_a_rewrite_ends_despite(200, older, (3, "older"));
 }
 
 /// Any other update fails with this code and advice.
-fn assert_a_rewrite_ends_despite(status: u16, (code, advice): (i32, &str)) {
+fn assert_a_rewrite_ends_despite(
+    status: u16,
+    body: impl Fn(&Launch) -> Vec<u8>,
+    (code, advice): (i32, &str),
+) {
     if !can_run("strace true") {
         return;
     }
     let launch = released("--open");
     let (manifest, is_up) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(true)));
-    let serves = is_up.clone();
+    let (serves, body) = (is_up.clone(), body(&launch));
     let url = scripted(move |path, caller| match serves.load(Ordering::SeqCst) {
         true if path == "/release" => reply(caller, 200, &manifest),
         true => reply(caller, 404, b""),
-        false => reply(caller, status, b"<html>"),
+        false if path.ends_with(".statement") => reply(caller, 404, b""),
+        false => reply(caller, status, &body),
     });
     let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
     let line = |name: &str| {

@@ -63,6 +63,11 @@ pub(crate) struct News {
 }
 
 impl Download {
+    #[cfg(test)]
+    pub(crate) fn empty(manifest: &Manifest) -> Self {
+        Self { patch: manifest.id(), payload: 0, generations: Vec::new(), generation_len: 1 }
+    }
+
     /// What an earlier run began, if that covers the plan. Its file is then resumed, though the plan
     /// has shrunk by the pieces that were staged.
     pub(super) fn for_plan(disk: &Disk, manifest: &Manifest, plan: &Plan) -> Result<Self, Error> {

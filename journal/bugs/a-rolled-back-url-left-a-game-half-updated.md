@@ -1,0 +1,17 @@
+# A half updated game could not finish once its URL gave an older release
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** The studio had `latest.manifest` give the last good release again. A pinned player, whose update had been interrupted, got 3 at every run,
+with a game that could not be played.
+
+**Cause.** The manifest that had been kept was used only if the fetch failed.
+
+**Fix.** It is used too if what the URL gives is refused as older. Going back still takes `--allow-older`.
+
+**Test.** `a_rewrite_ends_though_its_manifests_url_has_gone_back_to_an_older_release` in `crates/cli/tests/commands/update_endings.rs`. It was run without the
+fix, and failed.
+
+**Cost.** None.
