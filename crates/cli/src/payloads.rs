@@ -61,7 +61,7 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
         for state in [&top, &inner] {
             options.manifest = amended_manifest(state, &options.manifest)?;
         }
-        if let Some(note) = withdrawal_note(options) {
+        for note in withdrawal_notes(options).into_iter().flatten() {
             options.manifest =
                 options.manifest.amended_by_any(&read_statements(note).unwrap_or_default());
         }
@@ -70,28 +70,30 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
     Ok(all)
 }
 
-/// Where a server notes that a release is withdrawn: beside its public folder. The default state
-/// folder is named after the first release or its key, so the next run may well have another.
-fn withdrawal_note(options: &Options) -> Option<PathBuf> {
+/// Where a server notes that a release is withdrawn: beside its public folder, which may be copied
+/// afresh, and in it, since it may be moved. The default state folder is named after the first release
+/// or its key, so the next run may well have another.
+fn withdrawal_notes(options: &Options) -> Option<[PathBuf; 2]> {
     let (Part::Origin { path, .. } | Part::Seeder { path, .. }) = &options.part else {
         return None;
     };
     let public = path.ends_with(Release::PAYLOADS).then(|| path.with_file_name("."))?;
     let name = format!("{:.16}.withdrawn", options.manifest.id());
-    Some(public.canonicalize().ok()?.with_file_name(name))
+    let public = public.canonicalize().ok()?;
+    Some([public.with_file_name(&name), public.join(name)])
 }
 
 /// To be called once the peer has reported a withdrawal, which its state folder then has.
 pub(crate) fn note_withdrawal(options: &Options) {
-    let Some(note) = withdrawal_note(options) else { return };
-    let write = || {
+    let Some(notes) = withdrawal_notes(options) else { return };
+    let write = |note: PathBuf| {
         let manifest = amended_manifest(&options.state, &options.manifest)?;
         if manifest.withdrawal().is_none() {
             return Ok(());
         }
         files::write_durably(&note, &Statement::to_file(manifest.statements()), Readers::Anyone)
     };
-    if let Err(error) = write() {
+    if let [Err(error), Err(_)] = notes.map(write) {
         tracing::warn!(%error, "only this state folder knows of the withdrawal; keep it with --state");
     }
 }
@@ -102,11 +104,12 @@ fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
 
 /// It has the same identity as `first`.
 fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
-    let manifest = load_manifest(&public.join(Release::MANIFEST), first.publisher)?;
+    let location = public.join(Release::MANIFEST);
+    let manifest = load_manifest(&location, first.publisher)?;
     let state = inner_state(&first.state, &manifest);
     let mut options = Options { manifest, state, ticket: None, record: None, ..first.clone() };
     options.mirrors.clear();
-    (options.location, options.found_at) = (None, None);
+    (options.location, options.found_at) = (Some(location), None);
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {
         *path = public.join(Release::PAYLOADS);
     }

@@ -71,7 +71,7 @@ pub(crate) struct AmendArgs {
 pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open_at_any_cost()?;
-    let change = Change::Withdrawal { reason: args.reason.clone() };
+    let change = Change::withdrawal(manifest.id(), &args.reason);
     let peers = args.common.peers(&manifest.terms().origins);
     args.common.announce(&manifest, &sign(&manifest, &publisher, change)?, &peers).map(drop)
 }
@@ -85,7 +85,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     if let Some(reason) = old.withdrawal() {
         return Err(patchswarm_runtime::Error::Withdrawn(reason.into()).into());
     }
-    let new = sign(old, &publisher, args.change(old)?)?;
+    let new = sign(old, &publisher, args.change(old, before.replaced.as_ref())?)?;
     if before.answered.is_empty() && !args.origins_down {
         return Err(Failure::NobodyAsked);
     }
@@ -116,7 +116,8 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
 }
 
 impl AmendArgs {
-    fn change(&self, old: &Manifest) -> Result<Change, Failure> {
+    /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.
+    fn change(&self, old: &Manifest, earlier: Option<&Statement>) -> Result<Change, Failure> {
         let mut origins: Vec<_> = old.terms().origins.iter().map(|it| it.address.clone()).collect();
         for (index, address) in &self.move_origin {
             let missing = || Failure::NoSuchServer(format!("origin {index}"));
@@ -124,8 +125,12 @@ impl AmendArgs {
         }
         let mut mirrors = old.terms().mirrors.clone();
         for url in &mirror_urls(old, &self.remove_mirror) {
-            let missing = || Failure::NoSuchServer(format!("mirror {url}"));
-            mirrors.remove(mirrors.iter().position(|it| it == url).ok_or_else(missing)?);
+            let was_listed = old.published_mirrors().contains(url)
+                || earlier.is_some_and(|it| matches!(&it.change, Change::Servers { mirrors, .. } if mirrors.contains(url)));
+            if !was_listed && !old.terms().mirrors.contains(url) {
+                return Err(Failure::NoSuchServer(format!("mirror {url}")));
+            }
+            mirrors.retain(|it| it != url);
         }
         add_missing(&mut origins, &self.add_origin);
         add_missing(&mut mirrors, &mirror_urls(old, &self.add_mirror));
@@ -204,7 +209,8 @@ impl StatementArgs {
         origins.iter().cloned().chain(others).collect()
     }
 
-    /// The file comes first: with it, the statement takes effect even if nobody answers now.
+    /// The file comes first: with it, the statement takes effect even if nobody answers now. But
+    /// the peers are told though it cannot be written.
     /// Returns the statement that it has replaced.
     fn announce(
         &self,
@@ -220,13 +226,16 @@ impl StatementArgs {
                 Readers::Everyone,
             )
         };
-        write(manifest)?;
-        print(format_args!("public     {}", path.display()));
+        let mut written = write(manifest);
+        match &written {
+            Ok(()) => print(format_args!("public     {}", path.display())),
+            Err(error) => print(format_args!("unwritten  {error}")),
+        }
 
         let Exchange { manifest: latest, replaced, answered, informed } =
             exchange_statements(manifest, peers)?;
         if !latest.statements().eq(manifest.statements()) {
-            write(&latest)?;
+            written = write(&latest);
         }
         if latest.statement() != manifest.statement() {
             return Err(Failure::Outranked);
@@ -238,6 +247,13 @@ impl StatementArgs {
                 (false, false) => "no answer ",
             };
             print(format_args!("{outcome} {address}"));
+        }
+        if let Err(error) = written {
+            if informed.is_empty() {
+                return Err(error.into());
+            }
+            tracing::warn!(%error, "the swarm has been told, but there is no file to upload; run this again where it can be written");
+            return Ok(replaced);
         }
         for url in &self.urls(old, &latest) {
             let copy = statement_location(Path::new(&without_password(url)));

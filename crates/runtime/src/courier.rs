@@ -57,8 +57,10 @@ async fn ask_mirrors(manifest: &Manifest, options: &Options) -> (Manifest, Optio
     loop {
         for url in manifest.terms().mirrors.iter().chain(&own) {
             if asked.insert(url.clone()) {
-                let (url, client) = (url.clone(), client.clone());
-                answers.spawn(async move { insist(&url, &client, MIRROR_PAUSE, ASKING_MAX).await });
+                let (url, manifest, client) = (url.clone(), manifest.clone(), client.clone());
+                answers.spawn(async move {
+                    insist(&url, &manifest, &client, MIRROR_PAUSE, ASKING_MAX).await
+                });
             }
         }
         match answers.join_next().await.map(joined) {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, without_password};
-use patchswarm_trust::{Manifest, PeerId, Statement};
+use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
 use tokio::time::{sleep, timeout};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -62,9 +62,10 @@ pub fn load_manifest_unless_stopped(
     for beside in std::iter::once(location).chain(found_at.as_deref()).map(statement_location) {
         statements.extend(match as_url(&beside) {
             Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-                fetch_statements(url, client, throttle).await
+                fetch_statements(url, &manifest, client, throttle).await
             })?,
-            None => read_statements(beside)?,
+            None => unless_damaged(read_statements(beside.clone())?, &manifest)
+                .map_err(|reason| Error::Statement { path: beside, reason })?,
         });
     }
     if !statements.iter().all(|statement| manifest.is_signed(statement)) {
@@ -94,16 +95,21 @@ pub fn statement_location(beside: &Path) -> PathBuf {
 }
 
 /// A mirror's statements, unchecked. An error does not say that there are none.
-pub(crate) async fn enquire(mirror: &str, client: &LazyClient) -> Result<Vec<Statement>, Error> {
+pub(crate) async fn enquire(
+    mirror: &str,
+    manifest: &Manifest,
+    client: &LazyClient,
+) -> Result<Vec<Statement>, Error> {
     let url = statement_location(mirror.as_ref()).to_string_lossy().into_owned();
     let client = client.get().await.map_err(failure_at(&url))?;
-    fetch_statements(&url, client, &Throttle::default()).await
+    fetch_statements(&url, manifest, client, &Throttle::default()).await
 }
 
 /// Asks until the mirror answers, or for `time`. After that it is taken to have no statement, unless
 /// it has sent a damaged one, which is the error.
 pub(crate) async fn insist(
     mirror: &str,
+    manifest: &Manifest,
     client: &LazyClient,
     pause: Duration,
     time: Duration,
@@ -111,7 +117,7 @@ pub(crate) async fn insist(
     let mut so_far = Ok(Vec::new());
     let asking = async {
         loop {
-            match enquire(mirror, client).await {
+            match enquire(mirror, manifest, client).await {
                 Ok(statements) => return statements,
                 damage @ Err(Error::Statement { .. }) => so_far = damage,
                 Err(_) => {}
@@ -153,6 +159,7 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// have a withdrawal, and a file that is there and damaged may have been one.
 async fn fetch_statements(
     url: &str,
+    manifest: &Manifest,
     client: &Client,
     throttle: &Throttle,
 ) -> Result<Vec<Statement>, Error> {
@@ -175,7 +182,21 @@ async fn fetch_statements(
         }
     }
     Statement::from_file(&bytes)
+        .and_then(|statements| unless_damaged(statements, manifest))
         .map_err(|reason| Error::Statement { path: without_password(url).into(), reason })
+}
+
+/// A statement that is not signed is usually left over from another patch.
+fn unless_damaged(
+    statements: Vec<Statement>,
+    manifest: &Manifest,
+) -> Result<Vec<Statement>, StatementError> {
+    let is_damaged =
+        |it: &Statement| it.seems_to_withdraw(manifest.id()) && !manifest.is_signed(it);
+    match statements.iter().any(is_damaged) {
+        true => Err(StatementError::Malformed),
+        false => Ok(statements),
+    }
 }
 
 /// A URL that is like this statement's, and at which nobody uploads anything.

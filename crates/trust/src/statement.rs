@@ -11,6 +11,10 @@ const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
 /// Room for a sentence or two.
 const REASON_LEN_MAX: usize = 500;
 
+/// Of the 16 digits in the tag that ends a reason, so many must be right for it to name a patch. Another
+/// patch's has that by chance less than once in 10^11.
+const TAG_DIGITS_MIN: usize = 12;
+
 /// The publisher's signed word, as it travels. [`Manifest::amended`](crate::Manifest::amended) checks it.
 ///
 /// A peer passes on only the one statement that [outranks](Self::outranks) all it has seen, so the
@@ -103,6 +107,15 @@ impl Statement {
         }
     }
 
+    /// Whether this is, or was before it was damaged, a [withdrawal](Change::withdrawal) of that patch.
+    /// It proves nothing.
+    pub fn seems_to_withdraw(&self, patch: PatchId) -> bool {
+        let Change::Withdrawal { reason } = &self.change else { return false };
+        let tag = tag_of(patch);
+        let digits = reason.bytes().rev().zip(tag.bytes().rev()).skip(1).take(16);
+        digits.filter(|(found, wanted)| found == wanted).count() >= TAG_DIGITS_MIN
+    }
+
     pub(crate) fn verify(&self, patch: PatchId, publisher: PeerId) -> Result<(), StatementError> {
         let signed = publisher.verify(&self.change.message(patch), &self.signature);
         signed.map_err(|_| StatementError::Signature)?;
@@ -118,7 +131,22 @@ impl Statement {
     }
 }
 
+/// What ends the reason of a withdrawal. The file has no field for its patch, and the programs in
+/// players' hands can read no other format.
+pub(crate) fn tag_of(patch: PatchId) -> String {
+    format!(" [patch {patch:.16}]")
+}
+
 impl Change {
+    /// One that names its patch, unless the reason leaves no room for that. So a copy that is damaged
+    /// can be told from another patch's.
+    pub fn withdrawal(patch: PatchId, reason: &str) -> Self {
+        let tagged = Some(format!("{reason}{}", tag_of(patch)));
+        let reason =
+            tagged.filter(|it| it.len() <= REASON_LEN_MAX).unwrap_or_else(|| reason.into());
+        Self::Withdrawal { reason }
+    }
+
     pub(crate) fn message(&self, patch: PatchId) -> Message {
         let change = postcard::to_stdvec(self).expect("a statement is plain data");
         Message::new(Kind::Statement, patch).field(change)

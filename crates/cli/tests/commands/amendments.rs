@@ -98,3 +98,19 @@ fn one_that_replaces_an_amendment_from_another_machine_says_so() {
     launch.write("go", "");
     slow.expect_failure(5, "has replaced another");
 }
+
+#[test]
+fn a_removal_that_nobody_heard_of_can_be_run_again() {
+    let launch = Launch::new(1000, "--open --mirror http://localhost:1/a");
+    let origin = launch.origin();
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
+    drop(origin);
+    let remove = "--remove-mirror http://localhost:1/a --remove-mirror http://localhost:1/b";
+    let line = format!("amend {AS_PUBLISHER} {remove}");
+    launch.fail(&format!("{line} --origins-down"), 7, "run this again");
+    // The origin must not find it by itself.
+    std::fs::rename(launch.path(STATEMENT), launch.path("kept")).unwrap();
+    let _origin = launch.origin();
+    std::fs::rename(launch.path("kept"), launch.path(STATEMENT)).unwrap();
+    launch.succeed(&line);
+}

@@ -62,7 +62,9 @@ fn a_withdrawn_release_stays_so_in_any_place() {
         fs::remove_file(launch.path("pub1/public/release.manifest.statement")).unwrap();
         drop(first);
         let id = files::read_manifest(&launch.path("pub1/public/release.manifest")).unwrap().id();
-        _ = fs::remove_file(launch.path(&format!("pub1/{id:.16}.withdrawn")));
+        for folder in ["pub1", "pub1/public"] {
+            _ = fs::remove_file(launch.path(&format!("{folder}/{id:.16}.withdrawn")));
+        }
 
         let _origin = origin(&launch, launch.port, &after);
         let update = |name: &str| {
@@ -121,6 +123,17 @@ fn a_withdrawn_release_stays_so_when_the_default_state_folder_changes() {
     drop(first);
     let _origin = origin(&launch, launch.port, &["pub2", "pub1"]);
     update(&launch, "pub1").expect_failure(11, "crashes");
+}
+
+#[test]
+fn a_withdrawn_release_stays_so_when_its_public_folder_is_moved() {
+    let launch = two_releases();
+    withdraw(&launch, "pub1", &mut origin(&launch, launch.port, &["pub2", "pub1"]));
+    fs::remove_dir_all(launch.path("pub2/origin-0.key.state")).unwrap();
+    fs::create_dir(launch.path("old")).unwrap();
+    fs::rename(launch.path("pub1/public"), launch.path("old/public")).unwrap();
+    let _origin = origin(&launch, launch.port, &["pub2", "old"]);
+    update(&launch, "old").expect_failure(11, "crashes");
 }
 
 #[test]

@@ -93,8 +93,10 @@ fn a_withdrawal_that_nobody_heard_is_spread_by_a_seeder_that_starts_with_its_fil
     fs::rename(launch.path(STATEMENT), launch.path("kept")).unwrap();
     let (_origin, mut player) = (launch.origin(), launch.get("out", CRAWLING));
     expect_blocks(&mut player);
-    fs::rename(launch.path("kept"), launch.path(STATEMENT)).unwrap();
-    let _seeder = launch.seed("patch", "");
+    // Beside a copy of the manifest, where the origin does not look.
+    fs::copy(launch.path("pub/patch.manifest"), launch.path("copy")).unwrap();
+    fs::rename(launch.path("kept"), launch.path("copy.statement")).unwrap();
+    let _seeder = launch.start("seed copy patch");
     expect_withdrawn(&mut player);
 }
 

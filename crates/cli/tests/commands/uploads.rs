@@ -70,14 +70,17 @@ fn a_web_server_can_read_a_statement_whatever_the_umask() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a damaged withdrawal")]
 fn an_origin_does_not_serve_beside_a_withdrawal_with_a_flipped_bit() {
     let launch = Launch::new(1000, "--open");
-    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, "no peer");
-    let mut statement = launch.read(STATEMENT);
-    *statement.iter_mut().nth_back(2).unwrap() ^= 1;
-    launch.write(STATEMENT, statement);
-    let _origin = launch.origin();
-    let (code, _) = launch.get("out", "").end();
-    assert_ne!(code, Some(0), "known issue: a damaged withdrawal passes for another patch's");
+    launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
+    let whole = launch.read(STATEMENT);
+    let origin = "origin pub/patch.manifest patch --key pub/origin-0.key --no-http";
+    for place in 0..whole.len() {
+        let mut statement = whole.clone();
+        statement[place] ^= 1;
+        launch.write(STATEMENT, statement);
+        let mut origin = launch.start(origin);
+        assert!(origin.wait_until(|event| event["event"] == "started").is_none(), "byte {place}");
+        origin.expect_failure(3, "not a whole patchswarm statement");
+    }
 }

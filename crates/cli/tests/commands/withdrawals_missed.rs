@@ -82,6 +82,20 @@ fn a_running_player_that_is_cut_off_looks_beside_its_manifests_url() {
 }
 
 #[test]
+fn a_running_origin_finds_one_that_is_put_beside_its_manifest() {
+    for is_on_the_web in [false, true] {
+        let launch = Launch::new(MIB, "--open");
+        let manifest =
+            if is_on_the_web { manifest_on_the_web(&launch) } else { "pub/patch.manifest".into() };
+        let mut origin =
+            launch.start(&format!("origin {manifest} patch --key pub/origin-0.key --no-http"));
+        origin.expect("started");
+        launch.write(STATEMENT, withdrawal(&launch));
+        origin.expect("withdrawn");
+    }
+}
+
+#[test]
 fn one_that_was_cut_short_is_not_taken_for_none() {
     let launch = Launch::new(MIB, "--open");
     for manifest in ["pub/patch.manifest".into(), manifest_on_the_web(&launch)] {
@@ -154,6 +168,18 @@ fn a_file_named_public_beside_the_key_stops_no_withdrawal() {
     let _origin = launch.origin();
     launch.write("pub/public", "a key");
     announce(&launch, "withdraw", "--reason crashes");
+}
+
+#[test]
+fn a_file_that_cannot_be_written_stops_no_withdrawal() {
+    let launch = Launch::new(MIB, "--open");
+    fs::create_dir_all(launch.path(&format!("{STATEMENT}.new/in-the-way"))).unwrap();
+    let withdraw = format!("withdraw {AS_PUBLISHER} --reason crashes");
+    let mut origin = launch.origin();
+    assert!(launch.succeed(&withdraw).contains("unwritten"));
+    origin.expect("withdrawn");
+    drop(origin);
+    launch.fail(&withdraw, 1, STATEMENT);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use patchswarm_mirror::LazyClient;
-use patchswarm_trust::Statement;
+use patchswarm_trust::{Manifest, Statement};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -14,7 +14,7 @@ use crate::Error;
 use crate::location::{enquire, insist};
 
 /// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
-const ENQUIRY_MAX: Duration = Duration::from_secs(10);
+pub(super) const ENQUIRY_MAX: Duration = Duration::from_secs(10);
 
 /// Between requests to a mirror that holds up a save.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -38,15 +38,16 @@ pub(super) struct Enquiries {
 }
 
 impl Enquiries {
-    pub(super) fn ask(&mut self, mirror: &str, client: &LazyClient) {
+    pub(super) fn ask(&mut self, mirror: &str, manifest: &Manifest, client: &LazyClient) {
         self.asked.insert(mirror.into());
-        let (mirror, client) = (mirror.to_owned(), client.clone());
+        let (mirror, manifest, client) = (mirror.to_owned(), manifest.clone(), client.clone());
         self.running.spawn(async move {
-            let answer = match timeout(ENQUIRY_MAX, enquire(&mirror, &client)).await.ok()? {
-                Ok(statements) => Ok(statements),
-                Err(damage @ Error::Statement { .. }) => Err(damage),
-                Err(_) => return None,
-            };
+            let answer =
+                match timeout(ENQUIRY_MAX, enquire(&mirror, &manifest, &client)).await.ok()? {
+                    Ok(statements) => Ok(statements),
+                    Err(damage @ Error::Statement { .. }) => Err(damage),
+                    Err(_) => return None,
+                };
             Some((mirror, answer.is_ok(), answer))
         });
     }
@@ -56,13 +57,13 @@ impl Enquiries {
     }
 
     /// A mirror that is in use and has not answered is asked until it does, or its time is up.
-    pub(super) fn note_use(&mut self, mirror: &str, client: &LazyClient) {
+    pub(super) fn note_use(&mut self, mirror: &str, manifest: &Manifest, client: &LazyClient) {
         if !self.used.insert(mirror.into()) || self.heard.contains(mirror) {
             return;
         }
-        let (mirror, client) = (mirror.to_owned(), client.clone());
+        let (mirror, manifest, client) = (mirror.to_owned(), manifest.clone(), client.clone());
         self.running.spawn(async move {
-            let answer = insist(&mirror, &client, RETRY_PAUSE, ENQUIRY_MAX).await;
+            let answer = insist(&mirror, &manifest, &client, RETRY_PAUSE, ENQUIRY_MAX).await;
             Some((mirror, true, answer))
         });
     }

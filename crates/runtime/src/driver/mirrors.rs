@@ -103,7 +103,7 @@ impl Mirrors {
     pub(super) fn await_every_word(&mut self) {
         for url in &self.urls {
             self.throttle.uplink.count_request(url);
-            self.enquiries.note_use(url, &self.client);
+            self.enquiries.note_use(url, &self.manifest, &self.client);
         }
     }
 
@@ -185,7 +185,7 @@ impl Mirrors {
         self.hurry();
         let failure = match &result {
             Ok(Delivery { setback, .. }) => {
-                self.enquiries.note_use(&fetch.url, &self.client);
+                self.enquiries.note_use(&fetch.url, &self.manifest, &self.client);
                 self.told_failures.remove(&fetch.url);
                 setback.as_ref().filter(|_| self.told_setbacks.insert(fetch.url.clone()))
             }
@@ -201,7 +201,7 @@ impl Mirrors {
 
     fn enquire(&mut self, url: &str) {
         self.throttle.uplink.count_request(url);
-        self.enquiries.ask(url, &self.client);
+        self.enquiries.ask(url, &self.manifest, &self.client);
     }
 
     fn start(&mut self, fetch: Fetch) {

@@ -13,6 +13,7 @@ mod exchange;
 mod keeper;
 mod kept_statements;
 mod links;
+mod lookout;
 mod memos;
 mod mirrors;
 mod outputs;
@@ -158,6 +159,9 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
+        if role != Role::Player {
+            driver.audience.lookout.spawn(lookout::watch(options));
+        }
         if is_resumed {
             driver.ask_before_saving(options);
         }

@@ -42,6 +42,8 @@ pub(super) struct Audience {
     origins: BTreeMap<LinkId, PeerId>,
     /// What a save waits for, unless an origin speaks first.
     question: JoinSet<Result<Exchange, Error>>,
+    /// A server's, for a withdrawal beside its manifest.
+    pub(super) lookout: JoinSet<Vec<Statement>>,
     /// When each was last sent our statement.
     told_at: BTreeMap<LinkId, Time>,
     owed_receipts: BTreeSet<LinkId>,
@@ -58,10 +60,15 @@ pub(super) struct Audience {
 }
 
 impl Audience {
-    /// Waits for the question to end, and returns what it has brought. Safe to cancel.
+    /// Waits for the question or the lookout to end, and returns what it has brought. Safe to cancel.
     pub(super) async fn answer(&mut self) -> Vec<Statement> {
-        let Some(answer) = self.question.join_next().await else { return pending().await };
-        joined(answer).iter().flat_map(|it| it.manifest.statements().cloned()).collect()
+        tokio::select! {
+            Some(answer) = self.question.join_next() => {
+                joined(answer).iter().flat_map(|it| it.manifest.statements().cloned()).collect()
+            }
+            Some(found) = self.lookout.join_next() => joined(found),
+            else => pending().await,
+        }
     }
 
     fn forget(&mut self, link: LinkId) {

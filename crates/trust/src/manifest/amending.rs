@@ -79,7 +79,9 @@ impl Manifest {
     /// The publisher's reason, if it has withdrawn the patch.
     pub fn withdrawal(&self) -> Option<&str> {
         match &self.statement()?.change {
-            Change::Withdrawal { reason } => Some(reason),
+            Change::Withdrawal { reason } => {
+                Some(reason.strip_suffix(&crate::statement::tag_of(self.id())).unwrap_or(reason))
+            }
             Change::Servers { .. } => None,
         }
     }
