@@ -102,6 +102,7 @@ async fn follow(
     range: Option<&Range<u64>>,
 ) -> Result<(Response, Url), FetchError> {
     for _ in 0..=REDIRECTS_MAX {
+        crate::proxy::check(&url)?;
         // A range of a compressed copy would be of no use.
         let mut request = client.get(url.clone()).header(ACCEPT_ENCODING, "identity");
         if let Some(range) = range {

@@ -10,6 +10,11 @@ use reqwest::StatusCode;
 pub enum FetchError {
     #[error("cannot be reached: {0}")]
     Unreachable(String),
+    #[error(
+        "cannot be reached: the proxy in ALL_PROXY, HTTP_PROXY or HTTPS_PROXY must be a URL that \
+         begins with http://, https://, socks4://, socks4a://, socks5:// or socks5h://"
+    )]
+    UnusableProxy,
     #[error("answered {0}")]
     Status(StatusCode),
     #[error("redirects {0}")]
@@ -46,7 +51,8 @@ impl FetchError {
 
     /// Whether the same request may well succeed in a moment.
     pub(crate) fn may_pass(&self) -> bool {
-        !self.means_absent() && !matches!(self, Self::Redirect(_) | Self::IgnoresRanges)
+        !self.means_absent()
+            && !matches!(self, Self::Redirect(_) | Self::IgnoresRanges | Self::UnusableProxy)
     }
 }
 

@@ -16,6 +16,7 @@ mod error;
 mod need;
 mod passwords;
 mod planner;
+mod proxy;
 mod ranges;
 mod throttle;
 mod uplink;

@@ -11,6 +11,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode};
 use patchswarm_protocol::Role;
+use patchswarm_runtime::files::read_own;
 use patchswarm_trust::{PeerId, Proof};
 use patchswarm_update::Release;
 use serde_json::{Value, json};
@@ -137,7 +138,7 @@ fn asset(path: &str) -> Option<Response> {
 /// The request only picks from the list, so it cannot name a file. One that has rotted is not sent.
 fn proof(board: &Board, path: &str) -> Option<Response> {
     let culprit = path.strip_prefix("/proofs/")?.strip_suffix(".proof")?.parse().ok()?;
-    let bytes = std::fs::read(&board.expulsions.get(&culprit)?.proof).ok()?;
+    let bytes = read_own(&board.expulsions.get(&culprit)?.proof).ok()??;
     Proof::from_bytes(&bytes).ok()?.verify(&board.manifest).ok()?;
     Some(reply(StatusCode::OK, "application/octet-stream", bytes))
 }

@@ -65,6 +65,21 @@ fn a_proof_that_rots_is_never_handed_out() {
 }
 
 #[test]
+fn a_pipe_in_a_proofs_place_hangs_nothing() {
+    let (launch, culprit, site, _peers) = small_launch();
+    let path = format!("/proofs/{culprit}.proof");
+    let sound = site.request("GET", &path).1;
+    let folder = std::fs::read_dir(launch.path("pub/origin-0.key.state/evidence")).unwrap();
+    let mut files = folder.map(|it| it.unwrap().path());
+    let file = files.find(|it| it.extension() == Some("proof".as_ref())).unwrap();
+    let made = std::process::Command::new("mkfifo").arg(launch.path("pipe")).status();
+    assert!(made.unwrap().success());
+    std::fs::rename(launch.path("pipe"), file).unwrap();
+    let (code, bytes) = site.request("GET", &path);
+    assert!(code == 404 || bytes == sound);
+}
+
+#[test]
 fn no_mutated_request_ends_an_origin() {
     let (_launch, culprit, site, [mut origin, _player]) = small_launch();
     let proof = format!("/proofs/{culprit}.proof");

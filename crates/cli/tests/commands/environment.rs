@@ -71,6 +71,19 @@ fn a_socks_proxy_is_spoken_to_in_socks() {
 }
 
 #[test]
+fn a_proxy_of_an_unknown_kind_is_not_gone_past_unless_the_site_is_excepted() {
+    let launch = Launch::new(1, "--open");
+    let url = scripted(|_, caller| reply(caller, 404, b""));
+    let manifest = patchswarm_trust::Manifest::from_bytes(&launch.read("pub/patch.manifest"));
+    let line = format!("get {url}/m --output out --publisher {}", manifest.unwrap().publisher());
+    for (excepted, said) in [("", "socks5://"), ("127.0.0.1", "404")] {
+        let mut get = launch.command(&line);
+        get.env("all_proxy", "socks://127.0.0.1:1").env("no_proxy", excepted);
+        Process::spawn(get).expect_failure(7, said);
+    }
+}
+
+#[test]
 fn a_password_in_a_url_is_never_shown() {
     let launch = Launch::new(1, "--open");
     for scheme in ["http", "https"] {

@@ -216,3 +216,13 @@ fn a_hostile_manifest_writes_nothing_however_well_it_is_signed() {
         assert!(tree(&launch.path("")) == before, "{name}");
     }
 }
+
+#[test]
+fn a_folder_of_many_files_is_downloaded_with_few_descriptors() {
+    let launch = folder_launch(MIB, "--open");
+    let _origin = launch.origin();
+    let get = launch.command("get pub/patch.manifest --output out --listen 127.0.0.1:0");
+    crate::update_faults::under(&["sh", "-c", "ulimit -n 64; exec \"$0\" \"$@\""], &get)
+        .expect_success();
+    assert!(tree(&launch.path("out")) == tree(&launch.path("patch")));
+}

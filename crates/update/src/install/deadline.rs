@@ -1,30 +1,57 @@
 //! How much of a deadline an update needs for itself, so that its download can end in time.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use super::disk::Disk;
 use super::plan::Plan;
 use super::survey::Survey;
+use crate::Error;
 
 /// What a slow disk reads or writes.
 const DISK_BYTES_PER_S: f64 = 1e8;
 
-/// What it takes to sync a file, however small.
+/// What it takes a slow disk to sync a file, however small.
 const SYNC_TIME: Duration = Duration::from_millis(15);
+
+/// For so many new files it is worth finding out how quick this disk is.
+const FILES_WORTH_TIMING: usize = 200;
+
+/// The middle one of so many trials counts, and a file is given half as long again.
+const TRIALS: usize = 5;
+
+/// What it takes to make, hash and move a file, apart from its bytes and its sync.
+const FILE_TIME: Duration = Duration::from_millis(1);
 
 /// The second check reads what the first did, on a machine that may be busier by then.
 const CHECK_SLOWDOWN: f64 = 1.25;
 
 /// At worst all the new bytes are still to be made, and the second check reads those too.
-pub(super) fn time_after_download(plan: &Plan, survey: &Survey) -> Duration {
+pub(super) fn time_after_download(plan: &Plan, survey: &Survey, disk: &Disk) -> Duration {
     let found = survey.installed.values().chain(survey.staged.values());
     let found_bytes = found.filter_map(|found| found.as_file()).map(|file| file.len).sum();
     let check = survey.took.unwrap_or(on_disk(found_bytes)).mul_f64(CHECK_SLOWDOWN);
     let new_files = plan.files.iter().filter(|file| file.is_staged).count();
-    check + making(new_files, plan.steps.iter().map(|step| step.written_bytes()).sum())
+    let timed = (new_files >= FILES_WORTH_TIMING).then(|| time_a_sync(disk).ok()).flatten();
+    check + making(new_files, timed, plan.steps.iter().map(|step| step.written_bytes()).sum())
 }
 
-fn making(files: usize, bytes: u64) -> Duration {
-    SYNC_TIME.mul_f64(files as f64) + 2 * on_disk(bytes)
+fn time_a_sync(disk: &Disk) -> Result<Duration, Error> {
+    let (trial, mut times) = (disk.own(super::obstacles::TRIAL), Vec::new());
+    for _ in 0..TRIALS {
+        disk.remove(&trial)?;
+        disk.write((&disk.open(&trial, 1)?, &trial), 0, &[1])?;
+        let began = Instant::now();
+        disk.sync(&trial)?;
+        times.push(began.elapsed());
+    }
+    disk.remove(&trial)?;
+    times.sort();
+    Ok(times[TRIALS / 2])
+}
+
+fn making(files: usize, timed_sync: Option<Duration>, bytes: u64) -> Duration {
+    timed_sync.map_or(SYNC_TIME, |sync| sync * 3 / 2 + FILE_TIME).mul_f64(files as f64)
+        + 2 * on_disk(bytes)
 }
 
 fn on_disk(bytes: u64) -> Duration {
@@ -34,17 +61,26 @@ fn on_disk(bytes: u64) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::install::disk::Change;
 
     #[test]
     fn there_is_time_to_sync_each_small_file_on_a_hard_disk() {
-        assert!(making(3000, 3000) >= 3000 * Duration::from_millis(10));
+        let (folder, sync) = (tempfile::tempdir().unwrap(), Duration::from_millis(10));
+        let mut disk = Disk::new(folder.path()).unwrap();
+        std::fs::create_dir_all(disk.stage()).unwrap();
+        disk.gate = Some(Box::new(move |change, _| {
+            std::thread::sleep(if change == Change::Sync { sync } else { Duration::ZERO });
+            Ok(())
+        }));
+        for timed in [None, Some(time_a_sync(&disk).unwrap())] {
+            assert!(making(3000, timed, 3000) >= 3000 * sync);
+        }
     }
 
-    /// The swarm needs 12 s of a deadline of 60. Nothing tells `making` how quick the disk is.
+    /// The swarm needs 12 s of a deadline of 60.
     #[test]
-    #[should_panic(expected = "known issue: every disk is taken for a slow one")]
     fn many_small_files_leave_the_swarm_its_time_on_a_quick_disk() {
-        let left = Duration::from_secs(60).saturating_sub(making(5000, 20_000_000));
-        assert!(left.as_secs() >= 12, "known issue: every disk is taken for a slow one");
+        let own = making(5000, Some(Duration::from_millis(2)), 20_000_000);
+        assert!(own <= Duration::from_secs(60 - 12));
     }
 }

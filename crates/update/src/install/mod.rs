@@ -210,8 +210,10 @@ impl<'a> Job<'a> {
             disk_bytes,
             in_place: in_place.collect(),
         });
-        self.pace.controls.leave_time_after_download(deadline::time_after_download(&plan, survey));
         disk.make_own_folder(&disk.stage())?;
+        self.pace
+            .controls
+            .leave_time_after_download(deadline::time_after_download(&plan, survey, disk));
         self.trim_staged(&plan, survey)?;
         if self.stage(&plan, &download, supply)? && !plan.in_place.is_empty() {
             let rewrite = Rewrite::new(&plan, schedule, (&index.build, survey), download);

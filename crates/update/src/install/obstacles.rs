@@ -16,7 +16,7 @@ use crate::format::Kind;
 use crate::{Error, platform};
 
 /// A file or a link that is made only to see whether the disk can. No staged file has this name.
-const TRIAL: &str = "stage/trial";
+pub(super) const TRIAL: &str = "stage/trial";
 
 /// Kept while the install is on a disk that has no modes, such as exFAT. It names the kind of file
 /// system, so that it lapses when the install is copied to another.
