@@ -2,6 +2,7 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { isMainThread } from "node:worker_threads";
 import koffi from "koffi";
 
 const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended"];
@@ -57,6 +58,16 @@ const c = Object.fromEntries(
     "void patchswarm_cancel(Job *)",
   ].map(declare),
 );
+
+/**
+ * A worker that is terminated runs no more of our code, so Node itself is told to free its jobs.
+ * `change` is "add" or "remove".
+ */
+function atWorkersEnd(change, job) {
+  if (isMainThread) return;
+  const hook = koffi.load(null).func(`int napi_${change}_env_cleanup_hook(void *, void *, void *)`);
+  hook(koffi.node.env, library.symbol("patchswarm_free"), job);
+}
 
 /** `code` is a `PatchswarmCode`. */
 const failure = (code, message) => Object.assign(new Error(message), { code });
@@ -114,6 +125,7 @@ class Job {
     const job = [null];
     check(start({ ...checked(options), size: koffi.sizeof(Options) }, job));
     this.#job = job[0];
+    atWorkersEnd("add", this.#job);
   }
 
   /** Yields events until the job ends, throws if it failed, and then frees it. Call this once. */
@@ -128,6 +140,7 @@ class Job {
         else throw failure(event.code, event.message);
       }
     } finally {
+      atWorkersEnd("remove", this.#job);
       c.free(this.#job);
       this.#job = null;
     }

@@ -32,6 +32,23 @@ const NODE_OPTIONS: &str = r#"
     throws(() => get({ ...usual, publisher: null, repair: "false" }), TypeError);
 "#;
 
+/// The second job would be refused its folders if the first ran on.
+const NODE_WORKER: &str = r#"
+    import { Worker, isMainThread, parentPort } from "node:worker_threads";
+    import { once } from "node:events";
+    import { get } from "./patchswarm.js";
+    const options = { manifest: "pub/patch.manifest", publisher: null, path: "out", listen: "127.0.0.1:0" };
+    if (isMainThread) {
+        const worker = new Worker(new URL(import.meta.url));
+        await once(worker, "message");
+        await worker.terminate();
+    }
+    for await (const event of get(options).events()) {
+        if (event.kind === "progress" && isMainThread) break;
+        if (event.kind === "progress") parentPort.postMessage("begun");
+    }
+"#;
+
 /// An example launcher, built in an archive that `scripts/package` made.
 pub(crate) struct Launcher {
     folder: TempDir,
@@ -191,6 +208,9 @@ fn the_node_launcher_works_from_the_archive() {
                 .args(["--input-type=module", "-e", NODE_OPTIONS])
                 .current_dir(launcher.path("examples/node")),
         );
+        let (launch, worker) = (Launch::new(1, "--open"), launcher.path("examples/node/worker.js"));
+        fs::write(&worker, NODE_WORKER).unwrap();
+        succeed(Command::new("node").arg(worker).current_dir(launch.path("")));
         launcher.assert_gets_a_patch_and_obeys_the_keyboard();
         launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
     }
