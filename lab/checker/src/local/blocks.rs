@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Span};
 use patchswarm_protocol::{Arrival, BlockId, Gate, Kept, Unjudged, Verdict};
 use patchswarm_scenario::Role;
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Digest, PeerId};
 
 use super::{Case, Findings};
 use crate::Promise;
@@ -20,6 +20,9 @@ const UNCHECKED_BLOCKS_MAX: u64 = 256 * GENERATION_BLOCKS as u64 + 96;
 /// ...and this much more in memory.
 const UNCHECKED_EXTRA_BYTES_MAX: u64 = 32 << 20;
 
+/// By neighbour and generation.
+type Owed = BTreeMap<(Name, u32), u32>;
+
 /// The blocks of one run. A restart begins with none, since no check outlives it.
 pub(super) struct Flow<'a> {
     case: Case<'a>,
@@ -27,9 +30,10 @@ pub(super) struct Flow<'a> {
     received: BTreeMap<Arrival, Received>,
     /// The bad blocks that the run before left on disk, whether or not this one finds them.
     inherited: Vec<Received>,
+    earlier: restarts::Earlier,
     /// How many blocks of each generation each neighbour was asked for and has not sent. No request
     /// lapses here, since the peer could otherwise take one back to excuse a drop.
-    owed: BTreeMap<(Name, u32), u32>,
+    owed: Owed,
     /// Each time that one of these generations matched the manifest.
     whole: BTreeMap<u32, Vec<Time>>,
     /// For each generation being recoded, the last inputs used and all that they can make.
@@ -44,6 +48,7 @@ pub(super) struct Received {
     pub(super) arrived: Time,
     generation: u32,
     coefficients: Coefficients,
+    hash: Digest,
     bytes: u64,
     good: bool,
     asked: bool,
@@ -65,13 +70,14 @@ enum Fate {
 
 impl<'a> Flow<'a> {
     pub(super) fn new(case: Case<'a>, restarted: bool) -> Self {
-        let (received, inherited, owed, whole, mixable) = Default::default();
+        let (received, inherited, earlier, owed, whole, mixable) = Default::default();
         let (unchecked_bytes, received_bytes) = (0, 0);
         Self {
             case,
             restarted,
             received,
             inherited,
+            earlier,
             owed,
             whole,
             mixable,
@@ -95,33 +101,38 @@ impl<'a> Flow<'a> {
         (from, arrival, kept): (PeerId, Arrival, Kept),
         block: &BlockId,
     ) {
-        let BlockId { generation, coefficients, .. } = *block;
+        let BlockId { generation, coefficients, hash } = *block;
         let bytes = self.case.scaled(self.case.manifest.layout().block_len_of(generation) as u64);
         let good = self.case.ledger.is_good(block);
-        let owed = self.owed.get_mut(&(from.into(), generation)).filter(|owed| **owed > 0);
         let is_leftover = kept == Kept::Leftover;
-        let (asked, fate) = (is_leftover || owed.map(|owed| *owed -= 1).is_some(), Fate::Waiting);
+        let asked = is_leftover || answer(&mut self.owed, (from.into(), generation));
         let in_memory = (kept == Kept::Memory).then_some(arrived);
         let received = Received {
             from,
             arrived,
             generation,
             coefficients,
+            hash,
             bytes,
             good,
             asked,
             kept,
             in_memory,
-            fate,
+            fate: Fate::Waiting,
         };
         if self.received.insert(arrival, received).is_some() {
             out.breach(Promise::Record, arrived, format!("two blocks have the number {arrival}"));
         }
         self.unchecked_bytes += bytes;
         self.hold(out, arrived, self.unchecked_bytes);
-        if is_leftover {
-            return self.find_again(out, &received);
+        match is_leftover {
+            true => self.find_again(out, &received),
+            false => self.count(out, &received),
         }
+    }
+
+    fn count(&mut self, out: &mut Findings, block: &Received) {
+        let Received { from, arrived, bytes, good, asked, .. } = *block;
         out.conduct.blocks.received += 1;
         out.conduct.blocks.received_bad += u64::from(!good);
         let dealings = out.conduct.neighbour(from);
@@ -322,4 +333,9 @@ impl<'a> Flow<'a> {
             false => unchecked("cannot have been mixed from its stated inputs".into()),
         }
     }
+}
+
+/// Says whether a request covers one more block, and uses that much of it.
+fn answer(owed: &mut Owed, request: (Name, u32)) -> bool {
+    owed.get_mut(&request).filter(|owed| **owed > 0).map(|owed| *owed -= 1).is_some()
 }

@@ -22,6 +22,7 @@ pub(super) fn judge(case: Case, source: &impl Source) -> Findings {
         case,
         out: Findings { peer: case.peer, ..Findings::default() },
         identity: None,
+        started_us: 0,
         last_line: DAWN,
         flow: Flow::new(case, false),
         reported_bytes: 0,
@@ -53,6 +54,7 @@ struct Replay<'a> {
     out: Findings,
     /// From the latest `up`.
     identity: Option<PeerId>,
+    started_us: u64,
     last_line: Time,
     flow: Flow<'a>,
     /// The driver's count of this run's received bytes.
@@ -68,7 +70,10 @@ impl Replay<'_> {
         let time = since(self.case.release_us, line.t_us);
         self.heard(time);
         match line.event {
-            Event::Up { peer, .. } => self.start_run(time, peer),
+            Event::Up { peer, .. } => {
+                self.started_us = line.t_us;
+                self.start_run(time, peer);
+            }
             _ if self.identity.is_none() => {
                 self.out.breach(Promise::Record, time, "the record does not start with `up`");
             }
@@ -148,7 +153,10 @@ impl Replay<'_> {
         self.out.conduct.links.values_mut().for_each(|links| close(links, time));
         self.out.conduct.received_bytes += self.run_bytes();
         self.reported_bytes = 0;
-        let next = Flow::new(self.case, self.identity.is_some());
+        let mut next = Flow::new(self.case, self.identity.is_some());
+        if time != NEVER {
+            self.flow.bequeath(&mut next);
+        }
         std::mem::replace(&mut self.flow, next).finish(&mut self.out);
     }
 
@@ -197,7 +205,8 @@ impl Replay<'_> {
     ) {
         let arrived = since(self.case.release_us, arrived_us);
         // This also keeps a peer from dating a block back, to before a key's disclosure.
-        if self.case.ledger.denies(from.into(), self.case.life.names[0], block, arrived_us) {
+        let by_us = if kept == Kept::Leftover { self.started_us } else { arrived_us };
+        if self.case.ledger.denies(from.into(), self.case.life.names[0], block, by_us) {
             let what = format!("honest {} had not recorded sending block {arrival}", from.short());
             self.out.breach(Promise::Record, arrived, what);
         }

@@ -242,29 +242,29 @@ impl<'a> Judge<'a> {
     }
 
     /// A witness that leaves of its own accord stops the clock, so it must first hand its evidence
-    /// on, if a peer that stays is there to take it.
+    /// on, if a peer that stays is there to take it. Each such peer has its own clock, as in `waits`.
     fn desertions(&self, name: Name, case: &Case, out: &mut Breaches) {
         for &(injection, witness) in &case.injections {
             let (left, Ending::Exited(0)) = self.process_end(witness, injection.time) else {
                 continue;
             };
             let Some(last) = self.witnessing(injection, witness).iter().last() else { continue };
-            let deadline = last.from + self.limit;
-            let has_proof = |(&peer, expulsion): (&PeerIndex, &&Expulsion)| {
-                peer != witness && expulsion.first() <= deadline
-            };
-            if !(last.until == left && left < deadline)
-                || case.connected.lasts_from(last.from) < deadline
-                || case.expulsions.iter().any(has_proof)
-            {
-                continue;
-            }
             let company = self.islands.company([(witness, last.into())].into_iter());
-            let stays = |(peer, _): &(PeerIndex, _)| {
-                company.linked(*peer).lasts_from(last.from) == left
-                    && self.swarm.present[*peer].lasts_from(last.from) > deadline
+            let was_deserted = |peer: PeerIndex| {
+                let due = company.linked(peer).and(&case.connected);
+                let Some(due) = due.iter().last().filter(|due| due.until == left) else {
+                    return false;
+                };
+                let deadline = due.from + self.limit;
+                let has_proof = |(&peer, expulsion): (&PeerIndex, &&Expulsion)| {
+                    peer != witness && expulsion.first() <= deadline
+                };
+                left <= deadline
+                    && case.connected.lasts_from(due.from) >= deadline
+                    && self.swarm.present[peer].lasts_from(due.from) > deadline
+                    && !case.expulsions.iter().any(has_proof)
             };
-            if self.swarm.honest().any(|peer| stays(&peer)) {
+            if self.swarm.honest().any(|(peer, _)| was_deserted(peer)) {
                 let what =
                     format!("left without handing on its evidence of {}", self.swarm.label(name));
                 out.add(Promise::ExpelledInTime, witness, left, what);

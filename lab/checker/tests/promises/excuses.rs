@@ -180,6 +180,22 @@ fn a_witness_hands_its_evidence_on_before_it_leaves() {
     launch.breaks(&[]);
 }
 
+#[test]
+fn it_does_so_too_for_a_peer_that_came_after_it_could_first_have_the_block_judged() {
+    // Bob can judge the block from 7.2 s, and is gone before Ann. The others are in reach from 7.6 s.
+    let mut launch = Launch::peaceful();
+    launch.cut(&[ORIGIN, SEEDER], None, [7.15, 7.6]);
+    launch.say(BOB, 7.1, Event::Whole { generation: 0 });
+    launch.inject(ANN, 7.2, 2);
+    launch.expel(ANN, 7.9, EVE);
+    launch.cut(&[BOB], None, [7.7, 10.0]);
+    launch.see(BOB, 9.1, timeline::Event::Down { how: Ending::Exited(0) });
+    launch.see(ANN, 8.1, timeline::Event::Down { how: Ending::Exited(0) });
+    launch.breaks(&["4a"]);
+    [ORIGIN, SEEDER].into_iter().for_each(|peer| launch.expel(peer, 8.2, EVE));
+    launch.breaks(&[]);
+}
+
 /// Ann is killed with Eve's block unjudged, and runs again from 4 s.
 fn restarted_witness() -> Launch {
     let mut launch = Launch::ignored();
@@ -234,6 +250,40 @@ fn a_leftover_may_be_neither_mixed_nor_cleared_by_a_public_key() {
     launch.breaks(&[]);
     launch.transfer((ANN, &[0]), (BOB, 7), 3.0, launch.good(&[1, 2]));
     launch.breaks(&["2e"]);
+}
+
+#[test]
+fn a_leftover_must_have_been_asked_for_and_sent_before_the_restart() {
+    for (asked, sent, broken) in [
+        (Some(3.0), 3.1, &[][..]),
+        (None, 3.1, &["record"]),
+        (Some(4.1), 4.2, &["record"]),
+        (Some(3.0), 4.2, &["record"]),
+    ] {
+        let mut launch = Launch::peaceful();
+        launch.kill(ANN, 3.5);
+        launch.start(ANN, 4.0);
+        let (from, block, kept) = (id(SEEDER), launch.good(&[5]), Kept::Leftover);
+        if let Some(time) = asked {
+            launch.say(ANN, time, Event::Asked { peer: from, generation: 0, blocks: 1 });
+        }
+        let blocks = vec![block.clone()];
+        launch.say(SEEDER, sent, Event::Send { to: id(ANN), inputs: Vec::new(), blocks });
+        launch.say(ANN, 4.3, Event::Recv { from, arrival: 0, age_us: 0, block, kept });
+        launch.breaks(broken);
+    }
+}
+
+#[test]
+fn a_leftover_counts_as_received_unless_an_earlier_run_recorded_it() {
+    let received = |weights| {
+        let mut launch = restarted_witness();
+        launch.all_expel([5.9; 4]);
+        let (block, kept) = (launch.bad(EVE, weights).0, Kept::Leftover);
+        launch.say(ANN, 4.1, Event::Recv { from: id(EVE), arrival: 0, age_us: 0, block, kept });
+        launch.breaks(&[]).blocks.received_bad
+    };
+    assert_eq!((received(&[0, 0, 1]), received(&[0, 0, 2])), (1, 2));
 }
 
 #[test]

@@ -1,15 +1,38 @@
 //! A witness that is restarted is still a witness, if nothing has happened to its disk (4f).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_coding::GENERATION_BLOCKS;
+use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
 use patchswarm_protocol::{Gate, Kept, Verdict};
+use patchswarm_trust::{Digest, PeerId};
 
-use super::{Fate, Findings, Flow, Received};
+use super::{Fate, Findings, Flow, Owed, Received, answer};
 use crate::Promise;
 use crate::spans::{Span, Time};
 
+/// What a peer's earlier runs received, and what they asked for and did not record.
+#[derive(Default)]
+pub(super) struct Earlier {
+    blocks: BTreeSet<(PeerId, u32, Coefficients, Digest)>,
+    owed: Owed,
+}
+
+impl Received {
+    fn name(&self) -> (PeerId, u32, Coefficients, Digest) {
+        (self.from, self.generation, self.coefficients, self.hash)
+    }
+}
+
 impl Flow<'_> {
+    /// Tells the next run what may lie on its disk.
+    pub(in crate::local) fn bequeath(&mut self, next: &mut Self) {
+        next.earlier = std::mem::take(&mut self.earlier);
+        next.earlier.blocks.extend(self.received.values().map(Received::name));
+        for (&request, blocks) in &self.owed {
+            *next.earlier.owed.entry(request).or_default() += blocks;
+        }
+    }
+
     /// The bad blocks that a run which starts at `next` must judge, as if they had arrived then.
     pub(in crate::local) fn outlasting(&self, next: Time) -> Vec<Received> {
         let mut slots = BTreeMap::<u32, usize>::new();
@@ -59,14 +82,16 @@ impl Flow<'_> {
         })
     }
 
-    /// Otherwise a peer could call any block a leftover, and need not have asked for it.
-    pub(super) fn find_again(&self, out: &mut Findings, block: &Received) {
-        let dealings = out.conduct.neighbour(block.from);
-        if !block.good {
-            dealings.first_bad.get_or_insert(block.arrived);
-        }
+    /// A block is written before it is recorded, so a kill can leave one that no line tells of. That one
+    /// counts as received now, and needs a request of an earlier run. Otherwise a peer could call any
+    /// block a leftover.
+    pub(super) fn find_again(&mut self, out: &mut Findings, block: &Received) {
         if !self.restarted {
             out.breach(Promise::Record, block.arrived, "its first run has a leftover");
+        }
+        if self.earlier.blocks.insert(block.name()) {
+            let asked = answer(&mut self.earlier.owed, (block.from.into(), block.generation));
+            self.count(out, &Received { asked, ..*block });
         }
     }
 }
