@@ -8,7 +8,7 @@ use indicatif::HumanBytes;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
 use patchswarm_update::{
-    Error, Options, Phase, Problem, Release, Report, Updater, load_manifest,
+    Error, Options, Phase, Problem, Release, Report, Updater, load_manifest_to_verify,
     load_manifest_unless_stopped,
 };
 use serde_json::json;
@@ -106,7 +106,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
 }
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
-    let release = Release::new(load_manifest(&args.manifest, args.publisher, &args.install)?)?;
+    let manifest = load_manifest_to_verify(&args.manifest, args.publisher, &args.install)?;
+    let release = Release::new(manifest)?;
     let faults = patchswarm_update::verify(&release, &args.install)?;
     let (install, version) = (args.install.clone(), release.index().version.clone());
     for fault in &faults {

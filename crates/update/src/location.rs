@@ -7,11 +7,11 @@ use patchswarm_runtime::{self as runtime, Controls, Error as Failed, Manifest, P
 use crate::install::{kept_manifest, pinned_publisher};
 use crate::{Error, updater};
 
-/// Like [`runtime::load_manifest`], for the game in `install`.
+/// Like [`runtime::load_manifest`], to update the game in `install`.
 ///
-/// An install that has been pinned once stays so, which also makes plain HTTP safe for it. If the
-/// fetch fails while the game is half updated from this very URL, the manifest is the one that came
-/// from it then.
+/// A first pin is noted there at once. An install that has been pinned stays so, which also makes
+/// plain HTTP safe for it. If the fetch fails while the game is half updated from this very URL, the
+/// manifest is the one that came from it then.
 pub fn load_manifest(
     location: &Path,
     pinned: Option<PeerId>,
@@ -24,6 +24,26 @@ pub fn load_manifest(
 /// The same, but a fetch from the web ends once `controls` are stopped. If they are cancelled, what
 /// earlier runs have fetched is deleted, and the error is [`Error::Stopped`].
 pub fn load_manifest_unless_stopped(
+    location: &Path,
+    pinned: Option<PeerId>,
+    install: &Path,
+    controls: &Controls,
+    tell: runtime::Tell,
+) -> Result<runtime::Loaded, Error> {
+    updater::remember_pin(install, pinned)?;
+    load(location, pinned, install, controls, tell)
+}
+
+/// Like [`load_manifest`], but it writes nothing.
+pub fn load_manifest_to_verify(
+    location: &Path,
+    pinned: Option<PeerId>,
+    install: &Path,
+) -> Result<Manifest, Error> {
+    load(location, pinned, install, &Controls::default(), &drop).map(|it| it.manifest)
+}
+
+fn load(
     location: &Path,
     pinned: Option<PeerId>,
     install: &Path,

@@ -140,6 +140,7 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
 fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     let Options { install, linger, allow_older, disk_max, peer } = options;
     let location = peer.location.clone();
+    remember_pin(install, peer.publisher)?;
     let signer = peer.manifest.publisher();
     if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
@@ -202,6 +203,18 @@ fn serve(
         thread::sleep(POLL);
     }
     Ok(())
+}
+
+/// The first thing that an update does, so that the pin outlasts whatever becomes of the run.
+pub(crate) fn remember_pin(install: &Path, pinned: Option<runtime::PeerId>) -> Result<(), Error> {
+    match pinned {
+        // Notes that cannot be read are met again when the release is admitted.
+        Some(publisher) if matches!(crate::install::pinned_publisher(install), Ok(None)) => {
+            let (_lock, disk) = lock(install)?;
+            crate::install::pin_first(&disk, publisher)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// For an update that is cancelled before it has its manifest.

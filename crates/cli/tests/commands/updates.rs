@@ -159,6 +159,29 @@ fn a_pinned_install_refuses_an_older_or_resigned_release() {
 }
 
 #[test]
+fn a_first_pin_is_remembered_though_its_run_gets_no_manifest_or_refuses_it() {
+    let launch = released("--open");
+    let key = publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2"));
+    let other = publisher(&release(&launch, "v2", "--out forged --open"));
+    let (honest, forged) = ("pub1/public/release.manifest", "forged/public/release.manifest");
+    for (install, first) in [("v2", "missing.manifest"), ("v1", forged)] {
+        let line = format!("update {first} --install {install} --publisher {key}");
+        assert_ne!(launch.start(&line).end().0, Some(0));
+        launch.fail(&format!("update {forged} --install {install}"), 3, "pinned to the publisher");
+    }
+    // A refused run replaces no pin, and `verify` makes none.
+    launch.fail(&format!("update {honest} --install v1 --publisher {other}"), 3, "signed");
+    launch.succeed(&format!("update {honest} --install v1"));
+    launch.succeed(&format!("verify {honest} --install game --publisher {key}"));
+    assert!(!launch.has("game/.patchswarm"));
+
+    // A mistyped first pin gives way to the right one.
+    launch.fail(&format!("update {honest} --install game --publisher {other}"), 3, "signed");
+    launch.succeed(&format!("update {honest} --install game --publisher {key}"));
+    launch.succeed(&format!("update {honest} --install game"));
+}
+
+#[test]
 fn too_little_disk_is_named_at_the_start_and_a_pak_is_rewritten_in_place_to_fit() {
     let launch = released("--open --block-size 1KiB");
     update(&launch, "fresh", "--max-disk 1MiB").expect_failure(8, "needs 11 MiB");

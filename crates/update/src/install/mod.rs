@@ -40,6 +40,7 @@ pub(crate) use kept_manifest::{kept_manifest, place_of};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use pin::Pin;
+pub(crate) use pin::pin_first;
 pub use record::Installed;
 use record::Record;
 use rewrite::Rewrite;

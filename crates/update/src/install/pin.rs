@@ -1,7 +1,7 @@
 //! The publisher to whom an install is pinned, and which releases may replace what it holds.
 //!
-//! The pin is kept from when a pinned run first admits a release, apart from the record, and twice.
-//! So neither a stopped download nor a rotten note lets another signer in.
+//! The pin is kept from the start of the first pinned run, apart from the record, and twice. So
+//! neither a failed or refused run nor a rotten note lets another signer in.
 
 use patchswarm_trust::PeerId;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,29 @@ impl Pin {
             None => Ok(None),
         }
     }
+
+    /// Also mends a copy that is damaged.
+    fn keep(&self, disk: &Disk) -> Result<(), Error> {
+        for name in COPIES {
+            match disk.recall::<Self>(name)? {
+                // Whoever wrote it may have died before it reached the disk.
+                Some(kept) if kept == *self => disk.sync(&disk.own(name))?,
+                _ => disk.keep(name, self)?,
+            }
+        }
+        disk.sync_way_to(&disk.own(""))
+    }
+}
+
+/// Pins an install that has no pin. Only a release that is admitted replaces one, so that a mistyped
+/// key or the wrong folder cannot. The caller holds the install's lock.
+pub(crate) fn pin_first(disk: &Disk, publisher: PeerId) -> Result<(), Error> {
+    let record = Record::read(disk)?;
+    if !matches!(Pin::read(disk, record.as_ref()), Ok(None)) {
+        return Ok(());
+    }
+    let installed = record.map(|record| Installed { ready: false, ..record.installed });
+    Pin { publisher, installed }.keep(disk)
 }
 
 impl Job<'_> {
@@ -71,22 +94,15 @@ impl Job<'_> {
         self.keep_pin()
     }
 
-    /// Also mends a copy that is damaged.
     pub(super) fn keep_pin(&mut self) -> Result<(), Error> {
         let Installed { pinned: true, publisher, .. } = self.installed(false) else {
             return Ok(());
         };
         let installed = self.last_installed().map(|it| Installed { ready: false, ..it });
         let pin = Pin { publisher, installed };
-        for name in COPIES {
-            match self.disk.recall::<Pin>(name)? {
-                // Whoever wrote it may have died before it reached the disk.
-                Some(kept) if kept == pin => self.disk.sync(&self.disk.own(name))?,
-                _ => self.disk.keep(name, &pin)?,
-            }
-        }
+        pin.keep(self.disk)?;
         self.pin = Some(pin);
-        self.disk.sync_way_to(&self.disk.own(""))
+        Ok(())
     }
 
     fn last_installed(&self) -> Option<Installed> {
