@@ -1,10 +1,13 @@
 """What is put through the faults. `prepare` fills a home, `run` meets the fault, and `judge` says what is wrong after the power cut."""
 
+import ctypes
+import os
 import shutil
 import signal
 from pathlib import Path
 
-from situations.bench import Launch, Run, is_anywhere, lay, look, noise, rot, until
+from histories.recorder.disks import digest
+from situations.bench import Launch, Run, is_anywhere, lay, look, noise, programs, rot, until
 from situations.crashes import NEW, OLD, SAVE
 
 PAK = noise(1, 20_000)
@@ -17,6 +20,14 @@ def end(run, how):
     run.process.send_signal(how)
     run.code()
     return run
+
+
+def called_ready(install):
+    """The version that a launcher would start without a look at its files, or None."""
+    answer = ctypes.create_string_buffer(1024)
+    code = ctypes.CDLL(programs() / "libpatchswarm_c.so").patchswarm_installed(bytes(install), answer)
+    assert code == 0, f"patchswarm_installed gave {code}"
+    return answer.raw[1:].split(b"\0")[0].decode() if answer.raw[0] else None
 
 
 class Get:
@@ -50,10 +61,10 @@ class Get:
         if self.is_torn(home):
             yield "it is torn"
         second = self.run(home)
-        if not (self.claims(second) and self.is_whole(home)):
+        if not (second.process.returncode == 0 and self.claims(second) and self.is_whole(home)):
             yield f"the next run did not finish it: {second}"
         yield from (f"{name} is lost" for name, data in self.own.items() if not is_anywhere(home, data))
-        if SAVE.keys() <= self.own.keys() and not (home / "game/data/save").exists():
+        if SAVE.keys() <= self.own.keys() and look(home / "game/data/save") != digest(SAVE["data/save"]):
             yield "the save has left its place"
 
 
@@ -78,7 +89,7 @@ class Repair(Get):
         # If the free room cannot be learnt, only the file's part of the damaged generation is kept.
         edited = bytes([PAK[0] ^ 1]) + PAK[1:]
         part = edited[: GENERATION - len(FOLDER["data/map"]) * self.is_folder]
-        if not (is_anywhere(home, edited) or is_anywhere(home, part)):
+        if not (is_anywhere(home, edited) or "statfs" in first.failed and is_anywhere(home, part)):
             yield "the edit is lost"
 
 
@@ -89,9 +100,10 @@ class SeedersRepair(Repair):
         run = Run(f"seed {self.launch.manifest} {home}/game --state {home}/game.state", before=gate)
         # One that was whole before it started does not say `matched`.
         was_whole = self.is_whole(home)
-        run.until("progress" if was_whole else "matched", 90)
+        is_done = run.until("progress" if was_whole else "matched", 90)
         run.was_whole = was_whole
-        return end(run, signal.SIGTERM)
+        # One that hangs must not pass by stopping nicely.
+        return end(run, signal.SIGTERM if is_done else signal.SIGUSR1)
 
     def claims(self, run):
         return run.said("matched") or (run.was_whole and run.process.returncode == 0)
@@ -115,8 +127,19 @@ class Update(Get):
 
     def is_torn(self, home):
         versions = [look(it) for it in (self.old.build, self.launch.build, self.installed)]
-        found = look(home / "game").items()
-        return any(path != "link" and all(version.get(path) != it for version in versions) for path, it in found)
+        found, link = look(home / "game"), home / "game/link"
+        is_link_wrong = os.path.lexists(link) and not (link.is_symlink() and os.readlink(link) in ("data/same", "data/map"))
+        return is_link_wrong or any(path != "link" and all(it.get(path) != held for it in versions) for path, held in found.items())
+
+    def judge(self, home, first):
+        ready = called_ready(home / "game")
+        if self.claims(first) and ready != self.launch.name:
+            yield f"it was called whole, and the record says {ready}"
+        if ready == self.launch.name and not self.is_whole(home) or ready == self.old.name and look(home / "game") != look(self.installed):
+            yield f"the record says that {ready} is ready, and it is not"
+        yield from super().judge(home, first)
+        if called_ready(home / "game") != self.launch.name:
+            yield "after the next run the record does not say that it is ready"
 
 
 class Withdraw:

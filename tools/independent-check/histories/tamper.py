@@ -122,6 +122,17 @@ def taken_from_a_culprit(history, records):
     edit(records, "recv", lambda line: line.update({"from": culprit}))
 
 
+def called_a_leftover(history, records):
+    once = iter([True])
+    edit(records, "recv", lambda line: line.update(kept="leftover"), lambda line: next(once, False))
+    edit(records, "send", lambda line: True, lambda line: line["inputs"])
+
+
+def leftover_never_sent(history, records):
+    seeder = of(history, "node", role="seeder")[0]["key"]
+    edit(records, "recv", lambda line: line.update({"from": seeder}), lambda line: line.get("kept") == "leftover")
+
+
 def stale_key(history, records):
     edit(records, "check", lambda line: line["gate"]["mac"].update(index=1), lambda line: isinstance(line["gate"], dict))
 
@@ -175,6 +186,8 @@ ALTERATIONS = [
     (input_left_off, "2a"),
     (one_bad_block_sent, "2b"),
     (taken_from_a_culprit, "4b"),
+    (called_a_leftover, "2e"),
+    (leftover_never_sent, "2e"),
     (stale_key, "2d"),
     (false_key, "2g"),
     (never_refused, "5e"),

@@ -89,6 +89,45 @@ def verdict(h, node, line, block, disclosed):
         h.check("2d", key["t"] > block["at"], node, t, "a block passed on a key that was public when it came")
 
 
+def block_name(sender, block):
+    return sender, block["generation"], block["coefficients"], block["hash"]
+
+
+def leftovers(h, node, sent):
+    """A leftover was received before its run began. If a kill came before the line that says so, an honest sender
+    must have been asked for it, and have sent it, by then."""
+    earlier, earlier_owed, got, owed, began = set(), Counter(), set(), Counter(), None
+    for line in (line for run in node.runs for line in run.recorded("up", "asked", "recv")):
+        if line["event"] == "up":
+            earlier, earlier_owed, got, owed = earlier | got, earlier_owed + owed, set(), Counter()
+            is_first, began, key = began is None, line["t"], line["peer"]
+        elif line["event"] == "asked":
+            owed[line["peer"], line["generation"]] += line["blocks"]
+        else:
+            name, request = block_name(line["from"], line["block"]), (line["from"], line["block"]["generation"])
+            if not is_leftover(line):
+                got.add(name)
+                owed[request] = max(0, owed[request] - 1)
+                continue
+            came = name in earlier or not h.is_honest(line["from"]) or earlier_owed[request] > 0 and sent.get((key, name), inf) < began
+            h.check("2e", came and not is_first, node, line["t"], "no earlier run had received a leftover")
+            earlier_owed[request] -= name not in earlier and earlier_owed[request] > 0
+            earlier.add(name)
+
+
+def first_sent(h):
+    """When each block first left for each peer."""
+    sent = {}
+    for run in h.runs:
+        for line in run.recorded("up", "send"):
+            if line["event"] == "up":
+                key = line["peer"]
+            for block in line.get("blocks", ()):
+                transfer = line["to"], block_name(key, block)
+                sent[transfer] = min(line["t"], sent.get(transfer, inf))
+    return sent
+
+
 def trade(h, run, disclosed):
     """Follows each block from its arrival, and notes the bad ones in `h.injections`."""
     node, arrivals, whole, owed, spans = run.node, {}, set(), Counter(), {}
@@ -142,6 +181,9 @@ def check(h):
     for run in h.runs:
         keys(h, run, disclosed)
         trade(h, run, disclosed)
+    sent = first_sent(h)
+    for node in dict.fromkeys(run.node for run in h.runs):
+        leftovers(h, node, sent)
     contamination(h)
     h.check("7c", h.figures["blocks sent"]["remixed"] > 0, None, h.zero, "no player remixed")
     h.figures["bad blocks received"], h.figures["blocks computed again"] = len(h.injections), len(h.hashes)

@@ -154,7 +154,9 @@ def gets_a_verdict(h, run, line):
     judged = "judged" in line or run.verified.get(key, inf) < inf or node.has_shut_out(key, run.end)
     if "why" in line and "judged" not in line:
         h.count("bad blocks dropped unjudged", line["why"])
-        was_shut = min([run.verified.get(key, inf), *node.shut.get(key, ())]) <= line["until"] + 0.5
+        # An expulsion is told a moment after the drops that it causes.
+        told_by = line["until"] + 0.5 * (line["why"] == "signer_expelled")
+        was_shut = min([run.verified.get(key, inf), *node.shut.get(key, ())]) <= told_by
         rotted = any(line["at"] < rot["t"] < line["until"] + 0.5 for rot in node.rots) or any(node.failing.over(line["at"], line["until"]))
         h.check(
             "4e", was_shut or rotted or not line["asked"], node, line["until"], "it dropped a bad block that it had asked for", line["why"]
