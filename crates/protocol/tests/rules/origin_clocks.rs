@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Message, Status};
 use patchswarm_protocol::{Event, Role};
 use patchswarm_trust::Digest;
 
@@ -75,6 +75,14 @@ fn neighbours_on_both_sides_do_not_bear_out_a_clock_that_none_shares() {
 fn two_neighbours_can_dispute_a_clock_but_one_cannot() {
     let doubted = |votes: &[i64]| doubts(&mut origin_among(&players(votes)));
     assert!(doubted(&[FAR_MS; 2]) && !doubted(&[FAR_MS]) && !doubted(&[FAR_MS, FAR_MS, 0]));
+}
+
+#[test]
+fn an_origin_that_asks_for_our_vote_does_not_withdraw_its_own() {
+    let mut rig = origin_among(&[players(&[FAR_MS; 2]), vec![(ORIGIN, 0)]].concat());
+    rig.vote(ORIGIN, 0);
+    rig.say(ORIGIN, Message::Status(Status { your_uptime_ms: None, ..rig.plain_status() }));
+    assert!(!doubts(&mut rig));
 }
 
 #[test]
