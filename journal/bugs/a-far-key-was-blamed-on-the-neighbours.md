@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `a_key_that_is_far_off_is_not_blamed_on_the_neighbours` in `crates/cli/tests/commands/stalls.rs`.
 
 **Cost.** None.
+
+**Independent check.** A second developer read the fix and undid it, and the test then failed. By reading, a player that holds one unchecked block and whose neighbours really send nothing
+also says `no_keys` until the next key, which is true as far as it goes.

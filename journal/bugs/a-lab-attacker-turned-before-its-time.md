@@ -15,3 +15,5 @@ and called it. So it was rightly expelled.
 **Test.** `an_attacker_with_many_tickets_sends_no_bad_block_before_its_time` in `lab/sim/tests/attackers.rs`.
 
 **Cost.** None.
+
+**Independent check.** A second developer read the fix and undid it, and the test then failed. The fix changes only the attacker, and the test still requires its expulsion.

@@ -15,3 +15,4 @@ Found as new. Severity S2. Mended.
 **Cost.** If there is no seeder, such a dial fails after 3 s, and not at once.
 
 **Independent check.** On real processes with no origin, a seeder and a public player, two peers linked within 1.3 s behind every pairing of cone and symmetric NATs (6 runs of 6). The programs from before the fix linked too (5 of 5, once after 4.9 s), so this shows only that the fix did no harm.
+A second developer read the fix and undid it, and the test then failed.

@@ -23,3 +23,5 @@ sooner, so a healthy link cannot flap: UDP has a head start, and TCP is used onl
 timed the verdict.
 
 **Cost.** A few more datagrams to an origin that has fallen silent, and a round trip more for a second dial to a neighbour. A link to a source ends up on TCP if the first two tries of its handshake are lost.
+
+**Independent check.** A second developer read the fix and undid it, and the test then failed.

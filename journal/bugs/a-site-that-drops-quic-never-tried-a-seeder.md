@@ -16,3 +16,4 @@ Found as new. Severity S2. Mended.
 **Cost.** In that minute, each failed dial to a public peer also calls its TCP port once. An origin that was only too busy to answer starts such a minute too.
 
 **Independent check.** In seven launches with 2 to 8 players, behind borders that dropped QUIC, all UDP or the rest of it, all 22 saved within 17 s. Without the fix, neither of two had a byte after 90 s.
+A second developer read the fix and undid it, and the test then failed.

@@ -18,3 +18,6 @@ in `crates/protocol/tests/rules/origin_clocks.rs`, and `a_seeder_that_has_fallen
 
 **Cost.** Up to three more `Status` messages each way in an interval on an origin's links, while clocks keep beginning to dissent. The protocol changed:
 a `Status` from an origin with no `your_uptime_ms` is answered at once. No format did.
+
+**Independent check.** A second developer undid the recount, its limit, and the rule for silent seeders, each alone, and tests failed each time. None failed when an origin that
+asks for a vote lost its own, so `an_origin_that_asks_for_our_vote_does_not_withdraw_its_own` was added, which does.

@@ -18,3 +18,4 @@ At first it spoke for every time, and wrong seeders then bore each other out aga
 [choose one time](a-crowd-of-wrong-clocks-passes.md). No bad block passes for that.
 
 **Independent check.** On real processes, two or three right players all saved beside a wrong origin and a crowd that was wrong in another way (4 of 4 launches, and none saved in one without the fix). A single right player there was still refused and did not save (3 of 3), and nor did two when one neighbour shared the origin's error.
+A second developer read both parts of the fix and undid each alone, and its test then failed.

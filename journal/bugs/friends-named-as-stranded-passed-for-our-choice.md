@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `friends_that_a_neighbour_names_unasked_do_not_pass_for_our_own_choice` in `crates/protocol/tests/rules/address_book.rs`.
 
 **Cost.** A few more dials in a small swarm that has stranded peers.
+
+**Independent check.** A second developer read the fix and undid it, and the test then failed. By reading, the mark goes whoever names the peer in `Peers`, the same caller included,
+so such friends are then like any that a neighbour gives when asked. That was not run.

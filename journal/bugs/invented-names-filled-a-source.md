@@ -14,3 +14,5 @@ for each core. One `LogLengths` of 15 bytes filled the last of those queues.
 **Test.** `invented_culprits_and_logs_on_every_link_share_one_limit` in `crates/protocol/tests/rules/memory.rs`.
 
 **Cost.** While 32 or more links keep their queues full, an honest neighbour can have only 256 names waiting in each of its own.
+
+**Independent check.** A second developer read the fix and undid it, and the test then failed. Reading found no way past the limit. It was not tried on real processes.

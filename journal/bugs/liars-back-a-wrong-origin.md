@@ -27,6 +27,7 @@ that one doubts itself, so we refuse. The same holds if the peer has seen A and 
 A peer with no link to A does not learn which end of A's span is A's own time. It goes by the majority too.
 
 **Independent check.** Two lying seeders among 40 peers, beside a wrong origin and a right one, stranded nobody in ten simulated launches.
+A second developer undid the rule for a player with no seeder, and its test then failed.
 
 **Still open.** If one origin's clock is wrong, and most neighbours of every origin and a peer's own seeders tell that same time, a right clock is refused
 while that lasts. The expected failure is `a_right_clock_is_served_though_liars_outvote_both_origins_and_its_seeders_lie`.

@@ -16,3 +16,5 @@ each proof, so that players can have the rest from each other.
 [The seed's runs](returning-attackers-crowd-out-blocks.md) are with those of its like.
 
 **Cost.** Beside an origin that has just hung, a search starts after `T` and not after `T/4` at most, which leaves it one of its two intervals.
+
+**Independent check.** A second developer read both halves of the fix and undid each alone, and its test then failed. Reading found nothing beyond the cost above. The seed was not run again.

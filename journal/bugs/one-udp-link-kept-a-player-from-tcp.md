@@ -16,3 +16,4 @@ towards TCP as well. The tester's players now save after 20 s.
 **Cost.** While no origin answers datagrams, each dial to one also calls its TCP port, and so does each failed dial to a public peer. A player may thus end up on TCP with an origin that was only too busy to answer.
 
 **Independent check.** The first tester's five players saved within 19 s, and pairs saved in eight of nine mixes of a firewall and an origin that was open, closed or down. In the ninth the border dropped only QUIC, and passed TCP to a seeder but not to the origin: 7 of 7 players had nothing after 90 s, where one alone saved in 12 s.
+A second developer read the fix and undid it, and the test then failed.

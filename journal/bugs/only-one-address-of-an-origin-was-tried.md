@@ -18,3 +18,4 @@ For IPv6, the tests in `crates/net/tests/links/families.rs`, and `an_origin_whos
 A player with only IPv6 has no path to peers that are known by IPv4 alone, and a machine whose route for IPv4 leads nowhere is taken to have one.
 
 **Independent check.** Players saved in 14 of 14 runs with one or two dead addresses beside the live one. Where the name server rotated its answers some took 14 s instead of 4 or 9, and with two dead addresses of three `withdraw` reached nobody in 2 runs of 3, and said so.
+A second developer read both parts of the fix and undid each alone, and its test then failed.

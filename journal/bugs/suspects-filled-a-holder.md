@@ -15,3 +15,6 @@ and goes on to its other neighbours or begins again.
 **Test.** `suspects_that_come_faster_than_they_are_judged_wait_only_in_so_much_memory` in `crates/protocol/tests/rules/memory.rs`.
 
 **Cost.** While a holder is that far behind, an accuser may have to send its block again.
+
+**Independent check.** A second developer read the fix and undid it, and the test then failed. Reading found no way past the limit. A link takes half of what is left, so nine colluding links can
+fill all places, and an honest accuser then competes with them for each that comes free. That was not run.

@@ -16,3 +16,4 @@ that launch now saves, the last after 206 s.
 **Cost.** None.
 
 **Independent check.** An independent tester read the change, and did not run it. It is kinder to a flooded peer only in dropping the calls that a real downlink would drop, and it changes no test, limit or seed.
+A second developer read the fix and undid it, and the test then failed.

@@ -16,3 +16,4 @@ repeated, so that this was their cause is likely and not shown.
 **Cost.** A firewall that drops only handshakes is named 10 s later. The player says `no_peers` meanwhile.
 
 **Independent check.** With 60% of datagrams lost, none of six real players said `udp_blocked` in 50 s, and three of six did before this fix and those to the fallback. The older test keeps its three expectations, but its player now has a silent origin, so it no longer shows that a player that trusts UDP blames it in the end.
+A second developer read the fix and undid it, and the test then failed.

@@ -16,3 +16,4 @@ Found as new. Severity S2. Mended.
 
 **Independent check.** The same tester also starved that origin with QUIC's pings. [That is still open](pings-can-starve-a-slow-source.md).
 Another tester found 5.1 to 6.8 blocks a second under up to 180 unfinished calls a second from 1 to 64 addresses, and all 17 newcomers had a block within 10 s.
+A second developer undid the charge, and the test then failed. It counts the unfinished handshakes itself, so no test shows that the listener counts them.

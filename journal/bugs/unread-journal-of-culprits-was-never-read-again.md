@@ -14,3 +14,6 @@ Found as new. Severity S3. Mended.
 `files_that_once_could_not_be_read_come_back_in_their_order` in `crates/runtime/src/state/journal.rs`.
 
 **Cost.** None.
+
+**Independent check.** A second developer read the fix. With the kept files ignored the first test failed, and with their order reversed the second.
+By reading, an entry that comes twice does not undo a later reprieve.

@@ -32,6 +32,7 @@ It hears the same in both, so it is served. We went through the evidence that is
 
 **Independent check.** It kept 59 stress launches that broke a promise about clocks. [Their verdicts](../who-still-does-not-finish.md#the-kept-launches) are in one table: in 27 of them no path to a right origin
 could be found at any moment of the time allowed, so the two histories above apply.
+A second developer let a refusal end for want of neighbours, and that test then failed.
 
 **Still open.** With no origin in reach, a wrong clock is refused only if it has gone back, or was refused before and no neighbour shares it.
 No bad block passes for it. The expected failure is `a_wrong_clock_is_refused_with_no_origin_in_reach`.
