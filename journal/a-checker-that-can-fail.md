@@ -102,5 +102,6 @@ serving others, and saved a correct file. That scenario now has a player who ser
 ## A flaw that is missed by chance
 
 At `b7326b4`, `scripts/remove-rules` passed, and `scripts/break-builds` caught every flaw but `skips-part-of-the-last-hash`, so it exits with 1. That flaw shows only if a
-random rot falls in a generation whose hash it skips. Of seeds 1 to 16 the checker caught it on 12, but not on 1, 2 and 3, which are the script's. The seeds have been
-left as they are: the scenario should put its rot in a fixed place, and that change needs a second reader.
+random rot falls in a generation whose hash it skips. Of seeds 1 to 16 the checker caught it on 12, but not on 1, 2 and 3, which are the script's. The seeds and that
+scenario have been left as they are, and the flaw now meets `rotten-output` too. Its patch is one generation, which the flaw skips, so no rot can fall elsewhere. The rot strikes
+saved outputs whose players are then restarted. All three of its seeds caught the flaw, and held without it, and the script caught all 23 flaws.
