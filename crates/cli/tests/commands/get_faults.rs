@@ -294,3 +294,21 @@ fn a_folders_download_that_is_replaced_by_a_copy_ends_and_the_next_run_finishes_
     assert!(code != Some(0) && errors.contains("moved or replaced"), "{errors}");
     launch.get("out", "").expect_success();
 }
+
+#[test]
+fn a_volume_that_drops_out_for_a_moment_is_not_taken_for_damage() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(2 * MIB, "--open");
+    launch.write("copy", launch.read("patch"));
+    launch.seed("copy", "").expect("started");
+    let copy = launch.path("copy").canonicalize().unwrap();
+    let fault = ["-e", "pread64", "-e", "inject=pread64:error=EIO:when=1..30"];
+    let strace = [&["strace", "-f", "-o", "trace", "-P", copy.to_str().unwrap()], &fault[..]];
+    let seed = launch.command("seed pub/patch.manifest copy --json --listen 127.0.0.1:0");
+    let mut seeder = under(&strace.concat(), &seed);
+    seeder.expect("progress");
+    assert!(String::from_utf8(launch.read("trace")).unwrap().contains("INJECTED"));
+    assert_eq!(seeder.count("damaged"), 0);
+}

@@ -1,8 +1,12 @@
 //! Makes a sector that cannot be read look like any other damage, since writing to it mends it.
+//!
+//! A volume that has dropped out gives the same error, though its bytes are sound and must not be overwritten.
+//! So a sector counts as bad only if it fails while others can be read.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use patchswarm_trust::Digest;
 
@@ -16,18 +20,27 @@ const WRITES_MAX: u8 = 4;
 /// A disk with more than 64 MiB of them is dying, and its owner had better hear of it.
 const BAD_MAX: usize = 16_384;
 
+/// How far from a sector that fails others are tried, before it and after.
+const PROBE_DISTANCES: [u64; 3] = [64 << 10, 1 << 20, 64 << 20];
+
+/// A volume may be gone for so long, and is tried so often meanwhile. Then its error is ours.
+const OUTAGE_MAX: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 10 });
+const OUTAGE_PAUSE: Duration = Duration::from_millis(100);
+
 /// Those that have failed, by their offset in the patch, and how often each was written since.
 #[derive(Default)]
 pub(super) struct BadSectors(Mutex<BTreeMap<u64, u8>>);
 
 impl BadSectors {
-    /// Reads part of one file, which begins at `start` in the patch.
+    /// Reads part of one file, which begins at `start` in the patch. `probe` says whether the disk itself
+    /// gives the byte at an offset in the patch, or `None` if there is no such byte.
     pub(super) fn read(
         &self,
         start: u64,
         offset: u64,
         buffer: &mut [u8],
         read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+        probe: impl Fn(u64) -> Option<bool>,
     ) -> io::Result<()> {
         match read(offset, buffer) {
             Err(error) if platform::is_unreadable(&error) => {}
@@ -37,11 +50,8 @@ impl BadSectors {
         while !rest.is_empty() {
             let within = offset % SECTOR_LEN;
             let (piece, after) = rest.split_at_mut(rest.len().min((SECTOR_LEN - within) as usize));
-            if let Err(error) = files::persistently(|| read(offset, piece)) {
-                let sector = start + offset - within;
-                if !platform::is_unreadable(&error) || !self.may_mend(sector) {
-                    return Err(error);
-                }
+            let sector = start + offset - within;
+            if self.is_bad(sector, || read(offset, piece), &probe)? {
                 // Not zeros, which may be just what belongs there.
                 let noise = Digest::of(&sector.to_le_bytes()).0;
                 piece
@@ -57,6 +67,37 @@ impl BadSectors {
     pub(super) fn written(&self, offset: u64, len: usize) {
         let mut bad = self.bad();
         bad.range_mut(offset..offset + len as u64).for_each(|(_, it)| *it = it.saturating_add(1));
+    }
+
+    /// False if the sector could be read after all.
+    fn is_bad(
+        &self,
+        sector: u64,
+        mut read: impl FnMut() -> io::Result<()>,
+        probe: impl Fn(u64) -> Option<bool>,
+    ) -> io::Result<bool> {
+        let since = Instant::now();
+        let mut is_volume_there = self.bad().contains_key(&sector);
+        loop {
+            let error = match files::persistently(&mut read) {
+                Ok(()) => return Ok(false),
+                Err(error) if platform::is_unreadable(&error) => error,
+                Err(error) => return Err(error),
+            };
+            if is_volume_there {
+                return if self.may_mend(sector) { Ok(true) } else { Err(error) };
+            }
+            let others = PROBE_DISTANCES.map(|it| [sector.checked_add(it), sector.checked_sub(it)]);
+            let mut answers = others.into_iter().flatten().flatten().filter_map(&probe).peekable();
+            let (has_others, is_late) = (answers.peek().is_some(), since.elapsed() > OUTAGE_MAX);
+            // In a patch too small to have others, only time can tell.
+            is_volume_there = if has_others { answers.any(|it| it) } else { is_late };
+            match (is_volume_there, is_late) {
+                (true, _) => {}
+                (false, true) => return Err(error),
+                (false, false) => std::thread::sleep(OUTAGE_PAUSE),
+            }
+        }
     }
 
     fn may_mend(&self, sector: u64) -> bool {
@@ -86,7 +127,25 @@ mod tests {
             piece.fill(0);
             Ok(())
         };
-        sectors.read(0, 100, &mut buffer, read).map(|()| buffer)
+        sectors.read(0, 100, &mut buffer, read, |_| Some(true)).map(|()| buffer)
+    }
+
+    /// The same file, of which nothing can be read for so many tries.
+    fn read_in_an_outage(failures: usize) -> io::Result<Vec<u8>> {
+        let (left, mut buffer) = (Cell::new(failures), vec![9; 10_000]);
+        let is_back = || left.replace(left.get().saturating_sub(1)) == 0;
+        let read = |_, piece: &mut [u8]| {
+            is_back().then(|| piece.fill(0)).ok_or(io::Error::from_raw_os_error(libc::EIO))
+        };
+        BadSectors::default().read(0, 100, &mut buffer, read, |_| Some(is_back())).map(|()| buffer)
+    }
+
+    #[test]
+    fn a_volume_that_drops_out_is_waited_for_and_never_taken_for_damage() {
+        for failures in 0..=8 {
+            assert_eq!(read_in_an_outage(failures).unwrap(), [0; 10_000]);
+        }
+        assert!(read_in_an_outage(usize::MAX).is_err());
     }
 
     #[test]

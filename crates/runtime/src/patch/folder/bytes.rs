@@ -11,7 +11,7 @@ use patchswarm_protocol::store::Disk;
 
 use super::PatchFolder;
 use crate::files::{self, Access, Place};
-use crate::patch::file::read_or_zeros;
+use crate::patch::file::{self, read_or_zeros};
 use crate::platform;
 
 /// The part of a range that lies in one file.
@@ -112,12 +112,25 @@ impl Disk for PatchFolder {
     /// A missing file reads as zeros, and so is repaired like any other damage.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let root = self.root();
+        let probe = |at| {
+            let piece = self.pieces(at, 1).next()?;
+            match files::if_present(self.file(&root, piece.index, false)) {
+                Ok(file) => file::probe(&*file?, piece.offset_in_file),
+                Err(_) => Some(false),
+            }
+        };
         for Piece { index, offset_in_file, in_range } in self.pieces(offset, buffer.len()) {
             match files::if_present(self.file(&root, index, false))? {
                 Some(file) => {
                     let start = offset + in_range.start as u64 - offset_in_file;
                     let read = |offset, buffer: &mut [u8]| read_or_zeros(&file, offset, buffer);
-                    self.bad_sectors.read(start, offset_in_file, &mut buffer[in_range], read)?;
+                    self.bad_sectors.read(
+                        start,
+                        offset_in_file,
+                        &mut buffer[in_range],
+                        read,
+                        probe,
+                    )?;
                 }
                 None => buffer[in_range].fill(0),
             }
