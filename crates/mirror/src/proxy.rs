@@ -11,8 +11,12 @@ const UNUSABLE: &str = "unusable.invalid";
 /// Fails if the environment names a proxy for `url` that cannot be used.
 pub(crate) fn check(url: &Url) -> Result<(), FetchError> {
     let variable = |name: &str| std::env::var(name).or_else(|_| std::env::var(name.to_lowercase()));
-    let proxy = |name| {
+    let proxy = |name: &str| {
         let value = variable(name).unwrap_or_default();
+        // The library would let an empty variable hide its twin in lower case.
+        if value.is_empty() && std::env::var(name.to_lowercase()).is_ok_and(|it| !it.is_empty()) {
+            return UNUSABLE.into();
+        }
         Matcher::builder().all(value.clone()).build_strict().map_or(UNUSABLE.into(), |_| value)
     };
     let named = Matcher::builder().all(proxy("ALL_PROXY")).http(proxy("HTTP_PROXY"));

@@ -31,6 +31,9 @@ pub(crate) fn pieces(manifest: &Manifest, mirror: &Url, generation: u32) -> Vec<
         if let Ok(mut path) = url.path_segments_mut() {
             path.pop_if_empty().extend(entry.path.split('/'));
         }
+        // Amazon S3 would read a plus as a space.
+        let (base, own) = url.path().split_at(mirror.path().trim_end_matches('/').len());
+        url.set_path(&format!("{base}{}", own.replace('+', "%2B")));
         Piece { url, range: start.max(from) - start..end.min(to) - start }
     };
     touched.map(piece).collect()

@@ -250,7 +250,9 @@ fn on_the_web<T: Send>(
         runtime.shutdown_timeout(LOOKUP_WAIT);
         fetched
     };
-    std::thread::scope(|scope| workers::join(scope.spawn(get)))
+    std::thread::scope(|scope| {
+        workers::join(std::thread::Builder::new().spawn_scoped(scope, get).map_err(Error::System)?)
+    })
 }
 
 async fn report_fetching(throttle: &Throttle, tell: Tell<'_>) -> Infallible {

@@ -99,7 +99,7 @@ impl Supply for Swarm {
             };
             pace.controls.copy_all_but_a_cancel_to(peer.controls());
             thread::scope(|scope| {
-                scope.spawn(steer);
+                thread::Builder::new().spawn_scoped(scope, steer)?;
                 while let Some(report) = peer.next_report() {
                     if let runtime::Report::Withdrawn { reason } = &report {
                         pace.withdrawn.get_or_init(|| reason.clone());
@@ -116,7 +116,9 @@ impl Supply for Swarm {
                     }
                 }
                 drop(alive);
-            });
+                Ok(())
+            })
+            .map_err(runtime::Error::System)?;
             peer.wait()
         };
         let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);

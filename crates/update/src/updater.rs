@@ -16,9 +16,10 @@ use crate::swarm::Swarm;
 use crate::{Error, Release, Report};
 
 /// An update never waits for its owner, so beyond this many reports are lost. Progress is left out
-/// much sooner, and the last place is kept for the save.
+/// much sooner. The save is always told, and so is each file that is set aside: there are only so many.
 const REPORTS_MAX: usize = 16_384;
 const BACKLOG_MAX: usize = 64;
+const UNLIMITED: usize = tokio::sync::Semaphore::MAX_PERMITS;
 
 /// How to run an [`Updater`].
 #[derive(Clone, Debug)]
@@ -68,12 +69,7 @@ impl Updater {
         if options.peer.stop_on_signals {
             controls.stop_on_signals().map_err(runtime::Error::System)?;
         }
-        let (sender, reports) = mpsc::channel(REPORTS_MAX);
-        let tell = move |report: Report| {
-            if REPORTS_MAX - sender.capacity() < backlog_max(&report) {
-                sender.try_send(report).ok();
-            }
-        };
+        let (tell, reports) = report_queue();
         let pace = Pace::new(controls.clone(), Arc::new(tell));
         let thread =
             thread::Builder::new().name("update".into()).spawn(move || run(&options, &pace));
@@ -114,12 +110,22 @@ impl Drop for Updater {
     }
 }
 
+fn report_queue() -> (impl Fn(Report), mpsc::Receiver<Report>) {
+    let (sender, reports) = mpsc::channel(UNLIMITED);
+    let tell = move |report: Report| {
+        if UNLIMITED - sender.capacity() < backlog_max(&report) {
+            sender.try_send(report).ok();
+        }
+    };
+    (tell, reports)
+}
+
 fn backlog_max(report: &Report) -> usize {
     match report {
-        Report::Saved { .. } => REPORTS_MAX,
+        Report::Saved { .. } | Report::SetAside { .. } => UNLIMITED,
         Report::Phase { done_bytes: 1.., .. } => BACKLOG_MAX,
         Report::Peer(report) if matches!(**report, runtime::Report::Progress(_)) => BACKLOG_MAX,
-        _ => REPORTS_MAX - 1,
+        _ => REPORTS_MAX,
     }
 }
 
@@ -256,4 +262,18 @@ fn lock(install: &Path) -> Result<(Lock, Disk), Error> {
         _ => error.into(),
     })?;
     lock.ok_or_else(|| Error::InstallInUse(install.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_reader_is_told_of_every_file_that_was_set_aside() {
+        let (tell, reports) = report_queue();
+        for _ in 0..2 * REPORTS_MAX {
+            tell(Report::SetAside { path: "mod".into(), to: "aside/mod".into() });
+        }
+        assert_eq!(reports.len(), 2 * REPORTS_MAX);
+    }
 }

@@ -84,6 +84,17 @@ fn a_proxy_of_an_unknown_kind_is_not_gone_past_unless_the_site_is_excepted() {
 }
 
 #[test]
+fn nor_is_one_whose_variable_has_an_empty_twin_in_upper_case() {
+    let launch = Launch::new(1, "--open");
+    let url = scripted(|_, caller| reply(caller, 404, b""));
+    let manifest = patchswarm_trust::Manifest::from_bytes(&launch.read("pub/patch.manifest"));
+    let line = format!("get {url}/m --output out --publisher {}", manifest.unwrap().publisher());
+    let mut get = launch.command(&line);
+    get.env("HTTP_PROXY", "").env("http_proxy", "http://127.0.0.1:1").env("NO_PROXY", "");
+    Process::spawn(get).expect_failure(7, "HTTP_PROXY");
+}
+
+#[test]
 fn a_password_in_a_url_is_never_shown() {
     let launch = Launch::new(1, "--open");
     for scheme in ["http", "https"] {

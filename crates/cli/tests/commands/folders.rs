@@ -226,3 +226,13 @@ fn a_folder_of_many_files_is_downloaded_with_few_descriptors() {
         .expect_success();
     assert!(tree(&launch.path("out")) == tree(&launch.path("patch")));
 }
+
+#[test]
+fn a_file_that_the_patch_does_not_mark_as_executable_loses_the_mark() {
+    let launch = folder_launch(MIB, "--open");
+    let _origin = launch.origin();
+    launch.get("out", "").expect_success();
+    fs::set_permissions(launch.path("out/data/world"), Permissions::from_mode(0o755)).unwrap();
+    launch.get("out", "").expect_success();
+    assert_eq!(tree(&launch.path("out")), tree(&launch.path("patch")));
+}

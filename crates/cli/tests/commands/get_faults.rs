@@ -312,3 +312,16 @@ fn a_volume_that_drops_out_for_a_moment_is_not_taken_for_damage() {
     assert!(String::from_utf8(launch.read("trace")).unwrap().contains("INJECTED"));
     assert_eq!(seeder.count("damaged"), 0);
 }
+
+#[test]
+fn an_output_that_has_no_room_to_become_the_patch_stays_in_its_place() {
+    if !can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        return;
+    }
+    let launch = Launch::new(6 * MIB, "--open");
+    fs::create_dir(launch.path("disk")).unwrap();
+    let script = "mount -t tmpfs -o size=3m none disk && echo old > disk/out && \
+        { \"$@\" --repair; test $? = 8; } && grep -q old disk/out";
+    let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+    under(&unshare, &launch.command(&GET.replace(" out ", " disk/out "))).expect_success();
+}

@@ -170,6 +170,26 @@ fn a_folder_is_fetched_file_by_file() {
     }
 }
 
+/// Amazon S3 reads a plus as a space.
+#[test]
+fn a_plus_in_a_file_name_is_escaped() {
+    let launch = Launch::new(1, "");
+    fs::remove_file(launch.path("patch")).unwrap();
+    fs::create_dir(launch.path("patch")).unwrap();
+    launch.write("patch/c++", "x");
+    let (asked, requests) = std::sync::mpsc::channel();
+    let url = scripted(move |request, caller| {
+        if !request.ends_with(".statement") {
+            asked.send(request.to_owned()).ok();
+        }
+        reply(caller, 404, b"");
+    });
+    republish(&launch, &[format!("{url}/a+b")], "--open");
+    let _player = launch.get("out", "");
+    let request = requests.recv_timeout(PATIENCE).unwrap();
+    assert!(request.contains("/a+b/c%2B%2B"), "{request}");
+}
+
 #[test]
 fn a_lone_origin_mends_its_rot_from_the_mirror() {
     let Some((launch, nginx)) = mirrored(MIB) else { return };

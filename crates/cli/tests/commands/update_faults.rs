@@ -267,3 +267,14 @@ fn a_cancel_of_a_half_updated_game_says_that_the_download_is_kept() {
     player.expect_failure(9, "the download is kept");
     assert!(launch.has("game/.patchswarm/download"));
 }
+
+#[test]
+fn verify_does_without_the_threads_that_the_system_refuses() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let strace = "strace -f -o trace -e clone,clone3 -e inject=clone,clone3:error=EAGAIN";
+    let verify = launch.command(&format!("verify {MANIFEST} --install game --json"));
+    assert_eq!(under(&strace.split(' ').collect::<Vec<_>>(), &verify).end().0, Some(5));
+}

@@ -272,7 +272,9 @@ pub(super) fn hash_files(
     };
     let threads = THREADS_MAX.min(total / BYTES_PER_THREAD_MIN);
     thread::scope(|scope| {
-        let helpers: Vec<_> = (1..threads).map(|_| scope.spawn(work)).collect();
+        // If the system refuses a thread, the others do its share.
+        let spawn = |_| thread::Builder::new().spawn_scoped(scope, work).ok();
+        let helpers: Vec<_> = (1..threads).filter_map(spawn).collect();
         let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("hashing panicked");
         helpers.into_iter().map(join).fold(work(), Result::and)
     })?;

@@ -81,7 +81,9 @@ impl Download {
         files::ensure_own(output, &*opened.to("read", output)?)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
-        if !self.repair {
+        if self.repair {
+            ensure_room(layout.size().saturating_sub(version.len), output)?;
+        } else {
             let len = ranges.iter().map(|range| range.end - range.start).sum();
             ensure_room(len, output)?;
             self.patch.aside.expect(len);
