@@ -62,7 +62,9 @@ impl Job<'_> {
                 continue;
             }
             check_readable(&folder)?;
-            if !platform::can_write_in(&folder).to("read", &folder)? {
+            if !platform::can_write_in(&folder).to("read", &folder)?
+                || !platform::can_change(&folder).to("read", &folder)?
+            {
                 return Err(Error::ReadOnly(folder));
             }
             let (own, place) = (disk.place(&disk.own("")), disk.place(&folder));
@@ -76,7 +78,9 @@ impl Job<'_> {
     /// To be asked once the disk is known to have modes.
     pub(super) fn check_markable(&self, changes: &Changes) -> Result<(), Error> {
         for path in changes.marked.iter().map(|(path, _)| self.disk.listed(path)) {
-            if metadata(&path)?.is_some_and(|found| !platform::has_owners_rights(&found)) {
+            if metadata(&path)?.is_some_and(|found| !platform::has_owners_rights(&found))
+                || !platform::can_change(&path).to("read", &path)?
+            {
                 return Err(Error::ReadOnly(path));
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::sync::Arc;
 
 use patchswarm_runtime::files::FileContext;
 
@@ -13,7 +14,7 @@ use super::reading;
 use super::schedule::Schedule;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::Entry;
+use crate::format::{Entry, Kind};
 use crate::platform::Sight;
 
 const MIB: u64 = 1 << 20;
@@ -132,10 +133,22 @@ impl Job<'_> {
         let new_files = plan.files.iter().filter(|file| file.is_staged && is_new(&file.path));
         let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
             + self.growth_by_writes(&plan, survey)?
-            + new_files.count() as u64 * FILE_OVERHEAD
+            + (new_files.count() + self.new_folders_and_links(survey)) as u64 * FILE_OVERHEAD
             + in_place.iter().filter_map(growth).sum::<u64>()
             + schedule.stash_len();
         Ok(Fitted { plan, schedule, download, disk_bytes })
+    }
+
+    /// The release's own, and the folders that old files keep while they are judged.
+    fn new_folders_and_links(&self, survey: &Survey) -> usize {
+        let build = &self.release.index().build;
+        let is_new = |it: &&Arc<Entry>| !matches!(it.kind, Kind::File { .. }) && !survey.has(it);
+        let taken = survey
+            .installed
+            .keys()
+            .filter(|path| build.find(path).is_none_or(|it| !survey.has(it)));
+        let folders = taken.flat_map(|path| path.match_indices('/').map(|(at, _)| &path[..at]));
+        build.entries().iter().filter(is_new).count() + folders.collect::<BTreeSet<_>>().len()
     }
 
     /// What the steps write, less what they write over. A file that is rewritten may have holes.

@@ -31,12 +31,22 @@ pub(crate) fn sync_file_system(folder: &Path) -> io::Result<()> {
     Ok(rustix::fs::syncfs(File::open(folder)?)?)
 }
 
+const FIXED: StatxAttributes = StatxAttributes::IMMUTABLE.union(StatxAttributes::APPEND);
+
 /// False for a mount point, and for what `chattr` has fixed in its place.
 pub(crate) fn can_move(path: &Path) -> io::Result<bool> {
-    let fixed = StatxAttributes::MOUNT_ROOT | StatxAttributes::IMMUTABLE | StatxAttributes::APPEND;
+    has_none_of(StatxAttributes::MOUNT_ROOT | FIXED, path)
+}
+
+/// Whether `chattr` lets a file's mode be changed, or a name be taken out of a folder.
+pub(crate) fn can_change(path: &Path) -> io::Result<bool> {
+    has_none_of(FIXED, path)
+}
+
+fn has_none_of(marks: StatxAttributes, path: &Path) -> io::Result<bool> {
     match rustix::fs::statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty()) {
         Err(Errno::NOSYS | Errno::NOENT) => Ok(true),
-        found => Ok(!found?.stx_attributes.intersects(fixed)),
+        found => Ok(!found?.stx_attributes.intersects(marks)),
     }
 }
 

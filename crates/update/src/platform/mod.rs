@@ -31,6 +31,12 @@ pub(crate) fn bytes_shared(_: &std::fs::File) -> u64 {
     0
 }
 
+/// Likewise.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn can_change(_: &std::path::Path) -> std::io::Result<bool> {
+    Ok(true)
+}
+
 /// Paths that are in use, and by whom.
 pub(crate) type Users = BTreeMap<PathBuf, String>;
 

@@ -206,3 +206,44 @@ fn a_build_that_is_still_being_copied_is_not_released() {
         assert!(matches!(made, Err(Error::BuildChanged(_))));
     }
 }
+
+#[test]
+fn new_folders_need_room_too() {
+    let new: Tree = (0..300).map(|number| (number.to_string(), Node::Folder)).collect();
+    let new = new.into_iter().chain(tree([("pak", file(1, 9))])).collect();
+    let mut player = Player::with(&saves());
+    player.wishes.disk_max = 1 << 20;
+    assert!(matches!(player.refusal(&release(&new, &[])), Error::NoSpace { .. }));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn what_chattr_has_fixed_stops_no_commit_halfway() {
+    let old = tree([
+        ("a", file(1, 9)),
+        ("m/b", file(2, 9)),
+        ("saves", Node::Folder),
+        ("tool", file(3, 9)),
+    ]);
+    let new = tree([("a", file(4, 9)), ("m/b", file(5, 9)), ("tool", Node::Program(noise(3, 9)))]);
+    let made = release(&new, &[&old]);
+    for (mark, path, stops) in [("+a", "m", true), ("+i", "tool", true), ("+i", "saves", false)] {
+        let mut player = Player::with(&old);
+        let fixed = player.path(path);
+        let chattr = |mark| {
+            let output = std::process::Command::new("chattr").arg(mark).arg(&fixed).output();
+            output.is_ok_and(|it| it.status.success())
+        };
+        if !chattr(mark) {
+            io::Write::write_all(&mut io::stderr(), b"SKIPPED: chattr does not work here\n").ok();
+            return;
+        }
+        let result = player.update(&made);
+        chattr("-ia");
+        assert_eq!(result.is_err(), stops, "{path}");
+        match stops {
+            true => player.assert_holds(&[&old]),
+            false => player.assert_holds(&[&new, &tree([("saves", Node::Folder)])]),
+        }
+    }
+}

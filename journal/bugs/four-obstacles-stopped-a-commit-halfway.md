@@ -1,0 +1,18 @@
+# Four obstacles were met only in the middle of a commit
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** The game was left half updated by a disk with room for the new files and not for 1,800 new folders, and by what `chattr` had fixed: a folder
+that the release drops, a file whose mode changes, and a folder that may only be added to.
+
+**Cause.** Only files were counted as needing room, and only what was to be moved was asked for such marks.
+
+**Fix.** New folders and links are counted, and so are the folders in which old files are judged. The marks are looked for before the first change. A fixed
+folder that the release drops just stays, as one with saves in it does.
+
+**Test.** `new_folders_need_room_too` and `what_chattr_has_fixed_stops_no_commit_halfway` in `crates/update/src/install/tests/refusals.rs`. They were run
+without the fix, and failed.
+
+**Cost.** A plan asks for 4 KiB more for each such folder.
