@@ -5,6 +5,7 @@ mod copies;
 mod incoming;
 mod memory;
 mod pump;
+mod tcp;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -21,7 +22,7 @@ use self::memory::{Holding, Memory};
 pub(crate) use self::pump::Outgoing;
 use crate::{
     bell::Bell,
-    budget::Budget,
+    budget::{Budget, bytes_per_second},
     channel::{Channel, Hearing, Path, Traffic},
     event::{Event, Reporter},
     feedback::Feedback,
@@ -45,6 +46,8 @@ pub(crate) struct Pacer {
     pump_at: Option<Instant>,
     scheduler: Scheduler,
     budget: Budget,
+    /// The configured limit on what is sent, in bytes a second.
+    limit: Option<f64>,
     downlink: Downlink,
     pools: Pools,
     memory: Memory,
@@ -125,6 +128,7 @@ impl Pacer {
             pump_at: None,
             scheduler: Scheduler::default(),
             budget: Budget::new(now),
+            limit: None,
             downlink: Downlink::default(),
             pools: Pools::default(),
             memory: Memory::for_links(links_max),
@@ -139,6 +143,7 @@ impl Pacer {
     }
 
     pub(crate) fn set_limit(&mut self, limit: Option<u64>) {
+        self.limit = limit.map(bytes_per_second);
         self.budget.set_limit(limit, Instant::now());
         self.shared.bell.ring();
     }

@@ -52,7 +52,9 @@ impl Pacer {
         let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
         let Some(lowest) = throttle.lowest_lane(now) else { return };
         let (mut arrivals, before) = (Vec::new(), channel.traffic().received_bytes);
+        let mut count = 0;
         let outcome = packets.into_iter().try_fold(false, |has_newest, packet| {
+            count += 1;
             Ok(channel.receive(packet, lowest, now, &mut arrivals)? || has_newest)
         });
         let wait = throttle.admit((channel.traffic().received_bytes - before) as usize, now);
@@ -65,6 +67,9 @@ impl Pacer {
             let (batch, path) = (channel.write_raw(&parts, now), from.clone().into());
             self.written.extend(batch.map(|batch| Outgoing { link, path, batch }));
             self.ring();
+        }
+        if from.is_relay() {
+            self.count_tcp(count);
         }
         for arrival in arrivals {
             self.on_arrival(link, arrival, (wait, limit), now);

@@ -61,6 +61,7 @@ impl Pacer {
                 out.extend(batch.map(|batch| Outgoing { link, path: route.path(), batch }));
             });
         }
+        self.count_tcp_among(out);
         *self.pump_at.insert(if bytes < PUMP_MAX { self.next_pump(now) } else { now })
     }
 
@@ -129,11 +130,12 @@ impl Pacer {
         now: Instant,
         out: &mut Vec<Outgoing>,
     ) -> usize {
+        let cap = self.cap(link);
         let state = self.links.get_mut(&link).expect("the scheduler forgets a link with us");
         let Link { channel, feedback, route, .. } = state;
         let note = feedback.note(self.budget.is_at_limit(), now).map(|note| {
             let (sent, own_queue) = (self.budget.wire_time(now), self.budget.own_queue());
-            Note { sent, own_queue, cap: self.downlink.cap(link), ..note }
+            Note { sent, own_queue, cap, ..note }
         });
         let burst = if lane == Lane::Bulk { self.scheduler.burst(link) } else { usize::MAX };
         let packets = self.budget.chunk_size().min(burst) / PACKET_PAYLOAD;

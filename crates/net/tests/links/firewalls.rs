@@ -1,12 +1,12 @@
 //! Firewalls that pass some UDP, or that come on later. Host 1 is an origin, and host 3 a player.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_net::{Address, Config, Event, Lane};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    internet::{Internet, Nat, ip, public},
+    internet::{Internet, Nat, PORT, ip, public},
     nat::{at_origin, home, is_direct, member, origin, player, serving, transfer},
     peer::{Peer, pattern},
 };
@@ -217,4 +217,39 @@ async fn an_origin_is_reached_by_the_first_dial_if_only_handshakes_are_dropped()
     let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
     drop_udp(&internet, "@th,64,1 1");
     assert!(is_next_dial_by_tcp(&mut player, &mut origin).await);
+}
+
+#[tokio::test]
+async fn a_download_by_tcp_keeps_to_the_limit_on_what_is_sent() {
+    const LIMIT: u64 = 200_000;
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    origin.network.assume_uplink(1_000_000_000);
+    // As on a real line, each segment comes by itself.
+    internet.at_edge(1, "ip link set wan gso_max_segs 1");
+    let config = Config { up_limit: Some(LIMIT), ..member(3) };
+    internet.add(3, Nat::None);
+    drop_udp(&internet, "");
+    let (mut player, _player_power) = internet.start_beside(3, PORT, config).await;
+    let doubted = async {
+        while !player.network.doubts_udp() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), doubted).await.expect("it still trusts UDP");
+    player.network.dial(origin.network.id(), at_origin());
+    let link = player.linked().await;
+    player.network.send(link, Lane::Control, pattern(1));
+    let theirs = origin
+        .wait(|event| if let Event::Frame { link, .. } = event { Some(link) } else { None })
+        .await;
+
+    let counter = || internet.at_edge(3, "cat /sys/class/net/wan/statistics/tx_bytes");
+    let sent = || counter().trim().parse::<f64>().unwrap();
+    // The first megabyte is slow with any limit.
+    transfer(&origin, theirs, &mut player).await;
+    let (start, before) = (Instant::now(), sent());
+    transfer(&origin, theirs, &mut player).await;
+    let rate = 8.0 * (sent() - before) / start.elapsed().as_secs_f64();
+    assert!(rate < LIMIT as f64, "{rate}");
 }
