@@ -12,4 +12,4 @@ Found as new. Severity S3. Mended.
 
 **Test.** `a_download_by_tcp_keeps_to_the_limit_on_what_is_sent` in `crates/net/tests/links/firewalls.rs`. It was run without the fix, and failed.
 
-**Cost.** A player with no UDP downloads at no more than ten times its `--up-mbit`.
+**Cost.** A player with no UDP downloads at no more than ten times its `--up-mbit`. The one above now sends 0.04 Mbit/s, and takes 1.1.

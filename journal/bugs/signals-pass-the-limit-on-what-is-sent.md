@@ -5,7 +5,7 @@ Found as new. Severity S3. Mended.
 **Found by.** An independent tester, in the check of every promise.
 
 **How it showed.** In six histories of ten, players that were cut off from the origins sent up to 78% more than their limit. Without the signals they
-kept to it.
+kept to it. Two other causes need no partition: [unanswered dials](unanswered-dials-passed-the-limit.md) and [TCP](a-download-by-tcp-passed-the-limit.md).
 
 **Cause.** With no origin in reach, each call is asked of up to twelve peers, and signals were neither metered nor paced. Nor were the answers to others' signals.
 
