@@ -13,11 +13,12 @@ address, with pauses, and with shorter pauses. Each left out some address, or cr
 
 **Fix.** The asking has no limit in all any more. It ends when an origin has answered or anybody has shown a withdrawal, or else once every name has been looked up and a dial to every
 address has run its course. Dials leave from one socket, origins' first, and far enough apart for 256 kbit/s. The last look, `amend`, `withdraw` and a resumed `get` all ask so.
+A player dials each address of an origin twice.
 
 **Test.** `a_resumed_download_that_is_whole_tries_every_address_of_an_origin` and `a_last_look_waits_for_a_slow_name_server` in `crates/cli/tests/commands/withdrawals_asked_for.rs` were run without
 the last fix, and failed. `a_last_look_reaches_an_origin_whose_name_has_a_dead_address_too` is the first case. The tests in `crates/runtime/src/driver/calls.rs` show the order and the spacing.
 
-**Cost.** Nothing while an origin answers at its first address. When all are down, an update waits about 3.5 s and 0.23 s more for each address of an origin or a known peer, where it waited 3 s: 7 s with 16 neighbours that have gone.
+**Cost.** Nothing while an origin answers at its first address. When all are down, an update waits about 7 s, where it waited 3, and up to 0.23 s more for each dial to another address or a known peer.
 A resumed `get` waits 1 s more than that, counted from its start. A name server that does not answer costs 10 s, and a low `--up-mbit` stretches the gaps. `withdraw` took 15 s, not 7, with 96 dead addresses.
 
 **Independent check.** With two to eight addresses, one of them live, an update refused the withdrawn release, and `withdraw` and `amend` reached the
@@ -28,6 +29,7 @@ address, that tester's script on slow lines gave exit 11 in 24 runs of 24. No te
 over 40 addresses, the pacing left the last ones undialled. They now all leave within 1.5 s. The testers' scripts, slow lines included, then gave the right exit in 42 runs of 42,
 the slowest update after 2.7 s of its 3. A second reader notes that an origin's later addresses now wait behind the neighbours.
 After the last fix the developer ran 26 of those testers' cases, and 14 with the live address given last, among them 20 addresses, a lookup of 4 s and a lost question. Each gave the right exit.
+Another tester had found that, with no UDP, a round trip of 250 ms was enough to miss an origin. With one whole dial that took 1 s, which is why there are two.
 
-**Still open.** A player that has the whole download saves it if no origin answers a whole dial, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
+**Still open.** A player that has the whole download saves it if no origin answers two whole dials, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
 just as if the origins were down and nothing withdrawn, and then it must finish. The expected failure is `a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.

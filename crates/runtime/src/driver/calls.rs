@@ -22,6 +22,8 @@ pub(crate) struct Patience {
     gap: Duration,
     /// How long dials are repeated after the last first one, and how long a link has to answer.
     pub(crate) time: Duration,
+    /// How many dials to each address of an origin must fail, whatever the time.
+    origin_dials: usize,
 }
 
 pub(crate) struct Calls {
@@ -36,6 +38,8 @@ pub(crate) struct Calls {
 struct Callee {
     is_origin: bool,
     place: usize,
+    /// How many dials to each address must fail.
+    rounds: usize,
     /// `None` while its name is being looked up.
     addresses: Option<Vec<SocketAddr>>,
     dials_begun: usize,
@@ -46,20 +50,23 @@ struct Callee {
 impl Patience {
     /// Time for two dials, since an origin in a crowd may ignore one.
     pub(crate) const PUBLISHERS: Self =
-        Self { gap: Duration::from_millis(75), time: Duration::from_secs(7) };
+        Self { gap: Duration::from_millis(75), time: Duration::from_secs(7), origin_dials: 1 };
 
-    /// Its dials must not crowd each other off an uplink of 256 kbit/s, or pass its `up_limit`.
+    /// Its dials must not crowd each other off an uplink of 256 kbit/s, or pass its `up_limit`. An
+    /// origin in a crowd may ignore one, and on a long path by TCP the first may only open the way.
     pub(crate) fn players(time: Duration, up_limit: Option<u64>) -> Self {
         let uplink = up_limit.unwrap_or(u64::MAX).clamp(16_000, 256_000);
-        Self { gap: Duration::from_millis(1000 * DEAD_DIAL_BITS / uplink), time }
+        Self { gap: Duration::from_millis(1000 * DEAD_DIAL_BITS / uplink), time, origin_dials: 2 }
     }
 }
 
 impl Calls {
     /// With each peer, whether it is an origin.
     pub(crate) fn new(peers: impl Iterator<Item = (PeerId, bool)>, patience: Patience) -> Self {
-        let callee =
-            |(place, (key, is_origin))| (key, Callee { is_origin, place, ..Callee::default() });
+        let callee = |(place, (key, is_origin))| {
+            let rounds = if is_origin { patience.origin_dials } else { 1 };
+            (key, Callee { is_origin, place, rounds, ..Callee::default() })
+        };
         let callees = peers.enumerate().map(callee).collect();
         Self {
             patience,
@@ -140,7 +147,7 @@ impl Calls {
 
 impl Callee {
     fn is_untried(&self) -> bool {
-        self.addresses.as_ref().is_none_or(|all| self.dials_ended < all.len())
+        self.addresses.as_ref().is_none_or(|all| self.dials_ended < all.len() * self.rounds)
     }
 
     fn is_repeating(&self) -> bool {
@@ -199,6 +206,19 @@ mod tests {
             let whole = dials.iter().filter(|&&(at, _)| at + DIAL_TIME <= end);
             assert_eq!(whole.map(|dial| dial.1).collect::<BTreeSet<_>>().len(), 2 * 12 + 40);
         }
+    }
+
+    #[test]
+    fn an_origin_that_is_down_has_two_whole_dials() {
+        let (peer, start) = (PeerId([0; 32]), Instant::now());
+        let patience = Patience::players(Duration::from_secs(3), None);
+        let mut calls = Calls::new([(peer, true)].into_iter(), patience);
+        calls.found(&peer, vec![SocketAddr::from(([192, 0, 2, 1], 7400))]);
+        for now in [start, start + DIAL_TIME] {
+            assert!(!calls.is_over(now) && calls.take_dial(now).is_some());
+            calls.failed(&peer);
+        }
+        assert!(calls.is_over(start + 2 * DIAL_TIME));
     }
 
     #[test]
