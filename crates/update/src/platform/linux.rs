@@ -23,8 +23,9 @@ const NETWORK_FILE_SYSTEMS: [u64; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 /// A launcher's child shares our descriptors from its fork until its exec, which is sooner than this.
 const EXEC_MAX: Duration = Duration::from_millis(100);
 
-/// The files that are looked for, by their last names, which are the same through any mount.
-type Sought<'a> = BTreeMap<&'a OsStr, Vec<&'a PathBuf>>;
+/// The files that are looked for, by their last names, which are the same through any mount. They are
+/// [folded](fold), since to some disks every spelling is one file, with a number of its own.
+type Sought<'a> = BTreeMap<String, Vec<&'a PathBuf>>;
 
 /// Asks for all of the file system that holds `folder` to be synced. It proves nothing of any file.
 pub(crate) fn sync_file_system(folder: &Path) -> io::Result<()> {
@@ -58,7 +59,7 @@ pub(crate) fn find_users(paths: &BTreeSet<PathBuf>) -> Result<Users, Error> {
         let Some((found, name)) = found.filter(|it| it.is_file()).zip(path.file_name()) else {
             continue;
         };
-        sought.entry(name).or_default().push(path);
+        sought.entry(fold(name)).or_default().push(path);
         // With more names, the user may be running another copy of the game.
         alone.extend((found.nlink() == 1).then_some(path));
     }
@@ -95,14 +96,19 @@ fn used_by<'a>(process: &Path, sought: &Sought<'a>) -> BTreeSet<&'a PathBuf> {
     // Folders are compared and not files, since copies of a game may share files by hard links.
     let folder = |path: &Path| path.parent()?.metadata().ok().map(|it| (it.dev(), it.ino()));
     let ours = |theirs: PathBuf| {
-        let alike = sought.get(theirs.file_name()?)?;
+        let alike = sought.get(&fold(theirs.file_name()?))?;
         let their_folder = folder(&process.join("root").join(theirs.strip_prefix("/").ok()?));
         let is_it = |ours: &Path| {
-            ours == theirs || (their_folder.is_some() && folder(ours) == their_folder)
+            fold(ours.as_os_str()) == fold(theirs.as_os_str())
+                || (their_folder.is_some() && folder(ours) == their_folder)
         };
-        alike.iter().copied().find(|ours| is_it(ours))
+        Some(alike.iter().copied().filter(|ours| is_it(ours)).collect::<Vec<_>>())
     };
-    open.chain(mapped).filter_map(ours).collect()
+    open.chain(mapped).filter_map(ours).flatten().collect()
+}
+
+fn fold(name: &OsStr) -> String {
+    patchswarm_trust::folded(&name.to_string_lossy())
 }
 
 /// A write lease is granted only while nobody else has the file open or mapped.
