@@ -64,10 +64,65 @@ fn a_partition_straight_after_the_log_entry_lets_no_culprit_back_in() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a suspension lapsed")]
 fn nor_does_one_while_the_line_is_full_of_blocks() {
     let rig = cut_off_while(1, |rig| rig.give(Input::DownlinkFull));
-    assert!(!lets_a_culprit_in_again(rig), "known issue: a suspension lapsed");
+    assert!(!lets_a_culprit_in_again(rig));
+}
+
+fn wishes(rig: &mut Rig, name: Name) -> usize {
+    rig.take(name, |it| if let Message::CollectProofs(it) = it { Some(it.len()) } else { None })
+        .iter()
+        .sum()
+}
+
+#[test]
+fn a_new_proof_is_asked_of_an_origin_first_and_soon_of_others() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    (10..30).chain([ORIGIN]).for_each(|name| assert!(rig.link(name)));
+    rig.list(ORIGIN, [100]);
+    assert_eq!(wishes(&mut rig, ORIGIN), 1);
+    rig.wait(INTERVAL * 2 / 5);
+    assert_eq!((10..30).map(|name| wishes(&mut rig, name)).sum::<usize>(), 1);
+}
+
+/// Two wishes in each interval are its share. Eagerness adds 32 at first, and then one in each.
+#[test]
+fn culprits_without_end_take_little_of_a_full_downlink() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    assert!(rig.link(ORIGIN));
+    for first in (100..500).step_by(10) {
+        rig.give(Input::DownlinkFull);
+        rig.list(ORIGIN, first..first + 10);
+        let wish = |it: &Message| {
+            if let Message::CollectProofs(it) = it { Some(it.clone()) } else { None }
+        };
+        while let Some(names) = rig.take(ORIGIN, wish).pop() {
+            for culprit in (100..500).filter(|&it| names.contains(&id(it))) {
+                let proof = rig.proof_against(culprit);
+                rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+            }
+        }
+        rig.wait(INTERVAL / 4);
+    }
+    assert!((32..=32 + 3 * 10).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+}
+
+/// The uplink carries 400 proofs in an interval.
+#[test]
+fn a_holder_saves_up_for_a_crowd_that_wants_a_new_proof() {
+    let mut rig = holder();
+    rig.give(Input::UplinkSpeed(10_000_000));
+    let sent = [(); 10].map(|()| {
+        let sent = (10..30).cycle().take(100).map(|name| {
+            assert!(rig.link_to(name).is_some() || rig.link(name));
+            rig.say(name, Message::CollectProofs(vec![id(CULPRITS.start)]));
+            proofs_sent(&mut rig, name)
+        });
+        let sent: usize = sent.sum();
+        rig.wait(INTERVAL);
+        sent
+    });
+    assert!((40..=60).contains(&sent[0]) && sent[1..].iter().all(|&it| it <= 10), "{sent:?}");
 }
 
 /// The line carries twenty proofs in an interval, and nothing is lost by asking: they come unasked.

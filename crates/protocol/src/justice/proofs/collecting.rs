@@ -3,6 +3,7 @@
 //!
 //! Both ends give this a small share of their lines, and every other proof comes out of that share
 //! first. Where neither line has anything else to do, proofs also follow each other one at a time.
+//! A few new proofs cannot wait for that, since so few disks hold them. They are collected eagerly.
 //! A request is only a wish: nothing is owed or searched for on its account.
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use super::Proofs;
 use super::share::Share;
 use crate::context::Context;
 use crate::justice::Culprits;
+use crate::time::Allowance;
 use crate::wire::Message;
 use crate::{LinkId, Time};
 
@@ -24,6 +26,13 @@ const COLLECTED_MAX: usize = 16_384;
 
 /// The most proofs in one request, of which there are two in an interval.
 pub(super) const WISHES_MAX: usize = 64;
+
+/// Proofs that may be asked for eagerly: so many at once, and one more for each interval. That is
+/// whether or not the downlink is full, of an origin first, and again of another after a quarter of an interval.
+const EAGER_MAX: u32 = 32;
+
+/// For how many intervals after a culprit is listed.
+const EAGER_INTERVALS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Collection {
@@ -35,16 +44,23 @@ pub(super) struct Collection {
     /// That proof has come.
     is_answered: bool,
     downlink: Share,
+    eager: Allowance,
+    eager_until: Time,
 }
 
 impl Collection {
     /// The newest go first: theirs are the proofs that few disks hold yet.
     pub(super) fn listed(&mut self, cx: &Context, names: &[PeerId]) {
-        if self.lacked.is_empty() {
+        self.eager_until = cx.now + cx.interval * EAGER_INTERVALS;
+        if self.lacked.is_empty() || self.is_eager(cx) {
             self.ask_at = cx.now;
         }
         let room = COLLECTED_MAX - self.lacked.len();
         names.iter().take(room).for_each(|&name| self.lacked.push_front((cx.now, name)));
+    }
+
+    fn is_eager(&self, cx: &Context) -> bool {
+        cx.now < self.eager_until && self.eager.has(cx.now, EAGER_MAX, cx.interval * EAGER_MAX)
     }
 
     /// Only a new proof counts, or a neighbour could use up the share by repeating one.
@@ -64,32 +80,42 @@ impl Proofs {
         blocks: u32,
         is_downlink_full: bool,
     ) {
-        let Collection { lacked, ask_at, asked, is_answered, downlink } = &mut self.collection;
+        let is_eager = self.collection.is_eager(cx);
+        let Collection { lacked, ask_at, asked, is_answered, downlink, eager, .. } =
+            &mut self.collection;
         downlink.set_carried(cx, blocks);
-        let goes_on = *is_answered && !is_downlink_full && self.wanted.is_empty();
+        let goes_on = *is_answered && (is_eager || !is_downlink_full) && self.wanted.is_empty();
         if (cx.now < *ask_at && !goes_on) || culprits.count_proven() >= COLLECTED_MAX {
             return;
         }
-        let room = if goes_on { downlink.room(cx).max(1) } else { downlink.room(cx) };
+        let room = downlink.room(cx).max(usize::from(goes_on || is_eager));
         let mut names = Vec::new();
         while names.len() < room.min(WISHES_MAX)
             && let Some(&(_, name)) = lacked.front().filter(|(due, _)| *due <= cx.now)
         {
             lacked.pop_front();
             if !culprits.is_proven(&name) {
-                // It may be on its way for an interval.
-                lacked.push_back((cx.now + cx.interval, name));
+                // It may be on its way for an interval, but hardly ever is.
+                lacked.push_back((cx.now + cx.interval / if is_eager { 4 } else { 1 }, name));
                 names.extend((!self.wanted.contains_key(&name)).then_some(name));
             }
         }
         let Some(&last) = names.last() else { return };
-        let giver = asked.map(|(link, _)| link).filter(|_| std::mem::take(is_answered));
-        // Sources have every proof, but they may be colluders.
-        let sources = self.links.iter().filter(|(_, it)| it.is_source).map(|(&link, _)| link);
+        if is_eager {
+            eager.charge(cx.now, cx.interval * names.len() as u32);
+            eager.forgive_beyond(cx.now, cx.interval * EAGER_MAX);
+        }
+        let last_asked = asked.map(|(link, _)| link);
+        let giver = last_asked.filter(|_| std::mem::take(is_answered));
+        // Sources have every proof, but seeders may be colluders, and an origin may be busy.
+        let others = self.links.iter().filter(|(link, _)| Some(**link) != last_asked);
+        let origins = others.clone().filter(|(_, it)| it.is_origin && is_eager).map(|it| *it.0);
+        let sources = others.filter(|(_, it)| it.is_source).map(|it| *it.0);
         let link = giver
+            .or_else(|| origins.choose(&mut cx.rng))
             .or_else(|| sources.choose(&mut cx.rng).filter(|_| cx.rng.random()))
             .or_else(|| self.links.keys().copied().choose(&mut cx.rng));
-        *ask_at = cx.now + cx.jitter(cx.interval / 2);
+        *ask_at = cx.now + cx.jitter(cx.interval / if is_eager { 4 } else { 2 });
         *asked = link.map(|link| (link, last));
         link.into_iter().for_each(|link| cx.send(link, Message::CollectProofs(names.clone())));
     }

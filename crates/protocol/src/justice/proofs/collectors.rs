@@ -6,7 +6,7 @@ use patchswarm_trust::PeerId;
 
 use super::Proofs;
 use super::collecting::WISHES_MAX;
-use super::share::Share;
+use super::share::{PROOF_LEN, Share};
 use crate::context::Context;
 use crate::justice::Culprits;
 use crate::time::Allowance;
@@ -16,6 +16,10 @@ use crate::{LinkId, Output, Time};
 /// each has come at once.
 const SPARE_PER_INTERVAL: u32 = 16;
 
+/// All who hear of a culprit ask at once. So one more part in so many of the uplink is saved up for
+/// them, over so many intervals. That makes a burst of an eighth of an interval.
+const SAVED: (u32, u32) = (64, 8);
+
 #[derive(Default)]
 pub(super) struct Collectors {
     /// The latest wish of each, in the order of their turns.
@@ -23,6 +27,7 @@ pub(super) struct Collectors {
     uplink: Share,
     last_sent: Option<(LinkId, PeerId)>,
     spare: Allowance,
+    saved: Allowance,
     /// Until then proofs that are waited for may be on the line, so it has nothing to spare.
     needed_until: Time,
 }
@@ -49,7 +54,7 @@ impl Collectors {
 
     pub(super) fn serve(&mut self, cx: &mut Context) {
         while !self.wishes.is_empty()
-            && self.uplink.room(cx) > 0
+            && (self.uplink.room(cx) > 0 || self.spend_savings(cx))
             && let Some(mut wish) = self.wishes.pop_front()
             && let Some(name) = wish.names.pop_front()
         {
@@ -60,6 +65,11 @@ impl Collectors {
                 self.wishes.push_back(wish);
             }
         }
+    }
+
+    fn spend_savings(&mut self, cx: &Context) -> bool {
+        let Some(time) = cx.upload_time(PROOF_LEN) else { return false };
+        self.saved.spend(cx.now, time * SAVED.0, cx.interval * SAVED.1)
     }
 
     fn send(&mut self, cx: &mut Context, link: LinkId, name: PeerId) {

@@ -9,7 +9,7 @@ use crate::time::Allowance;
 const LINE_PER_SHARE: usize = 32;
 
 /// About the length of a proof.
-const PROOF_LEN: usize = 3 << 10;
+pub(super) const PROOF_LEN: usize = 3 << 10;
 
 /// However few blocks move, one proof may in this time. That is 5% of the slowest uplink.
 const GAP_MAX: Duration = Duration::from_secs(1);
