@@ -20,11 +20,25 @@ the busy origin's share is eight a second. A larger share would take from downlo
 Seed 1003330 failed again once forwarders [sent fewer proofs back](returning-attackers-crowd-out-blocks.md), and then held again. That is chance: under 60 random streams its launch had a lapse in three before that change,
 and in two after it. In the one that we traced, the players each ask a colluding seeder for the proof, and would ask again only an interval later. But the origin is rolled back 1.2 s after the word, and the honest seeder is wiped at 3.3 s.
 
-**Test.** `a_partition_straight_after_the_log_entry_lets_no_culprit_back_in` and the others in `crates/protocol/tests/rules/collected_proofs.rs`.
+So the newest few proofs are now collected eagerly. For 32 of them, and one more in each interval, a player asks even on a full downlink, an origin first, and another neighbour after `T/4`. A holder saves up a further 64th
+of its uplink for the crowd that asks at once. The table has how many of the suspensions at players had their proofs within one interval and within two, under three random streams each. Players that stopped meanwhile count as lacking them.
+
+| | 1003330, first 20 s | 7601302, first 12 s |
+| --- | --- | --- |
+| before | 56%, 69% | 31%, 43% |
+| eager, of any neighbour | 69%, 76% | 45%, 66% |
+| eager, an origin first | 90%, 93% | 41%, 60% |
+| eager, with savings | 76%, 85% | 55%, 75% |
+| all three, which we kept | 93%, 98% | 48%, 66% |
+
+Under 60 new streams, the first 62 s of 1003330 had no lapse either before or after, though the second row had one in ten streams. But the proofs that were lacking when a culprit called or the harness asked fell from 24 to 38 in a run to 5 to 24.
+
+**Test.** `a_partition_straight_after_the_log_entry_lets_no_culprit_back_in` and the others in `crates/protocol/tests/rules/collected_proofs.rs`. Without eagerness and savings, `nor_does_one_while_the_line_is_full_of_blocks`,
+`a_new_proof_is_asked_of_an_origin_first_and_soon_of_others` and `a_holder_saves_up_for_a_crowd_that_wants_a_new_proof` fail. `a_proof_is_collected_before_its_holders_lose_their_disks` in `lab/sim/tests/late_expulsions.rs` was an expected failure that searched 200 streams for a lapse, and now bounds that count.
 
 **Cost.** Protocol: one new message. With 12,500 culprits each player receives 40 MB, which is 0.1% of 40 GB. It stores them in 12,500 files, and a second time
 if they come in bursts. At each start it verifies them all before it is on the network, which takes about two seconds of one core, and longer from a cold disk.
-It reports an `expelled` event for each. Up to 3% of a busy line goes to this while it lasts, or 5% of the slowest, and 16 more proofs in an interval on an idle one. A player stops at 16,384 proofs.
+It reports an `expelled` event for each. Up to 3% of a busy line goes to this while it lasts, or 5% of the slowest, and 16 more proofs in an interval on an idle one. Eagerness adds 100 KB at once and one proof in an interval to a downlink, some of them twice over, and 1.6% to an uplink. A player stops at 16,384 proofs.
 
 **Independent check.** Of the first fix only. One neighbour stopped a player from collecting at all, by repeating a proof that the player had. Only new proofs now use up the downlink's share:
 `a_neighbour_that_repeats_one_proof_does_not_stop_a_player_collecting`. Another [used up a holder's share](one-neighbour-takes-the-share-for-collectors.md).
@@ -32,5 +46,5 @@ The events could fill a slow launcher's queue and crowd out `saved`, which now h
 
 **Independent check.** Of the later fix, with no partition: in two real launches with uplinks of 1 to 3 Mbit/s, beside `frame`, `flood` and `nag`, each of five honest peers came to hold the proofs against all five polluters.
 
-**Still open.** While lines are busy with the download, a polluter's proof can take some seconds to follow the word that shuts it out. So it can among colluding seeders. If in that time a player is cut off from every holder, or they all lose their disks, it lets the polluter in again
-16 key intervals after it calls. Left to try: a larger share of the line for the newest few proofs, and asking an origin first. The expected failures are `nor_does_one_while_the_line_is_full_of_blocks` and `a_proof_is_collected_before_its_holders_lose_their_disks`.
+**Still open.** When more than about 32 culprits come at once, their proofs follow the word at only a 32nd of a line that is busy with the download. If in that time a player is cut off from every holder, or they all lose their disks, it lets those polluters in again
+16 key intervals after they call. A larger share would let attackers with spare tickets take as much from every download. The expected failure is `a_partition_lets_none_of_a_large_crowd_back_in_while_the_line_is_full`.

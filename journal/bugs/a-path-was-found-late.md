@@ -43,5 +43,8 @@ The change to the test of four dozen silent contacts was read, not run, and is a
 failure.
 A second tester found the bound of six as strict as it first was, while the test of the third fix has gained an upper bound but now covers only a peer with an isolated neighbour. Among 26 real players, one was linked to its origin again within 0.8 s of a cut's end (8 of 8, `T` = 2 s).
 
+**Noticing sooner.** A key is due each `T`, so that could gain a quarter of an interval at most, and the expected failure's peer has known for four intervals. Its 48 dials are 432 KB where the line carries 250 KB in `2T`.
+Taking an origin for lost after nine eighths of an interval changed nothing in the first 10 s of seed 7302452, under twelve streams, none of which was late. We dropped it.
+
 **Still open.** Expulsion can be late if the only address that answers an isolated player is among more silent ones than it can dial in time. Each takes 9 KB, so a slow line cannot carry them, and a peer takes 1.25 key intervals to notice
-that it is cut off. Left to try: noticing sooner, by a key that is overdue. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.
+that it is cut off. Noticing sooner did not help. The expected failure is `so_does_one_whose_line_cannot_carry_the_dials`.

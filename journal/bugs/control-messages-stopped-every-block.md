@@ -18,7 +18,10 @@ In the expected failure's launch, left to run, all had saved after 159 s. Before
 The smaller launch broke 4a before as well, but its slowest expulsion went from 3.8 intervals to 8.1. We put finishing first.
 The real transport has the same scheduler, and we did not measure it on a full line.
 
+**Tried since.** In the expected failure's launch, a slow origin told its log at most four times in an interval, with several culprits in each entry. And blocks were owed a third of what control sends, which gives them a quarter of a full line.
+With either, with both, or with smaller shares for audits and proofs as well, nobody saved in the 50 s, in six runs. The slowest expulsion took from 3.5 to 12.9 intervals, and 5.9 with neither. We kept neither.
+
 **Independent check.** On real processes, an origin with 1 Mbit/s, 3,000 proofs and four callers a second kept to its limit and went on sending blocks, about 0.5 MiB in 80 s (2 runs). It did the same without the fix, so that load shows neither harm nor gain, and the simulated seed was not run again.
 
 **Still open.** If most peers are attackers who return as soon as they are expelled, a lone origin with under 1 Mbit/s has about a tenth of its line for blocks, so that downloads take several times as long.
-Left to try: several culprits in each entry of a log, and a share for blocks of what control sends. Expected failure: `somebody_finishes_though_most_peers_are_attackers_who_return` in `lab/sim/tests/late_expulsions.rs`.
+Longer entries in the log and a larger share for blocks did not mend that. Expected failure: `somebody_finishes_though_most_peers_are_attackers_who_return` in `lab/sim/tests/late_expulsions.rs`.

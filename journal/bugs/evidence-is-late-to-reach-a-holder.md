@@ -28,10 +28,13 @@ In the simulator, with [the later limits on suspects and proofs](returning-attac
 
 Among colluders it is not enough. [What else was tried](evidence-waits-on-slow-lines.md) made no difference that we could measure.
 
+A forwarder cannot narrow an audit itself. That takes a print of each column of the wrong chunk, which only the witness can make, and nobody knows the chunk beforehand. Prints of all columns are an eighth of the block,
+32 KiB at 256 KiB, where the audit is 80 bytes. At 0.5 Mbit/s each copy would take half a second, and a witness among colluders needs many. So we did not build it.
+
 **Test.** `failed_blocks_take_little_of_a_slow_uplink` and `silent_neighbours_hold_up_a_fast_uplink_only_briefly` in `crates/protocol/tests/rules/slow_lines.rs`, and
 `a_failed_block_convicts_through_a_forwarder_without_being_sent` in `audits.rs` beside it.
 
 **Cost.** On a slow line, the whole block reaches fewer neighbours in an interval.
 
-**Still open.** Among neighbours who nearly all collude, and with keys about twice a second, a polluter can stay for more than two key intervals. Left to try: forwarders that narrow an audit themselves, and so hand back no lies. The expected failure is
+**Still open.** Among neighbours who nearly all collude, and with keys about twice a second, a polluter can stay for more than two key intervals. The expected failure is
 `a_witness_among_colluders_reaches_a_holder_in_time` in `lab/sim/tests/launches.rs`.

@@ -91,5 +91,16 @@ that turn early, of 8,000 from seed 31000000 with nineteen attacks, and cut them
 Some late peers had been cut off, or were newcomers whose calls a full origin did not answer. In most of the rest,
 one to two intervals pass between the failed check and the first proof.
 
+A third attempt took 15 of these launches, cut short, under two new seeds each. Chance moves the count by about three.
+
+| change | late, of 30 | mean, in `T` |
+| --- | --- | --- |
+| none | 18 | 2.22 |
+| seeders draw listed proofs with a quarter of an uplink and players their further copies with a sixth; logs are told less often on a slow line | 17 | 2.13 |
+| no audits of failed blocks beside an origin; shares for further audits and for excerpts | 17 | 2.06 |
+| only what we kept, [for a swamped origin](returning-attackers-crowd-out-blocks.md) and [for collectors](a-partition-let-a-culprit-back-in.md) | 19 | 2.22 |
+
+Forwarders [cannot narrow an audit themselves](evidence-is-late-to-reach-a-holder.md).
+
 **Still open.** If attackers are a large part of a small swarm and turn together, with keys every second or so and lines of a few Mbit/s, expulsion can take over two intervals.
-Left to try: forwarders that narrow an audit themselves, and a limit on the proofs that seeders draw from a slow origin. Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.
+Three attempts have not changed that by more than chance. Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.

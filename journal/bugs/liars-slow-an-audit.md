@@ -30,7 +30,14 @@ The tests of all three cases now ask for under two intervals, with the twenty li
 A forwarder also sent every audit that went up to one of its two parents. Where both colluded, an honest neighbour that was just as near to the origin got none for over two intervals. All who are nearer now take turns
 at each asker's audits: `a_parent_that_colludes_does_not_get_all_the_audits_that_go_up`. The cost is that a colluder can now draw some audits away from an honest parent by claiming a route.
 
+Sixteen flooders still emptied the forwarder's pool as soon as it filled, which left a witness its own two audits in an interval. With 8, 12 and 16 generations the expulsion took 5.0 intervals, over ten, and 3.3. Each neighbour that asks
+is now assured of an equal part of all that the forwarder passes on, and the same cases take 2.2, 0.6 and 2.2. `a_crowd_that_floods_the_only_forwarder_leaves_the_witness_an_equal_part` fails without that. The limit on the whole is as it was.
+
+**What cannot be mended.** We did not build an audit that spans generations, since the flooders would send those too, and what is scarce is the holder's disk. Nothing tells their audits from the witness's, and to answer for a generation the holder must read it.
+With blocks of 256 KiB a player reads 16 generations a second, which is 120 in the interval and a half that is left at `T` = 5 s. An equal part among seventeen is seven, and one of those narrows. So a witness that waits in more
+than six generations can be late, whatever an audit's format. A larger budget only needs more flooders.
+
 **Independent check.** Of the first mends, read only. They change who is asked and how often, and not what convicts.
 
 **Still open.** While no origin can be reached, many neighbours that together flood the only way to an honest holder can keep a polluter in the swarm for more than two key intervals, though its blocks
-are never passed on. Left to try: an audit that spans generations, so that a witness needs one of its share and not one for each. The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.
+are never passed on. The witness has its equal part of what that way can carry. The expected failure is `a_crowd_that_floods_the_only_forwarder_does_not_delay_an_expulsion`.

@@ -26,7 +26,7 @@ The neighbours that sent them take turns, so a flood holds up only what comes th
 We did not make logs drop their oldest entries. A log that never ends lets the tester's flood of 600 proofs a second go on for ever: 19 KB/s of entries to every player, and 1.6 MB/s of proofs to every seeder.
 
 **Test.** `an_open_patch_keeps_only_so_many_proofs_on_disk` and `late_proofs_are_kept_apart_and_no_journal_brings_back_one_that_was_dropped` in `crates/runtime/src/driver/proofs/tests.rs`. All of
-`crates/protocol/tests/rules/late_culprits.rs`, above all `a_later_culprit_is_reported_and_stays_out_over_a_restart`.
+`crates/protocol/tests/rules/late_culprits.rs`, above all `a_later_culprit_is_reported_and_stays_out_over_a_restart`. Six of them fail if later proofs are not stored and neighbours take no turns.
 
 **Cost.** Two promises conflict. Where keys are free, no bounded disk can remember every culprit, and no line can carry all their proofs. Two hops from its witness, a proof against a real polluter
 looks like one against a throwaway key. On an open patch a culprit can return under a new key anyway. The later proofs take up to 50 MB more of the disk, 64 small synced files in an interval during a flood, and two more seconds of one core at a start.

@@ -29,10 +29,28 @@ Both are still late with expulsions, which took up to 2.4 and 4.9 intervals in t
 | fewer errands, with trials that we dropped | 151 | over 194, and 187 with other trials |
 | as it is now | 150 | 163 |
 
-**Test.** `crates/protocol/tests/rules/slow_lines.rs`.
+The expected failure's launch later collapsed again, with expulsions that took over ten intervals. The origin was slow to answer inquiries, so every witness audited its failed blocks too, through every neighbour, and all those audits ended at the origin: 350 a second.
+Answers took a quarter of its line and copies of proofs a third, which made it slower still. Now a failed block is not audited for `2T` while an origin that holds its generation keeps speaking and has not turned the sketch down.
+And all but the first copy of a listed culprit's proof take a sixth of an uplink. A player that is put off for that reason waits `T`, and is then served whatever the share, so nobody can keep a proof from it by using the share up.
+
+| change, in the first 30 s | runs | slowest expulsion, mean, in `T` |
+| --- | --- | --- |
+| none | 2 | 11.3 |
+| only fewer audits | 2 | 4.0 |
+| only fewer copies, with no end to the putting off | 2 | 3.9 |
+| both, with no end to the putting off | 4 | 1.7 |
+| both, as we kept them | 4 | 1.9 |
+
+Nobody saves in the 70 s even so. Owing blocks a third of what control sends let all twelve save, in three runs of three, but each run then broke a deadline, and two broke 3b. A version that began to owe only after 3 s without room brought the collapse back.
+Promise 3 comes before finishing, so we left the scheduler alone.
+
+Of 300 fresh stress launches from seed 34000000, the same two were late before and after these changes and those of [collecting](a-partition-let-a-culprit-back-in.md) and [audits](liars-slow-an-audit.md): 34000050 and 34000170.
+
+**Test.** `crates/protocol/tests/rules/slow_lines.rs`, where `an_origin_that_is_only_busy_with_an_inquiry_gets_no_audit_on_top_of_it` and `further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_once` fail without the last two changes.
+And `returning_attackers_do_not_swamp_a_slow_origin_with_evidence` in `lab/sim/tests/late_expulsions.rs`.
 
 **Cost.** After a crowd of culprits, fewer players hold their proofs at once. If an origin then loses its disk, a witness's block has to convict again, an interval after the proof is first wanted.
-Beside an origin that has just hung, forwarders are asked up to `T/3` later. A slow forwarder with a full downlink takes over only one or two accusations in an interval, and the others must go by audit or wait.
+Beside an origin that has just hung, forwarders are asked up to `T/2` later. On a slow line a player may wait `T`, not `T/2`, for a proof that many want. A slow forwarder with a full downlink takes over only one or two accusations in an interval, and the others must go by audit or wait.
 
 **What is left.** In 7303048 the players' only way to the patch is two relays of 2.5 Mbit/s. Over 14 s, one of them gave 141 of its 180 blocks to attackers under new keys. A further fifth of its line
 went to audits for attackers who claimed to be holders, and to answers that it handed back. Two things are untried: a smaller share of blocks for new keys while culprits keep coming, and passing an audit to fewer holders on a full line.
@@ -41,4 +59,4 @@ went to audits for attackers who claimed to be holders, and to answers that it h
 Crowds that return were not tried.
 
 **Still open.** Attackers with many tickets who return as soon as they are expelled can take most of a line of 1 to 3 Mbit/s that others depend on, so that downloads take several
-times as long. Left to try: fewer audits for a forwarder that cannot pass them on. Expected failure: `returning_attackers_leave_a_slow_origin_room_for_blocks` in `lab/sim/tests/late_expulsions.rs`.
+times as long. Left to try: fewer blocks for new keys while culprits keep coming. Expected failure: `returning_attackers_leave_a_slow_origin_room_for_blocks` in `lab/sim/tests/late_expulsions.rs`.

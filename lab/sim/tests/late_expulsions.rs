@@ -49,14 +49,24 @@ fn a_proof_crosses_the_only_slow_go_between_in_time() {
 }
 
 /// The origin is rolled back and the seeder wiped, while the players ask colluding seeders.
-/// About one stream in twenty has a lapse. Those that had one are tried first.
+/// A lapse is rare, so this also counts the proofs that are lacking when they are called for.
+/// In each stream there were about 31 before players collected eagerly, and are about 14.
 #[test]
-#[should_panic(expected = "known issue: a proof was lost before it was collected")]
 fn a_proof_is_collected_before_its_holders_lose_their_disks() {
-    let scenario = random::scenario(1_003_330);
-    let mut seeds = [1_003_334, 1_003_386].into_iter().chain(1_003_400..1_003_600);
-    let any = seeds.any(|seed| reshuffled(&scenario, seed).proofs.lapses > 0);
-    assert!(!any, "known issue: a proof was lost before it was collected");
+    let scenario = Scenario { deadline_s: 62.0, ..random::scenario(1_003_330) };
+    let runs =
+        [1_003_330, 1_003_334, 1_003_386, 1_003_400].map(|it| reshuffled(&scenario, it).proofs);
+    let lacking: u64 = runs.iter().map(|it| it.calls + it.questions).sum();
+    assert!(lacking < 92 && runs.iter().all(|it| it.lapses == 0), "{runs:?}");
+}
+
+/// It was paused for eleven intervals, on an uplink of 2.5 Mbit/s.
+#[test]
+#[should_panic(expected = "known issue: a thawed origin was slow to get links")]
+fn a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time() {
+    let scenario = Scenario { deadline_s: 32.0, ..random::scenario(5_107_789) };
+    let any = (5_107_789..5_107_797).any(|seed| is_late(&reshuffled(&scenario, seed)));
+    assert!(!any, "known issue: a thawed origin was slow to get links");
 }
 
 const BUSY_NEWCOMER: &str = r#"
@@ -111,6 +121,14 @@ fn returning_attackers_leave_a_slow_origin_room_for_blocks() {
     };
     assert!(all_save(&RETURNING_ATTACKERS.replace(r#", attack = "rejoin""#, "")));
     assert!(all_save(RETURNING_ATTACKERS), "known issue: evidence crowded out blocks");
+}
+
+/// Audits and copies of proofs once filled the origin's line, and brought more of each other.
+#[test]
+fn returning_attackers_do_not_swamp_a_slow_origin_with_evidence() {
+    let scenario = Scenario { deadline_s: 20.0, ..RETURNING_ATTACKERS.parse().unwrap() };
+    let report = simulate(&scenario, Options::default()).unwrap();
+    assert!(report.expel_max_intervals < 4.0, "{report}");
 }
 
 const RETURNING_CROWD: &str = r#"

@@ -19,6 +19,9 @@ use crate::{LinkId, Role, Time};
 /// leave room, and in all. The last keeps us within the budget of the holder that they all go to.
 const PASSED_MAX: (u32, u32, u32) = (2, 32, 80);
 
+/// Of the more, each neighbour that asks is assured of an equal part of the whole, up to so many.
+const ASSURED_MAX: u32 = 6;
+
 /// Answers that are handed back in a period: to each neighbour, and more to one if the others leave room.
 const HANDED_BACK_MAX: (u32, u32) = (6, 16);
 
@@ -90,6 +93,7 @@ impl AuditRelay {
         let share = (PASSED_MAX.0, if has_room { PASSED_MAX.1 } else { 0 });
         // The audit that found something may have been the last of the share, and is no use alone.
         let has_share = self.passing.take(cx, link, share)
+            || self.passing.draw_assured(link)
             || (audit.chunk().is_some() && self.passing.borrow(cx, link, share.0));
         if !has_share || !self.passing_in_all.take(cx.now, PASSED_MAX.2, period(cx)) {
             return;
@@ -215,6 +219,15 @@ impl Shares {
         let left = (2 * common).saturating_sub(self.drawn.values().sum());
         let drawn = self.drawn.entry(link).or_default();
         let may_draw = *drawn < left;
+        *drawn += u32::from(may_draw);
+        may_draw
+    }
+
+    /// Those who flood empty the pool as soon as it fills, before a witness next asks.
+    fn draw_assured(&mut self, link: LinkId) -> bool {
+        let equal_part = PASSED_MAX.2 / self.own.len().max(1) as u32;
+        let drawn = self.drawn.entry(link).or_default();
+        let may_draw = *drawn < equal_part.saturating_sub(PASSED_MAX.0).min(ASSURED_MAX);
         *drawn += u32::from(may_draw);
         may_draw
     }

@@ -50,6 +50,10 @@ const SERVED: (u32, Duration) = (128, Duration::from_millis(50));
 /// again half an interval later, by when most have had it from each other.
 const COPIES: (u32, usize) = (4, 32 << 10);
 
+/// With many culprits even those copies would fill a slow uplink. So once a culprit is listed, all but the first
+/// take only one part in so many of it. While that is spent, the others are put off for a whole interval.
+const LINE_PER_COPIES: u32 = 6;
+
 /// Unlisted culprits whose proofs one neighbour may have beyond those copies, if it claims a route.
 const FAVOURED_MAX: usize = 128;
 
@@ -106,9 +110,17 @@ struct Pace {
     urgent: Allowance,
     searches: Allowance,
     served: Allowance,
+    copies: Allowance,
     rewards: Allowance,
     witnessed: Allowance,
     news: Allowance,
+}
+
+impl Pace {
+    fn take_copy(&mut self, cx: &Context) -> bool {
+        let time = cx.upload_time(share::PROOF_LEN).unwrap_or_default();
+        self.copies.spend(cx.now, time * LINE_PER_COPIES, cx.interval)
+    }
 }
 
 #[derive(Default)]
@@ -203,7 +215,8 @@ impl Proofs {
             } else if !neighbour.is_source
                 && !neighbour.waits_for.remove(&name)
                 && (!may_lead_up || !neighbour.is_owed_a_copy(name, culprits))
-                && !self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
+                && !(self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
+                    && (is_first || !culprits.is_listed(&name) || self.pace.take_copy(cx)))
             {
                 let has_room = self.waiting.admits(self.put_off.len());
                 self.put_off.extend(has_room.then_some((cx.now, link, name)));
@@ -273,7 +286,8 @@ impl Proofs {
         self.unheard.take_if(|(it, at)| culprits.is_listed(it) || now - *at > interval * 16);
         self.postpone_errands(cx);
         self.copies.retain(|_, copies| !copies.has(now, 1, interval));
-        let due = self.put_off.partition_point(|it| now - it.0 > interval / 2);
+        let pause = interval / if self.pace.copies.debt(now) > interval / 2 { 1 } else { 2 };
+        let due = self.put_off.partition_point(|it| now - it.0 > pause);
         for (_, link, name) in self.put_off.drain(..due) {
             let Some(neighbour) = self.links.get_mut(&link) else { continue };
             self.has_news |= neighbour.waits_for.insert(name);

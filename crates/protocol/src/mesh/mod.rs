@@ -134,6 +134,10 @@ impl Mesh {
         self.links.get(&link).filter(|link| link.is_live(cx)).map(|link| link.peer)
     }
 
+    pub(crate) fn silence(&self, cx: &Context, link: LinkId) -> Duration {
+        self.links.get(&link).map_or(Duration::MAX, |link| cx.now - link.heard_at)
+    }
+
     /// Whether this link's blocks are worth an early check: it is too young for a key to have
     /// tested it, and evidence has far to go. Elsewhere the wait for a key does good, since it is
     /// all that slows down a culprit with tickets to spare.

@@ -40,8 +40,15 @@ impl Node {
         // A failed block is dear to pass on, and an audit finds a distant holder for a few bytes.
         let is_stuck = |&(held, since): &(&Held, Time)| {
             let holders = download.holders(held.header().generation());
-            let has_origin = holders.iter().any(|&link| routes.is_origin(link));
-            holders.is_empty() || cx.now - since > cx.interval / if has_origin { 3 } else { 8 }
+            let origins = holders.iter().filter(|&&link| routes.is_origin(link));
+            let is_unread = self.evidence.accusations.is_unread(held.header().signer());
+            let patience = match origins.map(|&link| mesh.silence(cx, link)).min() {
+                // It is only busy, and has our inquiry. Audits would all end on that same line.
+                Some(silence) if silence < cx.interval / 2 && !is_unread => cx.interval * 2,
+                Some(_) => cx.interval / 3,
+                None => cx.interval / 8,
+            };
+            holders.is_empty() || cx.now - since > patience
         };
         let failed = self.evidence.accusations.unproven().filter(is_stuck).map(|it| it.0).collect();
         auditing.ours.tick(cx, overdue, failed, |cx, generation| {

@@ -102,7 +102,7 @@ impl Node {
                 self.send_accusations();
             }
             Message::GetSuspect(signer) => {
-                self.evidence.accusations.block_wanted(link, signer);
+                self.evidence.accusations.block_wanted(link, signer, self.routes.is_origin(link));
                 self.send_accusations();
             }
             Message::HaveSuspect(signer) => {

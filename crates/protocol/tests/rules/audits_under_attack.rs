@@ -142,7 +142,13 @@ fn one_flooder_at_the_only_forwarder_does_not_delay_an_expulsion() {
     assert!(took.iter().all(|it| it.is_some_and(|it| it < 20)), "{took:?}");
 }
 
-/// The witness is left its own two audits in an interval, for all its generations.
+#[test]
+fn a_crowd_that_floods_the_only_forwarder_leaves_the_witness_an_equal_part() {
+    let took = [8, 12, 16].map(|generations| tenths_behind_flooders(generations, 100..116));
+    assert!(took.iter().all(|it| it.is_some_and(|it| it < 50)), "{took:?}");
+}
+
+/// The witness is left its equal part, four audits in an interval, for all its generations.
 /// See journal/bugs/liars-slow-an-audit.md.
 #[test]
 #[should_panic(expected = "known issue: liars slow an audit")]

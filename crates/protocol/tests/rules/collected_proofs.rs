@@ -85,9 +85,8 @@ fn a_new_proof_is_asked_of_an_origin_first_and_soon_of_others() {
     assert_eq!((10..30).map(|name| wishes(&mut rig, name)).sum::<usize>(), 1);
 }
 
-/// Two wishes in each interval are its share. Eagerness adds 32 at first, and then one in each.
-#[test]
-fn culprits_without_end_take_little_of_a_full_downlink() {
+/// Forty are listed in each of ten intervals, and the origin sends each proof that it is asked for.
+fn beside_culprits_without_end() -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     assert!(rig.link(ORIGIN));
     for first in (100..500).step_by(10) {
@@ -104,7 +103,25 @@ fn culprits_without_end_take_little_of_a_full_downlink() {
         }
         rig.wait(INTERVAL / 4);
     }
+    rig
+}
+
+/// Its share is one or two in an interval. Eagerness adds 32 at first, and then one in each.
+#[test]
+fn culprits_without_end_take_little_of_a_full_downlink() {
+    let rig = beside_culprits_without_end();
     assert!((32..=32 + 3 * 10).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+}
+
+/// See journal/bugs/a-partition-let-a-culprit-back-in.md.
+#[test]
+#[should_panic(expected = "known issue: a suspension lapsed")]
+fn a_partition_lets_none_of_a_large_crowd_back_in_while_the_line_is_full() {
+    let mut rig = beside_culprits_without_end();
+    rig.hang_up(ORIGIN);
+    assert!((200..210).all(|culprit| !rig.link(culprit)));
+    rig.wait(INTERVAL * 20);
+    assert!((200..210).all(|culprit| !rig.link(culprit)), "known issue: a suspension lapsed");
 }
 
 /// The uplink carries 400 proofs in an interval.

@@ -76,6 +76,55 @@ fn beside_an_origin_no_forwarder_is_troubled_until_it_has_had_time_to_answer() {
     assert!(!rig.take(HONEST, |it| is_evidence(it).then_some(())).is_empty());
 }
 
+/// How many tenths of an interval pass before it audits a failed block, if the origin says this in each.
+fn tenths_until_audited(word: Option<Message>) -> Option<u32> {
+    let mut rig = witness(0..0, ORIGIN, 50_000_000);
+    rig.say(ORIGIN, Message::HaveAll);
+    rig.link(HONEST);
+    rig.link_holder(100);
+    assert_eq!(rig.upload(100, 1, rig.forgery()), 1);
+    rig.key_round(ORIGIN);
+    (1..30).find(|_| {
+        word.iter().for_each(|it| rig.say(ORIGIN, it.clone()));
+        rig.idle(INTERVAL / 10);
+        rig.sent.iter().any(|it| matches!(it.1, Message::Audit { .. }))
+    })
+}
+
+#[test]
+fn an_origin_that_is_only_busy_with_an_inquiry_gets_no_audit_on_top_of_it() {
+    let words = [Some(Message::LackProofs(Vec::new())), Some(Message::GetSuspect(id(100))), None];
+    let [busy, refusing, silent] = words.map(|it| tenths_until_audited(it).unwrap());
+    assert!(busy >= 20 && refusing <= 4 && silent <= 6, "{busy}, {refusing} and {silent}");
+}
+
+/// The line carries 40 proofs in an interval, and four players want each of twelve.
+#[test]
+fn further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_once() {
+    let mut rig = crate::keyed_player(1);
+    rig.give(Input::UplinkSpeed(1_000_000));
+    rig.list(ORIGIN, INJECTORS);
+    for culprit in INJECTORS {
+        let proof = rig.proof_against(culprit);
+        rig.say(ORIGIN, Message::Proof(Box::new(proof)));
+    }
+    let is_proof = |it: &Message| matches!(it, Message::Proof(_) | Message::UrgentProof(_));
+    let sent = |rig: &Rig| rig.sent.iter().filter(|it| is_proof(&it.1)).count();
+    for name in 120..124 {
+        assert!(rig.link(name));
+        rig.say(name, Message::GetProofs(INJECTORS.map(id).collect()));
+    }
+    assert!((12..=20).contains(&sent(&rig)), "{}", sent(&rig));
+    rig.wait(INTERVAL * 11 / 10);
+    for name in 120..124 {
+        let offer =
+            |it: &Message| if let Message::HaveProofs(it) = it { Some(it.clone()) } else { None };
+        let offered = rig.take(name, offer).concat();
+        rig.say(name, Message::GetProofs(offered));
+    }
+    assert_eq!(sent(&rig), 4 * INJECTORS.len());
+}
+
 fn proofs_returned(uplink_speed: u64) -> usize {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     rig.give(Input::UplinkSpeed(uplink_speed));
