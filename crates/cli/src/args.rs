@@ -299,6 +299,13 @@ fn parse_mirror(text: &str) -> Result<String, &'static str> {
     is_url.then(|| text.into()).ok_or("write it as http://HOST/PATH or https://HOST/PATH")
 }
 
+pub(crate) fn parse_origin(text: &str) -> Result<String, &'static str> {
+    match text.rsplit_once(':').map(|(_, port)| port.parse::<u16>()) {
+        Some(Ok(0)) => Err("nobody can call port 0"),
+        _ => Ok(text.into()),
+    }
+}
+
 pub(crate) fn parse_contact(text: &str) -> Result<Contact, &'static str> {
     let parse = || {
         let (key, address) = text.split_once('@')?;

@@ -38,6 +38,8 @@ pub(crate) enum Failure {
          its manifest"
     )]
     NotAnIssuer(PathBuf),
+    #[error("{0} did not sign this manifest; use the publisher.key that was written with it")]
+    NotThePublisher(PathBuf),
     #[error("{path} convicts nobody: {reason}")]
     Proof { path: PathBuf, reason: ProofError },
     #[error("cannot serve HTTP on {address}: {reason}; choose another address with --http")]
@@ -100,7 +102,7 @@ impl Failure {
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
             Self::SecretInPatch(_) => Code::Usage,
             Self::OutInUse(_) => Code::InUse,
-            Self::NotAnIssuer(_) => Code::Credentials,
+            Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,

@@ -75,7 +75,7 @@ pub(crate) fn report(report: &Report) {
         Report::Decoded { generation } => debug!(generation, "decoded"),
         Report::Saved { swarm_bytes, mirror_bytes } => info!(swarm_bytes, mirror_bytes, "saved"),
         Report::MirrorUsed { reason } => info!(?reason, "using a web mirror"),
-        Report::MirrorFailed { message, .. } => warn!("{message}"),
+        Report::MirrorFailed { message, .. } => warn!(reason = message, "a web mirror has failed"),
         Report::Changed { generation } => {
             warn!(
                 generation,

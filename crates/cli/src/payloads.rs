@@ -58,7 +58,7 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
     for options in all.iter_mut().rev() {
         let inner = inner_state(&top, &options.manifest);
         let elsewhere = if options.state == top { &inner } else { &top };
-        for state in [&top, &inner] {
+        for state in [&top, &inner].into_iter().chain(&former_state(options)) {
             options.manifest = amended_manifest(state, &options.manifest)?;
         }
         for note in withdrawal_notes(options).into_iter().flatten() {
@@ -96,6 +96,12 @@ pub(crate) fn note_withdrawal(options: &Options) {
     if let [Err(error), Err(_)] = notes.map(write) {
         tracing::warn!(%error, "only this state folder knows of the withdrawal; keep it with --state");
     }
+}
+
+/// A seeder's default state folder once lay beside its payloads, and may know of a withdrawal.
+fn former_state(options: &Options) -> Option<PathBuf> {
+    let Part::Seeder { path, .. } = &options.part else { return None };
+    Some(files::with_suffix(path, ".seed-state")).filter(|it| it.is_dir())
 }
 
 fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {

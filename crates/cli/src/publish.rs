@@ -28,6 +28,7 @@ pub(crate) struct PublishArgs {
 pub(crate) struct LaunchArgs {
     /// Where players reach an origin; give one for each
     #[arg(long = "origin", value_name = "HOST:PORT", required = true, num_args = 1..)]
+    #[arg(value_parser = crate::args::parse_origin)]
     origins: Vec<String>,
     /// Where a web server holds the patch, or a release's public folder, for players whom the swarm fails; may be
     /// repeated
@@ -137,10 +138,10 @@ impl Launch {
         let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew };
 
         let out = std::path::absolute(&args.out).to("find", &args.out)?;
-        let nearest = out.ancestors().find_map(|folder| folder.canonicalize().ok());
+        let out = resolve(&out);
         for path in published {
             let patch = path.canonicalize().to("read", path)?;
-            if nearest.as_ref().is_some_and(|folder| folder.starts_with(&patch)) {
+            if out.starts_with(&patch) {
                 return Err(Failure::OutInsidePatch(args.out.clone()));
             }
         }
@@ -188,6 +189,17 @@ impl Drop for Out {
         self.lock.take();
         self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
     }
+}
+
+/// Where an absolute path will lead once its missing folders have been made.
+fn resolve(path: &Path) -> PathBuf {
+    path.components().fold(PathBuf::new(), |mut so_far, part| {
+        match part {
+            std::path::Component::ParentDir => _ = so_far.pop(),
+            _ => so_far.push(part),
+        }
+        so_far.canonicalize().unwrap_or(so_far)
+    })
 }
 
 /// A secret key among the files would reach every player.

@@ -1,6 +1,6 @@
 //! Runs the peers of `origin`, `seed` and `get`. A server has one for each release that it is given.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
 use patchswarm_protocol::Role;
@@ -36,16 +36,18 @@ pub(crate) fn run(
     }
     let mut peers = Vec::new();
     for (place, mut options) in all.into_iter().enumerate() {
-        let monitor = args.http.start_nth(&mut options, place)?;
+        let monitor = args.http.start_nth(&mut options, place)?.map(Arc::new);
         let screen = Screen::new(&options, voice).naming(is_shared.then(|| options.manifest.id()));
         peers.push((Peer::start(options.clone())?, monitor, screen, options));
     }
     steering.hand_over(peers.iter().map(|(peer, ..)| peer.controls().clone()).collect());
 
+    // A supervisor asks only the first. It ends with its own release.
+    let first_monitor = peers[0].1.as_ref().map(Arc::downgrade).unwrap_or_default();
     let failure = Mutex::new(None);
     thread::scope(|scope| {
         for (mut peer, monitor, mut screen, options) in peers {
-            let (steering, failure) = (&steering, &failure);
+            let (steering, failure, first_monitor) = (&steering, &failure, &first_monitor);
             scope.spawn(move || {
                 let mut has_started = false;
                 while let Some(report) = peer.next_report() {
@@ -70,6 +72,7 @@ pub(crate) fn run(
                     // One release that ends, as when it is withdrawn, is no reason to end the others.
                     Err(error) if has_started && is_shared => {
                         screen.show_ended(&error);
+                        first_monitor.upgrade().inspect(|it| it.note_that_a_release_has_ended());
                         Some(error.into())
                     }
                     Err(error) => {

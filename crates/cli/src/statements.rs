@@ -8,13 +8,13 @@ use clap::Args;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::{
-    Exchange, exchange_statements, is_url, load_manifest, read_statements, statement_location,
-    without_password,
+    Error, Exchange, exchange_statements, is_url, load_manifest, load_manifest_as_published,
+    read_statements, statement_location, without_password,
 };
-use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
+use patchswarm_trust::{Change, Identity, Manifest, Origin, PeerId, Statement};
 use patchswarm_update::Release;
 
-use crate::args::parse_contact;
+use crate::args::{parse_contact, parse_origin};
 use crate::failure::Failure;
 use crate::payloads::mirror_urls;
 use crate::screen::print;
@@ -22,6 +22,9 @@ use crate::screen::print;
 /// Time for two commands that wait in vain for an origin.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// Reads the manifest at a location, which this publisher must have signed.
+type Load = fn(&Path, PeerId) -> Result<Manifest, Error>;
 
 #[derive(Debug, Args)]
 struct StatementArgs {
@@ -49,7 +52,7 @@ pub(crate) struct AmendArgs {
     #[command(flatten)]
     common: StatementArgs,
     /// Add an origin here; its origin-N.key is written beside the publisher's key
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_origin)]
     add_origin: Vec<String>,
     /// Give the origin with this number a new address
     #[arg(long, value_name = "N=HOST:PORT", value_parser = parse_move)]
@@ -83,7 +86,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     let before = exchange_statements(&manifest, &args.common.peers(&manifest.terms().origins))?;
     let old = &before.manifest;
     if let Some(reason) = old.withdrawal() {
-        return Err(patchswarm_runtime::Error::Withdrawn(reason.into()).into());
+        return Err(Error::Withdrawn(reason.into()).into());
     }
     let new = sign(old, &publisher, args.change(old, before.replaced.as_ref())?)?;
     if before.answered.is_empty() && !args.origins_down {
@@ -160,20 +163,30 @@ impl StatementArgs {
     }
 
     fn open(&self) -> Result<(Manifest, Identity), Failure> {
+        self.open_with(|location, publisher| load_manifest(location, Some(publisher)))
+    }
+
+    fn open_with(&self, load: Load) -> Result<(Manifest, Identity), Failure> {
         let publisher = files::read_key(&self.publisher_key)?;
-        let manifest = load_manifest(&self.manifest, Some(publisher.id()))?;
+        let manifest = load(&self.manifest, publisher.id()).map_err(|error| match error {
+            Error::WrongPublisher { .. } => Failure::NotThePublisher(self.publisher_key.clone()),
+            error => error.into(),
+        })?;
         // What the last command wrote may not have been uploaded yet.
         let folder = self.publisher_key.with_file_name("");
         Ok((amended_in(&folder, &manifest)?, publisher))
     }
 
-    /// A withdrawal builds on no earlier statement, so a damaged one is moved out of its way.
+    /// A withdrawal builds on no earlier statement, so a damaged one is moved out of its way, or passed over.
     fn open_at_any_cost(&self) -> Result<(Manifest, Identity), Failure> {
+        let mut load: Load = |location, publisher| load_manifest(location, Some(publisher));
         loop {
-            match self.open() {
-                Err(Failure::Runtime(patchswarm_runtime::Error::Statement { path, .. }))
-                    if !is_url(&path) =>
-                {
+            match self.open_with(load) {
+                Err(Failure::Runtime(Error::Statement { path, .. })) if is_url(&path) => {
+                    print(format_args!("damaged    {}", path.display()));
+                    load = load_manifest_as_published;
+                }
+                Err(Failure::Runtime(Error::Statement { path, .. })) => {
                     let aside = files::with_suffix(&path, ".damaged");
                     std::fs::rename(&path, &aside).to("rename", &path)?;
                     print(format_args!("damaged    {}", aside.display()));
@@ -293,6 +306,7 @@ fn add_missing(list: &mut Vec<String>, more: &[String]) {
 }
 
 fn parse_move(text: &str) -> Result<(usize, String), &'static str> {
-    let parse = |(index, address): (&str, &str)| Some((index.parse().ok()?, address.into()));
+    let parse =
+        |(index, address): (&str, &str)| Some((index.parse().ok()?, parse_origin(address).ok()?));
     text.split_once('=').and_then(parse).ok_or("give the N of origin-N.key, then =, then HOST:PORT")
 }

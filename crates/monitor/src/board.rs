@@ -34,6 +34,7 @@ pub(crate) struct Board {
     pub(crate) doubted_ms: Option<i64>,
     pub(crate) turned_away: bool,
     pub(crate) withdrawn: bool,
+    pub(crate) has_lost_a_release: bool,
     pub(crate) swarm: Option<Estimate>,
     pub(crate) history: History,
     /// Origins only. One for each proof on disk, so not much longer than the peer's own list.
@@ -62,6 +63,7 @@ impl Board {
             doubted_ms: None,
             turned_away: false,
             withdrawn: false,
+            has_lost_a_release: false,
             swarm: None,
             history: History::default(),
             expulsions: BTreeMap::new(),

@@ -49,6 +49,7 @@ impl Health {
             (board.role != Role::Player && detail.verified_bytes < size, "incomplete"),
             (board.doubted_ms.is_some(), "clock_doubted"),
             (status.totals.generations_damaged > 0, "disk_has_rotted"),
+            (board.has_lost_a_release, "release_ended"),
         ]);
         Self { healthy: failures.is_empty(), failures, warnings }
     }

@@ -49,6 +49,11 @@ impl Monitor {
     pub fn observe(&self, report: &Report) {
         self.board.lock().observe(report, Instant::now());
     }
+
+    /// Another release that this process served has ended with an error.
+    pub fn note_that_a_release_has_ended(&self) {
+        self.board.lock().has_lost_a_release = true;
+    }
 }
 
 impl Shared {

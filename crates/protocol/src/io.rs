@@ -69,6 +69,8 @@ pub enum Input {
     ReadyLinks(usize),
     /// What our uplink carries, in bits a second. Evidence that can wait takes only a share of it.
     UplinkSpeed(u64),
+    /// The most that the user lets us receive, in bits a second.
+    DownlinkLimit(Option<u64>),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.

@@ -73,8 +73,8 @@ pub use driver::backlog::Backlog;
 pub use error::Error;
 pub use host::Host;
 pub use location::{
-    Loaded, Tell, is_url, load_manifest, load_manifest_unless_stopped, read_statements,
-    statement_location,
+    Loaded, Tell, is_url, load_manifest, load_manifest_as_published, load_manifest_unless_stopped,
+    read_statements, statement_location,
 };
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{Selected, cancel_download};

@@ -50,13 +50,7 @@ pub fn load_manifest_unless_stopped(
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
-    let (manifest, found_at) = match as_url(location) {
-        Some(url) => fetch_manifest(url, pinned.is_some(), controls, tell)?,
-        None => (files::read_manifest(location)?, behind_link(location)?),
-    };
-    if let Some(pinned) = pinned.filter(|&pinned| pinned != manifest.publisher()) {
-        return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
-    }
+    let Loaded { manifest, found_at } = load_alone(location, pinned, controls, tell)?;
     // A name such as `latest.manifest` often leads to the release's own folder.
     let mut statements = Vec::new();
     for beside in std::iter::once(location).chain(found_at.as_deref()).map(statement_location) {
@@ -74,6 +68,27 @@ pub fn load_manifest_unless_stopped(
         );
     }
     Ok(Loaded { manifest: manifest.amended_by_any(&statements), found_at })
+}
+
+/// The manifest as it was published, whatever lies beside it. That is enough only to withdraw it.
+pub fn load_manifest_as_published(location: &Path, pinned: PeerId) -> Result<Manifest, Error> {
+    load_alone(location, Some(pinned), &Controls::default(), &drop).map(|it| it.manifest)
+}
+
+fn load_alone(
+    location: &Path,
+    pinned: Option<PeerId>,
+    controls: &Controls,
+    tell: Tell,
+) -> Result<Loaded, Error> {
+    let (manifest, found_at) = match as_url(location) {
+        Some(url) => fetch_manifest(url, pinned.is_some(), controls, tell)?,
+        None => (files::read_manifest(location)?, behind_link(location)?),
+    };
+    match pinned.filter(|&pinned| pinned != manifest.publisher()) {
+        Some(pinned) => Err(Error::WrongPublisher { signer: manifest.publisher(), pinned }),
+        None => Ok(Loaded { manifest, found_at }),
+    }
 }
 
 /// Whether this names something on the web, and not a file.

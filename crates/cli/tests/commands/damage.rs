@@ -148,6 +148,22 @@ fn a_seeder_that_is_killed_during_a_repair_goes_on_with_it() {
 }
 
 #[test]
+fn so_does_one_whose_repair_a_program_of_version_one_began() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write("copy", &launch.bytes);
+    launch.seed("copy", "--state state").expect("started");
+    let mut note: serde_json::Value =
+        serde_json::from_slice(&launch.read("state/file.json")).unwrap();
+    note["ownership"] = "writing".into();
+    launch.write("state/file.json", note.to_string());
+    launch.edit("copy");
+    let _origin = launch.origin();
+    launch.seed("copy", "--state state").expect("matched");
+    launch.assert_is_the_patch("copy");
+    assert!(launch.has("copy.set-aside"));
+}
+
+#[test]
 fn a_seeder_that_once_matched_repairs_itself() {
     let launch = Launch::new(2 * MIB + 1, "");
     launch.write("copy", &launch.bytes);

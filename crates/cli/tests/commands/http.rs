@@ -14,7 +14,10 @@ pub(crate) struct Site {
 
 impl Site {
     pub(crate) fn of(peer: &mut Process) -> Self {
-        let url = peer.expect("http")["url"].as_str().unwrap().to_owned();
+        Self::at(peer.expect("http")["url"].as_str().unwrap())
+    }
+
+    pub(crate) fn at(url: &str) -> Self {
         Self { address: url.trim_start_matches("http://").trim_end_matches('/').into() }
     }
 

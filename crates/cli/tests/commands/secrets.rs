@@ -74,3 +74,9 @@ fn a_statement_is_announced_without_a_mirrors_password() {
     let said = launch.succeed("withdraw pub/patch.manifest --publisher-key pub/publisher.key");
     assert!(said.contains("to upload") && !said.contains("hunter2"), "{said}");
 }
+
+#[test]
+fn keys_do_not_get_into_the_patch_by_way_of_a_folder_that_does_not_exist() {
+    let launch = with_a_build();
+    launch.fail("publish build --origin a:1 --out new/../build/keys", 2, "inside the patch");
+}

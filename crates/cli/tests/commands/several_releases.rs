@@ -1,6 +1,7 @@
 //! A server with `--also` forgets nothing, whichever release comes first, and can always restart.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::sync::Arc;
 
 use patchswarm_coding::Coefficients;
@@ -8,6 +9,7 @@ use patchswarm_runtime::{Host, Options, Part, Peer, Report, files};
 use patchswarm_trust::{Block, Identity, Proof, Ticket};
 
 use crate::harness::{Launch, Process, free_port};
+use crate::http::Site;
 use crate::updates::{self, release};
 
 fn two_releases() -> Launch {
@@ -196,4 +198,46 @@ fn the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards() {
     let port =
         unit.lines().find_map(|it| it.strip_prefix("Environment=PATCHSWARM_HTTP=127.0.0.1:"));
     assert!(port.unwrap().parse::<u16>().unwrap() <= 7480 - 8);
+}
+
+#[test]
+fn a_withdrawal_that_a_seeder_of_version_one_kept_still_stands() {
+    let launch = two_releases();
+    let seed = |options| {
+        launch.start(&format!(
+            "seed pub1/public/release.manifest pub1/public/release.payloads {options}"
+        ))
+    };
+    let mut origin = origin(&launch, launch.port, &["pub1"]);
+    withdraw(&launch, "pub1", &mut origin);
+    seed("--state pub1/public/release.payloads.seed-state").expect("withdrawn");
+    drop(origin);
+    // That version left no notes.
+    for folder in ["pub1", "pub1/public"] {
+        let paths = fs::read_dir(launch.path(folder)).unwrap().map(|it| it.unwrap().path());
+        let notes = paths.filter(|it| it.extension().is_some_and(|it| it == "withdrawn"));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
+    }
+    seed("").expect("withdrawn");
+}
+
+#[test]
+fn the_first_releases_health_warns_when_another_has_ended() {
+    let launch = two_releases();
+    let mut origin = Process::spawn(launch.command(&format!(
+        "origin pub1/public/release.manifest pub1/public --also pub2/public \
+         --key pub2/origin-0.key --json --http 127.0.0.1:0 --listen 127.0.0.1:{}",
+        launch.port
+    )));
+    let first = files::read_manifest(&launch.path("pub1/public/release.manifest")).unwrap().id();
+    let mut sites = [(); 2].map(|()| origin.expect("http")).into_iter();
+    let site = sites.find(|it| it.to_string().contains(&format!("{first:.16}"))).unwrap();
+    let site = Site::at(site["url"].as_str().unwrap());
+    let payloads = "pub2/public/release.payloads";
+    let edited = Vec::from_iter(launch.read(payloads).iter().map(|byte| !byte));
+    File::options().write(true).open(launch.path(payloads)).unwrap().write_all(&edited).unwrap();
+    let _player = update(&launch, "pub2");
+    site.wait_until(|site| {
+        String::from_utf8_lossy(&site.request("GET", "/health").1).contains("release_ended")
+    });
 }

@@ -9,7 +9,7 @@ use patchswarm_trust::{Change, Statement};
 use rustix::process::Signal;
 
 use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
-use crate::web::Nginx;
+use crate::web::{Nginx, reply, scripted};
 
 pub(crate) const AS_PUBLISHER: &str = "pub/patch.manifest --publisher-key pub/publisher.key";
 pub(crate) const STATEMENT: &str = "pub/patch.manifest.statement";
@@ -228,12 +228,34 @@ fn after_a_forged_statement_no_more_from_that_link_are_checked() {
 #[test]
 fn only_the_publishers_key_withdraws() {
     let launch = Launch::new(MIB, "--open");
-    launch.fail("withdraw pub/patch.manifest --publisher-key pub/origin-0.key", 3, "signed by");
+    launch.fail("withdraw pub/patch.manifest --publisher-key pub/origin-0.key", 4, "did not sign");
     launch.publish("patch", "next", "--open --publisher-key pub/publisher.key");
     launch.fail("withdraw next/patch.manifest --publisher-key pub/publisher.key", 7, "no peer");
     fs::copy(launch.path("next/patch.manifest.statement"), launch.path(STATEMENT)).unwrap();
     let _origin = launch.origin();
     launch.get("out", "").expect_success();
+}
+
+#[test]
+fn a_patch_is_withdrawn_by_its_url_though_an_earlier_upload_was_cut_short() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let amendment = announce(&launch, "amend", "--add-mirror http://127.0.0.1:1/patch");
+    let manifest = launch.read("pub/patch.manifest");
+    let url = scripted(move |path, caller| match path {
+        "/m" => reply(caller, 200, &manifest),
+        "/m.statement" => reply(caller, 200, &amendment[..amendment.len() - 9]),
+        _ => reply(caller, 404, b""),
+    });
+    launch.succeed(&format!("withdraw {url}/m --publisher-key pub/publisher.key --reason crashes"));
+    expect_withdrawn(&mut launch.get("out", ""));
+}
+
+#[test]
+fn no_origin_is_given_port_zero() {
+    let launch = Launch::new(1, "--open");
+    launch.fail("publish patch --origin a.example:0 --out next", 2, "port 0");
+    launch.fail(&format!("amend {AS_PUBLISHER} --add-origin a.example:0"), 2, "port 0");
 }
 
 #[test]

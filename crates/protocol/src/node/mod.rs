@@ -197,6 +197,7 @@ impl Node {
             Input::Places(places) => self.mesh.places = places,
             Input::ReadyLinks(links) => self.upload.ready_links = links,
             Input::UplinkSpeed(speed) => cx.uplink_speed = Some(speed),
+            Input::DownlinkLimit(limit) => self.download.narrows.limit = limit,
             Input::DownlinkFull => self.download.downlink_full(cx),
             Input::HomeChanged(home) => {
                 self.mesh.set_home(home);

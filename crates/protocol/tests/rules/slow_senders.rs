@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::{Event, Fault};
+use patchswarm_protocol::{Event, Fault, Input};
 
 use crate::paced::{
-    Holder, is_time_for, millis, player, player_with_block_cost, received, run, seconds,
+    Holder, is_time_for, millis, player, player_with_block_cost, received, run, say_serving,
+    seconds,
 };
-use crate::rig::Name;
+use crate::rig::{Name, Rig};
 use crate::{ATTACKER, HONEST};
 
 fn assert_is_enough(block_time: Duration) {
@@ -83,4 +84,24 @@ fn a_slow_holder_is_enough_behind_older_neighbours_that_pass_for_slow() {
     });
     assert!(took.is_some(), "{} blocks came", received(&rig));
     assert_eq!(rig.fault_of(HONEST), None);
+}
+
+#[test]
+fn a_low_limit_is_not_shared_among_more_senders_than_can_finish_a_block() {
+    let mut rig = player(8, true);
+    rig.give(Input::DownlinkLimit(Some(250_000)));
+    let names = 100..112;
+    for name in names.clone() {
+        Holder::link(&mut rig, name, seconds(1000), millis(20));
+    }
+    let asked =
+        |rig: &Rig| rig.events.iter().filter(|it| matches!(it, Event::Asked { .. })).count();
+    run(&mut rig, seconds(4), |rig| {
+        names.clone().for_each(|name| say_serving(rig, name, true));
+        rig.give(Input::DownlinkFull);
+    });
+    assert_eq!(asked(&rig), 2);
+    // They send nothing, so the line has room, and others get their chance.
+    run(&mut rig, millis(1500), |rig| names.clone().for_each(|name| say_serving(rig, name, true)));
+    assert!(asked(&rig) > 2);
 }

@@ -282,6 +282,7 @@ impl Driver {
             self.watch_for_stall();
             self.sample();
             self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
+            self.inputs.push(Input::DownlinkLimit(self.wishes.borrow().limits.down));
             if self.role == Role::Seeder {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));

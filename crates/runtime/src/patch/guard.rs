@@ -251,7 +251,8 @@ impl Guard {
     fn fingerprint_as_left(&self, repair: &Repair) -> Option<Fingerprint> {
         match self.state.ownership_of(&self.path) {
             Some(Ownership::Left(left) | Ownership::Paused(left)) => Some(left),
-            Some(Ownership::Downloading(_) | Ownership::Repairing(_)) | None => repair.before_claim,
+            Some(Ownership::Downloading(_) | Ownership::Repairing(_) | Ownership::Writing)
+            | None => repair.before_claim,
         }
     }
 

@@ -82,6 +82,10 @@ impl Source {
     fn examine(&mut self, give_up: GiveUp) -> Result<Option<Stored>, Error> {
         let (file, path, layout) = (&self.patch.file, &self.path, self.patch.layout);
         let (found, expected) = (file.version()?, layout.size());
+        // The program that began this repair would have gone on too, and we set aside what we overwrite.
+        if self.state.ownership_of(path) == Some(Ownership::Writing) && !self.repair {
+            self.state.keep_ownership(path, Ownership::Paused(found.fingerprint))?;
+        }
         let (fits, ownership) = (found.fits(expected), self.state.ownership_of(path));
         let claim = match &ownership {
             Some(Ownership::Repairing(claim)) => Some(claim).filter(|it| it.files == found.files),

@@ -4,6 +4,7 @@
 //! standing as its own deliveries have earned, so its credit follows its own speed and round trip.
 //! The transport, not this module, keeps the downlink's queue short.
 
+mod narrows;
 mod outlook;
 mod overdue;
 mod relays;
@@ -39,6 +40,7 @@ pub(crate) struct Download {
     /// See [`super::picker::Picker::supply`].
     supply: Vec<u32>,
     outlook: Outlook,
+    pub(crate) narrows: narrows::Narrows,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
     direct: DirectSupply,
@@ -60,6 +62,7 @@ impl Download {
             suppliers: BTreeMap::new(),
             supply,
             outlook: Outlook::new(),
+            narrows: Default::default(),
             horizons: Default::default(),
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,

@@ -1,0 +1,19 @@
+# A player with a low `--down-mbit` got no block once it had a dozen neighbours
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the swarm's promises.
+
+**How it showed.** At 0.3 Mbit/s or less, beside 12 to 25 honest players, it received about two blocks and then none, in 7 runs of 7. It made a new
+link every second, and the others mixed 200 blocks for each that arrived.
+
+**Cause.** It asked every neighbour at once. They shared the limit evenly, so no block was finished before its link was given up. Since none came, it
+took itself for starved, and changed links faster still.
+
+**Fix.** With a limit, it has one sender for each 100 kbit/s of it, and lets in another each second only while the downlink has room. The time that a
+block must take at that limit does not count as starving.
+
+**Test.** `a_low_limit_is_not_shared_among_more_senders_than_can_finish_a_block` in `crates/protocol/tests/rules/slow_senders.rs`, which fails without
+the fix. In the tester's script blocks now take 72%, 83% and 79% of limits of 0.05, 0.15 and 0.3 Mbit/s, where they took none.
+
+**Cost.** At 0.5 Mbit/s with blocks of 256 KiB they took 63% in one run, and before 29% and 81% in two.

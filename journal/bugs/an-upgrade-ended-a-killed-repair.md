@@ -1,0 +1,16 @@
+# An upgraded seeder did not go on with a repair
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** A seeder of version 1 was killed in a repair. The new program exited with 5, which the unit does not restart.
+
+**Cause.** The old note, `writing`, was no longer understood.
+
+**Fix.** A server goes on with such a repair, as the old program would have, and sets aside what it overwrites. A player's output gains nothing by
+that note.
+
+**Test.** `so_does_one_whose_repair_a_program_of_version_one_began` in `crates/cli/tests/commands/damage.rs`, which fails without the fix.
+
+**Cost.** None.
