@@ -12,6 +12,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import re
 import select
 import signal
 import socket
@@ -63,7 +64,9 @@ def watch(child, calls, folder, log, action, chosen):
             path = ""
         answer = 0, GO_ON
         if (path + "/").startswith(folder + "/"):
-            counts[kind := f"{NAMES[number]} {os.path.relpath(path, folder)}"] += 1
+            # Each trial of a withdrawal has a patch of its own, which names its files.
+            name = re.sub("[0-9a-f]{16,}", "PATCH", os.path.relpath(path, folder))
+            counts[kind := f"{NAMES[number]} {name}"] += 1
             print(line := f"{kind} {counts[kind]}", file=log, flush=True)
             if line == chosen:
                 answer = -errno.EIO, 0
