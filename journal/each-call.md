@@ -53,6 +53,15 @@ fortieth were tried, and every sync.
 kept, as the manual says. It now accepts either, and both trials hold. A first try of `update` was spoiled by a time limit that ended its origin, and two more were given up unfinished as the code changed.
 A second reader found the judge looser than it need be: it accepts the partial copy in every trial, and passes a trial that never met its fault.
 
+**It was then tightened.** The partial copy passes only after a failed `statfs`. The next run must exit with 0, the player's save must be in its place with its bytes, a seeder that hangs is
+killed and not stopped, and a panic is a breach. An update's link must be the old or the new one, and its record may call ready only a version that is whole. A call that does not come is tried five times, then
+named, and the tool exits with 3.
+
+With `--every 40`, on the programs of `89e6924`, 4,964 of 5,057 trials met their fault and none broke. Of the other 93, 37 were calls that only some runs make: a later write of `resume.json`, or a second reading
+of an update's files. But 56 named a withdrawal's files by a patch that differs in each trial, so an origin's writing of a statement had never met a fault. With that mended, all 228 trials of the two
+withdrawals met theirs, at `dfc1792`. Eight broke: since [a later fix](bugs/a-full-disk-stopped-a-withdrawal.md), `withdraw` exits with 0 when an origin has confirmed, though it says that its file is `unwritten`.
+That is what the manual promises, so in such a trial the judge now requires the origin to refuse at once, and a second run to write the file. All then held.
+
 **The models.** All four kinds of the model of `get` and of a source's repair passed seeds 3200000 to 3204999. All five kinds of the update's passed 3100000 to 3104999 twice: with the fix for
 [an untouched game](bugs/an-untouched-game-counted-as-begun.md), and again with those that followed it.
 
