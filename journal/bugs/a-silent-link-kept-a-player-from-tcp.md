@@ -17,6 +17,7 @@ its datagrams arrive.
 Second, dials no longer wait for that verdict. The protocol dials an origin again after one and a half intervals of silence. A dial to a peer that we are still linked to, or while no link by UDP answers, now tries
 both UDP and TCP. And a handshake with an origin, or with anyone while no link answers, is tried by TCP too after a second, unless the peer says that it is busy. No wait was shortened and no link is closed
 sooner, so a healthy link cannot flap: UDP has a head start, and TCP is used only if it gets through first. The tester's script now gives 1.3 to 1.5 intervals at 2 s, and 0.9 to 1.5 at 1 s, in 6 runs each.
+In two histories with 39 such firewalls and 12 partitions, the slowest took 1.6 intervals.
 
 **Test.** `a_link_that_has_fallen_silent_does_not_keep_a_player_from_tcp`, `an_origin_that_a_new_firewall_has_silenced_is_reached_by_the_next_dial` and
 `an_origin_is_reached_by_the_first_dial_if_only_handshakes_are_dropped` in `crates/net/tests/links/firewalls.rs`. The last two were run without the second fix, and failed. They replace an expected failure that

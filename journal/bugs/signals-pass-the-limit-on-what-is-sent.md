@@ -10,7 +10,7 @@ kept to it. Two other causes need no partition: [unanswered dials](unanswered-di
 **Cause.** With no origin in reach, each call is asked of up to twelve peers, and signals were neither metered nor paced. Nor were the answers to others' signals.
 
 **Fix.** Under a limit every signal is counted, and the links make up for it. Counting alone would let signals stop blocks and evidence. So calls take turns in a quarter of the limit, and answers
-have another quarter, beyond which those to the addresses that ask most are dropped first. Registering and probing never wait.
+have another quarter, beyond which those to the addresses that ask most are dropped first. Registering and probing never wait. The tester's history now keeps the limit, as did four others, three of them with a limit on four players in five.
 
 **Test.** `signals_keep_to_the_limit_on_what_is_sent` and `answers_to_signals_keep_to_the_limit_on_what_is_sent` in `crates/net/src/nat/switchboard/tests.rs`. Both were run without the fix, and failed.
 
