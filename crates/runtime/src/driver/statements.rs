@@ -23,6 +23,10 @@ use crate::{Error, Options, Report};
 /// For the peer's own dial to an origin, which nearly always makes a resumed download's question needless.
 const HEAD_START: Duration = Duration::from_secs(1);
 
+/// For so long after its last link has closed, a player does not count as reaching no peer. One that
+/// has all that it needs may well have hung up.
+const WORD_LASTS: Duration = Duration::from_secs(60);
+
 /// How long a neighbour has to answer a withdrawal with its own copy, before its link is closed.
 const ANSWER_MAX: Duration = Duration::from_secs(2);
 
@@ -44,6 +48,7 @@ pub(super) struct Audience {
     question: JoinSet<Result<Exchange, Error>>,
     /// A server's, for a withdrawal beside its manifest.
     pub(super) lookout: JoinSet<Vec<Statement>>,
+    last_closed_at: Option<Time>,
     /// When each was last sent our statement.
     told_at: BTreeMap<LinkId, Time>,
     owed_receipts: BTreeSet<LinkId>,
@@ -99,7 +104,10 @@ impl Driver {
                 }
                 self.tell(*link);
             }
-            Input::Closed(link) => self.audience.forget(*link),
+            Input::Closed(link) => {
+                self.audience.last_closed_at = Some(self.at.now.monotonic);
+                self.audience.forget(*link);
+            }
             Input::Message(link, _) if self.audience.forgers.contains(link) => return None,
             Input::Message(link, Message::Statement(statement)) => {
                 if self.adopt(statement).is_err() {
@@ -158,7 +166,12 @@ impl Driver {
     /// For a player that reaches no peer, a damaged statement on the web may be the only sign of a
     /// withdrawal. It is not signed, so it stops nobody who has a neighbour.
     pub(super) fn check_statements_on_the_web(&mut self) -> Result<(), Error> {
-        match self.role == Role::Player && self.audience.told_at.is_empty() {
+        let is_alone = self.audience.told_at.is_empty()
+            && self
+                .audience
+                .last_closed_at
+                .is_none_or(|at| at + WORD_LASTS < self.at.now.monotonic);
+        match self.role == Role::Player && is_alone {
             true => self.mirrors.enquiries.take_damage().map_or(Ok(()), Err),
             false => Ok(()),
         }
