@@ -100,7 +100,7 @@ A third attempt took 15 of these launches, cut short, under two new seeds each. 
 | no audits of failed blocks beside an origin; shares for further audits and for excerpts | 17 | 2.06 |
 | only what we kept, [for a swamped origin](returning-attackers-crowd-out-blocks.md) and [for collectors](a-partition-let-a-culprit-back-in.md) | 19 | 2.22 |
 
-Forwarders [cannot narrow an audit themselves](evidence-is-late-to-reach-a-holder.md).
+Of the 35 launches in the first table, 22 broke a promise before what we kept, and 20 after. Forwarders [cannot narrow an audit themselves](evidence-is-late-to-reach-a-holder.md).
 
 **Still open.** If attackers are a large part of a small swarm and turn together, with keys every second or so and lines of a few Mbit/s, expulsion can take over two intervals.
 Three attempts have not changed that by more than chance. Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.

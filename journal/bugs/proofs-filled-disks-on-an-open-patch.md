@@ -16,12 +16,13 @@ tally that neighbours compare, so forgetting one unsettles nothing.
 At first they were not announced either. So a stranger who handed out 70,000 proofs against its own keys, which took two minutes, ended swarm-wide expulsion for good. Now each is named
 once to every neighbour, at up to 32 in an interval, and the newest 32 to each new neighbour. A peer remembers the last 4,096 that it has named, so no proof goes round for ever.
 
-The tester's case was run twice afterwards. The first run ran out of time on an overloaded machine. In the second, all three honest peers knew the polluter within 0.02 s. None wrote its proof, and a seeder that was
+The tester's case was run twice afterwards. The first run ran out of time on an overloaded machine. In the second, all three honest peers knew the polluter within 0.02 s. But none wrote its proof, and a seeder that was
 restarted linked to it again and took one block.
 
 Now the ones that are named are also written to disk and reported as expulsions, and the last 16,384 of them stay shut out over a restart. Their files have names of their own, so that they
 never take the place of a proof that is kept for good, and no log lists them. One that comes when the interval's 32 are used up is no longer passed over, but waits for up to eight intervals.
 The neighbours that sent them take turns, so a flood holds up only what comes the same way.
+In one more run of the tester's case, all three peers knew the polluter within 0.06 s, wrote its proof and reported it, and the restarted seeder did not link to it.
 
 We did not make logs drop their oldest entries. A log that never ends lets the tester's flood of 600 proofs a second go on for ever: 19 KB/s of entries to every player, and 1.6 MB/s of proofs to every seeder.
 

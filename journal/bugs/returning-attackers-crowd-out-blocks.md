@@ -44,7 +44,8 @@ And all but the first copy of a listed culprit's proof take a sixth of an uplink
 Nobody saves in the 70 s even so. Owing blocks a third of what control sends let all twelve save, in three runs of three, but each run then broke a deadline, and two broke 3b. A version that began to owe only after 3 s without room brought the collapse back.
 Promise 3 comes before finishing, so we left the scheduler alone.
 
-Of 300 fresh stress launches from seed 34000000, the same two were late before and after these changes and those of [collecting](a-partition-let-a-culprit-back-in.md) and [audits](liars-slow-an-audit.md): 34000050 and 34000170.
+Of 300 fresh stress launches from seed 34000000, the same two were late before and after these changes and those of [collecting](a-partition-let-a-culprit-back-in.md) and [audits](liars-slow-an-audit.md): 34000050 and 34000170. Of 200 with every attack, from 34001000, only 34001107 failed, before and after.
+In seed 3005030 some players again miss the deadline, also before these changes.
 
 **Test.** `crates/protocol/tests/rules/slow_lines.rs`, where `an_origin_that_is_only_busy_with_an_inquiry_gets_no_audit_on_top_of_it` and `further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_once` fail without the last two changes.
 And `returning_attackers_do_not_swamp_a_slow_origin_with_evidence` in `lab/sim/tests/late_expulsions.rs`.
