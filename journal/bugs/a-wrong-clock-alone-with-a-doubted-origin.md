@@ -17,5 +17,5 @@ Found as new. Severity S3. No fix is possible.
 
 **Cost.** None.
 
-**Still open.** Once wrong clocks or liars have outvoted a right origin, it serves wrong clocks until some neighbour agrees with it. No bad block passes for it.
+**Still open.** Once wrong clocks or liars have outvoted a right origin, even from behind its only neighbour, it serves wrong clocks until some neighbour agrees with it. No bad block passes for it.
 The expected failure is `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called`.

@@ -27,11 +27,11 @@ Both clocks read the same at every event in both, and there is nobody else to as
 [helps only while 5e allows](a-newcomer-is-refused-for-a-moment.md). The tie goes to the origin, whose clock somebody looks after: otherwise any wrong clock would pass by being
 the first to call. The player is not stranded without a word: it says why it waits, and takes the patch from a mirror if there is one.
 
-A swarm behind that one neighbour changes nothing in the argument, since all of it may be 5 s behind as well. But it makes the first history far the likelier, and all of it is stranded (seed 32002261).
-To tip that case the other way, the neighbour would have to tell the origin how many agree with it. That has not been tried. [Two cases with more evidence](a-frozen-origin-with-one-neighbour.md) are mended.
+A swarm behind that one neighbour changes nothing in the argument, since all of it may be 5 s behind as well. But it makes the first history far the likelier, so [that swarm is served](a-swarm-behind-one-neighbour-of-a-wrong-origin.md).
+[Two cases with other evidence](a-frozen-origin-with-one-neighbour.md) are mended too.
 
 **Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
 refused, if that origin had been right at its start.
 
-**Still open.** An origin whose clock was already wrong when its only neighbour came refuses that neighbour and all behind it, until a second one comes or the
+**Still open.** An origin whose clock was already wrong when its only neighbour came refuses that neighbour, until a second one comes, or most of the player's own neighbours agree with it, or the
 player uses `--correct-clock`. The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.

@@ -136,6 +136,15 @@ fn a_frozen_origin_that_only_one_seeder_reaches_refuses_no_newcomer() {
     }
 }
 
+/// The origin never hears a second clock.
+#[test]
+fn players_behind_one_seeder_finish_though_their_origin_was_wrong_from_the_start() {
+    let groups =
+        [("east", "origin", 1, 5.0), ("depot", "seeder", 1, 0.0), ("home", "player", 3, 0.0)];
+    let report = launch(&groups, "{ at_s = 0, kind = 'unlink', group = 'home', from = 'east' }");
+    assert_eq!(report.players_saved, 3, "{report}");
+}
+
 /// The origin tells one time and the largest group another, and the right clocks are a smaller group.
 #[test]
 fn right_clocks_finish_beside_a_wrong_origin_and_a_crowd_that_is_wrong_in_another_way() {

@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, Digest, KeyRelease};
+use patchswarm_trust::{Block, ChainId, Digest, KeyRelease, PeerId};
 
 use super::Node;
 use super::evidence::Evidence;
@@ -66,6 +66,7 @@ impl Node {
             Message::Ticket(ticket) => self.mesh.ticket(cx, ticket),
             Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
             Message::Status(status) => self.on_status(link, neighbour, &status),
+            Message::Seconded => self.clock.poll.seconded(link),
             Message::GetPeers => self.mesh.asked_for_peers(cx, link),
             Message::Peers(contacts) => self.on_peers(link, contacts),
             Message::Stranded { is_isolated, contacts } => {
@@ -101,10 +102,7 @@ impl Node {
                 self.evidence.accusations.send_excerpt(cx, link, (signer, salt), chunk);
                 self.send_accusations();
             }
-            Message::GetSuspect(signer) => {
-                self.evidence.accusations.block_wanted(link, signer, self.routes.is_origin(link));
-                self.send_accusations();
-            }
+            Message::GetSuspect(signer) => self.on_ask_suspect(link, signer),
             Message::HaveSuspect(signer) => {
                 self.evidence.accusations.acknowledged(link, signer);
                 self.send_accusations();
@@ -153,6 +151,11 @@ impl Node {
         {
             self.on_message(link, message);
         }
+    }
+
+    fn on_ask_suspect(&mut self, link: LinkId, signer: PeerId) {
+        self.evidence.accusations.block_wanted(link, signer, self.routes.is_origin(link));
+        self.send_accusations();
     }
 
     fn on_peers(&mut self, link: LinkId, contacts: Vec<Contact>) {

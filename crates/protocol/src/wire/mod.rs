@@ -160,6 +160,9 @@ pub enum Message {
         /// origin names the isolated neighbours of peers that have gone.
         contacts: Vec<Contact>,
     },
+    /// Follows a `Status` to an origin: the sender is refused, and yet most of its other neighbours
+    /// tell its time. They may have no way to say so themselves.
+    Seconded,
 }
 
 /// See [`Message::Hello`].

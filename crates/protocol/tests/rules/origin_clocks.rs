@@ -148,6 +148,36 @@ fn a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called()
 }
 
 #[test]
+fn one_neighbour_can_dispute_a_clock_that_nobody_backs_if_those_behind_it_agree() {
+    for (votes, is_doubted) in [(&[FAR_MS][..], true), (&[FAR_MS, 0], false)] {
+        let mut rig = origin_among(&players(votes));
+        rig.say(10, Message::Seconded);
+        assert_eq!(doubts(&mut rig), is_doubted);
+    }
+}
+
+#[test]
+fn a_doubt_is_still_reported_when_the_doubters_are_cut_off_during_a_recount() {
+    let mut rig = origin_among(&players(&[FAR_MS; 2]));
+    step(&mut rig, -FAR_MS);
+    rig.idle(INTERVAL);
+    let is_admitted = |event: &Event| matches!(event, Event::Admitted);
+    assert!(!rig.events.iter().any(is_admitted));
+}
+
+/// A step away from the true time looks just the same. See journal/bugs/a-repaired-origin-goes-on-doubting.md.
+#[test]
+#[should_panic(expected = "known issue: a repaired origin doubts its clock beside one wrong one")]
+fn a_repaired_origin_does_not_doubt_its_clock_for_one_neighbour_that_is_still_wrong() {
+    let mut rig = origin_among(&players(&[0]));
+    step(&mut rig, FAR_MS);
+    assert!(
+        !doubts(&mut rig),
+        "known issue: a repaired origin doubts its clock beside one wrong one"
+    );
+}
+
+#[test]
 fn an_origins_small_error_does_not_come_out_of_its_players_allowance() {
     for (votes, span) in
         [(&[-300, -300, -600][..], [-300, 0]), (&[-600], [-SKEW_MS, 0]), (&[0, 0, -600], [0, 0])]

@@ -57,6 +57,23 @@ fn a_refusal_does_not_end_for_want_of_neighbours() {
     assert!(rig.is_refused());
 }
 
+#[test]
+fn a_refused_peer_tells_the_origin_if_most_of_its_neighbours_agree_with_it() {
+    for (votes, tells) in [(&[][..], false), (&[0, -FAR_MS], false), (&[0, 0, -FAR_MS], true)] {
+        let mut rig = player_told(-FAR_MS);
+        for _ in 0..4 {
+            for (name, &ahead_ms) in (10..).zip(votes) {
+                assert!(rig.link_to(name).is_some() || rig.link(name));
+                rig.vote(name, ahead_ms);
+            }
+            rig.vote(ORIGIN, -FAR_MS);
+            rig.tell_time_for(10, &[(ORIGIN, [-FAR_MS; 2])]);
+        }
+        let told = rig.take(ORIGIN, |it| (*it == Message::Seconded).then_some(()));
+        assert_eq!(!told.is_empty(), tells, "{votes:?}");
+    }
+}
+
 /// Its last word agrees with a clock that has been frozen since.
 #[test]
 fn a_seeder_that_has_fallen_silent_bears_nobody_out() {
@@ -132,6 +149,16 @@ fn a_right_clock_is_served_though_liars_outvote_both_origins_and_its_seeders_lie
     assert!(
         !is_refused_beside_a_seeder_that_is_ahead_by(FAR_MS),
         "known issue: lying seeders can make a wrong origin the more credible"
+    );
+}
+
+/// Liars who outvote two origins show a right clock just the same. See journal/bugs/a-wrong-clock-fits-a-doubted-origin.md.
+#[test]
+#[should_panic(expected = "known issue: a wrong clock passes that fits an origin in doubt")]
+fn a_wrong_clock_is_refused_though_its_seeders_and_an_origin_in_doubt_share_its_time() {
+    assert!(
+        is_refused_beside_a_seeder_that_is_ahead_by(0),
+        "known issue: a wrong clock passes that fits an origin in doubt"
     );
 }
 

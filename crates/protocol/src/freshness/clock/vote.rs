@@ -24,6 +24,8 @@ pub(super) struct Vote {
     its_offset: i64,
     /// Both its clocks have leapt ahead of ours together. Unless it lies, we were frozen.
     pub(super) has_outrun: bool,
+    /// It says that the neighbours behind it agree.
+    pub(super) is_seconded: bool,
     pub(super) heard_at: Time,
     round_trip: Duration,
     /// When it began to tell another time than ours, if it still did with its last word.
@@ -48,6 +50,7 @@ impl Vote {
             uptime_lead: signed(said.uptime_ms) - now,
             its_offset: signed(said.wall_ms) - signed(said.uptime_ms),
             has_outrun: false,
+            is_seconded: false,
             heard_at: cx.now,
             round_trip: Duration::from_millis((now - asked) as u64),
             dissented_at: None,
