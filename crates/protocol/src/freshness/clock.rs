@@ -115,7 +115,7 @@ impl Clock {
     }
 
     pub(crate) fn disclosed(&mut self, cx: &Context, key: &KeyRelease) {
-        self.origins.disclosed(key, cx.now.millis());
+        self.must_ask |= self.origins.disclosed(key, cx.now.millis());
     }
 
     /// What an origin states in a stamp. A step must show in the very first one after it.

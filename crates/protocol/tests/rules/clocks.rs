@@ -117,6 +117,24 @@ fn keys_alone_show_a_thawed_peer_that_it_is_behind_until_its_clock_is_put_right(
     assert!(!rig.is_refused());
 }
 
+/// The keys void the seal that is on its way, and show nothing against a clock that is ahead.
+#[test]
+fn a_peer_seals_again_at_once_when_keys_show_that_it_was_frozen() {
+    let mut rig = keyed_player(1);
+    rig.now.wall_ms += 10 * FAR_MS as u64;
+    rig.wait(INTERVAL / 10);
+    let seals = Vec::from_iter(rig.sent.drain(..).filter(|it| matches!(it.1, Message::Seal(_))));
+    assert!(!seals.is_empty());
+    for _ in 0..3 {
+        let key = rig.disclose();
+        rig.say(ORIGIN, key);
+    }
+    rig.sent.extend(seals);
+    rig.tell_time(ORIGIN, [-FAR_MS; 2]);
+    rig.tell_time_for(8, &[(ORIGIN, [-FAR_MS; 2])]);
+    assert!(rig.is_refused());
+}
+
 #[test]
 fn keys_that_waited_out_a_pause_refuse_nobody() {
     let mut rig = keyed_player(1);

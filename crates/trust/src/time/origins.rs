@@ -126,15 +126,18 @@ impl OriginTimes {
 
     /// Keys are at least an interval apart, so counting them shows how much time has passed since a
     /// stamp. A peer that thaws finds keys waiting, and need not reach an origin to see what it lost.
-    pub fn disclosed(&mut self, key: &KeyRelease, now: i64) {
+    /// Says whether it has lost any, in which case its stamps and seals are void.
+    pub fn disclosed(&mut self, key: &KeyRelease, now: i64) -> bool {
         let floor = self.floors.get_mut(&key.chain.origin).filter(|it| it.0.chain == key.chain);
-        let Some((reading, floor)) = floor else { return };
+        let Some((reading, floor)) = floor else { return false };
         let keys = i64::from(key.index.saturating_sub(reading.index));
         let least = reading.raw.after(keys.saturating_mul(self.interval).min(1 << 56), now);
-        if floor.is_behind(least) {
+        let has_slipped = floor.is_behind(least);
+        if has_slipped {
             *floor = least;
             self.slipped(now, false);
         }
+        has_slipped
     }
 
     /// Our wall clock has been stepped, which may be the repair of a freeze that the stamps in hand
