@@ -30,6 +30,8 @@ over 40 addresses, the pacing left the last ones undialled. They now all leave w
 the slowest update after 2.7 s of its 3. A second reader notes that an origin's later addresses now wait behind the neighbours.
 After the last fix the developer ran 26 of those testers' cases, and 14 with the live address given last, among them 20 addresses, a lookup of 4 s and a lost question. Each gave the right exit.
 Another tester had found that, with no UDP, a round trip of 250 ms was enough to miss an origin. With one whole dial that took 1 s, which is why there are two.
+A further tester showed that needless dials to neighbours held up the second ones for a minute, and that an origin was not followed to an address that a mirror gave. Both are mended:
+`needless_dials_do_not_hold_up_the_end` and `a_last_look_follows_an_origin_that_a_mirror_says_has_moved`.
 
 **Still open.** A player that has the whole download saves it if no origin answers two whole dials, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
 just as if the origins were down and nothing withdrawn, and then it must finish. The expected failure is `a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.

@@ -15,3 +15,6 @@ with a game that could not be played.
 fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester showed that the first fix also began the newer release in a game that was still untouched. Now the old record is put back, and the URL's release is
+used: `a_release_that_is_only_to_be_finished_is_not_begun` in `crates/update/src/install/tests/untouched.rs`.

@@ -23,6 +23,7 @@ There too are `a_file_that_the_player_deletes_does_not_let_a_withdrawn_release_i
 release that has a delta only from the dropped one fetches more. If the only file that an update had placed is then edited in every piece that it changed, the game counts as the old
 one with an edited file.
 A player who puts the release's own new file in its place has begun the update. On a disk whose renames a power cut can tear, a withdrawal may leave the old game to be repaired, where the update would have been finished.
+The note has changed its format, so an update that an earlier program left in that moment counts as begun.
 
 **Independent check.** An independent tester killed an update, or failed a call, at 312 points from the note on and then withdrew the release: all 88 untouched games
 stayed old and ready, and the others ended whole. But the withdrawn release still replaced an untouched game if the next run was for a later release and found the

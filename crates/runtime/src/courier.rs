@@ -28,16 +28,21 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
 /// `controls` are stopped. If no peer answers, a damaged statement on the web is an error.
 pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
     let manifest = amended_manifest(&options.state, &options.manifest)?;
-    let question = Question::new(&manifest, options);
     let ask = async {
-        let (so_far, is_alone) = match question.ask().await {
-            Ok(exchange) if exchange.is_settled() => return Ok(exchange.manifest),
-            Ok(exchange) => (exchange.manifest, exchange.answered.is_empty()),
-            Err(_) => (manifest.clone(), true),
-        };
-        match ask_mirrors(&so_far, options).await {
-            (latest, Some(damage)) if is_alone && latest.withdrawal().is_none() => Err(damage),
-            (latest, _) => Ok(latest),
+        let mut asked = manifest.clone();
+        loop {
+            let (so_far, is_alone) = match Question::new(&asked, options).ask().await {
+                Ok(exchange) if exchange.is_settled() => return Ok(exchange.manifest),
+                Ok(exchange) => (exchange.manifest, exchange.answered.is_empty()),
+                Err(_) => (asked.clone(), true),
+            };
+            match ask_mirrors(&so_far, options).await {
+                (latest, _) if latest.withdrawal().is_some() => return Ok(latest),
+                // Each such answer is a later statement of the publisher's, so this ends.
+                (latest, _) if latest.terms().origins != asked.terms().origins => asked = latest,
+                (_, Some(damage)) if is_alone => return Err(damage),
+                (latest, _) => return Ok(latest),
+            }
         }
     };
     block_on(async {

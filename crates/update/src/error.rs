@@ -61,6 +61,8 @@ pub enum Error {
         "{path} is in use by {user}; close it and update again, which keeps what was downloaded"
     )]
     FileInUse { path: PathBuf, user: String },
+    #[error("the update that was to be finished had not changed the game; update again")]
+    NotBegun,
     #[error("{0} is read-only; make it writable, and update again")]
     ReadOnly(PathBuf),
     #[error(
@@ -120,6 +122,7 @@ impl Error {
             | Self::OtherProduct { .. }
             | Self::Older { .. } => Code::Manifest,
             Self::InTheWay(_)
+            | Self::NotBegun
             | Self::OtherOwner(_)
             | Self::OtherDisk(_)
             | Self::Immovable(_)

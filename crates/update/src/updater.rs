@@ -132,18 +132,22 @@ fn backlog_max(report: &Report) -> usize {
 /// A URL may have gone back to an older release, which is refused, while the game is half updated to
 /// the one that it gave before. That one must then be finished, as if the URL gave nothing.
 fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
-    let updated = update(options, pace);
+    let updated = update(options, false, pace);
     if let (Err(error @ Error::Older { .. }), Some(location)) = (&updated, &options.peer.location)
         && let Some(manifest) = kept_manifest(&options.install, location)?
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
         let peer = runtime::Options { manifest, found_at: None, ..options.peer.clone() };
-        return update(&Options { peer, ..options.clone() }, pace);
+        return match update(&Options { peer, ..options.clone() }, true, pace) {
+            // The record is the old release's again.
+            Err(Error::NotBegun) => update(options, false, pace),
+            finished => finished,
+        };
     }
     updated
 }
 
-fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
+fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Error> {
     let Options { install, linger, allow_older, disk_max, peer } = options;
     let location = peer.location.clone();
     remember_pin(install, peer.publisher)?;
@@ -157,7 +161,8 @@ fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
     let fetched_from = location.as_deref().filter(|it| runtime::is_url(it)).map(place_of);
-    let wishes = Wishes { is_pinned, allow_older: *allow_older, disk_max, fetched_from };
+    let wishes =
+        Wishes { is_pinned, allow_older: *allow_older, disk_max, fetched_from, only_to_finish };
     let mut job = Job::new(&disk, &release, wishes, pace)?;
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
 

@@ -138,3 +138,25 @@ fn a_last_look_waits_for_a_slow_name_server() {
     launch.preload(&mut update, SLOW_LOOKUPS);
     Process::spawn(update).expect_failure(11, "crashes");
 }
+
+#[test]
+fn a_last_look_follows_an_origin_that_a_mirror_says_has_moved() {
+    let (launch, port) = (updates::released("--open"), crate::harness::free_port());
+    let moved = format!("--origins-down --move-origin 0=localhost:{port}");
+    let file = format!("{MANIFEST}.statement");
+    launch.fail(
+        &format!("amend {MANIFEST} --publisher-key pub2/publisher.key {moved}"),
+        7,
+        "has not heard yet",
+    );
+    let amendment = launch.read(&file);
+    launch.write(&file, withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
+    let line = format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
+    let mut origin = Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{port}")));
+    origin.expect("withdrawn");
+    std::fs::remove_file(launch.path(&file)).unwrap();
+
+    let url = scripted(move |_, caller| reply(caller, 200, &amendment));
+    let line = format!("update {MANIFEST} --install v2 --mirror {url}");
+    launch.start(&line).expect_failure(11, "crashes");
+}

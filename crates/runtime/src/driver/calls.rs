@@ -128,11 +128,12 @@ impl Calls {
         self.next_dial(now).map(|(_, due)| due).into_iter().chain(end).min()
     }
 
-    /// First dials go before repeated ones, and the origins' before the others.
+    /// First dials go before repeated ones, and the origins' before the others. Of the rest, those that
+    /// the end waits for go first.
     fn next_dial(&self, now: Instant) -> Option<(PeerId, Instant)> {
         let rank = |it: &Callee| match it.is_repeating() {
             false => (false, !it.is_origin, it.dials_begun, it.place),
-            true => (true, false, it.dials_begun, it.place),
+            true => (true, !it.is_untried(), it.dials_begun, it.place),
         };
         let waiting = self.callees.iter().filter(|(_, callee)| callee.wants_dial());
         let (&peer, callee) = waiting.min_by_key(|(_, callee)| rank(callee))?;
@@ -219,6 +220,14 @@ mod tests {
             calls.failed(&peer);
         }
         assert!(calls.is_over(start + 2 * DIAL_TIME));
+    }
+
+    #[test]
+    fn needless_dials_do_not_hold_up_the_end() {
+        assert!(
+            call_the_dead(Duration::ZERO).1
+                <= Duration::from_millis(230) * (4 * 12 + 40) + 2 * DIAL_TIME
+        );
     }
 
     #[test]

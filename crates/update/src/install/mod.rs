@@ -76,6 +76,8 @@ pub(crate) struct Wishes {
     /// The caller has checked the release's publisher against a key of its own.
     pub(crate) is_pinned: bool,
     pub(crate) allow_older: bool,
+    /// The release is wanted only if it has begun to change the game.
+    pub(crate) only_to_finish: bool,
     pub(crate) disk_max: u64,
     /// The [place](place_of) on the web that gave the manifest.
     pub(crate) fetched_from: Option<patchswarm_trust::Digest>,
@@ -120,6 +122,9 @@ impl<'a> Job<'a> {
             found::settle_staged(self.disk)?;
             let mut survey = self.survey()?;
             self.take_back_if_untouched(&survey)?;
+            if self.wishes.only_to_finish && !self.has_begun() {
+                return Err(Error::NotBegun);
+            }
             self.heed_withdrawal(supply)?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;

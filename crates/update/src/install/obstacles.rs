@@ -56,6 +56,8 @@ impl Job<'_> {
         let parent = |path| disk.listed(path).parent().map(Path::to_path_buf);
         let ours = [disk.own(SET_ASIDE), disk.own(UNJUDGED), disk.stage()];
         let ours = ours.into_iter().filter(|_| !changes.is_empty());
+        let leaving = changes.vacated.iter().chain(changes.cleared.keys());
+        let left: BTreeSet<_> = leaving.copied().filter_map(parent).collect();
         check_readable(disk.root())?;
         for folder in changes.paths().filter_map(parent).chain(ours).collect::<BTreeSet<_>>() {
             if !is_folder(&folder)? {
@@ -63,7 +65,7 @@ impl Job<'_> {
             }
             check_readable(&folder)?;
             if !platform::can_write_in(&folder).to("read", &folder)?
-                || !platform::can_change(&folder).to("read", &folder)?
+                || (left.contains(&folder) && !platform::can_change(&folder).to("read", &folder)?)
             {
                 return Err(Error::ReadOnly(folder));
             }

@@ -197,7 +197,7 @@ impl Job<'_> {
             return Rewrite::abandon(self.disk);
         }
         if rewrite.is_undone(self.disk)? {
-            let is_unwanted = !self.has_begun() || {
+            let is_unwanted = !self.has_begun() || self.wishes.only_to_finish || {
                 supply.ask_about_withdrawal()?;
                 supply.withdrawal()?.is_some()
             };

@@ -37,7 +37,13 @@ pub enum Problem {
 /// Files that no version lists are no concern of it.
 pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let (disk, pace) = (Disk::new(install)?, Pace::unwatched());
-    let wishes = Wishes { is_pinned: false, allow_older: false, disk_max: 0, fetched_from: None };
+    let wishes = Wishes {
+        is_pinned: false,
+        allow_older: false,
+        disk_max: 0,
+        fetched_from: None,
+        only_to_finish: false,
+    };
     let job = Job::new(&disk, release, wishes, &pace)?;
     let survey = job.survey().map_err(Error::told_as_in_use)?;
     let (mut changes, has_modes) = (job.changes(&survey)?, job.recall_modes()?);

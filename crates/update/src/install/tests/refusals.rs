@@ -222,12 +222,20 @@ fn what_chattr_has_fixed_stops_no_commit_halfway() {
     let old = tree([
         ("a", file(1, 9)),
         ("m/b", file(2, 9)),
+        ("n", Node::Folder),
         ("saves", Node::Folder),
         ("tool", file(3, 9)),
     ]);
-    let new = tree([("a", file(4, 9)), ("m/b", file(5, 9)), ("tool", Node::Program(noise(3, 9)))]);
+    let new = tree([
+        ("a", file(4, 9)),
+        ("m/b", file(5, 9)),
+        ("n/c", file(6, 9)),
+        ("tool", Node::Program(noise(3, 9))),
+    ]);
     let made = release(&new, &[&old]);
-    for (mark, path, stops) in [("+a", "m", true), ("+i", "tool", true), ("+i", "saves", false)] {
+    for (mark, path, stops) in
+        [("+a", "m", true), ("+i", "tool", true), ("+i", "saves", false), ("+a", "n", false)]
+    {
         let mut player = Player::with(&old);
         let fixed = player.path(path);
         let chattr = |mark| {
@@ -243,6 +251,7 @@ fn what_chattr_has_fixed_stops_no_commit_halfway() {
         assert_eq!(result.is_err(), stops, "{path}");
         match stops {
             true => player.assert_holds(&[&old]),
+            false if path == "n" => player.assert_holds(&[&new]),
             false => player.assert_holds(&[&new, &tree([("saves", Node::Folder)])]),
         }
     }

@@ -197,3 +197,11 @@ fn many_paks_are_taken_together() {
     assert_eq!(player.update(&release(&new, &[&old])).unwrap().plan().1.len(), 40);
     assert!(*syncs.lock().unwrap() < 10);
 }
+
+#[test]
+fn a_release_that_is_only_to_be_finished_is_not_begun() {
+    let (mut player, made) = killed_before_its_first_change();
+    player.wishes.only_to_finish = true;
+    assert!(matches!(player.refusal(&Made { is_withdrawn: false, ..made }), Error::NotBegun));
+    assert!(installed(player.root()).unwrap().unwrap().ready);
+}
