@@ -21,7 +21,7 @@ Seed 32000337 is not counted and has no verdict: its fourteen ceaseless callers 
 | 32000406 | 5a | [The simulator queued calls without limit](bugs/the-simulator-queued-calls-without-limit.md) | mended |
 | 32001143, 32002111 | 5a | [A wrong origin, and a crowd that was wrong in another way](bugs/a-third-time-was-refused.md) | mended |
 | 32006752, 32009559 | 5a | [A wrong origin with one neighbour ignored evidence that it had](bugs/a-frozen-origin-with-one-neighbour.md) | mended |
-| 32002261 | 5a | [A wrong origin's only neighbour had never heard it before](bugs/one-wrong-origin-refuses-right-clocks.md) | stuck; cannot be decided |
+| 32002261 | 5a | [A wrong origin's only neighbour had never heard it before](bugs/a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | mended |
 | 32011382 | 5a | [The origin and most clocks were 0.4 s behind, and seven players up to 0.4 s ahead](bugs/two-small-clock-errors.md) | stuck; cannot be decided |
 | 32001651 | 5a | One relay of 2.1 Mbit/s must send twelve copies to symmetric NATs. The payloads alone take 222 s of the 233 allowed | late: all have saved after 262 s |
 | 32011316 | 5a | 22 of 38 peers are [attackers that return](bugs/returning-attackers-crowd-out-blocks.md), and nobody saves in 345 s | [no block left the origin](bugs/control-messages-stopped-every-block.md); now all save, with 10 s to spare |
@@ -32,6 +32,27 @@ Seed 32000337 is not counted and has no verdict: its fourteen ceaseless callers 
 Of the 62 that broke 5e, ten had [no path that could be found](bugs/wrong-clock-with-no-origin.md), and in eight an origin did not report a doubt. We looked at about twenty. They were
 [a path found late](bugs/a-wrong-clock-finds-an-origin-late.md), [a crowd that leaned the wrong clock's way](bugs/a-crowd-of-wrong-clocks-passes.md), or a clock that
 [fitted an origin in doubt](bugs/liars-back-a-wrong-origin.md). The others were not traced.
+
+## A later sweep
+
+Seeds from 33,000,000 had the same draw, on three builds as the fixes came. Of about 3,750 launches, 1,600 of them with `--wrong-origins` (marked `w`), 29 broke a promise. None broke promises 1 to 3. In two a player did not save, and both are mended.
+The forty untraced launches above were not looked at again, so these causes stand in for theirs.
+
+| seeds | promise | cause | state |
+| --- | --- | --- | --- |
+| 33001708w, 33001803w | 5a | [A swarm behind a wrong origin's one neighbour](bugs/a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | mended |
+| 33001537w | 5e | [Keys voided a seal, and none followed](bugs/keys-voided-a-seal-and-none-followed.md) | mended |
+| 33001187w | 5e | [A doubt went unreported behind a cut](bugs/a-doubt-went-unreported-behind-a-cut.md) | mended |
+| 33002060 | 5e | [An origin named only the newest stranded peers](bugs/an-origin-named-only-the-newest-stranded.md) | open |
+| 33000100, 33003747, 33004103w, 33004544w, 33004578w | 5f, and 5e in three | [An origin that had been outvoted was left with wrong clocks](bugs/a-wrong-clock-alone-with-a-doubted-origin.md). In the last, a thawed origin also doubted itself 0.08 s late | cannot be decided |
+| 33001387w | 5f | [A repaired origin beside one that was still wrong](bugs/a-repaired-origin-goes-on-doubting.md) | cannot be decided |
+| 33001755w, 33001808w, 33003272 | 5e | [A wrong clock fitted an origin in doubt](bugs/a-wrong-clock-fits-a-doubted-origin.md) | cannot be decided |
+| 33000363, 33002592, 33003737, 33004269w, 33004475w | 5e | The checker says that [no path could be found](bugs/wrong-clock-with-no-origin.md), or none for long enough | cannot be decided |
+| 33001425w | 5e | [A chain of four links came late](bugs/a-wrong-clock-finds-an-origin-late.md) | open |
+| 33001034w, 33001052w, 33001406w | 5g | Likely [a crowd that backed a wrong origin](bugs/liars-back-a-wrong-origin.md) in the first, and [two small errors](bugs/two-small-clock-errors.md) in the others. All saved | read from the records only |
+| 33004295w | 5e | Likely [a crowd that leaned the wrong clock's way](bugs/a-crowd-of-wrong-clocks-passes.md) | read from the records only |
+| 33001074w | 4c | A newcomer could reach nobody that it knew, and the only peer on its side that had its address had not passed it on before it left: [a path that was not looked for](bugs/a-path-known-only-by-hearsay.md) | open |
+| 33000108, 33000608, 33003554, 33004141w | 4a, 4c | not traced | |
 
 ## The kept launches
 

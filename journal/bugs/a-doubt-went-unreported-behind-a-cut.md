@@ -10,6 +10,6 @@ Found as new. Severity S3. Mended.
 
 **Fix.** The doubt is reported for as long as those neighbours are linked, unless the last word of one of them agrees with the origin.
 
-**Test.** `a_doubt_is_still_reported_when_the_doubters_are_cut_off_during_a_recount` in `crates/protocol/tests/rules/origin_clocks.rs`.
+**Test.** `a_doubt_is_still_reported_when_the_doubters_are_cut_off_during_a_recount` in `crates/protocol/tests/rules/origin_clocks.rs`, which fails without the fix. The seed now keeps every promise.
 
 **Cost.** None. Once their links have ended it reports no doubt, but [refuses nobody](a-frozen-origin-with-one-neighbour.md).

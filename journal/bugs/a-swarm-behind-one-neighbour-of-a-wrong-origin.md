@@ -11,7 +11,7 @@ Found as new. Severity S2. Mended.
 **Fix.** A refused peer tells an origin that differs from it, with `Seconded`, that most of its other neighbours share its time. If no neighbour agrees with the origin, that one vote is then enough, as two would have been.
 
 **Test.** `players_behind_one_seeder_finish_though_their_origin_was_wrong_from_the_start` in `lab/sim/tests/wrong_origins.rs`. The two ends are in `crates/protocol/tests/rules`:
-`a_refused_peer_tells_the_origin_if_most_of_its_neighbours_agree_with_it` and `one_neighbour_can_dispute_a_clock_that_nobody_backs_if_those_behind_it_agree`.
+`a_refused_peer_tells_the_origin_if_most_of_its_neighbours_agree_with_it` and `one_neighbour_can_dispute_a_clock_that_nobody_backs_if_those_behind_it_agree`. Those two fail without the fix, and the three seeds now keep every promise.
 
 **Cost.** Protocol: one new message of one byte, which only a refused peer sends. The peer is still refused until its next stamp. A wrong crowd behind a right origin's only neighbour, or a liar in that place,
 [is served](a-wrong-clock-alone-with-a-doubted-origin.md), and the checker, which was not changed, reports that. [One peer with nobody behind it](one-wrong-origin-refuses-right-clocks.md) is still refused.

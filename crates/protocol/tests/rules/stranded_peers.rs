@@ -150,6 +150,20 @@ fn an_origin_hands_on_the_news_of_a_peer_that_has_gone_as_far_as_that_has_paid()
     assert_eq!([10..11, 10..30].map(newcomers_told), [1, 1]);
 }
 
+/// Only the first may take calls. See journal/bugs/an-origin-named-only-the-newest-stranded.md.
+#[test]
+#[should_panic(expected = "known issue: an origin names only the newest stranded peers")]
+fn an_origin_hands_on_an_old_report_beside_many_newer_ones() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    assert!(rig.link(HONEST));
+    rig.say(HONEST, news(50..62));
+    rig.hang_up(HONEST);
+    assert!(rig.link(10));
+    rig.wait(INTERVAL / 4);
+    let is_named = news_for(&mut rig, 10).contains(&contact(50));
+    assert!(is_named, "known issue: an origin names only the newest stranded peers");
+}
+
 /// Any of them may be the only one that can call it. But the report may as well be a liar's.
 #[test]
 #[should_panic(expected = "known issue: a path was not looked for")]
