@@ -17,6 +17,7 @@ with no end, and with no votes at all the origin refuses nobody.
 **Test.** `a_frozen_origin_that_only_one_seeder_reaches_refuses_no_newcomer` in `lab/sim/tests/wrong_origins.rs`, and
 `a_doubt_ends_when_somebody_bears_the_origin_out_and_not_when_a_doubter_leaves` in `crates/protocol/tests/rules/origin_clocks.rs`. There too, and failing without the second fix: `a_doubt_outlasts_a_restart_of_the_last_doubter`,
 `a_doubt_outlasts_a_caller_that_agrees_with_nobody` and `an_origin_that_was_outvoted_refuses_nobody_until_it_is_borne_out`.
+With the second tester's script on real processes, the newcomer then saved in 2 s after a pause, a cut, a restart and a third time (4 of 4; without the fix, 0 of 3). In the run with the pause, the seeder had been refused and admitted again; we did not find out when.
 
 **Cost.** A liar that is an origin's only neighbour can make it doubt its clock, as any two could already. A wrong clock that is left alone with a doubting origin is served, and the checker may call that doubt needless. So is [one that comes alone later](a-wrong-clock-alone-with-a-doubted-origin.md), if nobody has backed the origin since. [A neighbour that never heard the origin before](one-wrong-origin-refuses-right-clocks.md) still cannot make it doubt, and an origin that restarts has heard nobody.
 
