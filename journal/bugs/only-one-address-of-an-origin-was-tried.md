@@ -1,6 +1,6 @@
 # A player tried only one address of an origin's name, and could wait for ever beside a live origin
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the promises, on real processes.
 
@@ -15,7 +15,11 @@ For the others, every peer at `0.0.0.0` now listens on IPv6 as well if an origin
 For IPv6, the tests in `crates/net/tests/links/families.rs`, and `an_origin_whose_name_has_only_an_ipv6_address_is_in_reach` in `crates/runtime/src/driver/addresses.rs`. Those were run without the fix, and failed.
 
 **Cost.** After a link to a live address has ended, the next dial may go to a dead one. Sources whose origins have names have an IPv6 port open.
-A player with only IPv6 has no path to peers that are known by IPv4 alone, and a machine whose route for IPv4 leads nowhere is taken to have one.
+A player with only IPv6 has no path to peers that are known by IPv4 alone.
+Giving IPv6 addresses a turn beside IPv4 ones would mend what is open, but after any failed dial a player with both would be known by an address that most others cannot call. That has not been tried.
 
 **Independent check.** Players saved in 14 of 14 runs with one or two dead addresses beside the live one. Where the name server rotated its answers some took 14 s instead of 4 or 9, and with two dead addresses of three `withdraw` reached nobody in 2 runs of 3, and said so.
 A second developer read both parts of the fix and undid each alone, and its test then failed.
+
+**Still open.** A player whose machine has a route for IPv4 that leads nowhere never tries the IPv6 address of an origin whose name has both, unless it is given `--listen [::]:0`. The expected failure is
+`an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one`.

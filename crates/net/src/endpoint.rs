@@ -36,10 +36,11 @@ pub(crate) async fn bind(
     loop {
         let endpoint = bind_udp(config, meter.clone(), ports.clone()).await?;
         let address = endpoint.bound_sockets().first().copied().unwrap_or(config.listen);
-        match config.serve_relay.as_ref().map(|_| Relay::listen(address)).transpose() {
+        match config.serve_relay.as_ref().map(|_| Relay::listen(address, false)).transpose() {
             Ok(None) => return Ok((endpoint, Vec::new())),
             Ok(Some(listener)) => {
-                let beside = endpoint.bound_sockets().get(1).and_then(|&it| Relay::listen(it).ok());
+                let beside = endpoint.bound_sockets().get(1).copied();
+                let beside = beside.and_then(|it| Relay::listen(it, true).ok());
                 return Ok((endpoint, [listener].into_iter().chain(beside).collect()));
             }
             Err(_) if tries.next().is_some() => endpoint.close().await,

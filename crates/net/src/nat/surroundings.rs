@@ -103,4 +103,15 @@ mod tests {
         assert_eq!([of(&[7]), of(&[9, 9])], [Kind::Cone; 2]);
         assert_eq!([of(&[9]), of(&[7, 9]), of(&[9, 9, 8])], [Kind::Symmetric; 3]);
     }
+
+    /// Loopback has a route, and no origin answers at port 9.
+    #[test]
+    #[should_panic(expected = "known issue: a dead route for IPv4 hides an origin's IPv6 address")]
+    fn an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one() {
+        let [dead, other] = ["127.0.0.1:9", "[::1]:7400"].map(|it| it.parse().unwrap());
+        assert!(
+            usable_addresses(vec![dead, other], ([0; 4], 0).into()).contains(&other),
+            "known issue: a dead route for IPv4 hides an origin's IPv6 address"
+        );
+    }
 }

@@ -1,12 +1,13 @@
-//! An origin whose name leads to IPv6. Every peer listens at `0.0.0.0`, as it does by default.
+//! An origin that has IPv6. Players listen at `0.0.0.0`, as they do by default.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use patchswarm_net::{Address, Config, Event, usable_addresses};
 
 use crate::{
     internet::{Internet, Nat, PORT, public},
     nat::{is_direct, member, serving, transfer},
+    peer::Peer,
 };
 
 /// Host 1 is the origin, and host 3 a player with no IPv4. Returns whether their link is by UDP.
@@ -31,9 +32,15 @@ async fn link_without_ipv4(firewall: &str) -> Option<bool> {
     let (mut origin, _power) = internet.start_beside(1, PORT, config).await;
     let (mut player, _player_power) =
         internet.start_beside(3, 0, Config { relays, ..member(3) }).await;
+    let link = link_at(&mut player, &origin, found[1]).await;
+    transfer(&player, link, &mut origin).await;
+    Some(is_direct(&player, link))
+}
+
+async fn link_at(player: &mut Peer, origin: &Peer, at: SocketAddr) -> u64 {
     let mut tries = 0..4;
-    let link = loop {
-        player.network.dial(origin.network.id(), Address { direct: Some(found[1]), home: None });
+    loop {
+        player.network.dial(origin.network.id(), Address { direct: Some(at), home: None });
         let ended = player.wait(|event| match event {
             Event::Linked { link, .. } => Some(Some(link)),
             Event::DialFailed { .. } => Some(None),
@@ -44,9 +51,7 @@ async fn link_without_ipv4(firewall: &str) -> Option<bool> {
             // A new address answers no neighbour for a moment.
             None => assert!(tries.next().is_some(), "no dial got through"),
         }
-    };
-    transfer(&player, link, &mut origin).await;
-    Some(is_direct(&player, link))
+    }
 }
 
 #[tokio::test]
@@ -57,4 +62,18 @@ async fn a_player_with_only_ipv6_links_with_an_origin_that_has_a_name() {
 #[tokio::test]
 async fn a_player_with_only_ipv6_and_no_udp_links_by_tcp() {
     assert_ne!(link_without_ipv4("meta l4proto udp drop;").await, Some(true));
+}
+
+/// Its UDP socket takes IPv6 alone, so the link is by TCP.
+#[tokio::test]
+async fn a_player_with_only_ipv4_links_with_an_origin_that_listens_at_every_ipv6_address() {
+    let Some(mut internet) = Internet::new() else { return };
+    let listen = (Ipv6Addr::UNSPECIFIED, PORT).into();
+    let config =
+        Config { listen, relays: vec![public(1)], serve_relay: serving(true), ..member(1) };
+    let (mut origin, _power) = internet.start(1, Nat::None, config).await;
+    let config = Config { relays: vec![public(1)], ..member(3) };
+    let (mut player, _player_power) = internet.start(3, Nat::None, config).await;
+    let link = link_at(&mut player, &origin, public(1).parse().unwrap()).await;
+    transfer(&player, link, &mut origin).await;
 }
