@@ -1,6 +1,6 @@
 # A mirror passed `--down-mbit` in bursts
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester, who tried to break the fixes to mirrors.
 
@@ -9,9 +9,13 @@ Found as new. Severity S3. Mended.
 **Cause.** Only our reads were held back, so each new connection first filled its buffer at the line's speed.
 
 **Fix.** Under a limit, each request waits for its turn and asks for 0.4 s of it, which is paid for beforehand. A manifest is fetched in the same way, and again as a whole if its slices are not plainly of one
-file. A server that ignores ranges cannot be held back by us, except by our reads.
+file. A server that ignores ranges is held back only by our reads. A small receive buffer would hold it, but the HTTP library has no setting for one.
 
 **Test.** `a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit` and `a_manifest_that_is_replaced_between_slices_is_no_mix` in `crates/mirror/tests/slices.rs`, and
 `a_mirror_keeps_to_the_limit_from_its_first_byte` in `crates/cli/tests/commands/slow_web.rs`, whose server now honours the range. The first and the last were run without the fix, and failed.
 
 **Cost.** A player with a limit makes up to 2.5 requests a second for large files. A request that fails has still used its 0.4 s.
+The first form of this fix made [some downloads never finish](one-failed-slice-threw-a-generation-away.md).
+
+**Still open.** A web server that ignores ranges, or a manifest that is fetched again as a whole, passes `--down-mbit` in a burst as large as the system's receive buffer. The mean keeps to the limit. The expected failure is
+`a_server_that_ignores_ranges_is_held_to_the_limit`.

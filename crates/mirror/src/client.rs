@@ -96,8 +96,8 @@ impl Client {
         Ok(Delivery { generation: checked.ok_or(FetchError::Wrong)?, setback })
     }
 
-    /// Once some pieces have come, one failure must not throw them away: of a thousand requests,
-    /// one nearly always fails.
+    /// Once some pieces or slices have come, one failure must not throw them away: of a thousand
+    /// requests, one nearly always fails.
     async fn insist(
         &self,
         piece: Piece,
@@ -106,15 +106,20 @@ impl Client {
         has_company: bool,
         fortunes: &Fortunes,
     ) -> Result<(), FetchError> {
-        let (mut pause, mut first_failure) = (RETRY_PAUSE, None);
+        let (mut pause, mut first_failure, mut done) = (RETRY_PAUSE, None, 0);
         loop {
             let is_alone = !has_company || fortunes.setback.get().is_some();
             let turn = match is_alone {
                 true => (Some(fortunes.turn.write().await), None),
                 false => (None, Some(fortunes.turn.read().await)),
             };
-            let Err(error) = self.fill(&piece, place, throttle).await else { break };
+            let done_before = done;
+            let Err(error) = self.fill(&piece, place, &mut done, throttle).await else { break };
             drop(turn);
+            if done > done_before {
+                (pause, first_failure) = (RETRY_PAUSE, None);
+                fortunes.has_any_come.store(true, Relaxed);
+            }
             let is_hopeless = is_alone
                 && (first_failure.get_or_insert_with(Instant::now).elapsed() >= RETRY_FOR
                     || !fortunes.has_any_come.load(Relaxed));
@@ -129,22 +134,29 @@ impl Client {
         Ok(())
     }
 
+    /// Goes on from `done`, which counts the bytes of the slices that have come whole.
     async fn fill(
         &self,
-        Piece { url, range }: &Piece,
-        mut place: &mut [u8],
+        Piece { url: own, range }: &Piece,
+        place: &mut [u8],
+        done: &mut usize,
         throttle: &Throttle,
     ) -> Result<(), FetchError> {
-        let mut url = url.clone();
-        while !place.is_empty() {
-            let start = range.end - place.len() as u64;
-            let (mut body, mut prepaid) = self.ask(&url, start..range.end, throttle).await?;
-            let len = match body.is_range() {
-                true => prepaid.bytes as usize,
-                false if start == 0 => place.len(),
+        let mut url = own.clone();
+        while *done < place.len() {
+            let asked = self.ask(&url, range.start + *done as u64..range.end, throttle).await;
+            // The link that we were redirected to may have expired.
+            if url != *own && asked.as_ref().is_err_and(|error| !error.may_pass()) {
+                url = own.clone();
+                continue;
+            }
+            let (mut body, mut prepaid) = asked?;
+            let span = match body.is_range() {
+                true => *done..*done + prepaid.bytes as usize,
+                false if range.start == 0 => 0..place.len(),
                 false => return Err(FetchError::IgnoresRanges),
             };
-            let mut slice = place.split_off_mut(..len).expect("no more is paid for than is wanted");
+            let mut slice = &mut place[span.clone()];
             while !slice.is_empty() {
                 let chunk = body.read().await?.ok_or(FetchError::Truncated)?;
                 let (filled, rest) = slice.split_at_mut(chunk.len().min(slice.len()));
@@ -152,7 +164,7 @@ impl Client {
                 slice = rest;
                 throttle.pass(chunk.len(), &mut prepaid).await;
             }
-            url = body.url;
+            (*done, url) = (span.end, body.url);
         }
         Ok(())
     }

@@ -16,6 +16,14 @@ fn file(version: u8) -> Vec<u8> {
 
 /// Serves the version that each request's number gives, and tells the length of each answer.
 fn serve(version: fn(usize) -> u8) -> (String, Receiver<usize>) {
+    serve_unless(version, |_, _| None)
+}
+
+/// The same, unless a request's number and first line give another answer.
+fn serve_unless(
+    version: fn(usize) -> u8,
+    other: fn(usize, &str) -> Option<Vec<u8>>,
+) -> (String, Receiver<usize>) {
     let (listener, (sender, lengths)) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let url = format!("http://{}/file", listener.local_addr().unwrap());
@@ -23,6 +31,10 @@ fn serve(version: fn(usize) -> u8) -> (String, Receiver<usize>) {
         for (number, mut caller) in listener.incoming().flatten().enumerate() {
             let lines = BufReader::new(&caller).lines().map_while(Result::ok);
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            if let Some(answer) = head.first().and_then(|line| other(number, line)) {
+                caller.write_all(&answer).ok();
+                continue;
+            }
             let range =
                 head.iter().find_map(|it| it.strip_prefix("range: bytes=")?.split_once('-'));
             let (tag, bytes) = (version(number), file(version(number)));
@@ -48,11 +60,28 @@ fn limited() -> (Client, Throttle) {
     (Client::new().unwrap(), throttle)
 }
 
-#[tokio::test]
-async fn a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit() {
+fn manifest() -> Manifest {
     let (publisher, layout) = (Identity::from_bytes(&[1; 32]), Layout::new(50_000, 2048).unwrap());
     let terms = Terms::example(publisher.id());
-    let manifest = Manifest::publish(&file(0)[..], layout, terms, &publisher).unwrap();
+    Manifest::publish(&file(0)[..], layout, terms, &publisher).unwrap()
+}
+
+fn answer(head: &str, body: &[u8]) -> Vec<u8> {
+    let len = body.len();
+    let head = format!("HTTP/1.1 {head}\r\nContent-Length: {len}\r\nConnection: close\r\n\r\n");
+    [head.as_bytes(), body].concat()
+}
+
+/// The lengths of the slices that were served, and whether a setback was reported.
+async fn fetch_despite(other: fn(usize, &str) -> Option<Vec<u8>>) -> (Vec<usize>, bool) {
+    let ((url, lengths), (client, throttle)) = (serve_unless(|_| 0, other), limited());
+    let delivery = client.generation(&manifest(), &url, 0, &throttle).await.unwrap();
+    (lengths.try_iter().collect(), delivery.setback.is_some())
+}
+
+#[tokio::test]
+async fn a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit() {
+    let manifest = manifest();
     let (start, (url, lengths)) = (std::time::Instant::now(), serve(|_| 0));
     let (client, throttle) = limited();
     client.generation(&manifest, &url, 0, &throttle).await.unwrap();
@@ -65,4 +94,73 @@ async fn a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit() {
 async fn a_manifest_that_is_replaced_between_slices_is_no_mix() {
     let ((url, _), (client, throttle)) = (serve(|number| u8::from(number > 0)), limited());
     assert!(client.get_small(&url, 1 << 20, &throttle).await.unwrap().bytes == file(1));
+}
+
+#[tokio::test]
+async fn a_slice_that_fails_throws_no_other_away() {
+    let fetched = fetch_despite(|number, _| match number {
+        1 => Some(answer("503 ", &[])),
+        3 => Some(answer("206 ", &[0; 100])),
+        _ => None,
+    });
+    assert_eq!(fetched.await, (vec![LIMIT.1, LIMIT.1, 10_000], true));
+}
+
+#[tokio::test]
+async fn a_signed_link_that_expires_between_slices_is_renewed() {
+    let fetched = fetch_despite(|number, line| match line.contains('?') {
+        false => Some(answer(&format!("302 \r\nLocation: /file?{number}"), &[])),
+        true => (number > 2 && line.contains("?0")).then(|| answer("403 ", &[])),
+    });
+    assert_eq!(fetched.await, (vec![LIMIT.1, LIMIT.1, 10_000], false));
+}
+
+/// A cache may answer so for a file that it has just dropped.
+#[tokio::test]
+async fn the_whole_file_in_place_of_a_later_slice_will_do() {
+    let fetched = fetch_despite(|number, _| (number == 1).then(|| answer("200 ", &file(0))));
+    assert_eq!(fetched.await, (vec![LIMIT.1], false));
+}
+
+#[tokio::test]
+async fn a_manifest_comes_though_a_later_slice_is_lost_or_cut_short() {
+    let lost = serve_unless(|_| 0, |number, _| (number == 1).then(Vec::new));
+    let cut = serve_unless(
+        |_| 0,
+        |number, _| {
+            let head = "206 \r\nContent-Range: bytes 20000-39999/50000\r\nETag: \"0\"";
+            (number == 1).then(|| answer(head, &[0; LIMIT.1])[..1000].to_vec())
+        },
+    );
+    for (url, _) in [lost, cut] {
+        let (client, throttle) = limited();
+        assert!(client.get_small(&url, 1 << 20, &throttle).await.unwrap().bytes == file(0));
+    }
+}
+
+/// The server's buffer is small, so most of what it has written has crossed to the player.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+#[should_panic(expected = "known issue: a server that ignores ranges passes the limit in bursts")]
+async fn a_server_that_ignores_ranges_is_held_to_the_limit() {
+    use std::time::Duration;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_send_buffer_size(4096).and(socket.bind(([127, 0, 0, 1], 0).into())).unwrap();
+    let listener = socket.listen(1).unwrap();
+    let url = format!("http://{}/file", listener.local_addr().unwrap());
+    let (client, throttle) = limited();
+    // The file would take 500 s.
+    throttle.set_limit(Some(800));
+    tokio::spawn(async move { client.generation(&manifest(), &url, 0, &throttle).await.is_ok() });
+    let (mut caller, _) = listener.accept().await.unwrap();
+    caller.read_u8().await.unwrap();
+    let whole = answer("200 ", &file(0));
+    let written = tokio::time::timeout(Duration::from_secs(100), caller.write_all(&whole)).await;
+    assert!(
+        written.is_err(),
+        "known issue: a server that ignores ranges passes the limit in bursts"
+    );
 }

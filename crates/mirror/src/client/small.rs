@@ -35,7 +35,8 @@ impl Client {
         Ok(SmallFile::new(bytes, &url, body.url))
     }
 
-    /// `None` if the server's ranges are not plainly those of one file, as when it is replaced meanwhile.
+    /// `None` if the server's ranges are not plainly those of one file, as when it is replaced meanwhile,
+    /// or if a slice after the first fails.
     async fn get_in_slices(
         &self,
         url: &Url,
@@ -47,8 +48,9 @@ impl Client {
         while (bytes.len() as u64) < end {
             let start = bytes.len() as u64;
             let (mut body, prepaid) = match self.ask(&from, start..end, throttle).await {
+                Err(_) if start > 0 => return Ok(None),
                 // An empty file has no range.
-                Err(FetchError::Status(status)) if status == 416 || start > 0 => return Ok(None),
+                Err(FetchError::Status(status)) if status == 416 => return Ok(None),
                 asked => asked?,
             };
             if !body.is_range() {
@@ -60,7 +62,10 @@ impl Client {
             let Some((len, _)) = version else { return Ok(None) };
             end = (len <= len_max as u64).then_some(len).ok_or(FetchError::TooLong)?;
             let expected = end.min(start + prepaid.bytes);
-            append(&mut bytes, &mut body, len_max, throttle, prepaid).await?;
+            match append(&mut bytes, &mut body, len_max, throttle, prepaid).await {
+                Err(_) if start > 0 => return Ok(None),
+                appended => appended?,
+            }
             if bytes.len() as u64 != expected {
                 return Ok(None);
             }
