@@ -10,7 +10,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 use std::{env, io, thread};
 
-use patchswarm_runtime::{Controls, Ending, Limits, Options, Part, Peer, Report, files};
+use patchswarm_runtime::{
+    Controls, Ending, Limits, Options, Part, Peer, Report, files, load_manifest,
+};
 
 const KEYS: &str = "type pause, resume, slow, fast, leech, share, stop or cancel, then Enter";
 
@@ -23,12 +25,15 @@ fn launch() -> Result<ExitCode, Box<dyn Error>> {
     let [manifest, publisher, output, ticket @ ..] = &args[..] else {
         return Err("give MANIFEST PUBLISHER OUTPUT, and a TICKET unless the patch is open".into());
     };
-    let manifest = files::read_manifest(Path::new(manifest))?;
+    // A real launcher has this key built in, and gets its ticket from the studio's accounts.
+    let publisher = Some(publisher.parse()?);
+    // This also reads the publisher's statement beside it, which may withdraw the patch.
+    let location = Path::new(manifest);
+    let manifest = load_manifest(location, publisher)?;
     let part =
         Part::Player { output: output.into(), linger: Duration::from_secs(10), repair: false };
     let mut options = Options::new(manifest, part, files::with_suffix(output.as_ref(), ".state"));
-    // A real launcher has this key built in, and gets its ticket from the studio's accounts.
-    options.publisher = Some(publisher.parse()?);
+    (options.publisher, options.location) = (publisher, Some(location.into()));
     options.ticket = ticket.first().map(|path| files::read_ticket(path.as_ref())).transpose()?;
 
     let mut peer = Peer::start(options)?;

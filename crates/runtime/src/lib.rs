@@ -2,15 +2,16 @@
 //!
 //! ```no_run
 //! use std::{path::Path, time::Duration};
-//! use patchswarm_runtime::{Ending, Options, Part, Peer, Report, files};
+//! use patchswarm_runtime::{Ending, Options, Part, Peer, Report, files, load_manifest};
 //!
 //! # const STUDIO_KEY: &str = "";
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
-//! let manifest = files::read_manifest(Path::new("patch.manifest"))?;
+//! let publisher = Some(STUDIO_KEY.parse()?);
+//! let manifest = load_manifest(Path::new("patch.manifest"), publisher)?;
 //! let linger = Duration::from_secs(600);
 //! let part = Part::Player { output: "game".into(), linger, repair: false };
 //! let mut options = Options::new(manifest, part, "state".into());
-//! options.publisher = Some(STUDIO_KEY.parse()?);
+//! options.publisher = publisher;
 //! options.ticket = Some(files::read_ticket(Path::new("ticket"))?);
 //!
 //! let mut peer = Peer::start(options)?;

@@ -235,10 +235,18 @@ fn a_new_rust_project_needs_only_the_guide() {
     }
 
     let launch = Launch::new(MIB, "--open");
-    let _origin = launch.origin();
-    let mut run = Command::new(target.join("launcher/debug/launcher"));
-    run.args(["pub/patch.manifest", &publisher(&launch, "pub/patch.manifest"), "out"]);
-    run.current_dir(launch.path(""));
-    Process::spawn(run).expect_line("ready to play");
+    let origin = launch.origin();
+    let get = |output| {
+        let mut run = Command::new(target.join("launcher/debug/launcher"));
+        run.args(["pub/patch.manifest", &publisher(&launch, "pub/patch.manifest"), output]);
+        run.current_dir(launch.path(""));
+        Process::spawn(run)
+    };
+    get("out").expect_line("ready to play");
     launch.assert_is_the_patch("out");
+
+    // Only the file beside the manifest knows.
+    drop(origin);
+    launch.fail(&format!("withdraw {}", crate::statements::AS_PUBLISHER), 7, "no peer");
+    get("late").expect_failure(1, "withdrawn");
 }

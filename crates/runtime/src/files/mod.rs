@@ -36,7 +36,7 @@ pub enum Readers {
     OwnerOnly,
 }
 
-/// Reads and checks a manifest.
+/// Reads and checks a manifest as it was published. A launcher uses [`crate::load_manifest`], which also heeds a withdrawal.
 pub fn read_manifest(path: &Path) -> Result<Manifest, Error> {
     Manifest::from_bytes(&read_small(path)?)
         .map_err(|reason| Error::Manifest { path: path.into(), reason })
