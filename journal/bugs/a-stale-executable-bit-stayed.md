@@ -1,15 +1,18 @@
-# `get` left an executable bit that the patch did not have
+# `get --repair` left a wrong executable bit, or set one through a hard link
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S1. Mended.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent tester of the clients. Another, who attacked the first fix, found the rest.
 
-**How it showed.** If a folder differed from the patch only in that a file was executable, `get` said `saved` and left the bit on.
+**How it showed.** If a folder differed from the patch only in that a file was executable, `get --repair` said `saved` and left the bit on. And a bit
+that it did set was set on a backup by hard links too.
 
-**Cause.** The hand-over only ever set bits.
+**Cause.** An output whose bytes matched was handed over at once, and the hand-over only ever set bits.
 
-**Fix.** It clears them too, unless the file has another name, as in a backup by hard links.
+**Fix.** With `--repair`, a wrong bit makes a repair, which replaces a file that has other names by a copy. The hand-over changes no such file. A
+first fix cleared bits without `--repair` too, and so undid a player's own `chmod +x`; that is taken out.
 
-**Test.** `a_file_that_the_patch_does_not_mark_as_executable_loses_the_mark` in `crates/cli/tests/commands/folders.rs`, which fails without the fix.
+**Test.** `only_a_repair_takes_off_an_executable_bit_and_never_through_a_hard_link` in `crates/cli/tests/commands/folders.rs`, which fails without the
+fix.
 
-**Cost.** One more `stat` for each file.
+**Cost.** On a disk where every file is executable, `get --repair` of a sound folder hashes it again.

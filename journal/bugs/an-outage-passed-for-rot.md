@@ -7,14 +7,22 @@ Found as new. Severity S1. Mended.
 **How it showed.** Reads of a lone origin's file failed with EIO for 0.2 to 3 s. It took those generations for rotten, and wrote the few blocks that
 the players had of them over its only copy. Nobody ever finished, in 7 runs of 7. If the fault lasted, what it set aside was noise too.
 
-**Cause.** [A sector that cannot be read](rot-needed-a-manual-step.md) counted as bad after three tries with no pause.
+**Cause.** [A sector that cannot be read](rot-needed-a-manual-step.md) counted as bad after three tries with no pause. And a source never read a
+damaged generation again, but took blocks for it from anyone.
 
-**Fix.** A sector counts as bad only if it fails again after another part of the patch has been read from the disk itself, past the cache. If nothing
-can be read, the volume is gone: the read waits, and after 10 s the peer exits with 1, having changed nothing. In a patch too small to have another
-part, a sector must fail for those 10 s.
+**Fix.** The first sector to count as bad must fail for 10 s, and each must fail again after another part of the patch has been read past the cache.
+If nothing can be read, the volume is gone, and after those 10 s the peer exits with 1, having changed nothing. And a source asks for nothing of a
+damaged generation until a neighbour has it whole. Meanwhile it reads it again once an interval.
 
-**Test.** `a_volume_that_drops_out_is_waited_for_and_never_taken_for_damage` in `crates/runtime/src/patch/sectors.rs`, and
-`a_volume_that_drops_out_for_a_moment_is_not_taken_for_damage` in `crates/cli/tests/commands/get_faults.rs`. Both fail without the fix.
+**Test.** `a_volume_that_drops_out_is_waited_for_and_never_taken_for_damage` and `an_outage_is_waited_for_though_a_hole_can_be_read` in
+`crates/runtime/src/patch/sectors.rs`, `a_volume_that_drops_out_for_a_moment_is_not_taken_for_damage` in `crates/cli/tests/commands/get_faults.rs`,
+and `a_source_writes_nothing_over_what_nobody_has_whole_and_reads_it_again` in `crates/protocol/tests/rules/lingering.rs`. Each fails without its part
+of the fix.
 
-**Cost.** Stopping a peer can take 10 s while its volume is gone. A small patch on a disk that is bad throughout now gives an error, and is not
-fetched again.
+**Cost.** A run's first bad sector holds up a worker for 10 s, and so can delay a stop or a verdict by that much. A small patch on a disk that is bad
+throughout gives an error, and is not fetched again. A source no longer pieces a generation together from neighbours who each have only a part; one of
+them must finish it first.
+
+**Independent check.** An independent tester broke the first fix, which trusted one probe at once, with real outages of a loop device: a hole, a
+mapped page or the near part of a volume could still be read. The wait and the second reading were added for that. A bad stretch of 3 MiB had also
+passed for an outage, so more places are probed: `a_long_stretch_of_bad_sectors_is_no_outage`.

@@ -228,11 +228,20 @@ fn a_folder_of_many_files_is_downloaded_with_few_descriptors() {
 }
 
 #[test]
-fn a_file_that_the_patch_does_not_mark_as_executable_loses_the_mark() {
+fn only_a_repair_takes_off_an_executable_bit_and_never_through_a_hard_link() {
     let launch = folder_launch(MIB, "--open");
     let _origin = launch.origin();
     launch.get("out", "").expect_success();
-    fs::set_permissions(launch.path("out/data/world"), Permissions::from_mode(0o755)).unwrap();
+    let mode = |name: &str| fs::metadata(launch.path(name)).unwrap().permissions().mode() & 0o777;
+    for (name, backup, mode) in [("data/world", "world", 0o755), ("bin/game", "game", 0o644)] {
+        let path = launch.path("out").join(name);
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        fs::hard_link(path, launch.path(backup)).unwrap();
+    }
+    fs::set_permissions(launch.path("out/data/empty"), Permissions::from_mode(0o755)).unwrap();
     launch.get("out", "").expect_success();
+    assert_eq!(mode("out/data/empty"), 0o755);
+    launch.get("out", "--repair").expect_success();
     assert_eq!(tree(&launch.path("out")), tree(&launch.path("patch")));
+    assert_eq!([mode("world"), mode("game")], [0o755, 0o644]);
 }

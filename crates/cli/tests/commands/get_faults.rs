@@ -305,7 +305,8 @@ fn a_volume_that_drops_out_for_a_moment_is_not_taken_for_damage() {
     launch.seed("copy", "").expect("started");
     let copy = launch.path("copy").canonicalize().unwrap();
     let fault = ["-e", "pread64", "-e", "inject=pread64:error=EIO:when=1..30"];
-    let strace = [&["strace", "-f", "-o", "trace", "-P", copy.to_str().unwrap()], &fault[..]];
+    // With `-D` the seeder is our own child, and ends with the test.
+    let strace = [&["strace", "-D", "-f", "-o", "trace", "-P", copy.to_str().unwrap()], &fault[..]];
     let seed = launch.command("seed pub/patch.manifest copy --json --listen 127.0.0.1:0");
     let mut seeder = under(&strace.concat(), &seed);
     seeder.expect("progress");
@@ -321,7 +322,7 @@ fn an_output_that_has_no_room_to_become_the_patch_stays_in_its_place() {
     let launch = Launch::new(6 * MIB, "--open");
     fs::create_dir(launch.path("disk")).unwrap();
     let script = "mount -t tmpfs -o size=3m none disk && echo old > disk/out && \
-        { \"$@\" --repair; test $? = 8; } && grep -q old disk/out";
+        truncate -s 6m disk/out && { \"$@\" --repair; test $? = 8; } && grep -q old disk/out";
     let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
     under(&unshare, &launch.command(&GET.replace(" out ", " disk/out "))).expect_success();
 }

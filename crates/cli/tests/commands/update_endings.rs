@@ -49,7 +49,7 @@ fn assert_a_rewrite_ends_despite(
     let url = scripted(move |path, caller| match serves.load(Ordering::SeqCst) {
         true if path == "/release" => reply(caller, 200, &manifest),
         true => reply(caller, 404, b""),
-        false if path.ends_with(".statement") => reply(caller, 404, b""),
+        false if path.ends_with(".statement") && body != b"<html>" => reply(caller, 404, b""),
         false => reply(caller, status, &body),
     });
     let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();

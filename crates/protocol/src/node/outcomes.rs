@@ -96,6 +96,12 @@ impl Node {
     }
 
     fn on_inspected(&mut self, generation: u32, intact: bool, leftovers: Vec<Leftover>) {
+        if self.inventory.read_again(&mut self.cx, generation, intact) {
+            if self.inventory.is_whole(generation) {
+                self.gate.judge_spares(&mut self.cx, generation);
+            }
+            return;
+        }
         self.inventory.inspected(&mut self.cx, generation, intact);
         if intact {
             self.gate.judge_spares(&mut self.cx, generation);
@@ -163,14 +169,15 @@ impl Node {
         if self.inventory.is_complete() {
             (self.download.fed_at, self.download.gained_at) = (self.cx.now, self.cx.now);
         }
-        // Bad blocks go unnoticed until an origin can tag again, so it fetches as little as it can.
-        // But that rearranges its bytes, which are better left alone if nobody has the rest.
-        let salvages = self.cx.role == Role::Origin
-            && self.inventory.is_whole(generation)
-            && !self.download.holders(generation).is_empty();
+        let was_whole = self.inventory.is_whole(generation);
         self.inventory.damage(&mut self.cx, generation);
-        if salvages {
-            self.inventory.salvage(&mut self.cx, generation);
+        if was_whole && self.cx.role != Role::Player {
+            if self.download.holders(generation).is_empty() {
+                self.inventory.doubt(&self.cx, generation);
+            } else if self.cx.role == Role::Origin && !self.inventory.is_being_read(generation) {
+                // Bad blocks go unnoticed until an origin can tag again, so it fetches as little as it can.
+                self.inventory.salvage(&mut self.cx, generation);
+            }
         }
         if self.saved {
             self.carrier.damaged(&self.cx, generation, &mut self.inventory);

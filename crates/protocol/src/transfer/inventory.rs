@@ -1,5 +1,7 @@
 //! What we hold of each generation.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use patchswarm_coding::GENERATION_BLOCKS;
@@ -27,6 +29,7 @@ pub(crate) struct Inventory {
     /// The generations that have not been looked for on disk, in the order in which they will be.
     unread: VecDeque<u32>,
     inspecting: usize,
+    doubts: doubts::Doubts,
     pub(crate) importing: usize,
     /// Generations whose rank neighbours have not been told.
     pub(super) changed: BTreeSet<u32>,
@@ -89,6 +92,7 @@ impl Inventory {
             verified_bytes: whole.map(|it| cx.manifest.layout().file_len(it) as u64).sum(),
             unread: VecDeque::new(),
             inspecting: 0,
+            doubts: Default::default(),
             importing: 0,
             changed: BTreeSet::new(),
             reopened: BTreeSet::new(),
@@ -120,6 +124,7 @@ impl Inventory {
         self.state(generation) == Some(State::Lacking)
             && !self.open.contains_key(&generation)
             && !self.generations[generation as usize].reserved
+            && !self.is_doubted(generation)
     }
 
     pub(crate) fn held_if_lacking(&self, generation: u32) -> Option<u8> {

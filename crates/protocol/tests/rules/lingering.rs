@@ -80,3 +80,25 @@ fn a_source_that_mends_much_rot_takes_back_have_all_only_once_in_an_interval() {
     rig.wait(INTERVAL);
     assert_eq!(said(&mut rig).len(), 1);
 }
+
+#[test]
+fn a_source_writes_nothing_over_what_nobody_has_whole_and_reads_it_again() {
+    let mut rig = Rig::new(&Launch::of_generations(2), Role::Seeder);
+    rig.link(TAKER);
+    rig.link(HONEST);
+    rig.say(HONEST, Message::Have(vec![(0, 20)]));
+    rig.disk.rot(0);
+    assert!(!serves(&mut rig, 0));
+    rig.wait(INTERVAL * 3);
+    assert_eq!(rig.upload(HONEST, 8, Flaw::None), 0);
+    // The fault passes.
+    rig.disk.write(0, &rig.launch.bytes[..1]).unwrap();
+    rig.wait(INTERVAL * 2);
+    assert!(serves(&mut rig, 0));
+
+    rig.disk.rot(0);
+    assert!(!serves(&mut rig, 0));
+    rig.say(HONEST, Message::HaveAll);
+    fetch(&mut rig);
+    assert!(serves(&mut rig, 0));
+}

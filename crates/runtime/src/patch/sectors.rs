@@ -1,7 +1,7 @@
 //! Makes a sector that cannot be read look like any other damage, since writing to it mends it.
 //!
 //! A volume that has dropped out gives the same error, though its bytes are sound and must not be overwritten.
-//! So a sector counts as bad only if it fails while others can be read.
+//! So a sector counts as bad only if it fails while others can be read, and the first must do so for a while.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -21,7 +21,7 @@ const WRITES_MAX: u8 = 4;
 const BAD_MAX: usize = 16_384;
 
 /// How far from a sector that fails others are tried, before it and after.
-const PROBE_DISTANCES: [u64; 3] = [64 << 10, 1 << 20, 64 << 20];
+const PROBE_DISTANCES: [u64; 5] = [64 << 10, 1 << 20, 4 << 20, 16 << 20, 64 << 20];
 
 /// A volume may be gone for so long, and is tried so often meanwhile. Then its error is ours.
 const OUTAGE_MAX: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 10 });
@@ -90,8 +90,9 @@ impl BadSectors {
             let others = PROBE_DISTANCES.map(|it| [sector.checked_add(it), sector.checked_sub(it)]);
             let mut answers = others.into_iter().flatten().flatten().filter_map(&probe).peekable();
             let (has_others, is_late) = (answers.peek().is_some(), since.elapsed() > OUTAGE_MAX);
-            // In a patch too small to have others, only time can tell.
-            is_volume_there = if has_others { answers.any(|it| it) } else { is_late };
+            // A hole can be read with no volume, and a small patch has no others, so time must tell too.
+            let has_waited = is_late || (has_others && !self.bad().is_empty());
+            is_volume_there = has_waited && (!has_others || answers.any(|it| it));
             match (is_volume_there, is_late) {
                 (true, _) => {}
                 (false, true) => return Err(error),
@@ -128,6 +129,19 @@ mod tests {
             Ok(())
         };
         sectors.read(0, 100, &mut buffer, read, |_| Some(true)).map(|()| buffer)
+    }
+
+    #[test]
+    fn a_long_stretch_of_bad_sectors_is_no_outage() {
+        let (bad, patch) = (8 << 20..11 << 20, 0..20 << 20);
+        let read = |_, _: &mut [u8]| Err(io::Error::from_raw_os_error(libc::EIO));
+        let probe = |at| patch.contains(&at).then(|| !bad.contains(&at));
+        BadSectors::default().read(0, 19 << 19, &mut [0; 9], read, probe).unwrap();
+    }
+
+    #[test]
+    fn an_outage_is_waited_for_though_a_hole_can_be_read() {
+        assert_eq!(read_with(&BadSectors::default(), 7).unwrap(), [0; 10_000]);
     }
 
     /// The same file, of which nothing can be read for so many tries.

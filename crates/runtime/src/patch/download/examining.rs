@@ -49,7 +49,8 @@ impl Download {
                 file.forget_cached(output)?;
             }
             let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
-            if !fits || !damaged.is_empty() {
+            // Without `--repair` a mode may be the player's own doing, and is left.
+            if !fits || !damaged.is_empty() || (self.repair && file.has_wrong_modes()) {
                 break (file.version()?, damaged);
             }
             // On Windows the sync itself may move a change time, so it is not done over for that.
@@ -78,11 +79,16 @@ impl Download {
         } else {
             output.open(files::Access::Read).map(Into::into)
         };
-        files::ensure_own(output, &*opened.to("read", output)?)?;
+        let opened = opened.to("read", output)?;
+        files::ensure_own(output, &opened)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
         if self.repair {
-            ensure_room(layout.size().saturating_sub(version.len), output)?;
+            let held = match found.is_dir() {
+                true => version.held,
+                false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,
+            };
+            ensure_room(layout.size().saturating_sub(held), output)?;
         } else {
             let len = ranges.iter().map(|range| range.end - range.start).sum();
             ensure_room(len, output)?;
