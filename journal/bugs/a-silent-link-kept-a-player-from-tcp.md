@@ -21,7 +21,7 @@ In two histories with 39 such firewalls and 12 partitions, the slowest took 1.6 
 
 **Test.** `a_link_that_has_fallen_silent_does_not_keep_a_player_from_tcp`, `an_origin_that_a_new_firewall_has_silenced_is_reached_by_the_next_dial` and
 `an_origin_is_reached_by_the_first_dial_if_only_handshakes_are_dropped` in `crates/net/tests/links/firewalls.rs`. The last two were run without the second fix, and failed. They replace an expected failure that
-timed the verdict.
+timed the verdict, and the second keeps its settled link and its limit of 2 s, of which the dial takes 0.5 s.
 
 **Cost.** A few more datagrams to an origin that has fallen silent, and a round trip more for a second dial to a neighbour. A link to a source ends up on TCP if the first two tries of its handshake are lost.
 

@@ -204,8 +204,14 @@ async fn an_origin_that_a_new_firewall_has_silenced_is_reached_by_the_next_dial(
         let Some(mut internet) = Internet::new() else { return };
         let (mut origin, _power) = origin(&mut internet, 1, true).await;
         let (mut player, _, _player_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+        // A link that is new, or in trouble already, is given up sooner.
+        player.network.send(0, Lane::Control, pattern(1));
+        origin.frame().await;
+        sleep(Duration::from_secs(4)).await;
         drop_udp(&internet, dropped);
+        let start = Instant::now();
         assert!(is_next_dial_by_tcp(&mut player, &mut origin).await, "{dropped}");
+        assert!(start.elapsed() < Duration::from_secs(2), "{dropped}: {:?}", start.elapsed());
     }
 }
 
