@@ -98,6 +98,11 @@ pub enum Error {
          free {} MiB more, and update again", needed_mib - free_mib
     )]
     NoSpace { install: PathBuf, needed_mib: u64, free_mib: u64 },
+    #[error(
+        "the update needs room for {needed} more files and folders, but the disk of {install} has \
+         only {free} inodes free; delete some files there, and update again"
+    )]
+    NoInodes { install: PathBuf, needed: u64, free: u64 },
     #[error("stopped before the update was done; run the same command again to resume")]
     Stopped,
     #[error(
@@ -128,7 +133,7 @@ impl Error {
             | Self::Immovable(_)
             | Self::NoLinks(_) => Code::Conflict,
             Self::InstallInUse(_) | Self::FileInUse { .. } => Code::InUse,
-            Self::NoSpace { .. } => Code::NoSpace,
+            Self::NoSpace { .. } | Self::NoInodes { .. } => Code::NoSpace,
             Self::Stopped | Self::CancelledMidway => Code::Stopped,
         }
     }

@@ -204,7 +204,7 @@ impl<'a> Job<'a> {
     /// Returns false if it was only a pause that kept a rewrite from beginning.
     fn carry_out(
         &mut self,
-        Fitted { plan, schedule, download, disk_bytes }: Fitted,
+        Fitted { plan, schedule, download, disk_bytes, .. }: Fitted,
         survey: &Survey,
         supply: &mut dyn Supply,
     ) -> Result<bool, Error> {

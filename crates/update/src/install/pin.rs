@@ -14,6 +14,9 @@ use crate::Error;
 
 const COPIES: [&str; 2] = ["pin", "pin.copy"];
 
+/// A note that is there until a release has been admitted under the first pin.
+const UNTRIED: &str = "pin.untried";
+
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Pin {
     pub(super) publisher: PeerId,
@@ -59,6 +62,7 @@ pub(crate) fn pin_first(disk: &Disk, publisher: PeerId) -> Result<(), Error> {
         return Ok(());
     }
     let installed = record.map(|record| Installed { ready: false, ..record.installed });
+    disk.keep(UNTRIED, &())?;
     Pin { publisher, installed }.keep(disk)
 }
 
@@ -79,6 +83,7 @@ impl Job<'_> {
         }
         if let Some(installed) = self.last_installed() {
             if offered.product != installed.product {
+                self.drop_stray_pin(&offered)?;
                 let (installed, offered) = (installed.product, offered.product);
                 return Err(Error::OtherProduct { installed, offered });
             }
@@ -94,12 +99,25 @@ impl Job<'_> {
         self.keep_pin()
     }
 
+    /// The pinned key has turned out to be another game's, so the pin was meant for another folder.
+    /// It would keep this game's own releases out.
+    fn drop_stray_pin(&self, offered: &Installed) -> Result<(), Error> {
+        let is_stray = self.wishes.is_pinned
+            && self.pin.as_ref().is_some_and(|pin| pin.publisher == offered.publisher)
+            && self.record.as_ref().is_some_and(|it| it.installed.publisher != offered.publisher);
+        if is_stray && is_present(&self.disk.own(UNTRIED))? {
+            COPIES.into_iter().chain([UNTRIED]).try_for_each(|name| self.disk.forget(name))?;
+        }
+        Ok(())
+    }
+
     pub(super) fn keep_pin(&mut self) -> Result<(), Error> {
         let Installed { pinned: true, publisher, .. } = self.installed(false) else {
             return Ok(());
         };
         let installed = self.last_installed().map(|it| Installed { ready: false, ..it });
         let pin = Pin { publisher, installed };
+        self.disk.remove(&self.disk.own(UNTRIED))?;
         pin.keep(self.disk)?;
         self.pin = Some(pin);
         Ok(())

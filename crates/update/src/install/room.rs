@@ -15,12 +15,15 @@ use super::schedule::Schedule;
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Entry, Kind};
-use crate::platform::Sight;
+use crate::platform::{Grain, Sight};
 
 const MIB: u64 = 1 << 20;
 
-/// A file system gives each file whole blocks, and a name.
-pub(super) const FILE_OVERHEAD: u64 = 4096;
+/// A file system gives each file whole blocks, and a name. Some have larger blocks.
+const FILE_OVERHEAD_MIN: u64 = 4096;
+
+/// For the updater's own notes and folders.
+const SPARE_INODES: u64 = 32;
 
 /// A file of this many pieces is not copied for the sake of changing a quarter of it or less, even
 /// if there is room. That is from 256 MiB up, by the game's size.
@@ -32,6 +35,8 @@ pub(super) struct Fitted {
     pub(super) schedule: Schedule,
     pub(super) download: Download,
     pub(super) disk_bytes: u64,
+    /// New files, folders and links.
+    inodes: u64,
 }
 
 impl Job<'_> {
@@ -40,7 +45,7 @@ impl Job<'_> {
     pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
         if self.record.as_ref().is_some_and(|record| !record.installed.ready) {
             match self.fit(survey) {
-                Err(Error::NoSpace { .. }) => {}
+                Err(Error::NoSpace { .. } | Error::NoInodes { .. }) => {}
                 fitted => return fitted,
             }
         }
@@ -75,7 +80,7 @@ impl Job<'_> {
         loop {
             let fitted = self.measure(survey, &in_place, &held)?;
             if fitted.disk_bytes <= free {
-                return Ok(fitted);
+                return self.check_inodes(fitted.inodes).map(|()| fitted);
             }
             least = least.min(fitted.disk_bytes);
             if candidates.is_empty() {
@@ -107,6 +112,23 @@ impl Job<'_> {
         Ok(fs4::available_space(root).to("read", root)?.min(self.wishes.disk_max))
     }
 
+    /// A disk that does not answer is taken for a usual one.
+    fn grain(&self) -> Grain {
+        (self.disk.grain)(&self.disk.own("")).unwrap_or_default()
+    }
+
+    pub(super) fn file_overhead(&self) -> u64 {
+        self.grain().bytes.max(FILE_OVERHEAD_MIN)
+    }
+
+    fn check_inodes(&self, new: u64) -> Result<(), Error> {
+        let needed = new + SPARE_INODES;
+        match self.grain().free_inodes.filter(|&free| new > 0 && free < needed) {
+            Some(free) => Err(Error::NoInodes { install: self.disk.root().into(), needed, free }),
+            None => Ok(()),
+        }
+    }
+
     /// Only a file that is exactly some version of the game's. In any other, what looks like damage
     /// may be the player's own work, and a rewrite keeps no copy.
     fn may_rewrite(&self, entry: &Entry, file: &FoundFile, survey: &Survey) -> bool {
@@ -131,12 +153,13 @@ impl Job<'_> {
             |path: &&str| Some(build.find(path)?.size().saturating_sub(survey.file(path)?.len));
         let is_new = |path: &String| !survey.staged.contains_key(path);
         let new_files = plan.files.iter().filter(|file| file.is_staged && is_new(&file.path));
+        let inodes = (new_files.count() + self.new_folders_and_links(survey)) as u64;
         let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
             + self.growth_by_writes(&plan, survey)?
-            + (new_files.count() + self.new_folders_and_links(survey)) as u64 * FILE_OVERHEAD
+            + inodes * self.file_overhead()
             + in_place.iter().filter_map(growth).sum::<u64>()
             + schedule.stash_len();
-        Ok(Fitted { plan, schedule, download, disk_bytes })
+        Ok(Fitted { plan, schedule, download, disk_bytes, inodes })
     }
 
     /// The release's own, and the folders that old files keep while they are judged.

@@ -6,7 +6,6 @@ use super::Job;
 use super::download::{Download, Supply};
 use super::pace::Phase;
 use super::plan::Plan;
-use super::room::FILE_OVERHEAD;
 use super::step::{Files, Step};
 use crate::Error;
 
@@ -20,7 +19,8 @@ impl Job<'_> {
         let fitting = index.payloads.iter().enumerate().find(|(_, payload)| payload.from == *old);
         let Some((place, delta)) = fitting else { return Ok(()) };
         let changed = index.build.entries().iter().filter(|it| old.find(&it.path) != Some(it));
-        let staged: u64 = changed.map(|entry| entry.size() + FILE_OVERHEAD).sum();
+        let overhead = self.file_overhead();
+        let staged: u64 = changed.map(|entry| entry.size() + overhead).sum();
         let download = Download::of_payload(manifest, place, delta);
         if delta.size() > 0
             && download.size(manifest) + staged <= self.free_bytes()?

@@ -37,6 +37,15 @@ pub(crate) fn can_change(_: &std::path::Path) -> std::io::Result<bool> {
     Ok(true)
 }
 
+/// What a new file, folder or link takes besides its contents.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Grain {
+    /// The least that a folder takes, or 0 if that is not known.
+    pub(crate) bytes: u64,
+    /// `None` where the disk does not count them.
+    pub(crate) free_inodes: Option<u64>,
+}
+
 /// Paths that are in use, and by whom.
 pub(crate) type Users = BTreeMap<PathBuf, String>;
 

@@ -98,3 +98,30 @@ fn writing_to_blocks_that_a_backup_shares_needs_room() {
     player.bytes_shared = |_| 0;
     assert_eq!(player.update(&made).unwrap().plan().1, ["data/pak"]);
 }
+
+fn hundred_folders() -> Made {
+    let folders = (0..100).map(|number| (number.to_string(), Node::Folder));
+    release(&folders.chain(tree([("pak", file(1, 9))])).collect(), &[])
+}
+
+#[test]
+fn each_new_folder_needs_a_whole_cluster() {
+    let (made, mut player) = (hundred_folders(), Player::with(&saves()));
+    player.wishes.disk_max = 8 << 20;
+    player.grain = |_| Ok(Grain { bytes: 128 << 10, free_inodes: None });
+    assert!(matches!(player.refusal(&made), Error::NoSpace { .. }));
+    player.grain = |_| Ok(Grain { bytes: 4 << 10, free_inodes: None });
+    player.update(&made).unwrap();
+}
+
+#[test]
+fn each_new_folder_needs_an_inode() {
+    let (made, mut player) = (hundred_folders(), Player::with(&saves()));
+    player.grain = |_| Ok(Grain { bytes: 0, free_inodes: Some(100) });
+    assert!(matches!(player.refusal(&made), Error::NoInodes { .. }));
+    player.grain = |_| Ok(Grain { bytes: 0, free_inodes: Some(200) });
+    player.update(&made).unwrap();
+    // With nothing to make, none is asked for.
+    player.grain = |_| Ok(Grain { bytes: 0, free_inodes: Some(9) });
+    player.update(&made).unwrap();
+}

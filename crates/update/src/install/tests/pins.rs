@@ -59,3 +59,26 @@ fn another_publishers_other_game_is_refused_with_or_without_a_pin() {
         assert!(matches!(player.refusal(&other), Error::OtherProduct { .. }));
     }
 }
+
+#[test]
+fn an_update_that_is_aimed_at_another_games_folder_leaves_no_pin_there() {
+    let ((old, new), mut player) = (versions(), Player::with(&Tree::new()));
+    player.update(&release(&old, &[])).unwrap();
+    let other = release_as(&old, &[], 2, |recipe| recipe.product = "another".into());
+    let pinned_run = |player: &mut Player, made: &Made| {
+        let disk = Disk::new(player.root()).unwrap();
+        crate::install::pin_first(&disk, identity(2).id()).unwrap();
+        player.wishes.is_pinned = true;
+        let error = player.refusal(made);
+        player.wishes.is_pinned = false;
+        error
+    };
+    assert!(matches!(pinned_run(&mut player, &other), Error::OtherProduct { .. }));
+    player.update(&release(&new, &[])).unwrap();
+
+    // A pin under which a release of this game has been admitted is no mistake.
+    player.is_offline = true;
+    assert!(matches!(pinned_run(&mut player, &release_as(&old, &[], 2, |_| ())), Error::Stopped));
+    assert!(matches!(pinned_run(&mut player, &other), Error::OtherProduct { .. }));
+    assert!(matches!(player.refusal(&release(&new, &[])), Error::OtherPublisher { .. }));
+}
