@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
-    Error, Manifest, Options, Part, amended_manifest, load_manifest, move_records, read_statements,
+    Controls, Error, Loaded, Manifest, Options, Part, amended_manifest,
+    load_manifest_unless_stopped, move_records, read_statements,
 };
 use patchswarm_trust::Statement;
 use patchswarm_update::Release;
@@ -54,12 +55,15 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
         }
     }
     let top = all[0].state.clone();
+    let former: Vec<_> = all.iter().filter_map(former_state).collect();
     // The first comes last, once the others have left its folder.
     for options in all.iter_mut().rev() {
         let inner = inner_state(&top, &options.manifest);
         let elsewhere = if options.state == top { &inner } else { &top };
-        for state in [&top, &inner].into_iter().chain(&former_state(options)) {
-            options.manifest = amended_manifest(state, &options.manifest)?;
+        for top in former.iter().chain([&top]) {
+            for state in [top, &inner_state(top, &options.manifest)] {
+                options.manifest = amended_manifest(state, &options.manifest)?;
+            }
         }
         for note in withdrawal_notes(options).into_iter().flatten() {
             options.manifest =
@@ -98,7 +102,8 @@ pub(crate) fn note_withdrawal(options: &Options) {
     }
 }
 
-/// A seeder's default state folder once lay beside its payloads, and may know of a withdrawal.
+/// A seeder's default state folder once lay beside its first release's payloads, and may know of a
+/// withdrawal of any.
 fn former_state(options: &Options) -> Option<PathBuf> {
     let Part::Seeder { path, .. } = &options.part else { return None };
     Some(files::with_suffix(path, ".seed-state")).filter(|it| it.is_dir())
@@ -111,11 +116,12 @@ fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
 /// It has the same identity as `first`.
 fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
     let location = public.join(Release::MANIFEST);
-    let manifest = load_manifest(&location, first.publisher)?;
+    let Loaded { manifest, found_at } =
+        load_manifest_unless_stopped(&location, first.publisher, &Controls::default(), &drop)?;
     let state = inner_state(&first.state, &manifest);
     let mut options = Options { manifest, state, ticket: None, record: None, ..first.clone() };
     options.mirrors.clear();
-    (options.location, options.found_at) = (Some(location), None);
+    (options.location, options.found_at) = (Some(location), found_at);
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {
         *path = public.join(Release::PAYLOADS);
     }

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant, SystemTime};
 
 use clap::Args;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
+use patchswarm_runtime::files::{self, Lock, Readers};
 use patchswarm_runtime::{
     Error, Exchange, exchange_statements, is_url, load_manifest, load_manifest_as_published,
     read_statements, statement_location, without_password,
 };
-use patchswarm_trust::{Change, Identity, Manifest, Origin, PeerId, Statement};
+use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
 use patchswarm_update::Release;
 
 use crate::args::{parse_contact, parse_origin};
@@ -22,9 +22,6 @@ use crate::screen::print;
 /// Time for two commands that wait in vain for an origin.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
-
-/// Reads the manifest at a location, which this publisher must have signed.
-type Load = fn(&Path, PeerId) -> Result<Manifest, Error>;
 
 #[derive(Debug, Args)]
 struct StatementArgs {
@@ -163,15 +160,14 @@ impl StatementArgs {
     }
 
     fn open(&self) -> Result<(Manifest, Identity), Failure> {
-        self.open_with(|location, publisher| load_manifest(location, Some(publisher)))
-    }
-
-    fn open_with(&self, load: Load) -> Result<(Manifest, Identity), Failure> {
         let publisher = files::read_key(&self.publisher_key)?;
-        let manifest = load(&self.manifest, publisher.id()).map_err(|error| match error {
-            Error::WrongPublisher { .. } => Failure::NotThePublisher(self.publisher_key.clone()),
-            error => error.into(),
-        })?;
+        let manifest =
+            load_manifest(&self.manifest, Some(publisher.id())).map_err(|error| match error {
+                Error::WrongPublisher { .. } => {
+                    Failure::NotThePublisher(self.publisher_key.clone())
+                }
+                error => error.into(),
+            })?;
         // What the last command wrote may not have been uploaded yet.
         let folder = self.publisher_key.with_file_name("");
         Ok((amended_in(&folder, &manifest)?, publisher))
@@ -179,21 +175,30 @@ impl StatementArgs {
 
     /// A withdrawal builds on no earlier statement, so a damaged one is moved out of its way, or passed over.
     fn open_at_any_cost(&self) -> Result<(Manifest, Identity), Failure> {
-        let mut load: Load = |location, publisher| load_manifest(location, Some(publisher));
         loop {
-            match self.open_with(load) {
-                Err(Failure::Runtime(Error::Statement { path, .. })) if is_url(&path) => {
-                    print(format_args!("damaged    {}", path.display()));
-                    load = load_manifest_as_published;
-                }
+            match self.open() {
                 Err(Failure::Runtime(Error::Statement { path, .. })) => {
                     let aside = files::with_suffix(&path, ".damaged");
-                    std::fs::rename(&path, &aside).to("rename", &path)?;
+                    if is_url(&path) || std::fs::rename(&path, &aside).is_err() {
+                        print(format_args!("damaged    {}", path.display()));
+                        return self.open_past_damage();
+                    }
                     print(format_args!("damaged    {}", aside.display()));
                 }
                 opened => return opened,
             }
         }
+    }
+
+    /// Those statements that can be read still say where the origins are.
+    fn open_past_damage(&self) -> Result<(Manifest, Identity), Failure> {
+        let publisher = files::read_key(&self.publisher_key)?;
+        let mut manifest = load_manifest(&self.manifest, Some(publisher.id()))
+            .or_else(|_| load_manifest_as_published(&self.manifest, publisher.id()))?;
+        for path in statements_in(&self.publisher_key.with_file_name(""), &manifest) {
+            manifest = manifest.amended_by_any(&read_statements(path).unwrap_or_default());
+        }
+        Ok((manifest, publisher))
     }
 
     /// For a manifest on the web it lies beside the key, which may have signed many of one name.
@@ -283,13 +288,17 @@ impl StatementArgs {
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
 /// given the manifest's path or its URL.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
-    let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
-    let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
     let mut manifest = manifest.clone();
-    for name in names.into_iter().chain(release) {
-        manifest = manifest.amended_by_any(&read_statements(statement_location(&keys.join(name)))?);
+    for path in statements_in(keys, &manifest) {
+        manifest = manifest.amended_by_any(&read_statements(path)?);
     }
     Ok(manifest)
+}
+
+fn statements_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
+    let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
+    let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
+    names.into_iter().chain(release).map(|name| statement_location(&keys.join(name))).collect()
 }
 
 fn sign(manifest: &Manifest, publisher: &Identity, change: Change) -> Result<Manifest, Failure> {

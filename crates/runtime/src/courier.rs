@@ -25,8 +25,13 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
 
 /// The manifest under the latest statement that an origin has or, if none answers, a peer that we
 /// know of or a mirror. For a player that is about to act on what it has. Blocks likewise, or until
-/// `controls` are stopped. If no peer answers, a damaged statement on the web is an error.
-pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Manifest, Error> {
+/// `controls` are stopped. If no peer answers, a damaged statement on the web is an error, unless the
+/// player's own peer `had_a_neighbour` [lately](crate::WORD_LASTS): one behind a NAT cannot be called.
+pub fn ask_for_statements(
+    options: &Options,
+    had_a_neighbour: bool,
+    controls: &Controls,
+) -> Result<Manifest, Error> {
     let manifest = amended_manifest(&options.state, &options.manifest)?;
     let ask = async {
         let mut asked = manifest.clone();
@@ -40,7 +45,7 @@ pub fn ask_for_statements(options: &Options, controls: &Controls) -> Result<Mani
                 (latest, _) if latest.withdrawal().is_some() => return Ok(latest),
                 // Each such answer is a later statement of the publisher's, so this ends.
                 (latest, _) if latest.terms().origins != asked.terms().origins => asked = latest,
-                (_, Some(damage)) if is_alone => return Err(damage),
+                (_, Some(damage)) if is_alone && !had_a_neighbour => return Err(damage),
                 (latest, _) => return Ok(latest),
             }
         }

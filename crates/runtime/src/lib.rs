@@ -69,8 +69,8 @@ mod workers;
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
 pub use courier::{ask_for_statements, exchange_statements};
-pub use driver::Exchange;
 pub use driver::backlog::Backlog;
+pub use driver::{Exchange, WORD_LASTS};
 pub use error::Error;
 pub use host::Host;
 pub use location::{

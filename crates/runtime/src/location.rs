@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, without_password};
 use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
@@ -11,8 +11,12 @@ use tokio::time::{sleep, timeout};
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::{Controls, Error, Options, Report, workers};
 
-/// How long a player waits for a peer that it has dialled, or for a mirror. It may well be offline.
+/// How long a player waits for a peer that it has dialled, or repeats a request that a mirror fails.
+/// It may well be offline.
 pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
+
+/// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
+pub(crate) const ENQUIRY_MAX: Duration = Duration::from_secs(10);
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
@@ -120,8 +124,8 @@ pub(crate) async fn enquire(
     fetch_statements(&url, manifest, client, &Throttle::default()).await
 }
 
-/// Asks until the mirror answers, or for `time`. After that it is taken to have no statement, unless
-/// it has sent a damaged one, which is the error.
+/// Asks until the mirror answers, and begins no request after `time`. After that, or [`ENQUIRY_MAX`] in
+/// all, it is taken to have no statement, unless it has sent a damaged one, which is the error.
 pub(crate) async fn insist(
     mirror: &str,
     manifest: &Manifest,
@@ -129,18 +133,22 @@ pub(crate) async fn insist(
     pause: Duration,
     time: Duration,
 ) -> Result<Vec<Statement>, Error> {
-    let mut so_far = Ok(Vec::new());
+    let (began, mut so_far) = (Instant::now(), Ok(Vec::new()));
     let asking = async {
-        loop {
+        while began.elapsed() < time {
             match enquire(mirror, manifest, client).await {
-                Ok(statements) => return statements,
+                answer @ Ok(_) => {
+                    so_far = answer;
+                    break;
+                }
                 damage @ Err(Error::Statement { .. }) => so_far = damage,
                 Err(_) => {}
             }
             sleep(pause).await;
         }
     };
-    timeout(time, asking).await.map_or(so_far, Ok)
+    timeout(ENQUIRY_MAX, asking).await.ok();
+    so_far
 }
 
 /// Beside which a running peer looks for statements, as it does on the mirrors.
@@ -153,10 +161,12 @@ fn as_url(location: &Path) -> Option<&str> {
     location.to_str().filter(|_| is_url(location))
 }
 
-/// Where a link leads. One to a pipe, such as `/dev/stdin`, leads nowhere.
+/// Where a link leads, or one on the way, which may be pointed elsewhere while we run. One to a
+/// pipe, such as `/dev/stdin`, leads nowhere.
 fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
     match path.is_symlink() {
         true => files::if_present(path.canonicalize()).to("read", path),
+        false if path.ancestors().any(Path::is_symlink) => Ok(path.canonicalize().ok()),
         false => Ok(None),
     }
 }
@@ -202,7 +212,7 @@ async fn fetch_statements(
 }
 
 /// A statement that is not signed is usually left over from another patch.
-fn unless_damaged(
+pub(crate) fn unless_damaged(
     statements: Vec<Statement>,
     manifest: &Manifest,
 ) -> Result<Vec<Statement>, StatementError> {

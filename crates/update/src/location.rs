@@ -57,10 +57,10 @@ fn load(
     if let Err(error @ (Failed::Fetch { .. } | Failed::Manifest { .. } | Failed::Statement { .. })) =
         &loaded
         && let Some(kept) = kept_manifest(install, location)?
-        && pinned.or(recorded).is_none_or(|key| key == kept.publisher())
+        && pinned.or(recorded).is_none_or(|key| key == kept.manifest.publisher())
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
-        return Ok(runtime::Loaded { manifest: kept, found_at: None });
+        return Ok(kept);
     }
     loaded.map_err(|error| match error {
         runtime::Error::Stopped if controls.is_cancelled() => {

@@ -3,10 +3,11 @@
 use std::io;
 use std::num::NonZero;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{self as runtime, Controls, Ending, Part, Peer, Selected};
 
@@ -23,6 +24,8 @@ pub(crate) struct Swarm {
     received: Vec<Arc<Mutex<(u64, u64)>>>,
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
+    /// Whether the latest peer had one within [`runtime::WORD_LASTS`] of its last report.
+    had_a_neighbour: Arc<AtomicBool>,
 }
 
 struct Running {
@@ -35,8 +38,8 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        let (received, mirror_reasons) = Default::default();
-        Self { options, lingers, pace, running: None, received, mirror_reasons }
+        let (received, mirror_reasons, had_a_neighbour) = Default::default();
+        Self { options, lingers, pace, running: None, received, mirror_reasons, had_a_neighbour }
     }
 
     pub(crate) fn received(&self) -> (u64, u64) {
@@ -73,6 +76,10 @@ fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
     }
 }
 
+fn has_links(report: &runtime::Report) -> bool {
+    matches!(report, runtime::Report::Progress(it) if it.detail.links > 0)
+}
+
 impl Supply for Swarm {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
         let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
@@ -88,7 +95,9 @@ impl Supply for Swarm {
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
         let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
         self.received.push(received.clone());
-        let reasons = self.mirror_reasons.clone();
+        let (reasons, had_a_neighbour) =
+            (self.mirror_reasons.clone(), self.had_a_neighbour.clone());
+        let mut heard_at = None;
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
             let owner = &pace.controls;
@@ -105,7 +114,14 @@ impl Supply for Swarm {
                         pace.withdrawn.get_or_init(|| reason.clone());
                     }
                     if let Some(bytes) = bytes_in(&report) {
-                        *received.lock().unwrap_or_else(PoisonError::into_inner) = bytes;
+                        let mut received = received.lock().unwrap_or_else(PoisonError::into_inner);
+                        if bytes.0 > received.0 || has_links(&report) {
+                            heard_at = Some(Instant::now());
+                        }
+                        *received = bytes;
+                        let is_lately =
+                            heard_at.is_some_and(|at| at.elapsed() < runtime::WORD_LASTS);
+                        had_a_neighbour.store(is_lately, Ordering::SeqCst);
                     }
                     match report {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
@@ -154,7 +170,9 @@ impl Supply for Swarm {
 
     /// Always, since a download proves nothing of the time after it, nor that its senders would tell.
     fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
-        self.options.manifest = runtime::ask_for_statements(&self.options, &self.pace.controls)?;
+        let had_a_neighbour = self.had_a_neighbour.load(Ordering::SeqCst);
+        self.options.manifest =
+            runtime::ask_for_statements(&self.options, had_a_neighbour, &self.pace.controls)?;
         if self.options.manifest.withdrawal().is_some() {
             // A peer that is still serving holds the state folder.
             self.end();

@@ -11,7 +11,7 @@ use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
-use crate::install::{Disk, Download, Job, POLL, Pace, Supply, Wishes, kept_manifest, place_of};
+use crate::install::{Disk, Download, Job, POLL, Pace, Supply, WebPlace, Wishes, kept_manifest};
 use crate::swarm::Swarm;
 use crate::{Error, Release, Report};
 
@@ -134,10 +134,11 @@ fn backlog_max(report: &Report) -> usize {
 fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
     let updated = update(options, false, pace);
     if let (Err(error @ Error::Older { .. }), Some(location)) = (&updated, &options.peer.location)
-        && let Some(manifest) = kept_manifest(&options.install, location)?
+        && let Some(runtime::Loaded { manifest, found_at }) =
+            kept_manifest(&options.install, location)?
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
-        let peer = runtime::Options { manifest, found_at: None, ..options.peer.clone() };
+        let peer = runtime::Options { manifest, found_at, ..options.peer.clone() };
         return match update(&Options { peer, ..options.clone() }, true, pace) {
             // The record is the old release's again.
             Err(Error::NotBegun) => update(options, false, pace),
@@ -149,7 +150,6 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
 
 fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Error> {
     let Options { install, linger, allow_older, disk_max, peer } = options;
-    let location = peer.location.clone();
     remember_pin(install, peer.publisher)?;
     let signer = peer.manifest.publisher();
     if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
@@ -160,7 +160,7 @@ fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Er
     let peer = kept_within(&disk, install, peer);
     runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
-    let fetched_from = location.as_deref().filter(|it| runtime::is_url(it)).map(place_of);
+    let fetched_from = WebPlace::of(&peer);
     let wishes =
         Wishes { is_pinned, allow_older: *allow_older, disk_max, fetched_from, only_to_finish };
     let mut job = Job::new(&disk, &release, wishes, pace)?;

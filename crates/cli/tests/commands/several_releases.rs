@@ -11,6 +11,7 @@ use patchswarm_trust::{Block, Identity, Proof, Ticket};
 use crate::harness::{Launch, Process, free_port};
 use crate::http::Site;
 use crate::updates::{self, release};
+use crate::withdrawals::withdrawal_of;
 
 fn two_releases() -> Launch {
     let launch = updates::released("--open");
@@ -240,4 +241,28 @@ fn the_first_releases_health_warns_when_another_has_ended() {
     site.wait_until(|site| {
         String::from_utf8_lossy(&site.request("GET", "/health").1).contains("release_ended")
     });
+}
+
+#[test]
+fn a_withdrawal_that_a_seeder_of_version_one_kept_for_another_release_still_stands() {
+    let launch = two_releases();
+    let manifest = "pub1/public/release.manifest";
+    let id = files::read_manifest(&launch.path(manifest)).unwrap().id();
+    let state = format!("pub2/public/release.payloads.seed-state/also/{id:.16}");
+    fs::create_dir_all(launch.path(&state)).unwrap();
+    let file = withdrawal_of(&launch, manifest, "pub2/publisher.key");
+    launch.write(&format!("{state}/{id}.statement"), file);
+    let line = "seed pub2/public/release.manifest pub2/public/release.payloads --also pub1/public";
+    launch.start(line).expect("withdrawn");
+}
+
+#[test]
+fn a_running_origin_finds_a_withdrawal_where_the_link_to_another_releases_manifest_leads() {
+    let launch = two_releases();
+    fs::rename(launch.path("pub2/public/release.manifest"), launch.path("stored")).unwrap();
+    std::os::unix::fs::symlink("../../stored", launch.path("pub2/public/release.manifest"))
+        .unwrap();
+    let mut origin = origin(&launch, launch.port, &["pub1", "pub2"]);
+    launch.write("stored.statement", withdrawal_of(&launch, "stored", "pub2/publisher.key"));
+    origin.expect("withdrawn");
 }

@@ -13,6 +13,7 @@ use crate::harness::{Launch, PATIENCE, Process};
 use crate::update_faults::{can_run, fetch_everything, held_at, update};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::web::{reply, scripted};
+use crate::withdrawals::withdrawal_of;
 
 fn withdraw(launch: &Launch) {
     launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
@@ -41,7 +42,8 @@ fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
                 return reply(caller, 200, &fs::read(&statement).unwrap_or_default());
             };
             writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
-            std::thread::sleep(PATIENCE);
+            std::thread::sleep(Duration::from_secs(3));
+            reply(caller, 404, b"");
         });
         let mut command = update(&launch, &format!("{options} --mirror {url} --json --commands"));
         command.stdin(input);
@@ -135,4 +137,34 @@ fn the_asking_comes_from_the_address_given_and_ends_at_a_stop() {
     assert_eq!(caller.ip().to_string(), "127.0.0.2");
     mirror.set_nonblocking(true).unwrap();
     assert!(mirror.accept().is_err());
+}
+
+/// The last look cannot call this neighbour again, just as if it were behind a NAT.
+#[test]
+fn a_damaged_file_on_a_mirror_stops_no_update_whose_peer_has_had_a_neighbour() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let url = scripted(|path, caller| match path {
+        "/release.payloads.statement" => reply(caller, 200, b""),
+        _ => reply(caller, 404, b""),
+    });
+    let origin = updates::origin(&launch, "--no-http");
+    let mut player = held_before_the_commit(&launch, &format!("--mirror {url}"));
+    drop(origin);
+    player.kill().end();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_last_look_waits_for_a_slow_mirror() {
+    let launch = released("--open");
+    let statement = withdrawal_of(&launch, MANIFEST, "pub2/publisher.key");
+    let url = scripted(move |_, caller| {
+        std::thread::sleep(Duration::from_secs(4));
+        reply(caller, 200, &statement);
+    });
+    let line = format!("update {MANIFEST} --install v2 --mirror {url}");
+    launch.start(&line).expect_failure(11, "crashes");
 }

@@ -160,3 +160,28 @@ fn a_last_look_follows_an_origin_that_a_mirror_says_has_moved() {
     let line = format!("update {MANIFEST} --install v2 --mirror {url}");
     launch.start(&line).expect_failure(11, "crashes");
 }
+
+/// The name has too many dead addresses for the peer's own dials to get there in time.
+#[test]
+fn a_resumed_download_that_is_whole_follows_an_origin_that_a_mirror_says_has_moved() {
+    let launch = Launch::new(16 * MIB, "--open");
+    leave_a_whole_download(&launch);
+    let moved = format!("--origins-down --move-origin 0=many.test:{}", launch.port);
+    launch.fail(&format!("amend {AS_PUBLISHER} {moved}"), 7, "has not heard yet");
+    let amendment = launch.read(STATEMENT);
+    launch.write(STATEMENT, withdrawal(&launch));
+    let line = "origin pub/patch.manifest patch --key pub/origin-0.key --no-http --json";
+    let mut origin =
+        Process::spawn(launch.command(&format!("{line} --listen 127.0.0.200:{}", launch.port)));
+    origin.expect("withdrawn");
+    std::fs::remove_file(launch.path(STATEMENT)).unwrap();
+
+    let url = scripted(move |_, caller| reply(caller, 200, &amendment));
+    let hosts: String =
+        (1..20).chain([200]).map(|it| format!("127.0.0.{it} many.test\n")).collect();
+    let line = format!("get pub/patch.manifest --output out --mirror {url}/patch");
+    match launch.start_with_hosts(&hosts, &line) {
+        Some(mut player) => player.expect_failure(11, "crashes"),
+        None => crate::skip("this test needs a mount namespace"),
+    }
+}

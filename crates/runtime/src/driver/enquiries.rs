@@ -11,10 +11,7 @@ use tokio::time::timeout;
 
 use super::joined;
 use crate::Error;
-use crate::location::{enquire, insist};
-
-/// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
-pub(super) const ENQUIRY_MAX: Duration = Duration::from_secs(10);
+use crate::location::{ENQUIRY_MAX, enquire, insist};
 
 /// Between requests to a mirror that holds up a save.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);

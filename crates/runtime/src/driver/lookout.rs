@@ -1,6 +1,7 @@
 //! A server watches for a withdrawal that is put beside its manifest. If it was down or cut off when
 //! that was made, nobody else may be left to tell it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use patchswarm_mirror::LazyClient;
@@ -9,39 +10,62 @@ use patchswarm_trust::{Manifest, Statement};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use super::enquiries::ENQUIRY_MAX;
 use super::joined;
-use crate::location::enquire;
-use crate::{Options, is_url, read_statements, statement_location};
+use crate::location::{ENQUIRY_MAX, enquire, unless_damaged};
+use crate::{Error, Options, is_url, read_statements, statement_location};
+
+type Found = Result<Vec<Statement>, Error>;
 
 /// Looks once a key interval, and ends when it has found one. Seeders are too many to keep asking a
 /// web server, so they do that only while they are cut off.
-pub(super) fn watch(options: &Options) -> impl Future<Output = Vec<Statement>> + use<> {
+///
+/// A file that is still being copied is read again next time. If it is then a damaged withdrawal of
+/// this very patch, and unchanged, that is the error, as it would be at a start.
+pub(super) fn watch(options: &Options) -> impl Future<Output = Found> + use<> {
     let (manifest, client) = (options.manifest.clone(), LazyClient::default());
     let mut places: Vec<_> = options.location.iter().chain(&options.found_at).cloned().collect();
     places.retain(|place| !is_url(place) || options.part.role() == Role::Origin);
     async move {
+        let (mut last_seen, mut warned) = (vec![Vec::new(); places.len()], BTreeSet::new());
         loop {
             sleep(manifest.terms().key_interval).await;
-            for place in &places {
-                let statements = match is_url(place) {
+            for (place, last_seen) in places.iter().zip(&mut last_seen) {
+                let path = statement_location(place);
+                let found = match is_url(place) {
                     true => ask(place, &manifest, &client).await,
-                    false => read(statement_location(place)).await,
+                    false => read(path.clone()).await,
                 };
-                let amended = manifest.amended_by_any(&statements.unwrap_or_default());
+                match &found {
+                    Ok(_) => _ = warned.remove(place),
+                    Err(error) if warned.insert(place) => {
+                        tracing::warn!(%error, "still serving, though this may be a withdrawal");
+                    }
+                    Err(_) => {}
+                }
+                let statements = found.unwrap_or_default();
+                let amended = manifest.amended_by_any(&statements);
                 if amended.withdrawal().is_some() {
-                    return amended.statements().cloned().collect();
+                    return Ok(amended.statements().cloned().collect());
+                }
+                if std::mem::replace(last_seen, statements.clone()) == statements {
+                    unless_damaged(statements, &manifest)
+                        .map_err(|reason| Error::Statement { path, reason })?;
                 }
             }
         }
     }
 }
 
-async fn ask(url: &Path, manifest: &Manifest, client: &LazyClient) -> Option<Vec<Statement>> {
-    timeout(ENQUIRY_MAX, enquire(url.to_str()?, manifest, client)).await.ok()?.ok()
+/// The error is for a file that is there, and damaged.
+async fn ask(url: &Path, manifest: &Manifest, client: &LazyClient) -> Found {
+    match timeout(ENQUIRY_MAX, enquire(&url.to_string_lossy(), manifest, client)).await {
+        Ok(found @ (Ok(_) | Err(Error::Statement { .. }))) => found,
+        _ => Ok(Vec::new()),
+    }
 }
 
-/// A file that is still being copied is read again next time. A pipe would never answer.
-async fn read(path: PathBuf) -> Option<Vec<Statement>> {
-    joined(spawn_blocking(move || path.is_file().then(|| read_statements(path).ok())?).await)
+/// A pipe would never answer.
+async fn read(path: PathBuf) -> Found {
+    let read = move || if path.is_file() { read_statements(path) } else { Ok(Vec::new()) };
+    joined(spawn_blocking(read).await)
 }

@@ -53,6 +53,7 @@ use mirrors::Mirrors;
 pub(crate) use question::Question;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};
+pub use statements::WORD_LASTS;
 
 /// How often progress is sampled and reported.
 const TICK: Duration = Duration::from_secs(1);
@@ -222,7 +223,7 @@ impl Driver {
                     self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
                 }
                 statements = self.audience.answer() => {
-                    statements.iter().for_each(|statement| _ = self.adopt(statement));
+                    statements?.iter().for_each(|statement| _ = self.adopt(statement));
                 }
                 result = self.saving.finished() => finished = Some(result?),
                 result = self.keeper.finished() => result?,

@@ -15,9 +15,10 @@ use crate::{Error, Options};
 /// How many of the neighbours that it remembers a player asks, besides the origins.
 const NEIGHBOURS_ASKED: usize = 16;
 
+#[derive(Clone)]
 pub(crate) struct Question {
     manifest: Manifest,
-    peers: Vec<Origin>,
+    neighbours: Vec<Origin>,
     from: Option<SocketAddr>,
     patience: Patience,
 }
@@ -26,15 +27,22 @@ impl Question {
     pub(crate) fn new(manifest: &Manifest, options: &Options) -> Self {
         Self {
             manifest: manifest.clone(),
-            peers: [manifest.terms().origins.clone(), known_peers(options)].concat(),
+            neighbours: known_peers(options),
             // On any port, since a peer of ours may be serving on the one that is named.
             from: options.listen.map(|listen| SocketAddr::new(listen.ip(), 0)),
             patience: Patience::players(ASKING_MAX, options.limits.up),
         }
     }
 
+    /// The same question for the origins that `manifest` names, unless it was put to those.
+    pub(super) fn follow(&mut self, manifest: &Manifest) -> Option<Self> {
+        let asked = std::mem::replace(&mut self.manifest, manifest.clone());
+        (asked.terms().origins != manifest.terms().origins).then(|| self.clone())
+    }
+
     pub(crate) async fn ask(self) -> Result<Exchange, Error> {
-        let Self { manifest, peers, from, patience } = self;
+        let Self { manifest, neighbours, from, patience } = self;
+        let peers = [manifest.terms().origins.clone(), neighbours].concat();
         let mut config = base_config(&manifest, rand::random());
         config.listen = from.unwrap_or(config.listen);
         Exchange::with(&manifest, config, &peers, patience, Exchange::is_settled).await

@@ -25,7 +25,7 @@ const HEAD_START: Duration = Duration::from_secs(1);
 
 /// For so long after its last link has closed, a player does not count as reaching no peer. One that
 /// has all that it needs may well have hung up.
-const WORD_LASTS: Duration = Duration::from_secs(60);
+pub const WORD_LASTS: Duration = Duration::from_secs(60);
 
 /// How long a neighbour has to answer a withdrawal with its own copy, before its link is closed.
 const ANSWER_MAX: Duration = Duration::from_secs(2);
@@ -46,8 +46,10 @@ pub(super) struct Audience {
     origins: BTreeMap<LinkId, PeerId>,
     /// What a save waits for, unless an origin speaks first.
     question: JoinSet<Result<Exchange, Error>>,
+    /// That question, until it is settled. An amendment may name other origins to put it to.
+    unsettled: Option<Question>,
     /// A server's, for a withdrawal beside its manifest.
-    pub(super) lookout: JoinSet<Vec<Statement>>,
+    pub(super) lookout: JoinSet<Result<Vec<Statement>, Error>>,
     last_closed_at: Option<Time>,
     /// When each was last sent our statement.
     told_at: BTreeMap<LinkId, Time>,
@@ -66,14 +68,22 @@ pub(super) struct Audience {
 
 impl Audience {
     /// Waits for the question or the lookout to end, and returns what it has brought. Safe to cancel.
-    pub(super) async fn answer(&mut self) -> Vec<Statement> {
+    pub(super) async fn answer(&mut self) -> Result<Vec<Statement>, Error> {
         tokio::select! {
             Some(answer) = self.question.join_next() => {
-                joined(answer).iter().flat_map(|it| it.manifest.statements().cloned()).collect()
+                let answer = joined(answer);
+                if answer.as_ref().is_ok_and(Exchange::is_settled) {
+                    self.settle();
+                }
+                Ok(answer.iter().flat_map(|it| it.manifest.statements().cloned()).collect())
             }
             Some(found) = self.lookout.join_next() => joined(found),
             else => pending().await,
         }
+    }
+
+    fn settle(&mut self) {
+        (self.question, self.unsettled) = (JoinSet::new(), None);
     }
 
     fn forget(&mut self, link: LinkId) {
@@ -95,7 +105,7 @@ impl Driver {
             && message.lane() == Lane::Control
             && self.audience.origins.contains_key(link)
         {
-            self.audience.question = JoinSet::new();
+            self.audience.settle();
         }
         match &input {
             Input::Linked { link, peer, .. } => {
@@ -142,6 +152,10 @@ impl Driver {
         if let Change::Servers { serial, origins, mirrors } = statement.change.clone()
             && !self.is_withdrawn()
         {
+            let unsettled = self.audience.unsettled.as_mut().filter(|_| self.saved_at.is_none());
+            if let Some(question) = unsettled.and_then(|it| it.follow(&manifest)) {
+                self.audience.question.spawn(question.ask());
+            }
             self.machine.handle(self.at.now, Input::Amended(Arc::new(manifest)));
             self.news.push(Report::Amended { serial, origins, mirrors });
         }
@@ -152,6 +166,7 @@ impl Driver {
     /// mirror may have supplied it.
     pub(super) fn ask_before_saving(&mut self, options: &Options) {
         let question = Question::new(self.links.manifest(), options);
+        self.audience.unsettled = Some(question.clone());
         self.audience.question.spawn(async {
             sleep(HEAD_START).await;
             question.ask().await

@@ -36,7 +36,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use disk::Disk;
 pub(crate) use download::{Download, News, Supply};
-pub(crate) use kept_manifest::{kept_manifest, place_of};
+pub(crate) use kept_manifest::{WebPlace, kept_manifest};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use pin::Pin;
@@ -71,7 +71,7 @@ pub(crate) struct Job<'a> {
     guess: Option<Download>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Wishes {
     /// The caller has checked the release's publisher against a key of its own.
     pub(crate) is_pinned: bool,
@@ -79,8 +79,8 @@ pub(crate) struct Wishes {
     /// The release is wanted only if it has begun to change the game.
     pub(crate) only_to_finish: bool,
     pub(crate) disk_max: u64,
-    /// The [place](place_of) on the web that gave the manifest.
-    pub(crate) fetched_from: Option<patchswarm_trust::Digest>,
+    /// What gave the manifest.
+    pub(crate) fetched_from: Option<WebPlace>,
 }
 
 impl<'a> Job<'a> {

@@ -73,7 +73,7 @@ impl Case {
         };
         let survivor = |tree: Tree| {
             let survivor =
-                Player { wishes: player.wishes, sight: self.sight, ..Player::with(&tree) };
+                Player { wishes: player.wishes.clone(), sight: self.sight, ..Player::with(&tree) };
             self.assert_is_sound(&survivor, has_ended);
             survivor
         };

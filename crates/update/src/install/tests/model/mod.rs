@@ -200,7 +200,8 @@ impl Story {
         }));
         let result = self.player.update(&made);
         let outcome = result.as_ref().map(Run::plans).map_err(Error::to_string);
-        let Player { wishes, is_offline, sight, .. } = self.player;
+        let Player { is_offline, sight, .. } = self.player;
+        let wishes = self.player.wishes.clone();
         let disk_max = wishes.disk_max;
         self.history.push(format!("to {version}, {disk_max} B, {trouble:?}: {outcome:?}"));
         if let Trouble::Cut(_, kind) = trouble {

@@ -1,0 +1,94 @@
+//! A withdrawal that lies beside a manifest is found, however that manifest was reached.
+
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::symlink;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use patchswarm_runtime::files;
+use patchswarm_trust::{Change, Statement};
+
+use crate::harness::{Launch, MIB};
+use crate::statements::{AS_PUBLISHER, STATEMENT};
+use crate::update_faults::{can_run, under};
+use crate::updates::{self, MANIFEST, assert_holds};
+use crate::web::{reply, scripted};
+use crate::withdrawals::{withdrawal, withdrawal_of};
+
+#[test]
+fn a_running_origin_finds_one_though_the_link_to_its_folder_leads_elsewhere_by_now() {
+    let launch = Launch::new(MIB, "--open");
+    symlink("pub", launch.path("current")).unwrap();
+    let line = "origin current/patch.manifest patch --key pub/origin-0.key --no-http";
+    let mut origin = launch.start(line);
+    origin.expect("started");
+    fs::remove_file(launch.path("current")).unwrap();
+    launch.write(STATEMENT, withdrawal(&launch));
+    origin.expect("withdrawn");
+}
+
+#[test]
+fn a_running_origin_does_not_go_on_beside_one_with_a_flipped_bit() {
+    let launch = Launch::new(MIB, "--open");
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
+    let change = Change::withdrawal(manifest.id(), "crashes");
+    let mut file = Statement::to_file([&Statement::issue(&manifest, &publisher, change)]);
+    *file.iter_mut().nth_back(2).unwrap() ^= 1;
+    let mut origin = launch.origin();
+    launch.write(STATEMENT, file);
+    origin.expect_failure(3, "not a whole patchswarm statement");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a running origin serves beside a cut withdrawal")]
+fn a_running_origin_does_not_go_on_beside_one_that_was_cut_short() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write("manifest", launch.read("pub/patch.manifest"));
+    let _origin = launch.origin();
+    launch.write(STATEMENT, &withdrawal(&launch)[..60]);
+    let code = launch.start("get manifest --output out").end().0;
+    assert_ne!(code, Some(0), "known issue: a running origin serves beside a cut withdrawal");
+}
+
+#[test]
+fn a_damaged_statement_that_cannot_be_moved_away_stops_no_withdrawal() {
+    let launch = Launch::new(MIB, "--open");
+    let mut origin = launch.origin();
+    launch.write(STATEMENT, "");
+    fs::create_dir_all(launch.path(&format!("{STATEMENT}.damaged/in-the-way"))).unwrap();
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
+    origin.expect("withdrawn");
+}
+
+/// The first run says "begun", and is killed before its first change to the game.
+#[test]
+fn an_update_that_goes_on_from_a_kept_manifest_looks_where_that_was_found() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = updates::released("--open");
+    let (manifest, is_gone) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(false)));
+    let (gone, file) = (is_gone.clone(), withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
+    let url = scripted(move |path, caller| match (path, gone.load(Ordering::SeqCst)) {
+        ("/latest", false) => {
+            write!(caller, "HTTP/1.1 302 \r\nLocation: /2\r\nConnection: close\r\n\r\n").ok();
+        }
+        ("/2", _) => reply(caller, 200, &manifest),
+        ("/2.statement", true) => reply(caller, 200, &file),
+        _ => reply(caller, 404, b""),
+    });
+    let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
+    let line = format!("update {url}/latest --install game --publisher {pin}");
+    let origin = updates::origin(&launch, "--no-http");
+    let kill = "strace -f -o trace -e renameat2 -e inject=renameat2:signal=KILL:when=1 -P dropped -P added -P pak";
+    let first = launch.command(&format!("{line} --listen 127.0.0.1:0"));
+    under(&kill.split(' ').collect::<Vec<_>>(), &first).end();
+    assert_holds(&launch, "game", "v1");
+
+    drop(origin);
+    is_gone.store(true, Ordering::SeqCst);
+    launch.start(&line).expect_failure(11, "crashes");
+    assert_holds(&launch, "game", "v1");
+}

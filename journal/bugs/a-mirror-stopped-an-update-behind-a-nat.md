@@ -1,0 +1,18 @@
+# An empty file on a mirror stopped an update whose neighbour was behind a NAT
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the fixes.
+
+**How it showed.** The origin went down, and a player got every byte from a neighbour behind a home router. A mirror had an empty file for a statement. The
+update ended with 3.
+
+**Cause.** [A damaged file stops a player that reaches no peer](a-withdrawal-that-was-cut-short-passed-for-none.md). The last look judged that by its own calls,
+and it cannot call a peer behind a NAT.
+
+**Fix.** The update's own peer counts too, by the rule for `get`: it had a neighbour within a minute of its last report.
+
+**Test.** `a_damaged_file_on_a_mirror_stops_no_update_whose_peer_has_had_a_neighbour` in `crates/cli/tests/commands/update_last_look.rs`. It was run without the
+fix, and failed.
+
+**Cost.** A later run that has the whole download starts no peer. If it can call nobody it has no word of the present, and the file still stops it.
