@@ -1,6 +1,6 @@
 # An empty file on a mirror stopped an update whose neighbour was behind a NAT
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -10,9 +10,12 @@ update ended with 3.
 **Cause.** [A damaged file stops a player that reaches no peer](a-withdrawal-that-was-cut-short-passed-for-none.md). The last look judged that by its own calls,
 and it cannot call a peer behind a NAT.
 
-**Fix.** The update's own peer counts too, by the rule for `get`: it had a neighbour within a minute of its last report.
+**Fix.** The update's own peer counts too, by the rule for `get`: it had a neighbour within a minute of its last report, and has not gone on with mirrors alone since.
 
 **Test.** `a_damaged_file_on_a_mirror_stops_no_update_whose_peer_has_had_a_neighbour` in `crates/cli/tests/commands/update_last_look.rs`. It was run without the
 fix, and failed.
 
 **Cost.** A later run that has the whole download starts no peer. If it can call nobody it has no word of the present, and the file still stops it.
+
+**Still open.** An update that had its download from the swarm is installed if the release is withdrawn after that, no peer can be called, and the withdrawal's upload is damaged. It sees only an unsigned
+file, which any mirror could make up to stop a sound update, so the two promises conflict. The expected failure is `a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before`.

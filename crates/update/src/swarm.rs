@@ -24,7 +24,8 @@ pub(crate) struct Swarm {
     received: Vec<Arc<Mutex<(u64, u64)>>>,
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
-    /// Whether the latest peer had one within [`runtime::WORD_LASTS`] of its last report.
+    /// Whether the latest peer had one within [`runtime::WORD_LASTS`] of its last report, and has
+    /// not gone on with mirrors alone since.
     had_a_neighbour: Arc<AtomicBool>,
 }
 
@@ -117,6 +118,8 @@ impl Supply for Swarm {
                         let mut received = received.lock().unwrap_or_else(PoisonError::into_inner);
                         if bytes.0 > received.0 || has_links(&report) {
                             heard_at = Some(Instant::now());
+                        } else if bytes.1 > received.1 {
+                            heard_at = None;
                         }
                         *received = bytes;
                         let is_lately =

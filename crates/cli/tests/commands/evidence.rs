@@ -76,9 +76,15 @@ fn a_kept_proof_reaches_later_arrivals_and_survives_their_restart() {
     assert!(!launch.has(proof));
 }
 
-/// So many come at once that the origin writes them off its loop.
+/// So many come at once that the origin writes them off its loop. On a busy machine it may have them
+/// all before a kill. That launch must pass too, but another is then needed.
 #[test]
 fn an_origin_killed_in_a_mass_conviction_keeps_what_it_declared_and_learns_the_rest() {
+    assert!((0..8).any(|_| kill_in_a_mass_conviction()), "the kill came too late to show anything");
+}
+
+/// Returns whether each kill came while proofs were still to come.
+fn kill_in_a_mass_conviction() -> bool {
     const CULPRITS: usize = 1500;
     let launch = Launch::new(MIB, "");
     let options = launch.admit("witness");
@@ -88,22 +94,27 @@ fn an_origin_killed_in_a_mass_conviction_keeps_what_it_declared_and_learns_the_r
     let _witness = launch.seed("patch", &options);
     let kept = || fs::read_dir(launch.path("pub/origin-0.key.state/evidence")).unwrap().count();
 
-    let mut declared = Vec::new();
-    for lifetime in [1, 30, 100] {
+    let (mut declared, mut is_in_time) = (Vec::new(), true);
+    for (lifetime, next) in [(1, 30), (30, 100), (100, 1)] {
         let mut origin = launch.origin();
         (0..lifetime).for_each(|_| _ = origin.expect("expelled"));
         origin.kill().end();
         declared.extend(origin.seen.iter().filter_map(|it| Some(it["proof"].as_str()?.to_owned())));
-        assert!(kept() < CULPRITS, "the kill came too late to show anything");
         let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
         for path in &declared {
             Proof::from_bytes(&launch.read(path)).unwrap().verify(&manifest).unwrap();
+        }
+        // The next round waits for new convictions, so there must be enough left.
+        is_in_time = kept() + next <= CULPRITS;
+        if !is_in_time {
+            break;
         }
     }
     let mut origin = launch.origin();
     while origin.expect("progress")["expelled"] != CULPRITS {}
     origin.terminate().expect_success();
     assert_eq!(kept(), CULPRITS);
+    is_in_time
 }
 
 #[test]

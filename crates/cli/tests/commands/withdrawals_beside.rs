@@ -92,3 +92,24 @@ fn an_update_that_goes_on_from_a_kept_manifest_looks_where_that_was_found() {
     launch.start(&line).expect_failure(11, "crashes");
     assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn a_neighbour_that_left_before_the_mirror_was_used_does_not_excuse_a_cut_upload() {
+    let launch = Launch::new(1000, "--open");
+    let (patch, upload) = (launch.bytes.clone(), withdrawal(&launch));
+    let has_left = Arc::new(AtomicBool::new(false));
+    let serves = has_left.clone();
+    let url = scripted(move |path, caller| match path {
+        "/patch" if serves.load(Ordering::SeqCst) => reply(caller, 200, &patch),
+        "/patch" => reply(caller, 503, b""),
+        "/patch.statement" => reply(caller, 200, &upload[..60]),
+        _ => reply(caller, 404, b""),
+    });
+    let mut neighbour = launch.get("early", "");
+    let mut player = launch.get("out", &format!("--mirror {url}/patch {}", neighbour.contact()));
+    while player.expect("progress")["links"] != 1 {}
+    neighbour.terminate().end();
+    while player.expect("progress")["links"] != 0 {}
+    has_left.store(true, Ordering::SeqCst);
+    player.expect_failure(3, "not a whole patchswarm statement");
+}

@@ -24,7 +24,8 @@ use crate::{Error, Options, Report};
 const HEAD_START: Duration = Duration::from_secs(1);
 
 /// For so long after its last link has closed, a player does not count as reaching no peer. One that
-/// has all that it needs may well have hung up.
+/// has all that it needs may well have hung up. It does count if it lacked a part then, and has had
+/// that from mirrors.
 pub const WORD_LASTS: Duration = Duration::from_secs(60);
 
 /// How long a neighbour has to answer a withdrawal with its own copy, before its link is closed.
@@ -51,6 +52,8 @@ pub(super) struct Audience {
     /// A server's, for a withdrawal beside its manifest.
     pub(super) lookout: JoinSet<Result<Vec<Statement>, Error>>,
     last_closed_at: Option<Time>,
+    /// How much had come from mirrors by then, unless the download was all here.
+    mirror_bytes_then: Option<u64>,
     /// When each was last sent our statement.
     told_at: BTreeMap<LinkId, Time>,
     owed_receipts: BTreeSet<LinkId>,
@@ -117,6 +120,13 @@ impl Driver {
             Input::Closed(link) => {
                 self.audience.last_closed_at = Some(self.at.now.monotonic);
                 self.audience.forget(*link);
+                if self.role == Role::Player && self.audience.told_at.is_empty() {
+                    let had = self.machine.node().progress();
+                    let lacks = had.verified_bytes + had.checked_bytes + had.unchecked_bytes
+                        < self.saving.patch().wanted_bytes();
+                    self.audience.mirror_bytes_then =
+                        lacks.then(|| self.mirrors.throttle.mirror_bytes());
+                }
             }
             Input::Message(link, _) if self.audience.forgers.contains(link) => return None,
             Input::Message(link, Message::Statement(statement)) => {
@@ -181,11 +191,10 @@ impl Driver {
     /// For a player that reaches no peer, a damaged statement on the web may be the only sign of a
     /// withdrawal. It is not signed, so it stops nobody who has a neighbour.
     pub(super) fn check_statements_on_the_web(&mut self) -> Result<(), Error> {
-        let is_alone = self.audience.told_at.is_empty()
-            && self
-                .audience
-                .last_closed_at
-                .is_none_or(|at| at + WORD_LASTS < self.at.now.monotonic);
+        let Audience { told_at, last_closed_at, mirror_bytes_then, .. } = &self.audience;
+        let is_word_old = last_closed_at.is_none_or(|at| at + WORD_LASTS < self.at.now.monotonic)
+            || mirror_bytes_then.is_some_and(|then| then < self.mirrors.throttle.mirror_bytes());
+        let is_alone = told_at.is_empty() && is_word_old;
         match self.role == Role::Player && is_alone {
             true => self.mirrors.enquiries.take_damage().map_or(Ok(()), Err),
             false => Ok(()),
