@@ -15,8 +15,8 @@ that is long or ends a frame.
 
 **Test.** `a_caller_that_pings_without_end_gets_few_answers` in `crates/net/tests/links/quic.rs`, and `short_packets_that_end_no_frame_get_few_answers_and_a_frame_its_own_at_once` in
 `crates/net/src/channel/tests.rs`. Both were run without the fix, and failed. The first replaces an expected failure that asked for the link to be closed. The tests that open many paths now lift the
-allowance, so that they still reach the code that they attack. With the allowance, a second path opens at once, a third after 4 s, and eight did not open in 40 s. So the first test pings two paths,
-where the old one pinged eight, and `tools/siege` pings only one.
+allowance, so that they still reach the code that they attack. With the allowance, a second path opens at once, a third after 4 s, and eight did not open in 40 s. So the first test lifts it while its eight
+paths open and restores it for the pings, and `tools/siege` pings only one path.
 
 **Cost.** One more patch to carry. After a run of lost acknowledgements on an idle link, the next may wait half a second. The first attempt kept QUIC from following a link that changed its port four times
 in a row, so what a link carries now earns it more.

@@ -44,8 +44,8 @@ impl Meter {
         self.bytes.swap(0, Relaxed)
     }
 
-    pub(crate) fn allow_all(&self) {
-        self.allows_all.store(true, Relaxed);
+    pub(crate) fn allow_all(&self, is_on: bool) {
+        self.allows_all.store(is_on, Relaxed);
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{
 #[tokio::test]
 async fn a_caller_cannot_have_us_probe_addresses_of_its_choice() {
     let victim = Peer::start(config(1)).await;
-    victim.network.answer_without_limit();
+    victim.network.answer_without_limit(true);
     let (target, address) = (at(&victim), victim.network.local_addr());
     let attack = move || {
         let strangers: Vec<_> = (0..32).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
