@@ -15,7 +15,7 @@ and it cannot call a peer behind a NAT.
 **Test.** `a_damaged_file_on_a_mirror_stops_no_update_whose_peer_has_had_a_neighbour` in `crates/cli/tests/commands/update_last_look.rs`. It was run without the
 fix, and failed.
 
-**Cost.** A later run that has the whole download starts no peer. If it can call nobody it has no word of the present, and the file still stops it.
+**Cost.** A later run that has the whole download starts no peer. If it can call nobody it has no word of the present, and [the file still stops it](a-mirror-stops-a-later-run-behind-a-nat.md).
 
 **Still open.** An update that had its download from the swarm is installed if the release is withdrawn after that, no peer can be called, and the withdrawal's upload is damaged. It sees only an unsigned
 file, which any mirror could make up to stop a sound update, so the two promises conflict. The expected failure is `a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before`.

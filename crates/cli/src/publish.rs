@@ -138,7 +138,7 @@ impl Launch {
         let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew };
 
         let out = std::path::absolute(&args.out).to("find", &args.out)?;
-        let out = resolve(&out);
+        let out = resolve(&out, LINKS_MAX);
         for path in published {
             let patch = path.canonicalize().to("read", path)?;
             if out.starts_with(&patch) {
@@ -191,14 +191,20 @@ impl Drop for Out {
     }
 }
 
+/// How many links that lead nowhere yet are followed. A loop of them must end.
+const LINKS_MAX: u32 = 8;
+
 /// Where an absolute path will lead once its missing folders have been made.
-fn resolve(path: &Path) -> PathBuf {
+fn resolve(path: &Path, links: u32) -> PathBuf {
     path.components().fold(PathBuf::new(), |mut so_far, part| {
         match part {
             std::path::Component::ParentDir => _ = so_far.pop(),
             _ => so_far.push(part),
         }
-        so_far.canonicalize().unwrap_or(so_far)
+        so_far.canonicalize().unwrap_or_else(|_| match so_far.read_link() {
+            Ok(target) if links > 0 => resolve(&so_far.with_file_name(target), links - 1),
+            _ => so_far,
+        })
     })
 }
 

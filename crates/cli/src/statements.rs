@@ -85,7 +85,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     if let Some(reason) = old.withdrawal() {
         return Err(Error::Withdrawn(reason.into()).into());
     }
-    let new = sign(old, &publisher, args.change(old, before.replaced.as_ref())?)?;
+    let new = sign(old, &publisher, args.change(&before)?)?;
     if before.answered.is_empty() && !args.origins_down {
         return Err(Failure::NobodyAsked);
     }
@@ -117,7 +117,8 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
 
 impl AmendArgs {
     /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.
-    fn change(&self, old: &Manifest, earlier: Option<&Statement>) -> Result<Change, Failure> {
+    fn change(&self, before: &Exchange) -> Result<Change, Failure> {
+        let (old, earlier) = (&before.manifest, before.replaced.as_ref());
         let mut origins: Vec<_> = old.terms().origins.iter().map(|it| it.address.clone()).collect();
         for (index, address) in &self.move_origin {
             let missing = || Failure::NoSuchServer(format!("origin {index}"));
@@ -128,7 +129,14 @@ impl AmendArgs {
             let was_listed = old.published_mirrors().contains(url)
                 || earlier.is_some_and(|it| matches!(&it.change, Change::Servers { mirrors, .. } if mirrors.contains(url)));
             if !was_listed && !old.terms().mirrors.contains(url) {
-                return Err(Failure::NoSuchServer(format!("mirror {url}")));
+                // With no peer to show the earlier list, nothing says that the last run was not this one.
+                if !before.answered.is_empty() || old.statement().is_none() {
+                    return Err(Failure::NoSuchServer(format!("mirror {url}")));
+                }
+                tracing::warn!(
+                    "{} is not listed: it has been removed already, or is misspelt",
+                    without_password(url)
+                );
             }
             mirrors.retain(|it| it != url);
         }

@@ -27,7 +27,9 @@ impl Health {
     pub(crate) fn of(board: &Board, now: Instant) -> Self {
         // It must stay up to tell callers so, and a supervisor should not restart it for its silence.
         if board.withdrawn {
-            return Self { healthy: true, failures: Vec::new(), warnings: vec!["withdrawn"] };
+            let warnings =
+                those_that_hold([(true, "withdrawn"), (board.has_lost_a_release, "release_ended")]);
+            return Self { healthy: true, failures: Vec::new(), warnings };
         }
         let Some((status, heard_at)) = &board.status else {
             return Self { healthy: false, failures: vec!["starting"], warnings: Vec::new() };

@@ -114,3 +114,14 @@ fn a_removal_that_nobody_heard_of_can_be_run_again() {
     std::fs::rename(launch.path("kept"), launch.path(STATEMENT)).unwrap();
     launch.succeed(&line);
 }
+
+#[test]
+fn a_removal_can_be_run_again_while_the_origin_is_still_down() {
+    let launch = Launch::new(1000, "--open");
+    let origin = launch.origin();
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
+    drop(origin);
+    let line = format!("amend {AS_PUBLISHER} --remove-mirror http://localhost:1/b --origins-down");
+    launch.fail(&line, 7, "run this again");
+    launch.fail(&line, 7, "run this again");
+}

@@ -80,3 +80,10 @@ fn keys_do_not_get_into_the_patch_by_way_of_a_folder_that_does_not_exist() {
     let launch = with_a_build();
     launch.fail("publish build --origin a:1 --out new/../build/keys", 2, "inside the patch");
 }
+
+#[test]
+fn nor_by_way_of_a_link_through_such_a_folder() {
+    let launch = with_a_build();
+    std::os::unix::fs::symlink("new/../build", launch.path("late")).unwrap();
+    launch.fail("publish build --origin a:1 --out new/../late/keys", 2, "inside the patch");
+}

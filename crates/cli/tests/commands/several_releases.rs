@@ -224,7 +224,18 @@ fn a_withdrawal_that_a_seeder_of_version_one_kept_still_stands() {
 
 #[test]
 fn the_first_releases_health_warns_when_another_has_ended() {
-    let launch = two_releases();
+    assert_health_warns_of_an_end(&two_releases());
+}
+
+#[test]
+fn it_does_so_though_the_first_is_withdrawn() {
+    let (launch, manifest) = (two_releases(), "pub1/public/release.manifest");
+    let file = withdrawal_of(&launch, manifest, "pub2/publisher.key");
+    launch.write(&format!("{manifest}.statement"), file);
+    assert_health_warns_of_an_end(&launch);
+}
+
+fn assert_health_warns_of_an_end(launch: &Launch) {
     let mut origin = Process::spawn(launch.command(&format!(
         "origin pub1/public/release.manifest pub1/public --also pub2/public \
          --key pub2/origin-0.key --json --http 127.0.0.1:0 --listen 127.0.0.1:{}",
@@ -237,7 +248,7 @@ fn the_first_releases_health_warns_when_another_has_ended() {
     let payloads = "pub2/public/release.payloads";
     let edited = Vec::from_iter(launch.read(payloads).iter().map(|byte| !byte));
     File::options().write(true).open(launch.path(payloads)).unwrap().write_all(&edited).unwrap();
-    let _player = update(&launch, "pub2");
+    let _player = update(launch, "pub2");
     site.wait_until(|site| {
         String::from_utf8_lossy(&site.request("GET", "/health").1).contains("release_ended")
     });

@@ -179,6 +179,21 @@ fn a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before()
     );
 }
 
+/// A neighbour behind a NAT may still be up. The run would see no more than it does here.
+#[test]
+#[should_panic(expected = "known issue: a damaged file stops a later run")]
+fn a_damaged_file_on_a_mirror_stops_no_later_run_of_an_update_that_had_a_neighbour() {
+    assert!(can_run("strace true"), "known issue: a damaged file stops a later run");
+    let launch = released("--open");
+    fetch_everything(&launch, "");
+    let url = scripted(|path, caller| match path {
+        "/release.payloads.statement" => reply(caller, 200, b""),
+        _ => reply(caller, 404, b""),
+    });
+    let code = Process::spawn(update(&launch, &format!("--mirror {url}"))).end().0;
+    assert_eq!(code, Some(0), "known issue: a damaged file stops a later run");
+}
+
 #[test]
 fn a_last_look_waits_for_a_slow_mirror() {
     let launch = released("--open");

@@ -291,6 +291,17 @@ fn an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of_the_with
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a folder that was changed does not get its name back")]
+fn so_does_a_folder_from_which_the_player_has_deleted_a_file_meanwhile() {
+    let launch = crate::folders::folder_launch(GENERATION, "--open");
+    find_rot_and_die(&launch, "out/data/world");
+    fs::remove_file(launch.path("out.partial/data/world")).unwrap();
+    launch.write(STATEMENT, withdrawal(&launch));
+    launch.get("out", "").expect_failure(11, "crashes");
+    assert!(launch.has("out"), "known issue: a folder that was changed does not get its name back");
+}
+
 /// Only the first generation can be had, so the repair cannot end.
 #[test]
 fn one_that_is_half_repaired_does_not() {

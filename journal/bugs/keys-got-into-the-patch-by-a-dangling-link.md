@@ -1,0 +1,15 @@
+# `publish` could write its keys inside the patch by way of a link that led nowhere yet
+
+Found as new. Severity S3. Mended.
+
+**Found by.** An independent tester of the fixes.
+
+**How it showed.** `--out new/../late/keys`, where `late` was a link to `new/../game` and `new` did not exist, left the secrets in the patch.
+
+**Cause.** [The path was resolved step by step](keys-got-into-the-patch-by-a-missing-folder.md), but such a link was taken for a missing folder.
+
+**Fix.** Its target is resolved in the same way, up to eight links deep.
+
+**Test.** `nor_by_way_of_a_link_through_such_a_folder` in `crates/cli/tests/commands/secrets.rs`. It was run without the fix, and failed.
+
+**Cost.** None.
