@@ -20,6 +20,7 @@ the last fix, and failed. `a_last_look_reaches_an_origin_whose_name_has_a_dead_a
 
 **Cost.** Nothing while an origin answers at its first address. When all are down, an update waits about 7 s, where it waited 3, and up to 0.23 s more for each dial to another address or a known peer.
 A resumed `get` waits 1 s more than that, counted from its start. A name server that does not answer costs 10 s, and a low `--up-mbit` stretches the gaps. `withdraw` took 15 s, not 7, with 96 dead addresses.
+If [a mirror](a-slow-mirror-hid-a-withdrawal.md) is silent too, an update waits 17 s in all, where it waited 6.4.
 
 **Independent check.** With two to eight addresses, one of them live, an update refused the withdrawn release, and `withdraw` and `amend` reached the
 origin (3 of 3 in each case). But the release was still installed or saved with nine addresses, after a lookup that took over 1 s, by a resumed `get`
@@ -32,6 +33,8 @@ After the last fix the developer ran 26 of those testers' cases, and 14 with the
 Another tester had found that, with no UDP, a round trip of 250 ms was enough to miss an origin. With one whole dial that took 1 s, which is why there are two.
 A further tester showed that needless dials to neighbours held up the second ones for a minute, and that an origin was not followed to an address that a mirror gave. Both are mended:
 `needless_dials_do_not_hold_up_the_end` and `a_last_look_follows_an_origin_that_a_mirror_says_has_moved`.
+That tester also met the open case with an origin that was up, but crowded. With 60 updates at once at an origin with `--up-mbit 0.2`, 11 of 420 installed the withdrawn release, against 27 of 60 before the last
+fix. At 1 Mbit/s none did.
 
-**Still open.** A player that has the whole download saves it if no origin answers two whole dials, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
+**Still open.** A player that has the whole download saves it if no origin answers two whole dials, as a crowded one on a very slow line may not, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
 just as if the origins were down and nothing withdrawn, and then it must finish. The expected failure is `a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.
