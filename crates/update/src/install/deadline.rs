@@ -1,5 +1,6 @@
 //! How much of a deadline an update needs for itself, so that its download can end in time.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use super::disk::Disk;
@@ -13,7 +14,7 @@ const DISK_BYTES_PER_S: f64 = 1e8;
 /// What it takes a slow disk to sync a file, however small.
 const SYNC_TIME: Duration = Duration::from_millis(15);
 
-/// For so many new files it is worth finding out how quick this disk is.
+/// For so many new files and their folders it is worth finding out how quick this disk is.
 const FILES_WORTH_TIMING: usize = 200;
 
 /// The middle one of so many trials counts, and a file is given half as long again.
@@ -30,9 +31,23 @@ pub(super) fn time_after_download(plan: &Plan, survey: &Survey, disk: &Disk) -> 
     let found = survey.installed.values().chain(survey.staged.values());
     let found_bytes = found.filter_map(|found| found.as_file()).map(|file| file.len).sum();
     let check = survey.took.unwrap_or(on_disk(found_bytes)).mul_f64(CHECK_SLOWDOWN);
-    let new_files = plan.files.iter().filter(|file| file.is_staged).count();
-    let timed = (new_files >= FILES_WORTH_TIMING).then(|| time_a_sync(disk).ok()).flatten();
-    check + making(new_files, timed, plan.steps.iter().map(|step| step.written_bytes()).sum())
+    let new_files = plan.files.iter().filter(|file| file.is_staged);
+    let syncs = count_syncs(new_files.map(|it| (&*it.path, survey.file(&it.path).is_some())));
+    let timed = (syncs >= FILES_WORTH_TIMING).then(|| time_a_sync(disk).ok()).flatten();
+    check + making(syncs, timed, plan.steps.iter().map(|step| step.written_bytes()).sum())
+}
+
+/// One for each new file, which may replace an old one, and one for each folder that they go to. A
+/// folder with old files has a twin in which those are judged.
+fn count_syncs<'a>(files: impl Iterator<Item = (&'a str, bool)>) -> usize {
+    let (mut count, mut folders, mut twins) = (0, BTreeSet::new(), BTreeSet::new());
+    for (path, replaces) in files {
+        let folder = path.rsplit_once('/').map_or("", |it| it.0);
+        count += 1;
+        folders.insert(folder);
+        twins.extend(replaces.then_some(folder));
+    }
+    count + folders.len() + twins.len()
 }
 
 fn time_a_sync(disk: &Disk) -> Result<Duration, Error> {
@@ -49,8 +64,8 @@ fn time_a_sync(disk: &Disk) -> Result<Duration, Error> {
     Ok(times[TRIALS / 2])
 }
 
-fn making(files: usize, timed_sync: Option<Duration>, bytes: u64) -> Duration {
-    timed_sync.map_or(SYNC_TIME, |sync| sync * 3 / 2 + FILE_TIME).mul_f64(files as f64)
+fn making(syncs: usize, timed_sync: Option<Duration>, bytes: u64) -> Duration {
+    timed_sync.map_or(SYNC_TIME, |sync| sync * 3 / 2 + FILE_TIME).mul_f64(syncs as f64)
         + 2 * on_disk(bytes)
 }
 
@@ -75,6 +90,12 @@ mod tests {
         for timed in [None, Some(time_a_sync(&disk).unwrap())] {
             assert!(making(3000, timed, 3000) >= 3000 * sync);
         }
+    }
+
+    #[test]
+    fn the_folders_of_new_files_are_synced_too() {
+        let files = [("a/1", true), ("a/2", true), ("b/1", true), ("c/1", false)];
+        assert_eq!(count_syncs(files.into_iter()), 4 + 3 + 2);
     }
 
     /// The swarm needs 12 s of a deadline of 60.
