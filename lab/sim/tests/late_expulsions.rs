@@ -60,6 +60,16 @@ fn a_proof_is_collected_before_its_holders_lose_their_disks() {
     assert!(lacking < 92 && runs.iter().all(|it| it.lapses == 0), "{runs:?}");
 }
 
+/// The search that used to find a lapse.
+#[test]
+#[ignore = "202 whole launches"]
+fn no_proof_lapses_in_two_hundred_streams_of_that_launch() {
+    let scenario = random::scenario(1_003_330);
+    let seeds = [1_003_334, 1_003_386].into_iter().chain(1_003_400..1_003_600);
+    let lapsed: Vec<_> = seeds.filter(|&it| reshuffled(&scenario, it).proofs.lapses > 0).collect();
+    assert_eq!(lapsed, [0; 0]);
+}
+
 /// It was paused for eleven intervals, on an uplink of 2.5 Mbit/s.
 #[test]
 #[should_panic(expected = "known issue: a thawed origin was slow to get links")]

@@ -7,7 +7,7 @@ use patchswarm_scenario::{FaultKind, Group, Scenario};
 
 use crate::launch::{self, Outcome};
 
-/// A generation of 1 MiB takes over four key intervals on such a line.
+/// A generation of 512 KiB takes over two key intervals on such a line.
 const DOWN_MBIT: f64 = 1.0;
 
 #[test]
@@ -31,15 +31,16 @@ fn judge(outcome: &Outcome) {
     outcome.verify_a_proof_afresh();
 }
 
-/// The scenario, with victims who cannot have a whole generation until two keys after the attack begins.
+/// The scenario, with victims who get bad blocks from the start, and no whole generation until two keys later.
 fn with_empty_victims(name: &str, victims: &str) -> Scenario {
     let mut scenario = launch::load(name);
     scenario.patch_mib = 2.0;
     let interval = scenario.key_interval_s;
+    let vandal = group(&mut scenario, "vandal");
     // Midway between two keys: a block that comes just after one is audited if the next is at all late.
-    let attack = group(&mut scenario, "vandal").attack_from_s.as_mut().unwrap();
-    *attack += interval / 2.0;
-    let arrival = *attack - interval * 3.0 / 2.0;
+    let arrival = vandal.attack_from_s.unwrap() - interval / 2.0;
+    // A bad block that followed good ones would wait behind them on the victim's line, for seconds.
+    (vandal.attack_from_s, vandal.attack_per_s) = (Some(arrival), None);
     let victims = group(&mut scenario, victims);
     (victims.arrive_s, victims.down_mbit) = ([arrival; 2], DOWN_MBIT);
     scenario
