@@ -10,6 +10,6 @@ Found as new. Severity S2. Mended.
 
 **Fix.** Those are counted.
 
-**Test.** `the_folders_of_new_files_are_synced_too` in `crates/update/src/install/deadline.rs`. It was run without the fix, and failed.
+**Test.** `the_folders_of_new_files_are_synced_too` in `crates/update/src/install/deadline.rs`. It was run without the fix, and failed. The tester's case now ends after 48 s (one run).
 
 **Cost.** Such an update turns to a mirror sooner.
