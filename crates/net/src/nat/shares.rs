@@ -67,8 +67,9 @@ impl Shares {
     /// Whether there is room for this answer. Whoever gets none asks again.
     pub(super) fn may_answer(&mut self, asker: Option<IpAddr>, bytes: usize, now: Instant) -> bool {
         let (cost, debt) = (self.cost(bytes), self.answers.debt(now));
+        // A tunnel opens only with an answer, so no flood by UDP may take the relays' own part.
         let has_room = debt <= PART_SAVED / 2
-            || (debt <= PART_SAVED && {
+            || ((debt <= PART_SAVED || asker.is_none()) && {
                 let own = self.askers.get_or_insert_mut(asker, || Bucket::new(now));
                 own.spend(now, cost * ASKER_PARTS, Duration::ZERO)
             });
@@ -110,6 +111,36 @@ mod tests {
             assert!(tick % 1_000 != 0 || shares.may_answer(from(2), 80, now));
         }
         assert!((230_000..260_000).contains(&bytes), "{bytes}");
+    }
+
+    /// Whether each of a hundred requests through a relay is answered, 0.1 s apart, in a flood.
+    fn are_tunnels_answered(flooder: fn(u32) -> Option<IpAddr>) -> bool {
+        let (mut now, mut bytes, mut are_answered) = (Instant::now(), 0, true);
+        let mut shares = Shares::new(now);
+        shares.set_limit(Some(800_000));
+        for tick in 1..=100_000 {
+            now += Duration::from_micros(100);
+            bytes += 80 * usize::from(shares.may_answer(flooder(tick), 80, now));
+            if tick % 1_000 == 0 {
+                are_answered &= shares.may_answer(None, 80, now);
+                bytes += 80;
+            }
+        }
+        assert!(bytes < 270_000, "{bytes}");
+        are_answered
+    }
+
+    #[test]
+    fn a_flood_by_udp_from_many_addresses_delays_no_tunnel() {
+        assert!(are_tunnels_answered(|tick| Some([192, 0, 2, tick as u8 % 16].into())));
+        assert!(are_tunnels_answered(|tick| Some(tick.to_be_bytes().into())));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a flood of signals through a relay delays tunnels")]
+    fn a_flood_through_a_relay_delays_no_tunnel() {
+        let are_answered = are_tunnels_answered(|_| None);
+        assert!(are_answered, "known issue: a flood of signals through a relay delays tunnels");
     }
 
     #[test]
