@@ -8,71 +8,83 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | no fix is possible |
-| S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | partly mended |
+| S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | partly mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
-| S1 | [An update that had failed just before its first change later installed a withdrawn release](an-untouched-game-counted-as-begun.md) | new | partly mended |
 | S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | partly mended |
-| S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
-| S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | partly mended |
 | S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8 | no fix is possible |
 | S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | partly mended |
-| S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
+| S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A stranger's QUIC pings can fill a slow source's uplink with acknowledgements](pings-can-starve-a-slow-source.md) | new | open |
-| S2 | [A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error](a-frozen-origin-with-one-neighbour.md) | new | partly mended |
+| S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late](a-new-origins-first-pages-are-late.md) | K19f | open |
+| S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | partly mended |
+| S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | open |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7 | no fix is possible |
-| S2 | [Eight colluders can hold the places for calls to stranded peers](colluders-hold-the-places-for-the-stranded.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
-| S2 | [One caller made a player forget its seeder's address](a-neighbour-erased-the-only-address.md) | new | partly mended |
 | S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7 | no fix is possible |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16 | no fix is possible |
+| S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new | open |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
-| S3 | [A mirror passes `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | open |
-| S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new | partly mended |
+| S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
+| S3 | [A stranger's flood of signals delayed every tunnel to a source that has `--up-mbit`](a-flood-of-signals-delayed-tunnels.md) | new | partly mended |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
+| S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | new | no fix is possible |
+| S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | new | no fix is possible |
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | new | no fix is possible |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
+| S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | open |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | new | no fix is possible |
+| S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | new | no fix is possible |
+| S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | open |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | no fix is possible |
-| S3 | [No event comes while a manifest is fetched](a-slow-manifest-is-fetched-in-silence.md) | new | open |
-| S3 | [Signals are not counted against `--up-mbit`](signals-pass-the-limit-on-what-is-sent.md) | new | open |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
 
 ## Mended
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
+| S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
+| S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
+| S1 | [A link that had closed excused a withdrawal whose upload was cut short](a-closed-link-excused-a-cut-upload.md) | new | mended |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
+| S1 | [A new file that was changed with its times kept was called ready](a-staged-file-was-changed-with-its-times-kept.md) | new | mended |
+| S1 | [A new file that was taken away during the last check was installed as zeros](a-quarantined-file-was-installed-as-zeros.md) | new | mended |
 | S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
+| S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
+| S1 | [A running origin missed a withdrawal behind a link](a-running-origin-missed-a-withdrawal-behind-a-link.md) | new | mended |
+| S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
 | S1 | [A seeder that had missed a move could not tell the origin of a withdrawal](a-withdrawal-came-without-the-origins-address.md) | new | mended |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 | mended |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 | mended |
+| S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
+| S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
+| S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
+| S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
+| S1 | [A withdrawn release was served again once its folder had been moved](a-moved-release-forgot-its-withdrawal.md) | new | mended |
 | S1 | [Adding the next release to a server brought a withdrawn one back](the-next-release-brought-a-withdrawn-one-back.md) | new | mended |
 | S1 | [After a failed sync, the next `get` said "saved" of data that never reached the disk](get-said-saved-after-a-failed-sync.md) | F2 | mended |
 | S1 | [After a failed sync, the next `update` said "saved" of data that never reached the disk](update-trusted-the-cache-after-a-failed-sync.md) | F2 | mended |
@@ -84,8 +96,12 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An origin with an IPv6 address was out of reach once another had a name or an IPv4 address](an-ipv6-origin-beside-others-was-out-of-reach.md) | new | mended |
 | S1 | [An origin with an empty state folder served a withdrawn patch, beside seeders that knew](a-new-origin-was-not-told-of-a-withdrawal.md) | new | mended |
 | S1 | [An update installed a withdrawn release beside a seeder that knew](the-last-look-asked-no-seeder.md) | new | mended |
+| S1 | [An update that had failed just before its first change later installed a withdrawn release](an-untouched-game-counted-as-begun.md) | new | mended |
 | S1 | [An update that had nothing left to fetch installed a withdrawn release](an-update-with-nothing-to-fetch-asked-nobody.md) | new | mended |
+| S1 | [An update that went on from its kept manifest missed the withdrawal beside it](a-kept-manifest-forgot-where-it-was-found.md) | new | mended |
 | S1 | [An update's last look did not ask the mirrors that it had just heard of](the-last-look-did-not-follow-mirrors.md) | new | mended |
+| S1 | [An upgraded seeder served a release that it knew to be withdrawn](an-upgrade-forgot-a-seeders-withdrawal.md) | new | mended |
+| S1 | [An upgraded seeder served a withdrawn release that it had under `--also`](an-upgrade-forgot-a-second-releases-withdrawal.md) | new | mended |
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new | mended |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new | mended |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new | mended |
@@ -104,18 +120,21 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [One read error at a start deleted an origin's only proof](a-read-error-deleted-a-proof.md) | J1 | mended |
 | S1 | [Putting back a staged pak overwrote a file that the player had just put there](putting-back-a-pak-overwrote-a-file.md) | F8 | mended |
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
+| S1 | [Strangers' forged statements hid a withdrawal from players](strangers-hid-a-withdrawal.md) | new | mended |
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
 | S1 | [Two overlapping `publish` or `release` commands overwrote each other's secret keys](overlapping-commands-overwrote-keys.md) | F11 | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
 | S1 | [`--repair` changed a backup that was a hard link to the patch](a-repair-changed-a-hard-linked-backup.md) | new | mended |
 | S1 | [`amend` undid an earlier amendment that it had failed to learn of](amend-built-on-a-stale-list.md) | O12 | mended |
+| S1 | [`get --repair` left a wrong executable bit, or set one through a hard link](a-stale-executable-bit-stayed.md) | new | mended |
 | S1 | [`get` and `update` said "saved" of a folder of many files that a FUSE disk had not synced](many-files-were-not-synced-on-fuse.md) | new | mended |
 | S1 | [`get` overwrote a file through a link that took a folder's place during the download](get-followed-a-link-that-came-mid-run.md) | new | mended |
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
 | S1 | [`update --linger` forgot a withdrawal that it had just been told of](a-lingering-update-forgot-a-withdrawal.md) | new | mended |
 | S1 | [`update` believed the times of files that it had hashed before the download](update-believed-times-after-the-download.md) | F12, W3 | mended |
+| S1 | [`update` changed a mode through a hard link](a-mode-was-changed-through-a-hard-link.md) | new | mended |
 | S1 | [`update` exited with 0 without syncing the files that it had not written](update-did-not-sync-unchanged-files.md) | F3 | mended |
 | S1 | [`update` forgot a withdrawal that it had found beside the manifest](update-forgot-a-withdrawal-from-a-file.md) | new | mended |
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
@@ -125,13 +144,17 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A caller with no ticket could stop a peer from dialling anyone but origins](stranger-says-full.md) | L4 | mended |
 | S2 | [A colluder could keep a witness from every holder, by giving a forwarder the case first](a-planted-case-swallowed-the-true-one.md) | J9 | mended |
 | S2 | [A damaged amendment's file stopped `withdraw`](a-damaged-amendment-stopped-a-withdrawal.md) | new | mended |
+| S2 | [A damaged statement in a read-only folder stopped a withdrawal](a-damaged-file-in-a-read-only-folder-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A deadline covered only the download](a-deadline-covered-only-the-download.md) | new | mended |
+| S2 | [A deadline left no time to sync many files](a-deadline-left-no-time-for-syncs.md) | new | mended |
+| S2 | [A deadline left no time to sync many folders](a-deadline-left-no-time-to-sync-folders.md) | new | mended |
 | S2 | [A file named `public` beside the publisher's key stopped `withdraw`](a-file-named-public-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A folder did not finish from a mirror that limits connections](a-folder-passed-a-mirrors-connection-limit.md) | new | mended |
 | S2 | [A folder of small files did not finish from a mirror that failed now and then](small-files-did-not-come-from-a-mirror.md) | new | mended |
 | S2 | [A folder on another disk, or a link on exFAT, left the game half updated on every run](commit-that-could-never-end.md) | F13 | mended |
 | S2 | [A folder's download that was replaced by a copy was fetched over and over](a-copied-partial-was-fetched-for-ever.md) | new | mended |
 | S2 | [A forged source address took over a new link](a-forged-address-took-over-a-link.md) | T3 | mended |
+| S2 | [A full or read-only folder kept `withdraw` from telling anybody](a-full-disk-stopped-a-withdrawal.md) | new | mended |
 | S2 | [A game that was started while its update was paused was updated all the same](a-game-started-during-a-pause-was-not-seen.md) | new | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
 | S2 | [A half updated game could not be finished without the server of its manifest](a-rewrite-needed-its-manifests-server.md) | new | mended |
@@ -142,16 +165,21 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
 | S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
 | S2 | [A newcomer to an open patch got nothing from a seeder while no origin was in reach](a-newcomer-to-an-open-patch-needs-an-origin.md) | new | mended |
+| S2 | [A pak that outgrew the limit on a file left the game unplayable for good](a-pak-that-could-not-grow-was-never-put-back.md) | new | mended |
 | S2 | [A pak was rewritten under a game that had it open through another mount](update-missed-a-game-in-a-sandbox.md) | F17 | mended |
 | S2 | [A panic in any parser of the relay ended the process](a-parsers-panic-ended-the-process.md) | A7 | mended |
 | S2 | [A paused update said `withdrawn`, and did not end](a-paused-update-outlived-a-withdrawal.md) | new | mended |
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
+| S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
+| S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | mended |
+| S2 | [A player whose disk was slower than its line expelled a polluter late](a-slow-disk-delayed-verdicts.md) | new | mended |
 | S2 | [A player whose estimate of its downlink had collapsed could stay at a few kB a second](a-downlink-stayed-at-its-floor.md) | new | mended |
 | S2 | [A player whose events were not read ignored `stop` and never exited](unread-events-made-a-player-deaf.md) | O5 | mended |
 | S2 | [A player whose network passed only some UDP never tried TCP](partial-udp-stranded-a-player.md) | T10, K10 | mended |
 | S2 | [A player whose upload budget was spent exited with bad blocks unjudged](a-witness-with-no-budget-left-at-once.md) | new | mended |
 | S2 | [A polluter went free if the player that had its bad block was restarted](a-restart-freed-a-polluter.md) | new | mended |
+| S2 | [A polluter went free if the seeder that had its bad block was restarted](a-fetching-seeder-forgot-its-polluter.md) | new | mended |
 | S2 | [A power cut during a seeder's repair left it needing `--repair`](a-power-cut-emptied-a-repairs-record.md) | new | mended |
 | S2 | [A proof that came late was fetched by every player, from the same busy origin](one-late-proof-was-fetched-by-everyone.md) | new | mended |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
@@ -166,27 +194,37 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A server would not start without a withdrawn release's payloads](a-withdrawn-release-needed-its-payloads.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
+| S2 | [A source that mended scattered rot was banned by all its neighbours](rot-got-a-source-banned.md) | new | mended |
 | S2 | [A stranger could have any peer probe addresses of its choice](a-stranger-had-us-probe.md) | T9 | mended |
 | S2 | [A stranger that never finished its handshakes could still stop a slow origin from serving](unfinished-handshakes-stopped-a-slow-source.md) | new | mended |
 | S2 | [A stranger's WebSocket pings filled a source](pings-filled-a-relay.md) | A1 | mended |
 | S2 | [A stranger's closed connections were kept for a minute, and not counted](closed-connections-were-kept.md) | T8 | mended |
+| S2 | [A stranger's pings could fill a slow source's uplink with acknowledgements](pings-can-starve-a-slow-source.md) | new | mended |
+| S2 | [A stranger's statements of empty strings filled an origin's memory](empty-strings-filled-an-origin.md) | new | mended |
 | S2 | [A stranger's unfinished messages filled a source](unfinished-messages-filled-a-relay.md) | A2 | mended |
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
 | S2 | [A witness threw away every accusation but the last 32](a-witness-dropped-accusations.md) | J2 | mended |
+| S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | mended |
+| S2 | [A wrong origin refused a whole swarm that reached it through one peer](a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | new | mended |
+| S2 | [A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error](a-frozen-origin-with-one-neighbour.md) | new | mended |
 | S2 | [After `amend`, a server with `--also` could not start](also-could-not-restart-after-amend.md) | O3 | mended |
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
+| S2 | [An upgraded seeder did not go on with a repair](an-upgrade-ended-a-killed-repair.md) | new | mended |
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
 | S2 | [Asking again and again for a short log filled a source's control lane](repeated-requests-for-a-log.md) | K13 | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
+| S2 | [Eight colluders can hold the places for calls to stranded peers](colluders-hold-the-places-for-the-stranded.md) | new | mended |
+| S2 | [Four obstacles were met only in the middle of a commit](four-obstacles-stopped-a-commit-halfway.md) | new | mended |
 | S2 | [Hostile children could keep tag pages from a seeder's other children](children-keep-pages-from-each-other.md) | K6 | mended |
 | S2 | [In Node, an option of the wrong type could crash the launcher or name another file](node-passed-anything-as-a-string.md) | new | mended |
+| S2 | [Large clusters, or too few inodes, stopped a commit halfway](large-clusters-and-few-inodes-stopped-a-commit.md) | new | mended |
 | S2 | [Liars could push an isolated peer out of its place as soon as it had got one](a-guest-was-pushed-out-at-once.md) | new | mended |
 | S2 | [Neighbours that invented culprits could take a source past its stated memory](invented-names-filled-a-source.md) | new | mended |
 | S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
@@ -196,6 +234,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
 | S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
 | S2 | [On a full disk, the news of one culprit ended origins, seeders and players that had saved](a-full-disk-ended-a-peer.md) | J7, H8 | mended |
+| S2 | [On exFAT through FUSE, `update` missed a game that had a file open in another case](a-game-that-spelled-a-name-otherwise-was-not-seen.md) | new | mended |
+| S2 | [One caller made a player forget its seeder's address](a-neighbour-erased-the-only-address.md) | new | mended |
 | S2 | [One caller that kept hanging up could stop a slow origin or seeder from serving](a-redialler-stopped-a-slow-source.md) | new | mended |
 | S2 | [One failed `open` spoiled a rewrite in place, which then needed the network](one-error-spoiled-a-rewrite.md) | F15 | mended |
 | S2 | [One failed bind ended UDP for good](a-failed-bind-ended-udp.md) | T4 | mended |
@@ -210,36 +250,50 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Right clocks were refused for good beside a wrong origin and a crowd that was wrong in another way](a-third-time-was-refused.md) | new | mended |
 | S2 | [Rot at a lingering player stranded everyone behind it for good](rot-at-a-lingering-player.md) | K11 | mended |
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
+| S2 | [Strangers' forged statements kept an origin from serving](forged-statements-stopped-an-origin.md) | new | mended |
+| S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
 | S2 | [Two origins with the same wrong clock got every right clock refused](origins-share-a-wrong-time.md) | C1, K5, H1 | mended |
 | S2 | [Two parents could keep every key from a player](parents-kept-keys-back.md) | J4 | mended |
+| S2 | [Under `--down-mbit`, one failed request threw a generation away, and a download from a mirror might never finish](one-failed-slice-threw-a-generation-away.md) | new | mended |
 | S2 | [What was staged for one release kept the next from fitting, for good](stale-stage-filled-the-disk.md) | F16 | mended |
 | S2 | [While no origin could be reached, a polluter beside a seeder stayed for up to 21 key intervals](no-deadline-without-keys.md) | C2, K9, H2 | mended |
 | S2 | [Whoever had many tickets could fill a holder's memory with suspects](suspects-filled-a-holder.md) | new | mended |
 | S2 | [With every release withdrawn, an origin went back to its old port](all-withdrawn-went-back-to-the-old-port.md) | new | mended |
+| S2 | [With little room, an update of many files was silent and deaf for minutes](many-paks-were-taken-in-silence.md) | new | mended |
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
+| S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
+| S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new | mended |
 | S3 | [A download with a relative path failed when its launcher changed directory](a-job-followed-its-launchers-directory.md) | new | mended |
 | S3 | [A false seeder could leave a peer with any number of connections to relays](a-false-seeder-left-connections-behind.md) | new | mended |
+| S3 | [A fault test needed the MAC to win a race](a-fault-test-needed-the-mac-to-win-a-race.md) | new | mended |
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | mended |
+| S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new | mended |
 | S3 | [A folder that may be entered but not read left an update half done](an-unreadable-folder-left-an-update-half-done.md) | new | mended |
+| S3 | [A folder's download failed under a low limit on open files](a-folder-took-every-descriptor.md) | new | mended |
+| S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
 | S3 | [A journal of culprits that one start could not read was never read again](unread-journal-of-culprits-was-never-read-again.md) | new | mended |
+| S3 | [A late reader was not told of every file that was set aside](set-aside-files-went-unreported.md) | new | mended |
 | S3 | [A lease of one second made a player flood its router and its origin](a-short-lease-made-a-flood.md) | A6 | mended |
 | S3 | [A missing key exited with 1, and a new seeder's `--repair` wanted its folder to exist](a-missing-key-gave-the-wrong-code.md) | O16 | mended |
 | S3 | [A mode that could not be set was found out only after a rewrite in place](a-mode-was-found-out-after-the-rewrite.md) | new | mended |
 | S3 | [A neighbour that flooded a link with packets of no frame could come straight back](a-frameless-flood-was-not-banned.md) | K19c | mended |
 | S3 | [A password in a URL was printed in errors](passwords-in-urls-were-printed.md) | O16 | mended |
 | S3 | [A peer said `withdrawn` before that was on its disk](withdrawn-was-said-before-it-was-kept.md) | new | mended |
+| S3 | [A pipe in a proof's place hung an origin's web pages](a-pipe-hung-the-dashboard.md) | new | mended |
 | S3 | [A player blamed its firewall for a cut that had just healed](udp-was-blamed-for-a-cut.md) | new | mended |
 | S3 | [A player exited without confirming a withdrawal that it had kept](a-player-exited-without-a-receipt.md) | new | mended |
 | S3 | [A player said that UDP was blocked while its links by UDP were working](udp-was-blamed-for-a-lost-handshake.md) | new | mended |
+| S3 | [A player waited 22 s for its last two blocks, beside a seeder that was delivering](the-last-blocks-waited-out-backlogged-players.md) | new | mended |
 | S3 | [A power cut could bring back the journal of a rewrite that had ended](finished-rewrite-came-back.md) | new | mended |
 | S3 | [A proof that rotted was not fetched again until a restart](a-rotten-proof-was-not-fetched-again.md) | J11 | mended |
+| S3 | [A proxy of an unknown kind was silently gone past](an-unknown-proxy-was-gone-past.md) | new | mended |
 | S3 | [A public player whose UDP was blocked later took a minute to try TCP](udp-lost-later-went-unnoticed.md) | H7 | mended |
 | S3 | [A resumed download reported less than it had](a-resumed-download-seemed-to-start-again.md) | new | mended |
 | S3 | [A right clock was refused until a wrong origin had come to doubt itself](a-newcomer-is-refused-for-a-moment.md) | new | mended |
@@ -250,17 +304,26 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
 | S3 | [A standard input that did not block was taken for a stop](an-input-that-did-not-block-was-a-stop.md) | new | mended |
 | S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 | mended |
+| S3 | [A test failed if it did not kill an origin in time](a-test-had-to-kill-an-origin-in-time.md) | new | mended |
+| S3 | [A test of fleets could miss its own start](a-fleet-test-missed-its-start.md) | new | mended |
 | S3 | [A thawed origin counted the votes of neighbours that had gone](a-thawed-origin-counts-old-votes.md) | K5 | mended |
+| S3 | [A thawed peer threw its stamps away, and asked for no new one](keys-voided-a-seal-and-none-followed.md) | new | mended |
 | S3 | [A web page could read the dashboard, and idle callers held up `/health`](the-dashboard-answered-any-name.md) | O16 | mended |
+| S3 | [A withdrawal left a rotten output under the name of a download](a-withdrawal-left-a-rotten-output-renamed.md) | new | mended |
+| S3 | [A withdrawn first release hid another's end from `/health`](a-withdrawn-release-hid-anothers-end.md) | new | mended |
 | S3 | [A withdrawn origin went on counting neighbours that had gone](a-withdrawn-origins-metrics-froze.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
 | S3 | [An edit that blanked a file and kept its time left no trace](an-edit-of-zeros-was-not-set-aside.md) | new | mended |
+| S3 | [An empty `HTTP_PROXY` sent requests past the proxy in `http_proxy`](an-empty-variable-hid-a-proxy.md) | new | mended |
 | S3 | [An event was dropped if its path was not Unicode](events-with-odd-paths-were-dropped.md) | new | mended |
 | S3 | [An expelled key kept a connection to a relay that it already had](an-expelled-key-kept-its-relay.md) | K19g | mended |
 | S3 | [An install forgot its pin, and another publisher's game could wipe it](install-forgot-its-pin.md) | F20, O16 | mended |
 | S3 | [An install with no record had its own empty folder refused as "in the way"](unrecorded-install-was-in-its-own-way.md) | F22 | mended |
+| S3 | [An origin at port 0 was signed](an-origin-could-have-port-zero.md) | new | mended |
+| S3 | [An origin said that its wrong clock was right again when its doubters were cut off](a-doubt-went-unreported-behind-a-cut.md) | new | mended |
 | S3 | [An origin went on handing out a rotten proof over HTTP](a-rotten-proof-was-served-over-http.md) | new | mended |
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
+| S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new | mended |
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
@@ -272,6 +335,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [In Node, an undefined `publisher` meant no pin](node-took-undefined-for-no-pin.md) | O16 | mended |
 | S3 | [In a flood of throwaway proofs, honest peers banned each other](honest-peers-banned-each-other-in-a-flood-of-proofs.md) | new | mended |
 | S3 | [News of a stranded peer aimed dials at a third party, and nobody paid](news-of-the-stranded-aimed-at-a-former-address.md) | new | mended |
+| S3 | [No event came while a manifest was fetched](a-slow-manifest-is-fetched-in-silence.md) | new | mended |
 | S3 | [Nothing could stop a job that was fetching its manifest](the-manifests-fetch-could-not-be-stopped.md) | O11 | mended |
 | S3 | [On Windows, `update` misjudged locked files, sparse files and protected folders](windows-update-smaller-faults.md) | W13 | mended |
 | S3 | [On Windows, keys were readable by other users, and three smaller things were wrong](small-faults-of-the-runtime-on-windows.md) | W13 | mended |
@@ -284,11 +348,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
 | S3 | [Rot that a server found at its start was mended, but not reported](rot-at-a-start-was-not-reported.md) | new | mended |
+| S3 | [Signals were not counted against `--up-mbit`](signals-pass-the-limit-on-what-is-sent.md) | new | mended |
 | S3 | [Stalled handshakes from one address kept every other caller out](stalled-handshakes-took-every-place.md) | T12 | mended |
 | S3 | [Strangers filled an origin's register of players behind NATs](strangers-filled-the-register.md) | T11 | mended |
 | S3 | [Surveys missed most of the swarm after their origin's clock was set back](surveys-after-a-clock-goes-back.md) | R3 | mended |
 | S3 | [Tests passed without running, and said nothing](silent-skips.md) | C8 | mended |
 | S3 | [The README and the tests had been narrowed around known failures](documents-and-tests-were-narrowed.md) | K18 | mended |
+| S3 | [The Rust example launcher ignored a statement beside its manifest](the-example-launcher-ignored-statements.md) | new | mended |
 | S3 | [The answer to a late command followed the `error`](an-answer-followed-the-error.md) | new | mended |
 | S3 | [The check before a release passed seeders that were empty or had a player's ticket](the-check-before-release-missed-bad-seeders.md) | O16 | mended |
 | S3 | [The dashboard did not count an origin that was added](the-dashboard-missed-an-added-origin.md) | new | mended |
@@ -299,6 +365,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The judge of histories and the lab's checker let too much pass](the-judges-let-too-much-pass.md) | new | mended |
 | S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
+| S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |
+| S3 | [The repeats of unanswered dials passed `--up-mbit`](unanswered-dials-passed-the-limit.md) | new | mended |
 | S3 | [The simulator queued calls in a downlink without limit](the-simulator-queued-calls-without-limit.md) | new | mended |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 | mended |
 | S3 | [The systemd units did not suit releases](the-units-did-not-suit-releases.md) | new | mended |
@@ -310,10 +378,18 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [While `update` asked about a withdrawal, it ignored a stop and `--listen`](the-asking-ignored-a-stop-and-its-address.md) | new | mended |
 | S3 | [With a long key interval, a player that waited for a key was told that nobody sent blocks](a-far-key-was-blamed-on-the-neighbours.md) | new | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
+| S3 | [`/health` said nothing of a release under `--also` that had ended](an-ended-release-left-health-silent.md) | new | mended |
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new | mended |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 | mended |
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
+| S3 | [`cancel` of a half updated game deleted the download that it said was kept](cancel-deleted-what-it-said-was-kept.md) | new | mended |
+| S3 | [`get --repair` took the output away and then found no room](a-repair-without-room-renamed-the-output.md) | new | mended |
 | S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
+| S3 | [`publish` could write its keys inside the patch](keys-got-into-the-patch-by-a-missing-folder.md) | new | mended |
+| S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
+| S3 | [`verify` and `update` aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
+| S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
+| S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |

@@ -1,6 +1,6 @@
 # A player with a low `--down-mbit` got no block once it had a dozen neighbours
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the swarm's promises.
 
@@ -17,3 +17,6 @@ block must take at that limit does not count as starving.
 the fix. In the tester's script blocks now take 72%, 83% and 79% of limits of 0.05, 0.15 and 0.3 Mbit/s, where they took none.
 
 **Cost.** At 0.5 Mbit/s with blocks of 256 KiB they took 63% in one run, and before 29% and 81% in two.
+
+**Still open.** A player whose line really carries only about 0.3 Mbit/s or less gets almost no blocks beside many neighbours, unless it is given a `--down-mbit` a little below that.
+Left to try: take the rate that is measured while the downlink is full for the limit. The expected failure is `nor_is_a_line_that_is_as_slow_with_no_limit_set`.

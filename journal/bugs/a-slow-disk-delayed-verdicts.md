@@ -10,10 +10,11 @@ No bad block passed.
 **Cause.** A block is judged only once it is written. The queue for the disk was bounded in bytes, not in time, and was always full when the disk was
 the bottleneck.
 
-**Fix.** Once the queue begins to grow, what is requested and what waits are together held to what the disk took in the last eighth of an interval,
+**Fix.** While a queue stands, what is requested and what waits are together held to what the disk took in the last eighth of an interval,
 and 2 MiB more. A disk that stops altogether still holds up the blocks that wait for it, as it does the rest of that player.
 
 **Test.** `crates/protocol/tests/rules/slow_disks.rs`, which fails without the fix. The tester's script now has the polluter shut out after 0.5
 intervals, with the disk as busy as before.
 
-**Cost.** A player whose disk pauses has less buffered when it resumes.
+**Cost.** A player whose disk pauses has less buffered when it resumes. At first the limit held for a whole interval after any queue, which an independent tester found to cost
+17 to 37% beside many slow senders. It now ends with the queue: `a_disk_that_has_caught_up_holds_back_no_slow_sender`.

@@ -47,7 +47,7 @@ Promise 3 comes before finishing, so we left the scheduler alone.
 Of 300 fresh stress launches from seed 34000000, the same two were late before and after these changes and those of [collecting](a-partition-let-a-culprit-back-in.md) and [audits](liars-slow-an-audit.md): 34000050 and 34000170. Of 200 with every attack, from 34001000, only 34001107 failed, before and after.
 In seed 3005030 some players again miss the deadline, also before these changes.
 
-**Test.** `crates/protocol/tests/rules/slow_lines.rs`, where `an_origin_that_is_only_busy_with_an_inquiry_gets_no_audit_on_top_of_it` and `further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_once` fail without the last two changes.
+**Test.** `crates/protocol/tests/rules/slow_lines.rs`, where `an_origin_that_seems_busy_with_an_inquiry_is_waited_for_but_not_for_an_interval` and `further_copies_of_proofs_leave_most_of_a_slow_uplink_and_are_put_off_only_once` fail without the last two changes.
 And `returning_attackers_do_not_swamp_a_slow_origin_with_evidence` in `lab/sim/tests/late_expulsions.rs`.
 
 **Cost.** After a crowd of culprits, fewer players hold their proofs at once. If an origin then loses its disk, a witness's block has to convict again, an interval after the proof is first wanted.

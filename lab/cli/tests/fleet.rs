@@ -64,7 +64,8 @@ fn await_lines(here: &Path, machine: usize, text: &str, count: usize) {
 fn launch_with_an_outage(here: &Path, first_port: u16, meanwhile: impl FnOnce()) -> Value {
     const SAVED: &str = r#""moment":"saved""#;
     prepare(here, LAUNCH, first_port);
-    let start = format!("--start={}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5);
+    // A share refuses a start that has passed while it was setting up.
+    let start = format!("--start={}", SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 20);
     let spawn = |machine, begin| Machine(share(here, machine, begin).spawn().unwrap());
     let (first, second) = (spawn(0, &start), spawn(1, &start));
     await_lines(here, 0, SAVED, 1);

@@ -43,8 +43,8 @@ impl Node {
             let origins = holders.iter().filter(|&&link| routes.is_origin(link));
             let is_unread = self.evidence.accusations.is_unread(held.header().signer());
             let patience = match origins.map(|&link| mesh.silence(cx, link)).min() {
-                // It is only busy, and has our inquiry. Audits would all end on that same line.
-                Some(silence) if silence < cx.interval / 2 && !is_unread => cx.interval * 2,
+                // It may only be busy, and audits would all end on that same line. But it may not hear us.
+                Some(silence) if silence < cx.interval / 2 && !is_unread => cx.interval * 3 / 4,
                 Some(_) => cx.interval / 3,
                 None => cx.interval / 8,
             };

@@ -24,6 +24,7 @@ const SPARES_FREE: usize = 2 * FULL as usize;
 /// wait for it, and so much more.
 const BACKLOG_PARTS: u32 = 8;
 const BACKLOG_MIB: usize = 2;
+const BACKLOG_BLOCKS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Gate {
@@ -31,8 +32,6 @@ pub(crate) struct Gate {
     arriving: BTreeMap<Arrival, Arriving>,
     /// When those before them were done.
     written: Recent,
-    /// When over half of [`Self::backlog_max`] last waited.
-    backed_up_at: Option<Time>,
     /// Blocks that have no slot, oldest first.
     pub(super) spares: Vec<Waiting>,
     /// Since when they have left the download no room to go on.
@@ -88,15 +87,12 @@ impl Gate {
         (self.arriving.len() + evidence) as u32 + self.judging
     }
 
-    /// How many more blocks may be on their way to us, if they have lately come faster than the disk took them.
+    /// How many more blocks may be on their way to us, if they come faster than the disk takes them.
     pub(super) fn room_on_disk(&self, cx: &Context) -> Option<u32> {
-        let room = self.backlog_max(cx).saturating_sub(self.arriving.len() as u32);
-        (room == 0 || self.backed_up_at.is_some_and(|at| cx.now - at < cx.interval)).then_some(room)
-    }
-
-    fn backlog_max(&self, cx: &Context) -> u32 {
-        self.written.count_within(cx.now, cx.interval / BACKLOG_PARTS)
-            + cx.blocks_in_mib(BACKLOG_MIB)
+        let written = self.written.count_within(cx.now, cx.interval / BACKLOG_PARTS);
+        let most = written + cx.blocks_in_mib(BACKLOG_MIB).max(BACKLOG_BLOCKS);
+        let waiting = self.arriving.len() as u32;
+        (waiting > most / 4).then(|| most.saturating_sub(waiting))
     }
 
     pub(crate) fn spare_bytes(&self, cx: &Context) -> u64 {
@@ -146,9 +142,6 @@ impl Gate {
                 record_us: cx.record_us,
             },
         );
-        if self.arriving.len() as u32 > self.backlog_max(cx) / 2 {
-            self.backed_up_at = Some(cx.now);
-        }
         cx.work(Task::Receive { arrived, sender: (signer, ticket), slot });
         inventory.forget_requested(generation, 0);
         placed == Some(None)

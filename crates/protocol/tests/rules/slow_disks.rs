@@ -30,3 +30,18 @@ fn no_block_waits_long_for_a_disk_that_is_slower_than_the_line() {
     // The disk is still kept busy.
     assert!(took.is_some_and(|took| took < WRITE_TIME * 8 * 32 * 3 / 2), "{took:?}");
 }
+
+#[test]
+fn a_disk_that_has_caught_up_holds_back_no_slow_sender() {
+    let mut rig = player(8, true);
+    let mut holders = Vec::from_iter(
+        (100..112).map(|name| Holder::link(&mut rig, name, millis(500), millis(20))),
+    );
+    let took = run(&mut rig, seconds(30), |rig| {
+        // It stops for 0.3 s in each second.
+        rig.holds_jobs = rig.now.monotonic.since_start().subsec_millis() < 300;
+        holders.iter_mut().for_each(|holder| holder.step(rig));
+    });
+    // They send 24 blocks a second between them.
+    assert!(took.is_some_and(|took| took < seconds(13)), "{took:?}");
+}

@@ -92,10 +92,13 @@ fn tenths_until_audited(word: Option<Message>) -> Option<u32> {
 }
 
 #[test]
-fn an_origin_that_is_only_busy_with_an_inquiry_gets_no_audit_on_top_of_it() {
+fn an_origin_that_seems_busy_with_an_inquiry_is_waited_for_but_not_for_an_interval() {
     let words = [Some(Message::LackProofs(Vec::new())), Some(Message::GetSuspect(id(100))), None];
     let [busy, refusing, silent] = words.map(|it| tenths_until_audited(it).unwrap());
-    assert!(busy >= 20 && refusing <= 4 && silent <= 6, "{busy}, {refusing} and {silent}");
+    assert!(
+        (7..=9).contains(&busy) && refusing <= 4 && silent <= 6,
+        "{busy}, {refusing} and {silent}"
+    );
 }
 
 /// The line carries 40 proofs in an interval, and four players want each of twelve.

@@ -105,3 +105,39 @@ fn a_low_limit_is_not_shared_among_more_senders_than_can_finish_a_block() {
     run(&mut rig, millis(1500), |rig| names.clone().for_each(|name| say_serving(rig, name, true)));
     assert!(asked(&rig) > 2);
 }
+
+/// See journal/bugs/a-low-limit-was-shared-among-too-many.md.
+#[test]
+#[should_panic(expected = "known issue: a slow line is shared among too many")]
+fn nor_is_a_line_that_is_as_slow_with_no_limit_set() {
+    let (mut rig, names) = (player(8, true), 100..112);
+    for name in names.clone() {
+        Holder::link(&mut rig, name, seconds(1000), millis(20));
+    }
+    // The line stays full and no block is finished, so links are given up and made again.
+    run(&mut rig, seconds(15), |rig| rig.give(Input::DownlinkFull));
+    names.clone().for_each(|name| rig.hang_up(name));
+    rig.events.clear();
+    for name in names {
+        Holder::link(&mut rig, name, seconds(1000), millis(20));
+    }
+    run(&mut rig, seconds(1), |rig| rig.give(Input::DownlinkFull));
+    let asked = rig.events.iter().filter(|it| matches!(it, Event::Asked { .. })).count();
+    assert!(asked <= 3, "known issue: a slow line is shared among too many");
+}
+
+/// See journal/bugs/teasers-starve-a-limited-player.md.
+#[test]
+#[should_panic(expected = "known issue: a teaser holds a limited player's only turn")]
+fn a_sender_that_makes_a_limited_line_seem_full_does_not_keep_others_out() {
+    let mut rig = player(8, true);
+    rig.give(Input::DownlinkLimit(Some(190_000)));
+    let mut teaser = Holder::link(&mut rig, ATTACKER, seconds(1000), millis(20));
+    let mut honest = Holder::link(&mut rig, HONEST, seconds(11), millis(20));
+    run(&mut rig, seconds(45), |rig| {
+        rig.give(Input::DownlinkFull);
+        teaser.step(rig);
+        honest.step(rig);
+    });
+    assert!(received(&rig) > 0, "known issue: a teaser holds a limited player's only turn");
+}

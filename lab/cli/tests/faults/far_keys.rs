@@ -1,19 +1,19 @@
 //! Keys and tags reach the farthest players in time for the MAC to catch their injector.
 //!
 //! In `four-hops` and `padded-stamps` themselves a bad block's generation is often whole before the block's key
-//! is due, and then the MAC has nothing left to catch. These variants leave the MAC as the only thing that can.
+//! is due, and then the MAC has nothing left to catch. In these variants the victims have no whole generation
+//! yet, and every block that the injector sends is bad.
 
 use patchswarm_scenario::{FaultKind, Group, Scenario};
 
 use crate::launch::{self, Outcome};
 
-/// A generation of 512 KiB takes over two key intervals on such a line.
-const DOWN_MBIT: f64 = 1.0;
-
 #[test]
 fn the_mac_catches_a_bad_block_four_hops_from_the_origin() {
-    let mut scenario = with_empty_victims("four-hops", "hop4");
-    // The tier before has whole generations, and would know a bad block at sight.
+    // Keys have come that far by then, and honest blocks, which wait for one at each hop, have not.
+    let mut scenario = attacked_from("four-hops", 3.0);
+    scenario.patch_mib = 4.0;
+    // The tier before could catch it too, and must not be what satisfies the test.
     let mut unlink = scenario.faults.last().unwrap().clone();
     assert_eq!((unlink.kind, unlink.group.as_str()), (FaultKind::Unlink, "vandal"));
     unlink.from = Some("hop3".into());
@@ -23,7 +23,13 @@ fn the_mac_catches_a_bad_block_four_hops_from_the_origin() {
 
 #[test]
 fn the_mac_catches_a_bad_block_behind_padded_stamps() {
-    launch::run_for_real(with_empty_victims("padded-stamps", "far")).inspect(judge);
+    // The parent must first have found its honest way. So the victims come late, to lines on which a
+    // generation of 512 KiB takes over three key intervals.
+    let mut scenario = attacked_from("padded-stamps", 13.0);
+    scenario.patch_mib = 1.0;
+    let victims = group(&mut scenario, "far");
+    (victims.arrive_s, victims.down_mbit) = ([10.0; 2], 0.65);
+    launch::run_for_real(scenario).inspect(judge);
 }
 
 fn judge(outcome: &Outcome) {
@@ -31,18 +37,11 @@ fn judge(outcome: &Outcome) {
     outcome.verify_a_proof_afresh();
 }
 
-/// The scenario, with victims who get bad blocks from the start, and no whole generation until two keys later.
-fn with_empty_victims(name: &str, victims: &str) -> Scenario {
+/// `time_s` lies midway between two keys: a block that comes just after one is audited if the next is at all late.
+fn attacked_from(name: &str, time_s: f64) -> Scenario {
     let mut scenario = launch::load(name);
-    scenario.patch_mib = 2.0;
-    let interval = scenario.key_interval_s;
     let vandal = group(&mut scenario, "vandal");
-    // Midway between two keys: a block that comes just after one is audited if the next is at all late.
-    let arrival = vandal.attack_from_s.unwrap() - interval / 2.0;
-    // A bad block that followed good ones would wait behind them on the victim's line, for seconds.
-    (vandal.attack_from_s, vandal.attack_per_s) = (Some(arrival), None);
-    let victims = group(&mut scenario, victims);
-    (victims.arrive_s, victims.down_mbit) = ([arrival; 2], DOWN_MBIT);
+    (vandal.attack_from_s, vandal.attack_per_s) = (Some(time_s), None);
     scenario
 }
 
