@@ -13,3 +13,7 @@ Found as new. Severity S3. Mended.
 **Test.** `verify_does_without_the_threads_that_the_system_refuses` in `crates/cli/tests/commands/update_faults.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester found a fourth place, the thread that shows a peer's reports in `get`, `seed` and `origin`. It now gives an error too:
+`get_does_not_abort_whichever_of_its_first_threads_is_refused`, beside the other test, fails without that. The tester also saw `update` abort twice, when tokio was refused the first thread
+for work that blocks. That is not mended. We could not make it happen again, with the tester's programs or with later ones, so no test shows it.

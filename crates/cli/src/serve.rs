@@ -48,7 +48,7 @@ pub(crate) fn run(
     thread::scope(|scope| {
         for (mut peer, monitor, mut screen, options) in peers {
             let (steering, failure, first_monitor) = (&steering, &failure, &first_monitor);
-            scope.spawn(move || {
+            let shown = thread::Builder::new().spawn_scoped(scope, move || {
                 let mut has_started = false;
                 while let Some(report) = peer.next_report() {
                     if let Report::Withdrawn { .. } = report {
@@ -83,7 +83,10 @@ pub(crate) fn run(
                 let mut failure = failure.lock().unwrap_or_else(PoisonError::into_inner);
                 *failure = failure.take().or(failed);
             });
+            shown.inspect_err(|_| steering.end_peers())?;
         }
-    });
+        Ok(())
+    })
+    .map_err(Error::System)?;
     failure.into_inner().unwrap_or_else(PoisonError::into_inner).map_or(Ok(()), Err)
 }

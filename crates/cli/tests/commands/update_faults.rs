@@ -278,3 +278,19 @@ fn verify_does_without_the_threads_that_the_system_refuses() {
     let verify = launch.command(&format!("verify {MANIFEST} --install game --json"));
     assert_eq!(under(&strace.split(' ').collect::<Vec<_>>(), &verify).end().0, Some(5));
 }
+
+#[test]
+fn get_does_not_abort_whichever_of_its_first_threads_is_refused() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    for nth in 1..=5 {
+        let strace = format!("strace -D -o trace -e inject=clone,clone3:error=EAGAIN:when={nth}");
+        let line = format!("get pub/patch.manifest --output out{nth} --json --listen 127.0.0.1:0");
+        let mut get = under(&strace.split(' ').collect::<Vec<_>>(), &launch.command(&line));
+        let (code, errors) = get.end();
+        assert!(code == Some(0) || get.count("error") == 1, "{nth}: {code:?}, {errors}");
+    }
+}
