@@ -294,3 +294,29 @@ fn get_does_not_abort_whichever_of_its_first_threads_is_refused() {
         assert!(code == Some(0) || get.count("error") == 1, "{nth}: {code:?}, {errors}");
     }
 }
+
+#[test]
+fn a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = Launch::new(1, "");
+    for (folder, version) in [("v1", "old"), ("v2", "new"), ("game", "old")] {
+        fs::create_dir(launch.path(folder)).unwrap();
+        ["a", "b"]
+            .iter()
+            .for_each(|name| launch.write(&format!("{folder}/{name}"), name.to_string() + version));
+    }
+    updates::release(&launch, "v1", "--out pub1 --open");
+    updates::release(&launch, "v2", "--out pub2 --open --keys pub1");
+    let origin = updates::origin(&launch, "--also pub1/public");
+    launch.start("update pub1/public/release.manifest --install game").expect_success();
+    meddled(&launch, ("renameat2", &["b"], "signal=KILL"), "").end();
+    assert_eq!([launch.read("game/a"), launch.read("game/b")], [b"anew", b"bold"]);
+
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub1/publisher.key"));
+    meddled(&launch, ("read,pread64", &["a"], "error=EIO"), "").end();
+    drop(origin);
+    let record = patchswarm_update::installed(&launch.path("game")).unwrap().unwrap();
+    assert!(!record.ready || launch.read("game/b") == b"bnew");
+}

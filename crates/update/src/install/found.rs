@@ -104,6 +104,10 @@ impl Found {
 }
 
 impl FoundFile {
+    pub(super) fn has_unreadable_piece(&self) -> bool {
+        self.pieces.contains(&UNREADABLE)
+    }
+
     fn new(metadata: &Metadata, Marks { changed, names, .. }: Marks) -> Self {
         let mark = [platform::identity(metadata), changed.0 as u64, changed.1 as u64];
         let modified = metadata.modified().ok();

@@ -121,7 +121,9 @@ impl<'a> Job<'a> {
         loop {
             found::settle_staged(self.disk)?;
             let mut survey = self.survey()?;
-            self.take_back_if_untouched(&survey)?;
+            if self.take_back_if_untouched(&survey)? {
+                continue;
+            }
             if self.wishes.only_to_finish && !self.has_begun() {
                 return Err(Error::NotBegun);
             }

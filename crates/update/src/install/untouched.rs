@@ -17,7 +17,7 @@ use super::Job;
 use super::changes::{Changes, Fate};
 use super::disk::SET_ASIDE;
 use super::download::Supply;
-use super::found::Found;
+use super::found::{Found, FoundFile};
 use super::reading::{is_folder, is_present};
 use super::record::{self, Record};
 use super::rewrite::Rewrite;
@@ -127,18 +127,19 @@ impl Job<'_> {
         self.disk.forget(NAME)
     }
 
-    pub(super) fn take_back_if_untouched(&mut self, survey: &Survey) -> Result<(), Error> {
+    /// Says whether the `survey` may no longer be true, because a folder was made again.
+    pub(super) fn take_back_if_untouched(&mut self, survey: &Survey) -> Result<bool, Error> {
         if !self.has_begun() {
-            return Ok(());
+            return Ok(false);
         }
         let is_ours = |before: &Before| {
             before.release == self.release.manifest().id()
                 && before.paths.iter().all(|planned| is_listable(&planned.path))
         };
-        let Some(before) = self.disk.recall(NAME)?.filter(is_ours) else { return Ok(()) };
+        let Some(before) = self.disk.recall(NAME)?.filter(is_ours) else { return Ok(false) };
         for planned in &before.paths {
             if self.is_our_work(planned, before.shelf, survey)? {
-                return self.note_change_at(&planned.path);
+                return self.note_change_at(&planned.path).map(|()| false);
             }
         }
         // A power cut may have lost a file that we were moving, or the player has deleted it. Either
@@ -147,11 +148,16 @@ impl Job<'_> {
             |it: &&Planned| it.was != Was::Nothing && !survey.installed.contains_key(&it.path);
         let missing: Vec<_> = before.paths.iter().filter(is_missing).collect();
         let mut is_whole = missing.iter().all(|planned| planned.was == Was::Folder);
+        let is_stale = is_whole && !missing.is_empty();
         for folder in missing {
             is_whole = is_whole
                 && self.disk.reaches(&folder.path)?
                 && self.disk.make_folder(&self.disk.listed(&folder.path))?;
         }
+        // What cannot be read may be either version's.
+        let mut files =
+            before.paths.iter().filter_map(|it| survey.installed.get(&it.path)?.as_file());
+        is_whole &= !files.any(FoundFile::has_unreadable_piece);
         // A killed run may have put a file back, and not synced that.
         let folders = survey.installed.iter().filter(|(_, it)| matches!(it, Found::Folder));
         let planned = before.paths.iter().filter(|it| it.was == Was::Folder).map(|it| &it.path);
@@ -160,7 +166,7 @@ impl Job<'_> {
         let mut record = before.record.and_then(Record::from_kept);
         record.iter_mut().for_each(|record| record.installed.ready &= is_whole);
         self.set_record(record)?;
-        self.disk.forget(NAME)
+        self.disk.forget(NAME).map(|()| is_stale)
     }
 
     fn is_our_work(&self, planned: &Planned, shelf: u64, survey: &Survey) -> Result<bool, Error> {
@@ -170,6 +176,11 @@ impl Job<'_> {
         let Some(found) = survey.installed.get(path) else {
             return Ok(is_shelved || (*was == Was::Pak && survey.staged.contains_key(path)));
         };
+        // The player or the old game may well have made one, and it does that game no harm.
+        let is_empty = matches!(found, Found::Folder | Found::File(FoundFile { len: 0, .. }));
+        if *was == Was::Nothing && is_empty {
+            return Ok(false);
+        }
         let is_new = self.release.index().build.find(path).is_some_and(|new| found.is(new));
         Ok(self.nearness(path, survey) > *nearness
             && !old.iter().any(|old| found.is(old) && found.has_mode_of(old))

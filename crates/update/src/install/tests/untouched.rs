@@ -115,6 +115,24 @@ fn nor_does_one_that_is_added_or_reset_or_given_another_mode() {
     }
 }
 
+#[test]
+fn nor_does_a_folder_of_saves_that_the_release_lists_too() {
+    let old = tree([("pak", file(1, PIECE))]);
+    let new = tree([("pak", file(2, PIECE)), ("saves", Node::Folder)]);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    kill_after(&mut player, "installed", &made);
+    fs::create_dir(player.path("saves")).unwrap();
+    assert!(player.refusal(&Made { is_withdrawn: true, ..made }).to_string().contains("withdrawn"));
+}
+
+#[test]
+fn a_folder_that_was_made_again_is_still_dropped_by_the_update() {
+    let (mut player, withdrawn) = killed_before_its_first_change();
+    fs::remove_dir(player.path("empty")).unwrap();
+    player.update(&Made { is_withdrawn: false, ..withdrawn }).unwrap();
+    assert!(!player.path("empty").exists());
+}
+
 /// Nothing shows whether the update has removed it.
 #[test]
 fn an_empty_folder_that_is_missing_is_made_again() {

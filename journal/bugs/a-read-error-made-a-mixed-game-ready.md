@@ -1,0 +1,18 @@
+# A read error made a half updated game ready as the old version
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the fixes.
+
+**How it showed.** An update was killed after it had placed two files of three. In the next run those could not be read, and the old record was put
+back as ready. If the release was withdrawn, that was for good.
+
+**Cause.** A piece that cannot be read counts as wrong, so a placed file passed for a player's edit of the old one, and [the game for
+untouched](an-untouched-game-counted-as-begun.md).
+
+**Fix.** If a file that the update was to change cannot be read, the old record comes back as not ready.
+
+**Test.** `a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready` in `crates/cli/tests/commands/update_faults.rs`, which fails without
+the fix.
+
+**Cost.** If that release is withdrawn, such a game stays not ready until it is updated to another.
