@@ -14,3 +14,5 @@ Found as new. Severity S3. Mended.
 the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester withdrew by URL beside a cut upload and beside 40 KB of zeros, and the origin was told both times.

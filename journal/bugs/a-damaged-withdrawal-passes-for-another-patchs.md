@@ -19,3 +19,6 @@ field take every such file on a mirror for none. A server that refuses any such 
 
 **Independent check.** An independent tester cut a withdrawal's file short, with the origin down. A player that read the manifest by its path exited with 3, but one
 that read it by its URL saved the patch with no warning (3 of 3), where it had exited with 3 before the checksum was undone.
+An independent tester flipped each of a withdrawal's 1,064 bits in turn, and `update` exited with 3 every time; the older program still reads the new
+file. A running origin beside whose manifest such a file was put went on serving, and logged nothing (4 of 4); once that was mended it stopped serving
+(2 of 2), but one whose manifest is a URL only warned.

@@ -17,3 +17,6 @@ Found as new. Severity S2. Mended.
 **Independent check.** An independent tester reran the first case, which ended after 46 s of 60 (2 of 2). But 5,000 small files that the swarm would have brought in
 12 s of 60 now came wholly from the mirror, where none had before (3 of 3).
 The syncs have been timed since. Folders [were counted later](a-deadline-left-no-time-to-sync-folders.md).
+An independent tester updated 1,500 small files with syncs of 10 ms: in 15 folders it took 65 s of 75. But with a folder for each file it took 93 and
+96 s, since the folders' syncs are not counted.
+What that tester found was mended afterwards.

@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `a_download_by_tcp_keeps_to_the_limit_on_what_is_sent` in `crates/net/tests/links/firewalls.rs`. It was run without the fix, and failed.
 
 **Cost.** A player with no UDP downloads at no more than ten times its `--up-mbit`. The one above now sends 0.04 Mbit/s, and takes 1.1.
+
+**Independent check.** An independent tester ran players without UDP beside 17 sources, with limits of 0.03 to 0.5 Mbit/s, also set in mid-download.
+In five runs they took eight to nine times the limit, and banned nobody.

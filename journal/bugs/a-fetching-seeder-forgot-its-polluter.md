@@ -16,3 +16,7 @@ never expelled, in 3 runs of 3.
 polluter expelled after 0.3 intervals.
 
 **Cost.** A source's state folder has a file `labels`, which grows by 304 bytes for each block that it fetches.
+
+**Independent check.** An independent tester stopped or killed a fetching seeder and then replaced, zeroed or deleted its file, cut its labels or
+changed its patch: it ended with the right file in 32 trials of 32. No polluter took part.
+An independent tester reran the first case once, and the polluter was expelled after 0.95 intervals.

@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `a_folder_of_many_files_is_downloaded_with_few_descriptors` in `crates/cli/tests/commands/folders.rs`. It was run without the fix, and failed.
 
 **Cost.** Under a limit below 512, files are opened more often.
+
+**Independent check.** An independent tester ran `get` and `update` of 150 files under limits of 20, 28, 40 and 64 open files. Two limits of the four
+succeeded, and the others gave an error event and no crash.

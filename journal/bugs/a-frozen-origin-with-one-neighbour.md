@@ -24,3 +24,5 @@ With the second tester's script on real processes, the newcomer then saved in 2 
 **Independent check.** On real processes, newcomers saved in 16 of 16 runs after freezes of 3 to 40 s, and in neither of 2 without the fix. But when the one seeder was restarted after the freeze, the origin ceased to doubt its clock, and the seeder and the newcomers were refused and did not save (2 of 2).
 A second tester saw a wrong origin keep its doubt when one of two doubters left (2 of 2). But the doubt ended, and a newcomer was refused and did not save, once the other was paused, cut off or restarted, or a clock with a third time called (8 of 8).
 A second developer undid each of the first two fixes alone, and its test then failed.
+An independent tester reran the five cases in which the doubt had been lost (the doubter paused, cut off or restarted, a third time, and a restart
+after a freeze), and the newcomers saved in each.

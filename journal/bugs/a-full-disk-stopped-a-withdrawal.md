@@ -16,3 +16,8 @@ manifest lists it, or a peer still does.
 `a_removal_that_nobody_heard_of_can_be_run_again` in `amendments.rs` beside it. They were run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester withdrew from a full folder, from a read-only one, and with a full standard output, and players exited
+with 11. A damaged statement in a read-only folder stopped `withdraw` until that was mended too (then 2 of 2 passed), and removing a mirror that an
+amendment had added could not be repeated while the origin stayed down (3 of 3).
+What that tester found was mended afterwards.

@@ -18,5 +18,9 @@ the fix. In the tester's script blocks now take 72%, 83% and 79% of limits of 0.
 
 **Cost.** At 0.5 Mbit/s with blocks of 256 KiB they took 63% in one run, and before 29% and 81% in two.
 
+**Independent check.** An independent tester reran the first case, in which blocks now took 69 to 83% of the limit, and 37 to 61% beside five kinds of
+attacker. But on a real line of 0.25 Mbit/s with no `--down-mbit` they took 2 to 3% (2 of 2), and four teasers left a player with a limit of up to 0.5
+Mbit/s at most 4%, as before the fix.
+
 **Still open.** A player whose line really carries only about 0.3 Mbit/s or less gets almost no blocks beside many neighbours, unless it is given a `--down-mbit` a little below that.
 Left to try: take the rate that is measured while the downlink is full for the limit. The expected failure is `nor_is_a_line_that_is_as_slow_with_no_limit_set`.

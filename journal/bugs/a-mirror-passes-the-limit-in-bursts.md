@@ -17,5 +17,9 @@ file. A server that ignores ranges is held back only by our reads. A small recei
 **Cost.** A player with a limit makes up to 2.5 requests a second for large files. A request that fails has still used its 0.4 s.
 The first form of this fix made [some downloads never finish](one-failed-slice-threw-a-generation-away.md).
 
+**Independent check.** An independent tester found a sound mirror as quick as before under a limit. But if every 20th request failed, or a redirect's
+link expired after 10 s, a download that had taken 26 s had nothing after 100 s (2 of 2 each), since a failed slice threw its generation away.
+What that tester found was mended afterwards.
+
 **Still open.** A web server that ignores ranges, or a manifest that is fetched again as a whole, passes `--down-mbit` in a burst as large as the system's receive buffer. The mean keeps to the limit. The expected failure is
 `a_server_that_ignores_ranges_is_held_to_the_limit`.

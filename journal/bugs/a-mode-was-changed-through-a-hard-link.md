@@ -14,3 +14,7 @@ release marked one, it called an install ready that `verify` refused.
 **Test.** `a_new_mode_does_not_show_under_a_files_other_names` in `crates/update/src/install/tests/meddling.rs`. It was run without the fix, and failed.
 
 **Cost.** Room for that copy. On a disk with hard links and no modes, such a file is copied once in vain, and until then `verify` calls it wrong.
+
+**Independent check.** An independent tester reran the first cases and some hundreds of faulted updates, many with hard links: no backup changed, and
+a mode was mended offline. But `get --repair` still marked a file as a program through a hard link.
+What that tester found was mended afterwards.

@@ -16,3 +16,6 @@ tell](nobody-is-left-to-tell-an-origin.md): the statement's file must be put bes
 failed.
 
 **Cost.** A server writes one small, public file into a public folder, if it may.
+
+**Independent check.** An independent tester reran the first case, and the player exited with 11. In the second, where the two runs share no file, the
+release is still served, as this page says.

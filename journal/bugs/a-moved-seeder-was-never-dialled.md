@@ -21,3 +21,5 @@ That left two cases: only a neighbour named the new address, or the launcher's s
 **Cost.** A peer takes a place in the book and a share of the dials for each of its addresses, up to four, until it is met. Gossip has one of those, so [other gossip can replace it once it has failed](a-path-known-only-by-hearsay.md).
 
 **Independent check.** Each of the three cases was run once more, and the player saved. But a player that was restarted with a `--peer` address that was also out of date never dialled the third one, which an origin gave, and did not finish (3 of 3).
+An independent tester reran three earlier cases (a launcher's hint, an origin's word, and a stale hint beside a stale memory), and the player saved in
+each.

@@ -16,3 +16,6 @@ ready again.
 failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, and added the limit on a file's size to about a quarter of 483 interrupted updates.
+The old game stayed or became ready, or a later run finished the update.

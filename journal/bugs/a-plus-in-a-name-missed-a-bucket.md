@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `a_plus_in_a_file_name_is_escaped` in `crates/cli/tests/commands/mirrors.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester tried a plus in folder names, file names, the mirror's own path and its query, and beside `%2B` and a
+space. Only the file's own path was escaped, and each download was right.

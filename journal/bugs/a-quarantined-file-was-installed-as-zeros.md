@@ -15,3 +15,7 @@ that any write shows; where that fails, it is hashed again. A file that differs 
 **Test.** `a_staged_file_that_is_taken_away_or_written_to_is_never_called_ready` in `crates/update/src/install/tests/meddling.rs`. It was run without the fix, and failed.
 
 **Cost.** Three more looks at each new file.
+
+**Independent check.** An independent tester reran the first case (5 of 5 right), and deleted, cut, replaced or wrote to staged files at 31 random
+points: no wrong game was called ready. But a change that kept the file's length and modification time was installed and called ready (6 of 8).
+What that tester found was mended afterwards.

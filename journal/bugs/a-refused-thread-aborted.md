@@ -17,3 +17,5 @@ Found as new. Severity S3. Mended.
 **Independent check.** An independent tester found a fourth place, the thread that shows a peer's reports in `get`, `seed` and `origin`. It now gives an error too:
 `get_does_not_abort_whichever_of_its_first_threads_is_refused`, beside the other test, fails without that. The tester also saw `update` abort twice, when tokio was refused the first thread
 for work that blocks. That is not mended. We could not make it happen again, with the tester's programs or with later ones, so no test shows it.
+An independent tester refused each of the first seven threads in turn: `verify` always succeeded. But `get` still aborted when its reports' thread was
+refused, and `update` in its last look for a withdrawal.

@@ -14,3 +14,7 @@ Found as new. Severity S3. Mended.
 fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, and the output kept its name. But a sparse output of the patch's length was still
+renamed before the run exited with 8.
+What that tester found was mended afterwards.

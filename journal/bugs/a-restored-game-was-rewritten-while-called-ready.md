@@ -15,3 +15,6 @@ the second pak, and `installed` said ready throughout, even after a stop.
 without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, and copied a backup over 74 games after an interrupted update, 26 of them marked as
+not ready. No game lost a file while it was called ready, and each ended with all the new version's files.

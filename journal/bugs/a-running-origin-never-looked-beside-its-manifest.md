@@ -15,3 +15,7 @@ Players went on installing the release.
 failed.
 
 **Cost.** One look at a file, or one request from each origin, every key interval.
+
+**Independent check.** An independent tester saw the file found by origins and seeders, by path, by URL, under `--also` and behind a link, also after
+a pipe or half a file had lain there and after the web server had hung. It was missed behind a link under `--also`, and when a linked folder had been
+pointed elsewhere (4 of 4 each); both passed once they were mended (2 of 2).

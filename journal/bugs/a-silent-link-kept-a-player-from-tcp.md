@@ -26,3 +26,5 @@ timed the verdict, and the second keeps its settled link and its limit of 2 s, o
 **Cost.** A few more datagrams to an origin that has fallen silent, and a round trip more for a second dial to a neighbour. A link to a source ends up on TCP if the first two tries of its handshake are lost.
 
 **Independent check.** A second developer read the fix and undid it, and the test then failed.
+An independent tester reran the firewall's case at intervals of 1, 2 and 5 s, and expulsion took 1.35 to 1.45 intervals in four runs. Where only
+handshakes were dropped, players with 0.1 or 0.5 Mbit/s up reached a new origin in under 2 s instead of 7.

@@ -18,3 +18,7 @@ intervals, with the disk as busy as before.
 
 **Cost.** A player whose disk pauses has less buffered when it resumes. At first the limit held for a whole interval after any queue, which an independent tester found to cost
 17 to 37% beside many slow senders. It now ends with the queue: `a_disk_that_has_caught_up_holds_back_no_slow_sender`.
+
+**Independent check.** An independent tester reran the first case once, and the polluter was shut out after 0.72 intervals. With many slow senders, a
+disk that pauses now and then cost 17 to 30% of the download's speed (3 of 3), and blocks of 1 MiB cost 37% with no fault in two runs of four.
+That was before the limit ended with the queue. Two of those cases then gave 22.2 Mbit/s of 25 and 39.7 of 42, against 23.1 and 39.9 with no such limit.

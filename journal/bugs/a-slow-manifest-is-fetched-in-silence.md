@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `events_come_while_a_slow_server_sends_the_manifest` in `crates/cli/tests/commands/slow_web.rs`. Its server now answers only once the event has come. It was run without the fix, and failed.
 
 **Cost.** One more kind of event. `load_manifest_unless_stopped` takes one more argument.
+
+**Independent check.** An independent tester held a manifest back for 4 s, and `fetching` events came meanwhile.

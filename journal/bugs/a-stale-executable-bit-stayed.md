@@ -16,3 +16,7 @@ first fix cleared bits without `--repair` too, and so undid a player's own `chmo
 fix.
 
 **Cost.** On a disk where every file is executable, `get --repair` of a sound folder hashes it again.
+
+**Independent check.** An independent tester reran the first case, and the bit was cleared. But a plain `get` of an output that was saved already now
+also took off a bit that the player had set, even through a symbolic link.
+What that tester found was mended afterwards.

@@ -14,3 +14,6 @@ Found as new. Severity S3. Mended.
 failed.
 
 **Cost.** `terminate()` waits until the job has let go of its files. It was not run on Windows.
+
+**Independent check.** An independent tester ended workers by `terminate()`, an exception, `process.exit()` and their natural end, with one job or
+two, six times each. Nothing crashed, and the next job for that folder started.

@@ -20,3 +20,8 @@ Beside it, `an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of
 **Independent check.** An independent tester got the output back under its name, byte for byte, as a file and as a folder. If the run that found the rot was stopped
 and only the next one heard of the withdrawal, it stayed at `OUTPUT.partial` (4 of 4).
 That was mended after the check.
+An independent tester killed or failed repairs at random points in 105 trials, and then withdrew the patch. Each of the 61 that could fetch nothing
+left the output under its name, byte for byte, and no half repaired output got its name.
+An independent tester stopped or killed 24 repairs of a file or a folder, and then withdrew the patch: whatever got its name back was byte for byte
+what it had been, and no half repaired output did. If the player had since changed a file's length in the partial, or deleted one, the name was not
+given back, and nothing was lost.

@@ -22,3 +22,7 @@ On a mirror it ends, with 3, the players that have only mirrors; their downloads
 
 **Independent check.** Beside the manifest's URL, the file was cut at each of its 252 lengths, and from 23 bytes on no player saved. But with the origin down a player still saved if the file was empty or shorter than that, and also, after 10 s, if the cut file lay on its mirror (each 3 of 3).
 Both were mended after that check.
+An independent tester found no length of a cut file beside the manifest's URL that let a player save, and six kinds of site that answer oddly for
+missing files stopped nobody (one that refused the second question with 429 gave exit 7). An empty file on a mirror stopped a sound update whose only
+neighbour was behind a NAT, and after that was mended it still stopped a second run that had its download already (3 of 3); and once a closed link
+counted for 60 s, a player whose origin had died before the withdrawal saved beside a cut file, which was mended and checked (3 of 3).

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `only_the_publishers_key_withdraws` in `crates/cli/tests/commands/statements.rs` asked for the wrong code, and now asks for 4.
 
 **Cost.** A script that looked for 3 must look for 4.
+
+**Independent check.** An independent tester gave `withdraw` the admission key and `amend` an origin's key, and both exited with 4.

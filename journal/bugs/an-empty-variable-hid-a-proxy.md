@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `nor_is_one_whose_variable_has_an_empty_twin_in_upper_case` in `crates/cli/tests/commands/environment.rs`, which fails without the fix.
 
 **Cost.** Such a user must unset one of the two.
+
+**Independent check.** An independent tester reran the first case, and the request failed with the error that names the variables.

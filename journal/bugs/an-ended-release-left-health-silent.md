@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `the_first_releases_health_warns_when_another_has_ended` in `crates/cli/tests/commands/several_releases.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester saw the warning. It was missing when the first release was itself withdrawn (3 of 3).
+What that tester found was mended afterwards.

@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `no_origin_is_given_port_zero` in `crates/cli/tests/commands/statements.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester tried `:0`, `:00`, `:+0` and an IPv6 address, across `publish`, `release`, `--add-origin` and
+`--move-origin`. All were refused with 2.

@@ -26,3 +26,7 @@ them must finish it first.
 **Independent check.** An independent tester broke the first fix, which trusted one probe at once, with real outages of a loop device: a hole, a
 mapped page or the near part of a volume could still be read. The wait and the second reading were added for that. A bad stretch of 3 MiB had also
 passed for an outage, so more places are probed: `a_long_stretch_of_bad_sectors_is_no_outage`.
+An independent tester reran the first cases, and cut off a real block device for 5 s: nothing was overwritten, and after 13 s of failed reads the
+origin exited with 1 and its file intact. But the outage still passed for rot if part of the file was mapped (3 of 3), if it had holes (2 of 4) or if
+only part of the volume was out (1 of 3), and a bad stretch of 3 MiB in 20 was no longer mended.
+What that tester found was mended afterwards.

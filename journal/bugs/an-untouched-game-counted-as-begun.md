@@ -31,3 +31,8 @@ journal, or if a listed file that the release changes had been edited in between
 Both were mended after that check, and the developer ran those cases again: the old game stayed whole.
 A second tester then killed an update at 63 points, edited its settings and withdrew it: all 42 untouched games stayed old, the other 21 ended whole, and a later release installed over a copy of each. But an edited file that was reset to its default in between still let the withdrawn release in (3 of 3).
 That was mended after the check.
+An independent tester interrupted 483 updates and then withdrew the release, restored a backup or installed another: no withdrawn release got into an
+untouched game. But one did if the player had made a folder that it also lists, or if the older program had written the note; a read error in the
+placed files made a mixed game ready as the old version; and a dropped folder that was made again stayed, or caused exit 5 once.
+The note of that older program, which was never released, is still not read. The rest has since been mended: [the folder](a-folder-of-saves-let-a-withdrawn-release-in.md),
+[the read error](a-read-error-made-a-mixed-game-ready.md) and [the dropped folder](a-remade-folder-was-not-surveyed.md).

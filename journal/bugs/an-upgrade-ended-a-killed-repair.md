@@ -14,3 +14,7 @@ that note.
 **Test.** `so_does_one_whose_repair_a_program_of_version_one_began` in `crates/cli/tests/commands/damage.rs`, which fails without the fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester killed a repair by an old program and put other data in the file's place, once. The new program repaired
+it, and every sampled piece of that data was set aside.
+An independent tester reran the case with the real program of version 1, and the new one finished the repair.

@@ -15,3 +15,6 @@ release, and a player installed it.
 fix.
 
 **Cost.** None. Its identity is not taken over, since that lay in a public folder.
+
+**Independent check.** An independent tester reran the case with the real program of version 1, and the player exited with 11. With the withdrawn
+release under `--also`, the upgraded seeder still served it (4 of 4), and once that was mended it did not (2 of 2).

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_cancel_only_stops_the_peer` in `crates/update/src/swarm.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, and the download was kept in 12 cancels of 12.

@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_statement_with_more_servers_than_a_patch_can_have_is_malformed` in `crates/protocol/src/wire/framing.rs`. It was run without the fix, and failed.
 
 **Cost.** None. No such statement was ever valid.
+
+**Independent check.** An independent tester reran the flood of statements for 20 s: the origin stayed at 38 MiB, and a newcomer saved after 12 s.

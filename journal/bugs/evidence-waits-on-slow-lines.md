@@ -22,6 +22,10 @@ is downloading. And pages cannot be put ahead of proofs without a fourth lane.
 
 **Independent check.** The fourth fix opened a hole. Anyone can claim a route, and one ticket that did drew 1,024 copies of one new proof in under half an interval. The claim now buys one copy of each:
 `claiming_a_route_buys_one_more_copy_of_a_new_proof_and_not_a_stream_of_them`.
+An independent tester tried the longer patience with an origin that is still heard, with a seeder two players away. When the witness's path to the
+origin was cut one way, expulsion took 2.1 to 2.2 intervals in 3 runs of 8 (in none of 8 before the change), and when the origin's reads hung the
+others took 3.4 to 5.3 in four runs (1.9 to 3.1 before).
+That patience [has since been cut](a-witness-waited-for-a-deaf-origin.md).
 
 **Run again.** Evidence that can wait [now takes only a share of a line](returning-attackers-crowd-out-blocks.md). Just before that, 25 of the 35 launches broke a promise, and now 23 do. That is within what
 any change reshuffles. Counting promises 3 and 4 alone, 24 were late before [errands stopped swamping an origin](one-late-proof-was-fetched-by-everyone.md), and 22 after. The table has those last runs.

@@ -16,3 +16,7 @@ folder that the release drops just stays, as one with saves in it does.
 without the fix, and failed.
 
 **Cost.** A plan asks for 4 KiB more for each such folder.
+
+**Independent check.** An independent tester reran the four cases, and none stopped a commit. But new folders still did on exFAT with clusters of 128
+KiB and on ext4 with few inodes, and a release that only adds a file to an append-only folder was now refused.
+What that tester found was mended afterwards.

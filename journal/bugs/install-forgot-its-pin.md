@@ -23,3 +23,8 @@ even if it then fails, and a mistyped first key stands until `--publisher` gives
 
 **Independent check.** Notes that were emptied, exchanged, partly deleted or replaced by folders let no other signer in. Two publishers who both leave out `--product` count as one
 publisher with a new key, so there `--publisher` with the second key, or no pin at all, still replaces the game.
+An independent tester had a first pinned run fail, refuse a forged manifest, or be killed, stopped or cancelled: another signer was refused afterwards
+each time, and `verify` wrote nothing. But another game's update that was aimed at an unpinned install, and refused, pinned it to the wrong key.
+An independent tester ended a first pinned run with a dead URL, a missing file and another publisher's manifest. The next run, with no pin, refused
+the other publisher each time.
+What that tester found was mended afterwards.

@@ -14,3 +14,7 @@ Found as new. Severity S3. Mended.
 fix.
 
 **Cost.** None.
+
+**Independent check.** An independent tester tried nine paths with links and missing folders. Only one got keys into the patch: it led through a link
+whose own target passes through the missing folder.
+What that tester found was mended afterwards.

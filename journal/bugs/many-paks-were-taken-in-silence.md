@@ -15,3 +15,6 @@ hashed.
 **Test.** `many_paks_are_taken_together` in `crates/update/src/install/tests/untouched.rs`. It was run without the fix, and failed.
 
 **Cost.** `rewriting` may be told of a rewrite that is then given up.
+
+**Independent check.** An independent tester reran the first case with 1,000 files in place, and SIGTERM was obeyed in 0.5 s. Kills and failed calls
+during rewrites of three paks lost nothing, nor did 360 power cuts in random updates.

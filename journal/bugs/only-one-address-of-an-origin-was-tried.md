@@ -20,6 +20,10 @@ Giving IPv6 addresses a turn beside IPv4 ones would mend what is open, but after
 
 **Independent check.** Players saved in 14 of 14 runs with one or two dead addresses beside the live one. Where the name server rotated its answers some took 14 s instead of 4 or 9, and with two dead addresses of three `withdraw` reached nobody in 2 runs of 3, and said so.
 A second developer read both parts of the fix and undid each alone, and its test then failed.
+An independent tester saw players save where a name had only IPv6, the player had only IPv6, IPv6 was off, or another program held the IPv6 port. But
+an origin given `--listen [::]:PORT` was no longer reached by IPv4 players (3 of 3), who had saved by TCP before the fix.
+An independent tester ran swarms, seeders and withdrawals on a name with only IPv6, also with no UDP, and on machines with IPv6 turned off or its port
+taken, and all worked. An origin at `--listen [::]:PORT` could no longer be reached over IPv4 (3 of 3), which was mended and checked (3 of 3).
 
 **Still open.** A player whose machine has a route for IPv4 that leads nowhere never tries the IPv6 address of an origin whose name has both, unless it is given `--listen [::]:0`. The expected failure is
 `an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one`.

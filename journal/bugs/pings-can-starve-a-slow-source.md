@@ -20,3 +20,7 @@ paths open and restores it for the pings, and `tools/siege` pings only one path.
 
 **Cost.** One more patch to carry. After a run of lost acknowledgements on an idle link, the next may wait half a second. The first attempt kept QUIC from following a link that changed its port four times
 in a row, so what a link carries now earns it more.
+
+**Independent check.** An independent tester looked for what the allowances cost honest links, with round trips of up to 2 s, up to 20% loss, and a
+port that changed every second. Links opened and downloads ended about as soon as before, and no link was lost. The flood of pings itself was not
+rerun.

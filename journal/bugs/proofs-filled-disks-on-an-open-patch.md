@@ -42,3 +42,5 @@ Any other stays out until 16,384 newer ones have come, and a newcomer is told of
 linked to the origin twelve intervals later, left no proof on any disk, and was let in again by a seeder that restarted.
 With the naming, every honest peer knew a later polluter within 0.02 s, in two runs of two. But a flood of 100,000 proofs now has honest peers ban each other as useless
 for 4 to 8 s, 5 to 10 times in each of three runs, and not once in a run from before the naming.
+An independent tester reran the flood of 70,000 proofs once. All three honest peers knew a later polluter within 0.1 s, wrote its proof and reported
+it, and a restarted seeder kept it out.

@@ -18,3 +18,6 @@ asked for.
 without the fix. The tester's script now shows no ban, and 0.43 intervals.
 
 **Cost.** For up to an interval after a repair, neighbours go on telling the source their ranks.
+
+**Independent check.** An independent tester reran the first case once, with 100 rotten generations: nobody was banned, and the polluter was shut out
+after 0.66 intervals.

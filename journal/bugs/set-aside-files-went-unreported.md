@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_late_reader_is_told_of_every_file_that_was_set_aside` in `crates/update/src/updater.rs`, which fails without the fix.
 
 **Cost.** Two paths in memory for each such file, until the report is read.
+
+**Independent check.** An independent tester reran the first case, and a late reader was told of all 18,000 files.

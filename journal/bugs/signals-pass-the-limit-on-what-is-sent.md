@@ -15,3 +15,6 @@ have another quarter, beyond which those to the addresses that ask most are drop
 **Test.** `signals_keep_to_the_limit_on_what_is_sent` and `answers_to_signals_keep_to_the_limit_on_what_is_sent` in `crates/net/src/nat/switchboard/tests.rs`. Both were run without the fix, and failed.
 
 **Cost.** Under a low limit, a player that is cut off from the origins asks fewer peers before a call runs out of time: about a hundred requests a second at 0.5 Mbit/s.
+
+**Independent check.** An independent tester reran the history with cut-off origins, and none of 100 processes passed its limit. A stranger's flood of
+signals, at 24 to 240 times an origin's limit, delayed the first link of players without UDP from 1.4 s to between 2 and 25 s; all saved.

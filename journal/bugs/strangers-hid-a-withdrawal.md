@@ -14,3 +14,6 @@ installed the withdrawn release and exited with 0, in 18 tries of 18.
 **Test.** `after_a_forged_statement_no_more_from_that_link_are_checked` in `crates/cli/tests/commands/statements.rs`, which failed without the fix. A withdrawn source screens its inputs with the same code.
 
 **Cost.** None.
+
+**Independent check.** An independent tester flooded a withdrawn origin from 100 to 200 strangers with forged statements, oversized ones, small
+messages and links that they kept open. `update` exited with 11 within 0.4 s, in 24 tries of 24.

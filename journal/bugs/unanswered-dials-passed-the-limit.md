@@ -14,3 +14,6 @@ Found as new. Severity S3. Mended.
 **Test.** `under_a_limit_no_more_dials_go_unanswered_than_it_has_room_to_repeat` in `crates/net/tests/links/lossy.rs`. It was run without the fix, and failed.
 
 **Cost.** Under a limit of 0.5 Mbit/s only five dials a second can go unanswered. A dial that finds no room within a second fails, and is made again later.
+
+**Independent check.** An independent tester gave players 20 to 100 dead contacts beside one live seeder or origin, under limits of 0.03 to 0.5
+Mbit/s. All saved, and most found the live one about as soon as before the fix.
