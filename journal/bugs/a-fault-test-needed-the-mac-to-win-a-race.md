@@ -23,3 +23,4 @@ a bad block waited for seconds behind the injector's good ones (4 of 30 and 1 of
 
 **Independent check.** An independent reader found the whole as strict as the old tests, and saw that the first variants had half the margin that they
 claimed.
+A second reader found the present variants as strict too.

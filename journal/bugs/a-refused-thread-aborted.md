@@ -19,3 +19,4 @@ Found as new. Severity S3. Mended.
 for work that blocks. That is not mended. We could not make it happen again, with the tester's programs or with later ones, so no test shows it.
 An independent tester refused each of the first seven threads in turn: `verify` always succeeded. But `get` still aborted when its reports' thread was
 refused, and `update` in its last look for a withdrawal.
+With the last fixes, that tester's own script shows no abort.

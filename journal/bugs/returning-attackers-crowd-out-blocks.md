@@ -30,7 +30,7 @@ Both are still late with expulsions, which took up to 2.4 and 4.9 intervals in t
 | as it is now | 150 | 163 |
 
 The expected failure's launch later collapsed again, with expulsions that took over ten intervals. The origin was slow to answer inquiries, so every witness audited its failed blocks too, through every neighbour, and all those audits ended at the origin: 350 a second.
-Answers took a quarter of its line and copies of proofs a third, which made it slower still. Now a failed block is not audited for `2T` while an origin that holds its generation keeps speaking and has not turned the sketch down.
+Answers took a quarter of its line and copies of proofs a third, which made it slower still. Now a failed block is not audited for a time (`2T` when this was measured, [now `3T/4`](a-witness-waited-for-a-deaf-origin.md)) while an origin that holds its generation keeps speaking and has not turned the sketch down.
 And all but the first copy of a listed culprit's proof take a sixth of an uplink. A player that is put off for that reason waits `T`, and is then served whatever the share, so nobody can keep a proof from it by using the share up.
 
 | change, in the first 30 s | runs | slowest expulsion, mean, in `T` |

@@ -316,6 +316,7 @@ fn a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready() {
 
     launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub1/publisher.key"));
     meddled(&launch, ("read,pread64", &["a"], "error=EIO"), "").end();
+    assert!(String::from_utf8(launch.read("trace")).unwrap().contains("INJECTED"));
     drop(origin);
     let record = patchswarm_update::installed(&launch.path("game")).unwrap().unwrap();
     assert!(!record.ready || launch.read("game/b") == b"bnew");
