@@ -272,3 +272,76 @@ the firewall at the default interval (1.44T). An origin's name is still not reac
 At `9fd30f8` the situations held all 231 too, at 51 MB/s for 6b.
 
 **Not run:** `repeat`, a crowd, `--tamper`, K5, the other scripts that first showed the bugs, and anything on commits after `9fd30f8`.
+
+## The check at `89e6924`
+
+An independent tester ran it on four cores, which several loads often shared.
+
+| seed | launch | cores busy | broken |
+| --- | --- | --- | --- |
+| 7600001 | folder | 75% | L7 |
+| 7600002 | file | 66% | L7 |
+| 7600003 | release | 79% | L7 |
+| 7600004 | open folder | 76% | L7; 4a, at 2.48T, with blocked UDP |
+| 7600005 | file | 51% | L7 |
+| 7600006 | release, a crowd | saturated | 4a, 4c, 4e, 5a, 5c, 5e, E2, E3, E4, L1, M2, N1, O1, O6, W1, X9, X10 |
+| 7600007 | folder | 100% | L7; 4a twelve times, with no origin in reach |
+| 7600007 | again, as a control with less load | 58% | L7 |
+| 7600008 | open file | 81% | none |
+| 7600009 | release | 73% | L7 |
+
+L7 looked like [the uncounted signals](bugs/signals-pass-the-limit-on-what-is-sent.md), and was not traced. The crowd's timings say nothing, since the recorder lagged by 13 s, and it never had
+more than 207 peers. In its 84,866 blocks no bad one passed, no output was wrong, and no honest peer was expelled. Nor did the second checker find any of those in the eight small histories, with 626,840 blocks,
+865 saves and 305 injectors. Once, in the crowd, a lingering `update` exited 0.1 s after it got a bad block that it had not asked for (4e).
+
+The situations all held; K5 was not checked. Of 67 scripts that first showed bugs, 66 found them mended, and the write just before a rename again could not be set up. Eight launches under a driver and checker of
+the tester's own held, at up to 1.14T. A ninth, of 283 peers on very slow lines, was stopped after five minutes with two saves. `repeat` was not run.
+
+Set cases found five bugs: [an outage passed for rot](bugs/an-outage-passed-for-rot.md), [a slow player got no block](bugs/a-low-limit-was-shared-among-too-many.md),
+[rot got a source banned](bugs/rot-got-a-source-banned.md), [a slow disk delayed verdicts](bugs/a-slow-disk-delayed-verdicts.md), and
+[a fetching seeder forgot its polluter](bugs/a-fetching-seeder-forgot-its-polluter.md).
+
+## The check at `dc98900`
+
+An independent tester ran ten histories on twelve cores, five at a time, beside the situations and some set cases. The cores were 73 to 87% busy on average. No history was repeated.
+Four exited with 1, and six with 3. In 752,738 blocks that were computed again, 1,049 checks of a save and 368 injectors, no bad block passed, no output was wrong,
+and no honest peer was expelled. L7 and 5f held in all ten. The verdicts in the list are now those of this check, and of earlier ones for what was not run.
+
+| seed | launch | times | broken |
+| --- | --- | --- | --- |
+| 7700001 | file | 1.02, 1.02 | none |
+| 7700002 | release | 1.30, 1.30 | none |
+| 7700003 | folder | 1.70, 1.70 | none |
+| 7700004 | open file | 1.43, 1.43 | none |
+| 7700005 | release | 1.03, 3.28 | 4c |
+| 7700006 | folder | 2.20, 2.20 | 4a |
+| 7700007 | file | 1.33, 1.33 | none |
+| 7700008 | open release | 1.72, 1.72 | none |
+| 7700009 | folder | 2.20, 2.20 | 4a, 4c |
+| 7700010 | file | 1.19, 2.27 | 4a |
+
+All ten used excuses. In all an origin served with a wrong clock (5e), and a failed system call ended some players. In five a wrong clock passed with no right origin in reach.
+In seven, 4a was not judged for some injectors, for want of an origin or a holder in reach. In 7700010 one honest peer was banned for a while as useless, within what 3e allows.
+Each broken history had one late player.
+
+| promise | what happened | a known issue then? |
+| --- | --- | --- |
+| 4a | In 7700006 a player's UDP was blocked 0.8 s after the injection, and it reached an origin by TCP 3.6 s later. The wait for the key and the wait for the next dial add up. A set case was late in 5 runs of 5 at the default interval (2.14 to 2.21T), and in 4 of 5 at 2 s (up to 2.33T). With no firewall it took 0.9T. | no; [its page](bugs/a-silent-link-kept-a-player-from-tcp.md) said mended |
+| 4a, 4c | In 7700009 a player had no link for 4.4 s after a pause of 17 s. The cores were 99% busy, its loop ran late, and the tracer that fails its calls came on meanwhile. In a set case, 8 paused players of 8 had a link within 0.03 s. The cause is not proved. | no, but it is like [a start on a full machine](bugs/newcomers-start-late-on-a-full-machine.md) |
+| 4a | In 7700010 the origins were cut off, and a player shut a culprit out 2.6 s after most others. It was under that tracer for 2 s of them, on full cores. The cause is not proved. | no |
+| 4c | In 7700005 an `update` with a spent budget had ended its peer, and took 9 s to commit while both origins were down. It then ran a peer for 0.1 s. The judge counts the time between the two as on line. | not the system's doing |
+| 5a, 5d, F6 | In a set case, reads of a quarter of the file failed for 15 s at both an origin and a seeder. Nobody finished in 7 runs of 12, nor in 2 of 3 at 25 s. In four of those each source had written over sound generations, which it had set aside. If both find one damaged at once, each counts on the other's claim, and neither reads it again. A lone origin recovered in 3 runs of 3, and in 3 of 3 beside an attacker. | no; [its page](bugs/an-outage-passed-for-rot.md) said mended |
+| 4a | In a set case, an origin's reads hung, with a seeder two players from the witness on slow lines. All 5 runs were late, at 2.37 to 4.07T, not counting the origin. With no fault it took 0.9T. | no; [its page](bugs/a-witness-waited-for-a-deaf-origin.md) said mended |
+
+The outage was first tried on loop devices, in three runs that say nothing: it broke their file systems in two, and damaged nothing in the third. With no outage the launch finished, and so it did in one run where writes failed too.
+The firewall's case was in time in 13 earlier runs, in which the block came later in its interval or was caught before the firewall came on. One more got no bad block.
+
+**The situations** held 230 expectations and broke one. Players that only take got 150 blocks each from other players, and those that give 271, where N8's check asks for under half. As a control it ran four more times,
+and held, and four times at `89e6924`, where it broke once. So takers are served less, but only by about that margin. K5 was not checked.
+
+**`repeat` held**, with none of the tester's other loads beside its launches. Both checkers passed all five, at up to 1.06T. Every alteration was caught, and all 190 expectations of the commands and files held.
+
+**Other fixes to the protocol and the network** held under the scripts that first showed their bugs: the one-way cut to an origin (4 runs, up to 1.62T), and in one run each the flood of signals, an origin at `[::]`,
+the slow disk, and the speed beside a disk that pauses.
+
+**Not run:** a crowd, `history --tamper`, K5, the second checker, the other scripts that first showed the bugs, and anything on commits after `dc98900`.
