@@ -13,4 +13,4 @@ withdrawn, and the next run installed it.
 
 **Test.** `nor_does_a_folder_of_saves_that_the_release_lists_too` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix.
 
-**Cost.** Empty folders that a killed update did make stay in the old game.
+**Cost.** Empty folders and files that a killed update did make stay in the old game.

@@ -16,3 +16,6 @@ untouched](an-untouched-game-counted-as-begun.md).
 the fix.
 
 **Cost.** If that release is withdrawn, such a game stays not ready until it is updated to another.
+
+**Independent check.** An independent tester found that the old record also forgot the begun release's files, so that the next update left one in the game and set others aside as the player's.
+A record that comes back as not ready now keeps both builds, and the test goes on to show that. Such a game is not finished from its kept manifest.

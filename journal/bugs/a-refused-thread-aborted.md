@@ -1,6 +1,6 @@
 # `verify` and `update` aborted if the system refused them a thread
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -19,4 +19,4 @@ Found as new. Severity S3. Mended.
 for work that blocks. That is not mended. We could not make it happen again, with the tester's programs or with later ones, so no test shows it.
 An independent tester refused each of the first seven threads in turn: `verify` always succeeded. But `get` still aborted when its reports' thread was
 refused, and `update` in its last look for a withdrawal.
-With the last fixes, that tester's own script shows no abort.
+With the last fixes that tester's script shows no abort, but another tester made `update` abort 6 times of 6 on four cores, by refusing the last look's first thread for blocking work.

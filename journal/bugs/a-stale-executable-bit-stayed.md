@@ -15,7 +15,7 @@ first fix cleared bits without `--repair` too, and so undid a player's own `chmo
 **Test.** `only_a_repair_takes_off_an_executable_bit_and_never_through_a_hard_link` in `crates/cli/tests/commands/folders.rs`, which fails without the
 fix.
 
-**Cost.** On a disk where every file is executable, `get --repair` of a sound folder hashes it again.
+**Cost.** See [the repair of modes](a-repair-of-modes-took-a-sound-folder-away.md), which this fix caused and which now mends most bits in place.
 
 **Independent check.** An independent tester reran the first case, and the bit was cleared. But a plain `get` of an output that was saved already now
 also took off a bit that the player had set, even through a symbolic link.

@@ -1,6 +1,6 @@
 # A volume that dropped out for a moment made an origin overwrite its sound file
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent tester of the swarm's promises.
 
@@ -30,3 +30,8 @@ An independent tester reran the first cases, and cut off a real block device for
 origin exited with 1 and its file intact. But the outage still passed for rot if part of the file was mapped (3 of 3), if it had holes (2 of 4) or if
 only part of the volume was out (1 of 3), and a bad stretch of 3 MiB in 20 was no longer mended.
 What that tester found was mended afterwards.
+Another found the lone origin mended, but not an origin and a seeder that had the same outage for 15 s: each took the other's word, and nobody finished in 2 runs of 3.
+
+**Still open.** If part of a source's volume cannot be read for over 10 s while a neighbour claims to have that part, and then does not deliver, the source never reads it again, and may write
+over it, having set aside what it could read. With no other copy the launch stops. Left to try: keep reading until a holder has delivered, and write nothing before. The expected failure is
+`it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment`.

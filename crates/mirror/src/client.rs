@@ -145,8 +145,12 @@ impl Client {
         let mut url = own.clone();
         while *done < place.len() {
             let asked = self.ask(&url, range.start + *done as u64..range.end, throttle).await;
-            // The link that we were redirected to may have expired.
-            if url != *own && asked.as_ref().is_err_and(|error| !error.may_pass()) {
+            // The link that we were redirected to may have expired, and some hosts say so with a page.
+            let is_refused = match &asked {
+                Ok((body, _)) => !body.is_range(),
+                Err(error) => !error.may_pass(),
+            };
+            if url != *own && is_refused {
                 url = own.clone();
                 continue;
             }
@@ -156,6 +160,8 @@ impl Client {
                 false if range.start == 0 => 0..place.len(),
                 false => return Err(FetchError::IgnoresRanges),
             };
+            // A whole file that is cut short has overwritten the slices before it.
+            *done = span.start;
             let mut slice = &mut place[span.clone()];
             while !slice.is_empty() {
                 let chunk = body.read().await?.ok_or(FetchError::Truncated)?;

@@ -115,6 +115,15 @@ async fn a_signed_link_that_expires_between_slices_is_renewed() {
     assert_eq!(fetched.await, (vec![LIMIT.1, LIMIT.1, 10_000], false));
 }
 
+#[tokio::test]
+async fn so_is_one_that_expires_into_a_page() {
+    let fetched = fetch_despite(|number, line| match line.contains('?') {
+        false => Some(answer(&format!("302 \r\nLocation: /file?{number}"), &[])),
+        true => (number > 2 && line.contains("?0")).then(|| answer("200 ", b"<html>expired")),
+    });
+    assert_eq!(fetched.await, (vec![LIMIT.1, LIMIT.1, 10_000], false));
+}
+
 /// A cache may answer so for a file that it has just dropped.
 #[tokio::test]
 async fn the_whole_file_in_place_of_a_later_slice_will_do() {

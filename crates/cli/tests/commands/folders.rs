@@ -245,3 +245,18 @@ fn only_a_repair_takes_off_an_executable_bit_and_never_through_a_hard_link() {
     assert_eq!(tree(&launch.path("out")), tree(&launch.path("patch")));
     assert_eq!([mode("world"), mode("game")], [0o755, 0o644]);
 }
+
+#[test]
+fn a_sound_folder_keeps_its_name_while_a_repair_mends_its_modes() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = folder_launch(MIB, "--open");
+    let _origin = launch.origin();
+    launch.get("out", "").expect_success();
+    fs::set_permissions(launch.path("out/data/world"), Permissions::from_mode(0o755)).unwrap();
+    let get = launch.command("get pub/patch.manifest --output out --repair --listen 127.0.0.1:0");
+    under(&["strace", "-f", "-o", "trace", "-e", "renameat2"], &get).expect_success();
+    assert!(!String::from_utf8(launch.read("trace")).unwrap().contains("out.partial"));
+    assert_eq!(tree(&launch.path("out")), tree(&launch.path("patch")));
+}

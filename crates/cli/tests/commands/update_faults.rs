@@ -307,6 +307,7 @@ fn a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready() {
             .iter()
             .for_each(|name| launch.write(&format!("{folder}/{name}"), name.to_string() + version));
     }
+    launch.write("v2/added", "only in v2");
     updates::release(&launch, "v1", "--out pub1 --open");
     updates::release(&launch, "v2", "--out pub2 --open --keys pub1");
     let origin = updates::origin(&launch, "--also pub1/public");
@@ -315,9 +316,13 @@ fn a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready() {
     assert_eq!([launch.read("game/a"), launch.read("game/b")], [b"anew", b"bold"]);
 
     launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub1/publisher.key"));
-    meddled(&launch, ("read,pread64", &["a"], "error=EIO"), "").end();
+    meddled(&launch, ("read,pread64", &["a", "added"], "error=EIO"), "").end();
     assert!(String::from_utf8(launch.read("trace")).unwrap().contains("INJECTED"));
-    drop(origin);
     let record = patchswarm_update::installed(&launch.path("game")).unwrap().unwrap();
     assert!(!record.ready || launch.read("game/b") == b"bnew");
+
+    // What the killed update has placed is still known for its work.
+    launch.start("update pub1/public/release.manifest --install game").expect_success();
+    assert!(!launch.has("game/added") && !launch.has("game/.patchswarm/set-aside"));
+    drop(origin);
 }

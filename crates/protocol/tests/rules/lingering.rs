@@ -102,3 +102,18 @@ fn a_source_writes_nothing_over_what_nobody_has_whole_and_reads_it_again() {
     fetch(&mut rig);
     assert!(serves(&mut rig, 0));
 }
+
+/// See journal/bugs/an-outage-passed-for-rot.md.
+#[test]
+#[should_panic(expected = "known issue: a source never read its copy again")]
+fn it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment() {
+    let mut rig = Rig::new(&Launch::of_generations(2), Role::Seeder);
+    rig.link(TAKER);
+    rig.link_holder(HONEST);
+    rig.disk.rot(0);
+    assert!(!serves(&mut rig, 0));
+    rig.hang_up(HONEST);
+    rig.disk.write(0, &rig.launch.bytes[..1]).unwrap();
+    rig.wait(INTERVAL * 4);
+    assert!(serves(&mut rig, 0), "known issue: a source never read its copy again");
+}

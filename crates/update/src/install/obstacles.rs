@@ -57,7 +57,7 @@ impl Job<'_> {
         let ours = [disk.own(SET_ASIDE), disk.own(UNJUDGED), disk.stage()];
         let ours = ours.into_iter().filter(|_| !changes.is_empty());
         let leaving = changes.vacated.iter().chain(changes.cleared.keys());
-        let left: BTreeSet<_> = leaving.copied().filter_map(parent).collect();
+        let left: BTreeSet<_> = leaving.copied().filter_map(parent).chain(ours.clone()).collect();
         check_readable(disk.root())?;
         for folder in changes.paths().filter_map(parent).chain(ours).collect::<BTreeSet<_>>() {
             if !is_folder(&folder)? {

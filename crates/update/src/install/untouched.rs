@@ -164,7 +164,12 @@ impl Job<'_> {
         let folders = folders.map(|(path, _)| path).chain(planned).map(String::as_str).chain([""]);
         self.disk.sync_all(&folders.map(|path| self.disk.listed(path)).collect())?;
         let mut record = before.record.and_then(Record::from_kept);
-        record.iter_mut().for_each(|record| record.installed.ready &= is_whole);
+        if let Some((old, begun)) = record.as_mut().zip(self.record.as_ref()).filter(|_| !is_whole)
+        {
+            // Files of the release may be here after all, and the next update must know them.
+            old.installed.ready = false;
+            old.builds.clone_from(&begun.builds);
+        }
         self.set_record(record)?;
         self.disk.forget(NAME).map(|()| is_stale)
     }

@@ -8,6 +8,7 @@ use crate::files::{self, FileContext, Place};
 use crate::patch::names::{Names, Past, exists};
 use crate::patch::scan::GiveUp;
 use crate::patch::storage::{Version, ensure_room, ranges_of};
+use crate::patch::working_len;
 use crate::state::Ownership;
 
 impl Download {
@@ -38,7 +39,7 @@ impl Download {
         let ownership = self.state.ownership_of(output);
         let is_as_saved =
             |version: &Version| ownership == Some(Ownership::Left(version.fingerprint));
-        let mut synced = None;
+        let (mut synced, mut wants_modes) = (None, self.repair && !is_linked);
         let (version, damaged) = loop {
             let before = file.version()?;
             let fits = before.fits(layout.size());
@@ -50,7 +51,9 @@ impl Download {
             }
             let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
             // Without `--repair` a mode may be the player's own doing, and is left.
-            if !fits || !damaged.is_empty() || (self.repair && file.has_wrong_modes()) {
+            // Only once: where it has no effect, it still moves the change times.
+            let mends_modes = std::mem::take(&mut wants_modes);
+            if !fits || !damaged.is_empty() || (mends_modes && file.mend_modes()) {
                 break (file.version()?, damaged);
             }
             // On Windows the sync itself may move a change time, so it is not done over for that.
@@ -88,7 +91,7 @@ impl Download {
                 true => version.held,
                 false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,
             };
-            ensure_room(layout.size().saturating_sub(held), output)?;
+            ensure_room(working_len(layout).saturating_sub(held), output)?;
         } else {
             let len = ranges.iter().map(|range| range.end - range.start).sum();
             ensure_room(len, output)?;
