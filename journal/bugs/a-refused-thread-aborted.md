@@ -16,7 +16,10 @@ Found as new. Severity S3. Partly mended.
 
 **Independent check.** An independent tester found a fourth place, the thread that shows a peer's reports in `get`, `seed` and `origin`. It now gives an error too:
 `get_does_not_abort_whichever_of_its_first_threads_is_refused`, beside the other test, fails without that. The tester also saw `update` abort twice, when tokio was refused the first thread
-for work that blocks. That is not mended. We could not make it happen again, with the tester's programs or with later ones, so no test shows it.
+for work that blocks. That is not mended.
 An independent tester refused each of the first seven threads in turn: `verify` always succeeded. But `get` still aborted when its reports' thread was
 refused, and `update` in its last look for a withdrawal.
 With the last fixes that tester's script shows no abort, but another tester made `update` abort 6 times of 6 on four cores, by refusing the last look's first thread for blocking work.
+
+**Still open.** `update` can abort with no `error` event if the system refuses it a thread during its last look for a withdrawal, before it has changed the game. Left to try: start that
+runtime's thread for blocking work beforehand, by a call that can fail. The expected failure is `update_does_not_abort_whichever_thread_is_refused`.

@@ -15,3 +15,6 @@ The move itself sets the change time. So a write that hides its time from then o
 
 **Cost.** One more look at each new file. One whose mode the commit sets, as a program's, is hashed twice more, and the second time while the game is not ready.
 On a disk that does not keep a file's identity or change time steady, that may be so for every new file.
+
+**Independent check.** An independent tester found that on exFAT every new file was now hashed twice more, since setting its mode moved its change time. No mode is set on such a disk any more; no test shows that.
+A write that keeps the times, in the instant between the look at a staged file and its move, was still installed in 2 of 8 tries.

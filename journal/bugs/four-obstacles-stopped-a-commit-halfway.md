@@ -20,3 +20,4 @@ without the fix, and failed.
 **Independent check.** An independent tester reran the four cases, and none stopped a commit. But new folders still did on exFAT with clusters of 128
 KiB and on ext4 with few inodes, and a release that only adds a file to an append-only folder was now refused.
 What that tester found was mended afterwards.
+Allowing append-only folders let one of the updater's own stop a commit halfway, as another tester found. Those are checked again, and the same test has that case.

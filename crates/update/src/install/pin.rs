@@ -123,7 +123,14 @@ impl Job<'_> {
         Ok(())
     }
 
-    fn last_installed(&self) -> Option<Installed> {
+    /// To be called before the record is taken back. If there was none, the pin's word would stand for it.
+    pub(super) fn take_back_pin(&mut self, installed: Option<Installed>) -> Result<(), Error> {
+        let Some(pin) = &mut self.pin else { return Ok(()) };
+        pin.installed = installed.map(|it| Installed { ready: false, ..it });
+        pin.keep(self.disk)
+    }
+
+    pub(super) fn last_installed(&self) -> Option<Installed> {
         let recorded = self.record.as_ref().map(|record| &record.installed);
         recorded.or(self.pin.as_ref().and_then(|pin| pin.installed.as_ref())).cloned()
     }

@@ -19,7 +19,7 @@ use super::disk::SET_ASIDE;
 use super::download::Supply;
 use super::found::{Found, FoundFile};
 use super::reading::{is_folder, is_present};
-use super::record::{self, Record};
+use super::record::{self, Installed, Record};
 use super::rewrite::Rewrite;
 use super::room::agreeing;
 use super::survey::Survey;
@@ -34,6 +34,8 @@ struct Before {
     release: PatchId,
     /// The one that says "begun" has replaced this.
     record: Option<record::Kept>,
+    /// What that record said, or else the pin.
+    installed: Option<Installed>,
     /// Where the player's own files were to go.
     shelf: u64,
     paths: Vec<Planned>,
@@ -88,6 +90,7 @@ impl Job<'_> {
         let before = Before {
             release: self.release.manifest().id(),
             record: self.record.as_ref().map(Record::to_kept),
+            installed: self.last_installed(),
             shelf: self.unused_shelf()?,
             paths: changes.paths().chain(marked).map(planned).collect(),
         };
@@ -170,6 +173,7 @@ impl Job<'_> {
             old.installed.ready = false;
             old.builds.clone_from(&begun.builds);
         }
+        self.take_back_pin(before.installed)?;
         self.set_record(record)?;
         self.disk.forget(NAME).map(|()| is_stale)
     }

@@ -233,11 +233,18 @@ fn what_chattr_has_fixed_stops_no_commit_halfway() {
         ("tool", Node::Program(noise(3, 9))),
     ]);
     let made = release(&new, &[&old]);
-    for (mark, path, stops) in
-        [("+a", "m", true), ("+i", "tool", true), ("+i", "saves", false), ("+a", "n", false)]
-    {
+    for (mark, path, stops) in [
+        ("+a", "m", true),
+        ("+i", "tool", true),
+        ("+i", "saves", false),
+        ("+a", "n", false),
+        ("+a", ".patchswarm/set-aside", true),
+    ] {
         let mut player = Player::with(&old);
         let fixed = player.path(path);
+        if !fixed.exists() {
+            fs::create_dir_all(&fixed).unwrap();
+        }
         let chattr = |mark| {
             let output = std::process::Command::new("chattr").arg(mark).arg(&fixed).output();
             output.is_ok_and(|it| it.status.success())

@@ -126,6 +126,16 @@ fn nor_does_a_folder_of_saves_that_the_release_lists_too() {
 }
 
 #[test]
+fn a_pin_does_not_remember_a_release_that_was_taken_back() {
+    let [old, new] = [1, 2].map(|seed| tree([("pak", file(seed, PIECE))]));
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.wishes.is_pinned = true;
+    kill_after(&mut player, "installed", &made);
+    player.refusal(&Made { is_withdrawn: true, ..made });
+    player.update(&release_as(&old, &[], 1, |recipe| recipe.number = 9)).unwrap();
+}
+
+#[test]
 fn a_folder_that_was_made_again_is_still_dropped_by_the_update() {
     let (mut player, withdrawn) = killed_before_its_first_change();
     fs::remove_dir(player.path("empty")).unwrap();

@@ -1,0 +1,16 @@
+# The pin remembered a release that was never installed
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the fixes.
+
+**How it showed.** A game with no record got its first pinned update, which was killed before its first change. The studio went back to the old
+release, and every later update exited with 3, "older than the installed version".
+
+**Cause.** The record was taken back, but the pin's copy of it was not.
+
+**Fix.** The note of what was before holds that too, and it is put back first.
+
+**Test.** `a_pin_does_not_remember_a_release_that_was_taken_back` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix.
+
+**Cost.** That note has one more field.
