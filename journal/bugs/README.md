@@ -9,6 +9,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | partly mended |
+| S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | partly mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
 | S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
@@ -53,6 +54,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | no fix is possible |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
+| S3 | [`verify` and `update` aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | partly mended |
 
 ## Mended
 
@@ -83,7 +85,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
-| S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
 | S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
@@ -236,6 +237,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Old and new programs linked as one version, and then cut each other off](old-and-new-peers-cut-each-other-off.md) | new | mended |
 | S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
 | S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
+| S2 | [On a disk without modes, every `get --repair` took a sound folder away](a-repair-of-modes-took-a-sound-folder-away.md) | new | mended |
 | S2 | [On a full disk, the news of one culprit ended origins, seeders and players that had saved](a-full-disk-ended-a-peer.md) | J7, H8 | mended |
 | S2 | [On exFAT through FUSE, `update` missed a game that had a file open in another case](a-game-that-spelled-a-name-otherwise-was-not-seen.md) | new | mended |
 | S2 | [One caller made a player forget its seeder's address](a-neighbour-erased-the-only-address.md) | new | mended |
@@ -255,11 +257,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
 | S2 | [Strangers' forged statements kept an origin from serving](forged-statements-stopped-an-origin.md) | new | mended |
 | S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
+| S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
 | S2 | [Two origins with the same wrong clock got every right clock refused](origins-share-a-wrong-time.md) | C1, K5, H1 | mended |
 | S2 | [Two parents could keep every key from a player](parents-kept-keys-back.md) | J4 | mended |
 | S2 | [Under `--down-mbit`, one failed request threw a generation away, and a download from a mirror might never finish](one-failed-slice-threw-a-generation-away.md) | new | mended |
+| S2 | [Under a limit, a mirror whose links expired into a page gave nothing](an-expired-link-gave-a-page.md) | new | mended |
 | S2 | [What was staged for one release kept the next from fitting, for good](stale-stage-filled-the-disk.md) | F16 | mended |
 | S2 | [While no origin could be reached, a polluter beside a seeder stayed for up to 21 key intervals](no-deadline-without-keys.md) | C2, K9, H2 | mended |
 | S2 | [Whoever had many tickets could fill a holder's memory with suspects](suspects-filled-a-holder.md) | new | mended |
@@ -394,6 +398,5 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
-| S3 | [`verify` and `update` aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
 | S3 | [`withdraw URL` told nobody if an earlier upload was cut short](a-cut-upload-stopped-a-withdrawal.md) | new | mended |
 | S3 | [`withdraw` and `amend` blamed the manifest for a wrong key](a-wrong-key-was-blamed-on-the-manifest.md) | new | mended |

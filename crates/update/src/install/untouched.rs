@@ -171,7 +171,9 @@ impl Job<'_> {
         {
             // Files of the release may be here after all, and the next update must know them.
             old.installed.ready = false;
-            old.builds.clone_from(&begun.builds);
+            // They come first, since what is staged for the last build gets put in its place.
+            let others = begun.builds.iter().filter(|it| !old.builds.contains(it)).cloned();
+            old.builds = others.chain(old.builds.clone()).collect();
         }
         self.take_back_pin(before.installed)?;
         self.set_record(record)?;
