@@ -344,4 +344,6 @@ and held, and four times at `89e6924`, where it broke once. So takers are served
 **Other fixes to the protocol and the network** held under the scripts that first showed their bugs: the one-way cut to an origin (4 runs, up to 1.62T), and in one run each the flood of signals, an origin at `[::]`,
 the slow disk, and the speed beside a disk that pauses.
 
-**Not run:** a crowd, `history --tamper`, K5, the second checker, the other scripts that first showed the bugs, and anything on commits after `dc98900`.
+`history --tamper` on 7700001 caught the first 16 alterations, and was then stopped for want of time.
+
+**Not run:** a crowd, K5, the second checker, the other scripts that first showed the bugs, and anything on commits after `dc98900`.
