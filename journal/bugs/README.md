@@ -18,8 +18,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
 | S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8 | no fix is possible |
 | S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | partly mended |
+| S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
+| S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | partly mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | partly mended |
@@ -176,7 +178,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
 | S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
-| S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | mended |
 | S2 | [A player whose disk was slower than its line expelled a polluter late](a-slow-disk-delayed-verdicts.md) | new | mended |
 | S2 | [A player whose estimate of its downlink had collapsed could stay at a few kB a second](a-downlink-stayed-at-its-floor.md) | new | mended |
 | S2 | [A player whose events were not read ignored `stop` and never exited](unread-events-made-a-player-deaf.md) | O5 | mended |
@@ -209,7 +210,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
 | S2 | [A witness threw away every accusation but the last 32](a-witness-dropped-accusations.md) | J2 | mended |
-| S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | mended |
 | S2 | [A wrong origin refused a whole swarm that reached it through one peer](a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | new | mended |
 | S2 | [A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error](a-frozen-origin-with-one-neighbour.md) | new | mended |
 | S2 | [After `amend`, a server with `--also` could not start](also-could-not-restart-after-amend.md) | O3 | mended |

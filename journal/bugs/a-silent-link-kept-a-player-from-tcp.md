@@ -1,6 +1,6 @@
 # A player whose UDP was blocked in a launch heard nothing for three key intervals
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the promises, on real processes. An independent tester of the fixes found what is still open.
 
@@ -28,3 +28,9 @@ timed the verdict, and the second keeps its settled link and its limit of 2 s, o
 **Independent check.** A second developer read the fix and undid it, and the test then failed.
 An independent tester reran the firewall's case at intervals of 1, 2 and 5 s, and expulsion took 1.35 to 1.45 intervals in four runs. Where only
 handshakes were dropped, players with 0.1 or 0.5 Mbit/s up reached a new origin in under 2 s instead of 7.
+
+A later tester blocked the UDP between an injection and its key, and that player was late in 5 runs of 5 at the default interval (2.14 to 2.21).
+
+**Still open.** A player whose UDP is blocked between a polluter's block and its verdict can take about two and a third key intervals to expel it, since it dials the origin again only after
+one and a half of silence. Left to try: dial as soon as a key is overdue and nobody is heard. The expected failure is
+`an_origin_whose_key_is_overdue_is_dialled_again_within_a_quarter_of_an_interval`.

@@ -30,7 +30,9 @@ An independent tester reran the first cases, and cut off a real block device for
 origin exited with 1 and its file intact. But the outage still passed for rot if part of the file was mapped (3 of 3), if it had holes (2 of 4) or if
 only part of the volume was out (1 of 3), and a bad stretch of 3 MiB in 20 was no longer mended.
 What that tester found was mended afterwards.
-Another found the lone origin mended, but not an origin and a seeder that had the same outage for 15 s: each took the other's word, and nobody finished in 2 runs of 3.
+Another found the lone origin mended, but not an origin and a seeder that had the same outage for 15 s: each took the other's word, and nobody finished in 7 runs of 12.
+That tester also saw that what had waited for a generation did not go on once it read again. It does now:
+`a_suspect_that_waited_for_a_damaged_generation_is_judged_once_that_reads_again`.
 
 **Still open.** If part of a source's volume cannot be read for over 10 s while a neighbour claims to have that part, and then does not deliver, the source never reads it again, and may write
 over it, having set aside what it could read. With no other copy the launch stops. Left to try: keep reading until a holder has delivered, and write nothing before. The expected failure is

@@ -99,6 +99,7 @@ impl Node {
         if self.inventory.read_again(&mut self.cx, generation, intact) {
             if self.inventory.is_whole(generation) {
                 self.gate.judge_spares(&mut self.cx, generation);
+                self.gate.consequences.push(Consequence::Whole(generation));
             }
             return;
         }

@@ -5,8 +5,8 @@ use patchswarm_protocol::store::Disk;
 use patchswarm_protocol::wire::Message;
 
 use crate::imports::import;
-use crate::rig::{Flaw, GENERATION_LEN, INTERVAL, Launch, Rig};
-use crate::{HONEST, TAKER};
+use crate::rig::{Flaw, GENERATION_LEN, INTERVAL, Launch, ORIGIN, Rig};
+use crate::{ATTACKER, HONEST, TAKER};
 
 /// It has memory for one generation. Returns what its disk holds once all of them have rotted.
 fn rotten_player(generations: usize) -> (Rig, Vec<u8>) {
@@ -116,4 +116,22 @@ fn it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment() {
     rig.disk.write(0, &rig.launch.bytes[..1]).unwrap();
     rig.wait(INTERVAL * 4);
     assert!(serves(&mut rig, 0), "known issue: a source never read its copy again");
+}
+
+#[test]
+fn a_suspect_that_waited_for_a_damaged_generation_is_judged_once_that_reads_again() {
+    let mut rig = Rig::new(&Launch::of_generations(2), Role::Seeder);
+    rig.link(ORIGIN);
+    rig.key_round(ORIGIN);
+    rig.link(TAKER);
+    rig.disk.rot(0);
+    assert!(!serves(&mut rig, 0));
+    let block = rig.mix(ATTACKER, 0, Flaw::Bit(0));
+    rig.link(ATTACKER);
+    rig.say(ATTACKER, Message::Block(block));
+    rig.key_round(ORIGIN);
+    assert!(rig.has_accused(ATTACKER) && !rig.has_expelled(ATTACKER));
+    rig.disk.write(0, &rig.launch.bytes[..1]).unwrap();
+    rig.wait(INTERVAL * 2);
+    assert!(rig.has_expelled(ATTACKER));
 }
