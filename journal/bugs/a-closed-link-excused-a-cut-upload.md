@@ -14,3 +14,5 @@ Found as new. Severity S1. Mended.
 **Test.** `a_neighbour_that_left_before_the_mirror_was_used_does_not_excuse_a_cut_upload` in `crates/cli/tests/commands/withdrawals_beside.rs`. It was run without the fix, and failed.
 
 **Cost.** A player whose last neighbour leaves shortly before the end is stopped by such a file, like one that never had any.
+
+**Independent check.** An independent tester reran the first case, and `get` exited with 3 and saved nothing.

@@ -14,3 +14,6 @@ Found as new. Severity S2. Mended.
 and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester withdrew past damaged statements in a read-only folder, behind a link, and on the web after the origin
+had moved. The origin was told each time.

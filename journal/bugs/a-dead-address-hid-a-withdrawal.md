@@ -39,6 +39,8 @@ An independent tester got exit 11 with up to nine addresses, with no UDP at roun
 showed at 50% loss (4 of 20 installed), and when 60 updates at once asked an origin limited to 0.2 Mbit/s (11 of 420, against 27 of 60 before the
 fix). With the origin down and 16 neighbours gone the wait was 30 to 61 s, a moved origin was not asked, and a mirror that took 3.5 s to answer was
 missed; once those were mended, the tester measured 10 to 12 s, and exit 11 in every run, but 17 s where a mirror is silent too.
+An independent tester reran the case with eight dead addresses and sixteen dead peers, and the last look took 10 s. It also followed a moved origin,
+and a mirror that only another mirror named.
 
 **Still open.** A player that has the whole download saves it if no origin answers two whole dials, as a crowded one on a very slow line may not, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
 just as if the origins were down and nothing withdrawn, and then it must finish. The expected failure is `a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.

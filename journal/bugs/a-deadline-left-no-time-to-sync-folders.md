@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `the_folders_of_new_files_are_synced_too` in `crates/update/src/install/deadline.rs`. It was run without the fix, and failed. The tester's case now ends after 48 s (one run).
 
 **Cost.** Such an update turns to a mirror sooner.
+
+**Independent check.** An independent tester reran the first case, 1,500 files in a folder each with slow syncs: the update took 49 s of its 75.

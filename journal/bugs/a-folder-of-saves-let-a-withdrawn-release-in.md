@@ -1,6 +1,6 @@
 # A folder that the player made let a withdrawn release into an untouched game
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -14,3 +14,9 @@ withdrawn, and the next run installed it.
 **Test.** `nor_does_a_folder_of_saves_that_the_release_lists_too` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix.
 
 **Cost.** Empty folders and files that a killed update did make stay in the old game.
+
+**Independent check.** An independent tester reran both cases, and the withdrawn release stayed out. An empty file that the killed update had placed
+stayed in the game, through later updates too.
+
+**Still open.** If an update dies when it has placed nothing but empty files, and its release is then withdrawn, those files stay in the game for good. Left to try: remember the begun build
+beside a ready record. The expected failure is `an_empty_file_that_a_killed_update_placed_is_removed_by_the_next`.

@@ -17,3 +17,6 @@ fix, and failed.
 
 **Cost.** The note's format has changed. No released version wrote one, nor the note of [what was before](an-untouched-game-counted-as-begun.md). Without them
 an update needs its URL, and finishes whatever the record says has begun, as that version did.
+
+**Independent check.** An independent tester tried redirects with passwords and tokens. The withdrawal was found and no password was written down; but
+a token in the query was, and after a redirect with a password of its own the withdrawn release was installed.

@@ -17,5 +17,7 @@ fix, and failed.
 
 **Cost.** A later run that has the whole download starts no peer. If it can call nobody it has no word of the present, and [the file still stops it](a-mirror-stops-a-later-run-behind-a-nat.md).
 
+**Independent check.** An independent tester reran the first case behind two NATs, and the update finished.
+
 **Still open.** An update that had its download from the swarm is installed if the release is withdrawn after that, no peer can be called, and the withdrawal's upload is damaged. It sees only an unsigned
 file, which any mirror could make up to stop a sound update, so the two promises conflict. The expected failure is `a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before`.

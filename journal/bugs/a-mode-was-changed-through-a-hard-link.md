@@ -18,3 +18,5 @@ release marked one, it called an install ready that `verify` refused.
 **Independent check.** An independent tester reran the first cases and some hundreds of faulted updates, many with hard links: no backup changed, and
 a mode was mended offline. But `get --repair` still marked a file as a program through a hard link.
 What that tester found was mended afterwards.
+An independent tester repaired modes of hard-linked files, online and offline, and no backup changed. With no room for the copy, `get --repair` exited
+with 0 and left the bit wrong.

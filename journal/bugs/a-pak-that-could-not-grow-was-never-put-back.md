@@ -19,3 +19,5 @@ failed.
 
 **Independent check.** An independent tester reran the first case, and added the limit on a file's size to about a quarter of 483 interrupted updates.
 The old game stayed or became ready, or a later run finished the update.
+An independent tester found that a stash which passes the limit on a file still leaves the game without its paks. That took a limit of 8 MiB; at 64
+MiB, with eight reshuffled paks, four updates of four finished.

@@ -19,3 +19,6 @@ the fix.
 
 **Independent check.** An independent tester found that the old record also forgot the begun release's files, so that the next update left one in the game and set others aside as the player's.
 A record that comes back as not ready now keeps both builds, and the test goes on to show that. Such a game is not finished from its kept manifest.
+An independent tester reran the first case, and the mixed game was not called ready. But the record then forgot the begun release, so a later update
+left one of its files in the game, and its kept manifest no longer served. After the next fix no such file was left, but with the URL down the mixed
+game still could not be finished.

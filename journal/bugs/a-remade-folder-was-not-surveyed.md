@@ -15,3 +15,5 @@ with 5.
 fix.
 
 **Cost.** One more survey, in that case.
+
+**Independent check.** An independent tester reran the first cases, and the dropped folder was gone each time.

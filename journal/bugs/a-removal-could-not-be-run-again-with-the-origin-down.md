@@ -14,3 +14,5 @@ patch has no mirror".
 **Test.** `a_removal_can_be_run_again_while_the_origin_is_still_down` in `crates/cli/tests/commands/amendments.rs`. It was run without the fix, and failed.
 
 **Cost.** In that case a misspelt URL is not refused until a peer answers. The command still exits with 7.
+
+**Independent check.** An independent tester reran the first case, and both runs exited with 7.

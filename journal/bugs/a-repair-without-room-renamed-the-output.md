@@ -18,3 +18,5 @@ fix.
 **Independent check.** An independent tester reran the first case, and the output kept its name. But a sparse output of the patch's length was still
 renamed before the run exited with 8.
 What that tester found was mended afterwards.
+An independent tester reran the sparse case, and the output kept its name. But on a disk with nothing free a folder was still renamed before the run
+exited with 8. After the next fix that folder, of which only a mode was wrong, kept its name.

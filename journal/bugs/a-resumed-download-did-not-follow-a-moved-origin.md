@@ -15,3 +15,5 @@ release](a-dead-address-hid-a-withdrawal.md). A resumed `get` that was whole had
 without the fix, and failed.
 
 **Cost.** If the moved origin is down too, such a download waits about 7 s from when it hears of the move.
+
+**Independent check.** An independent tester reran the first case, and `get` exited with 11.

@@ -21,3 +21,6 @@ used: `a_release_that_is_only_to_be_finished_is_not_begun` in `crates/update/src
 An independent tester reran the first case, and the game was finished. But a game that was only marked as begun, and wholly old, was now updated to
 the release that had been taken back (4 of 4), even a withdrawn one whose origin was down.
 What that tester found was mended afterwards.
+An independent tester reran six cases and killed about 190 more updates at random, and a game that today's program had begun on always ended playable.
+But a pinned game that had had no record was refused the older release for ever, since the pin kept the one that was taken back. After the next fix
+the tester reran that case, and it passed.

@@ -16,3 +16,5 @@ was later pointed at the next release, and the file was put beside the old one's
 the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran both cases, and the update exited with 11.

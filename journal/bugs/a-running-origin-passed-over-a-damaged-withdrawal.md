@@ -19,6 +19,9 @@ failed.
 
 **Cost.** None while the file is sound.
 
+**Independent check.** An independent tester put a withdrawal with a flipped bit beside a running origin, which ended. Under `--also` only that
+release ended, another patch's file did nothing, and an origin that already knew went on telling players.
+
 **Still open.** A running server only logs a warning, and goes on serving, if a withdrawal beside its manifest is cut short or unreadable, or is damaged and on
 the web. It cannot tell that from a failed upload of an amendment, which must not stop a launch. The expected failure is
 `a_running_origin_does_not_go_on_beside_one_that_was_cut_short`.

@@ -14,3 +14,5 @@ Found as new. Severity S1. Mended.
 tests of a pause, beside it, used to hang until the update gave up on it after 3 s. It now answers 404 after 3 s.
 
 **Cost.** When no origin answers and a mirror hangs, an update waits 7 s longer.
+
+**Independent check.** An independent tester reran the first case, and the update exited with 11.

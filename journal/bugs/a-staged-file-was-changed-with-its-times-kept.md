@@ -18,3 +18,5 @@ On a disk that does not keep a file's identity or change time steady, that may b
 
 **Independent check.** An independent tester found that on exFAT every new file was now hashed twice more, since setting its mode moved its change time. No mode is set on such a disk any more; no test shows that.
 A write that keeps the times, in the instant between the look at a staged file and its move, was still installed in 2 of 8 tries.
+An independent tester reran the first cases, which held, and meddled with 32 more updates. A write with its times kept still got in twice, between the
+last look at the file and its move; and on exFAT through FUSE new files were hashed once more than before.

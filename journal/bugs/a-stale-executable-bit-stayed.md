@@ -20,3 +20,6 @@ fix.
 **Independent check.** An independent tester reran the first case, and the bit was cleared. But a plain `get` of an output that was saved already now
 also took off a bit that the player had set, even through a symbolic link.
 What that tester found was mended afterwards.
+An independent tester found that a player's own bit is now left and a wrong one repaired. But on exFAT, where every file is executable, each `get
+--repair` renamed a sound folder, left it at `OUTPUT.partial` if the disk was full or the run was killed, and refused one that was reached through a
+link. After the next fix the tester reran those cases, and all passed.

@@ -25,3 +25,5 @@ left the output under its name, byte for byte, and no half repaired output got i
 An independent tester stopped or killed 24 repairs of a file or a folder, and then withdrew the patch: whatever got its name back was byte for byte
 what it had been, and no half repaired output did. If the player had since changed a file's length in the partial, or deleted one, the name was not
 given back, and nothing was lost.
+An independent tester ran 110 more interrupted repairs of rot, each followed by a withdrawal. Every output to which no peer could have written got its
+name back.

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `it_does_so_though_the_first_is_withdrawn` in `crates/cli/tests/commands/several_releases.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, and `/health` gave both warnings.

@@ -33,6 +33,9 @@ What that tester found was mended afterwards.
 Another found the lone origin mended, but not an origin and a seeder that had the same outage for 15 s: each took the other's word, and nobody finished in 7 runs of 12.
 That tester also saw that what had waited for a generation did not go on once it read again. It does now:
 `a_suspect_that_waited_for_a_damaged_generation_is_judged_once_that_reads_again`.
+An independent tester cut off a real block device for 5 s and for 14 s, with holes, mapped pages and part of the volume: nothing was overwritten in
+seven runs, and bad stretches of up to 3 MiB were mended. In 36 launches with real rot all players finished once a sound copy was put back or came
+online.
 
 **Still open.** If part of a source's volume cannot be read for over 10 s while a neighbour claims to have that part, and then does not deliver, the source never reads it again, and may write
 over it, having set aside what it could read. With no other copy the launch stops. Left to try: keep reading until a holder has delivered, and write nothing before. The expected failure is

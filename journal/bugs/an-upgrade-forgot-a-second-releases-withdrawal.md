@@ -14,3 +14,5 @@ Found as new. Severity S1. Mended.
 without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case with the old program, and the update exited with 11.

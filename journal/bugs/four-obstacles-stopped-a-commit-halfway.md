@@ -21,3 +21,5 @@ without the fix, and failed.
 KiB and on ext4 with few inodes, and a release that only adds a file to an append-only folder was now refused.
 What that tester found was mended afterwards.
 Allowing append-only folders let one of the updater's own stop a commit halfway, as another tester found. Those are checked again, and the same test has that case.
+An independent tester made six folders append-only in turn. Adding to a game's folder now works, but an append-only `set-aside` folder stopped a
+commit halfway, where it had been refused beforehand. After the next fix it was refused beforehand again.

@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `nor_by_way_of_a_link_through_such_a_folder` in `crates/cli/tests/commands/secrets.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester tried relative, absolute and looping links, and each was refused. A chain of ten links still put the keys
+inside the patch.

@@ -16,3 +16,6 @@ taken to be no more than what the updater's own folder takes. A disk that report
 failed. The tester's cases, on real exFAT and ext4, are now refused before the game changes.
 
 **Cost.** With large clusters a plan asks for more room, up to one cluster too much for each new file. An update wants 32 inodes to spare. The Windows half has not been run.
+
+**Independent check.** An independent tester raised the free room step by step on ext4 and exFAT, with and without mods to set aside. Each update was
+refused with the old game ready, or finished.

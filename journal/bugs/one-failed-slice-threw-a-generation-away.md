@@ -16,3 +16,7 @@ wherever it would have done for the first. A manifest is fetched again as a whol
 `a_manifest_comes_though_a_later_slice_is_lost_or_cut_short` in `crates/mirror/tests/slices.rs`. All four were run without the fix, and failed.
 
 **Cost.** Each expiry of a link wastes one request's 0.4 s of the limit. A mirror that keeps failing for 5 s still costs the generation that was under way.
+
+**Independent check.** An independent tester tried 503s, dropped connections, links that expire or work once, and whole files in place of slices: all
+finished. But a link that expired into a page with status 200 never did, since the page was written over the slices that had come. After the next fix
+the tester reran that case, and it took 7 s.

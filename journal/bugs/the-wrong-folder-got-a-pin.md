@@ -16,3 +16,6 @@ installed game was signed by another key, the pin is dropped. A pin under which 
 
 **Cost.** One more note, for a while. A misdirected run that gets no manifest cannot be told from one that is meant, so its pin stands, as a mistyped key's does, until
 `--publisher` gives the right one.
+
+**Independent check.** An independent tester tried five orders of pinned, misdirected and hostile runs. A pin under which a release had been admitted
+always stayed; a new key's untried pin could be taken off by serving that key's other product.

@@ -125,6 +125,21 @@ fn nor_does_a_folder_of_saves_that_the_release_lists_too() {
     assert!(player.refusal(&Made { is_withdrawn: true, ..made }).to_string().contains("withdrawn"));
 }
 
+/// See journal/bugs/a-folder-of-saves-let-a-withdrawn-release-in.md.
+#[test]
+#[should_panic(expected = "known issue: a killed update's empty file stayed")]
+fn an_empty_file_that_a_killed_update_placed_is_removed_by_the_next() {
+    let old = tree([("pak", file(1, PIECE))]);
+    let flag = || ("flag", Node::File(Vec::new()));
+    let (made, mut player) =
+        (release(&tree([flag(), ("pak", file(2, PIECE))]), &[&old]), Player::with(&old));
+    kill_after(&mut player, "installed", &made);
+    lay_out(player.root(), &tree([flag()]));
+    player.refusal(&Made { is_withdrawn: true, ..made });
+    player.update(&release(&tree([("pak", file(3, PIECE))]), &[&old])).unwrap();
+    assert!(!player.path("flag").exists(), "known issue: a killed update's empty file stayed");
+}
+
 #[test]
 fn a_pin_does_not_remember_a_release_that_was_taken_back() {
     let [old, new] = [1, 2].map(|seed| tree([("pak", file(seed, PIECE))]));
