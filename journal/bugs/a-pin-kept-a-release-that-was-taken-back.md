@@ -13,4 +13,4 @@ release, and every later update exited with 3, "older than the installed version
 
 **Test.** `a_pin_does_not_remember_a_release_that_was_taken_back` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix.
 
-**Cost.** That note has one more field.
+**Cost.** That note has one more field, so one that an earlier build left is not read, and its update counts as begun. No released build wrote one.
