@@ -347,3 +347,16 @@ the slow disk, and the speed beside a disk that pauses.
 `history --tamper` on 7700001 caught the first 16 alterations, and was then stopped for want of time.
 
 **Not run:** a crowd, K5, the second checker, the other scripts that first showed the bugs, and anything on commits after `dc98900`.
+
+## The check at `7b6ac59`
+
+An independent tester ran six histories on cores that were 77 to 89% busy, and full at each breach. No data was lost. The verdicts in the list were not changed for it.
+
+| seed | broken |
+| --- | --- |
+| 7800001, 7800004 | E2: no `progress` for 4.7 and 3.4 s, between an update's two downloads. This has no page yet. |
+| 7800002, 7800005 | none; excuses were used |
+| 7800003 | 4c, at 2.02T, by [a player whose UDP was blocked](bugs/a-silent-link-kept-a-player-from-tcp.md) |
+| 7800006 | L5, [as is known](bugs/cancel-said-deleted-of-what-it-kept.md); E2 for 3.4 s, not traced |
+
+The situations held 230 expectations and broke N8, which has no page yet: takers got 156 blocks and givers 259. It then held in four runs of four. K5 was not checked.

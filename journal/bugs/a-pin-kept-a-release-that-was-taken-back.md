@@ -14,3 +14,6 @@ release, and every later update exited with 3, "older than the installed version
 **Test.** `a_pin_does_not_remember_a_release_that_was_taken_back` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix.
 
 **Cost.** That note has one more field, so one that an earlier build left is not read, and its update counts as begun. No released build wrote one.
+
+**Independent check.** An independent tester found the same after a rewrite that was refused, which takes the record back too. That is mended: `the_pin_then_forgets_that_release_though_the_game_has_no_record`
+in `crates/update/src/install/tests/odd_disks.rs` fails without it.

@@ -251,7 +251,7 @@ impl<'a> Job<'a> {
         changes: &changes::Changes,
         survey: &Survey,
     ) -> Result<(), Error> {
-        let (disk, before) = (self.disk, self.record.clone());
+        let (disk, before, installed) = (self.disk, self.record.clone(), self.last_installed());
         self.mark_unready(changes, &Vec::from_iter(rewrite.paths()), survey)?;
         rewrite.begin(disk)?;
         let finished = rewrite.finish(disk, self.pace);
@@ -263,6 +263,7 @@ impl<'a> Job<'a> {
         }
         // The paks are back in their places, so the game is as playable as it was.
         if (is_refused || matches!(finished, Ok(false))) && rewrite.is_undone(disk)? {
+            self.take_back_pin(installed)?;
             self.set_record(before)?;
         }
         finished.map(drop)

@@ -71,6 +71,25 @@ fn a_pak_that_the_game_opens_at_the_last_moment_is_put_back_and_stays_playable()
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn the_pin_then_forgets_that_release_though_the_game_has_no_record() {
+    let (old, new) = paks(100, 0);
+    let (mut player, game) = (Player::with(&old), Arc::new(Mutex::new(None)));
+    (player.looks_for_users, player.wishes.disk_max) = (true, 100 * PIECE as u64);
+    player.wishes.is_pinned = true;
+    let (opened, pak) = (game.clone(), player.path("data/pak"));
+    player.gate = Some(Box::new(move |_, path| {
+        if path.ends_with("rewrite/journal") {
+            opened.lock().unwrap().get_or_insert_with(|| File::open(&pak).unwrap());
+        }
+        Ok(())
+    }));
+    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::FileInUse { .. }));
+    (player.gate, *game.lock().unwrap()) = (None, None);
+    player.update(&release_as(&old, &[], 1, |recipe| recipe.number = 9)).unwrap();
+}
+
+#[test]
 fn writing_into_a_paks_holes_needs_room() {
     let (start, len) = (noise(1, 64 * PIECE), 256 * PIECE);
     let old = tree([("pak", Node::File([start.clone(), vec![0; len - start.len()]].concat()))]);
