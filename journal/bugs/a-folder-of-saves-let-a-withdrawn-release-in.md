@@ -1,6 +1,6 @@
 # A folder that the player made let a withdrawn release into an untouched game
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -9,14 +9,15 @@ withdrawn, and the next run installed it.
 
 **Cause.** Any folder is as the release has it, so it counted as the update's own work.
 
-**Fix.** A folder or an empty file where nothing was is no sign of that.
+**Fix.** A folder or an empty file where nothing was is no sign of that. Since the update may have made it all the same, it is listed in the note `strays` when the record is taken
+back, and the next update removes it if it is still empty.
 
-**Test.** `nor_does_a_folder_of_saves_that_the_release_lists_too` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix.
+**Test.** `nor_does_a_folder_of_saves_that_the_release_lists_too` in `crates/update/src/install/tests/untouched.rs`, which fails without the fix. So do
+`an_empty_file_that_a_killed_update_placed_is_removed_by_the_next` there, and `empty_files_and_folders_go_with_the_next_update_unless_the_player_has_filled_them` in `taken_back.rs` beside it.
 
-**Cost.** Empty folders and files that a killed update did make stay in the old game.
+**Cost.** Empty folders and files that a killed update did make stay in the old game until its next update, and `verify` calls such a file `dropped`.
+That update also removes one that the old game had made, if it is empty.
 
 **Independent check.** An independent tester reran both cases, and the withdrawn release stayed out. An empty file that the killed update had placed
 stayed in the game, through later updates too.
-
-**Still open.** If an update dies when it has placed nothing but empty files, and its release is then withdrawn, those files stay in the game for good. Left to try: remember the begun build
-beside a ready record. The expected failure is `an_empty_file_that_a_killed_update_placed_is_removed_by_the_next`.
+That was mended afterwards.

@@ -9,8 +9,7 @@ withdrawn, its origin stopped, and `latest.manifest` taken down. The next run in
 
 **Cause.** The note that keeps the manifest did not say where the redirect had led.
 
-**Fix.** It does, and the last look asks there. What that URL shares with the given one is not written down, so neither is a password. A redirect to a URL with
-a password of its own is not kept.
+**Fix.** It does, and the last look asks there. That URL is [masked](a-redirects-password-hid-a-withdrawal.md), since it may hold a password.
 
 **Test.** `an_update_that_goes_on_from_a_kept_manifest_looks_where_that_was_found` in `crates/cli/tests/commands/withdrawals_beside.rs`. It was run without the
 fix, and failed.
@@ -20,3 +19,4 @@ an update needs its URL, and finishes whatever the record says has begun, as tha
 
 **Independent check.** An independent tester tried redirects with passwords and tokens. The withdrawal was found and no password was written down; but
 a token in the query was, and after a redirect with a password of its own the withdrawn release was installed.
+Both were [mended afterwards](a-redirects-password-hid-a-withdrawal.md).

@@ -21,3 +21,4 @@ failed.
 The old game stayed or became ready, or a later run finished the update.
 An independent tester found that a stash which passes the limit on a file still leaves the game without its paks. That took a limit of 8 MiB; at 64
 MiB, with eight reshuffled paks, four updates of four finished.
+That was [mended afterwards](a-stash-that-could-not-be-made-kept-the-paks.md).

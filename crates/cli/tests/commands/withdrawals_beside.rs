@@ -65,19 +65,37 @@ fn a_damaged_statement_that_cannot_be_moved_away_stops_no_withdrawal() {
 /// The first run says "begun", and is killed before its first change to the game.
 #[test]
 fn an_update_that_goes_on_from_a_kept_manifest_looks_where_that_was_found() {
+    goes_on_after_a_redirect_to(|_| "/2".into());
+}
+
+#[test]
+fn it_does_so_with_the_redirects_own_password_which_is_not_written_down() {
+    goes_on_after_a_redirect_to(|host| format!("http://user:SECRET@{host}/2"));
+}
+
+#[test]
+fn nor_is_the_redirects_token_written_down() {
+    goes_on_after_a_redirect_to(|_| "/2?token=SECRET".into());
+}
+
+fn goes_on_after_a_redirect_to(place: fn(std::net::SocketAddr) -> String) {
     if !can_run("strace true") {
         return;
     }
     let launch = updates::released("--open");
     let (manifest, is_gone) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(false)));
     let (gone, file) = (is_gone.clone(), withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
-    let url = scripted(move |path, caller| match (path, gone.load(Ordering::SeqCst)) {
-        ("/latest", false) => {
-            write!(caller, "HTTP/1.1 302 \r\nLocation: /2\r\nConnection: close\r\n\r\n").ok();
+    let url = scripted(move |path, caller| {
+        let to = place(caller.local_addr().unwrap());
+        let query = to.find('?').map_or("", |at| &to[at..]);
+        match (path, path.strip_suffix(query), gone.load(Ordering::SeqCst)) {
+            ("/latest", _, false) => {
+                write!(caller, "HTTP/1.1 302 \r\nLocation: {to}\r\nConnection: close\r\n\r\n").ok();
+            }
+            (_, Some("/2"), _) => reply(caller, 200, &manifest),
+            (_, Some("/2.statement"), true) => reply(caller, 200, &file),
+            _ => reply(caller, 404, b""),
         }
-        ("/2", _) => reply(caller, 200, &manifest),
-        ("/2.statement", true) => reply(caller, 200, &file),
-        _ => reply(caller, 404, b""),
     });
     let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
     let line = format!("update {url}/latest --install game --publisher {pin}");
@@ -86,6 +104,7 @@ fn an_update_that_goes_on_from_a_kept_manifest_looks_where_that_was_found() {
     let first = launch.command(&format!("{line} --listen 127.0.0.1:0"));
     under(&kill.split(' ').collect::<Vec<_>>(), &first).end();
     assert_holds(&launch, "game", "v1");
+    assert!(!String::from_utf8_lossy(&launch.read("game/.patchswarm/manifest")).contains("SECRET"));
 
     drop(origin);
     is_gone.store(true, Ordering::SeqCst);

@@ -79,6 +79,7 @@ impl<'a> Job<'a> {
             let is_any_versions =
                 || self.record.is_none() && self.known_builds().iter().any(lists_it);
             if was_installed
+                || self.strays.iter().any(|build| lists_it(&build))
                 || (fate == Fate::Delete && !is_folder)
                 || (is_in_the_way && is_any_versions())
             {

@@ -26,7 +26,7 @@ const FILE_TIME: Duration = Duration::from_millis(1);
 /// The second check reads what the first did, on a machine that may be busier by then.
 const CHECK_SLOWDOWN: f64 = 1.25;
 
-/// At worst all the new bytes are still to be made, and the second check reads those too.
+/// At worst all the new bytes are still to be made, and the second check and the commit read those too.
 pub(super) fn time_after_download(plan: &Plan, survey: &Survey, disk: &Disk) -> Duration {
     let found = survey.installed.values().chain(survey.staged.values());
     let found_bytes = found.filter_map(|found| found.as_file()).map(|file| file.len).sum();
@@ -66,7 +66,7 @@ fn time_a_sync(disk: &Disk) -> Result<Duration, Error> {
 
 fn making(syncs: usize, timed_sync: Option<Duration>, bytes: u64) -> Duration {
     timed_sync.map_or(SYNC_TIME, |sync| sync * 3 / 2 + FILE_TIME).mul_f64(syncs as f64)
-        + 2 * on_disk(bytes)
+        + 3 * on_disk(bytes)
 }
 
 fn on_disk(bytes: u64) -> Duration {

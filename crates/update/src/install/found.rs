@@ -210,16 +210,11 @@ pub(super) fn is_unchanged(
     })
 }
 
-/// Whether `path` holds the file that a survey found in the stage. A program can put a modification
-/// time back, so the change time counts too, until we have moved the file ourselves.
-pub(super) fn is_as_staged(
-    path: &Path,
-    then: &FoundFile,
-    piece_len: u32,
-    is_moved: bool,
-) -> Result<bool, Error> {
+/// Whether `path` holds the new file that was hashed there. A program can put a modification time
+/// back, so the change time counts too.
+pub(super) fn is_as_hashed(path: &Path, then: &FoundFile, piece_len: u32) -> Result<bool, Error> {
     let Some(Found::File(now)) = look(path)? else { return Ok(false) };
-    if then.is_settled && (now.stamp == then.stamp || (is_moved && now.is_unwritten_since(then))) {
+    if then.is_settled && now.stamp == then.stamp {
         return Ok(true);
     }
     let now = hashed(path, then.len, piece_len, &Pace::unwatched())?;

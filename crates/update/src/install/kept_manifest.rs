@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::{Loaded, Options, is_url, without_password};
+use patchswarm_runtime::{Loaded, Options, is_url};
 use patchswarm_trust::{Digest, Manifest};
 use serde::{Deserialize, Serialize};
 
@@ -14,33 +14,60 @@ use crate::Error;
 
 pub(super) const NAME: &str = "manifest";
 
+const SALT_CONTEXT: &str = "patchswarm kept manifest salt";
+const MASK_CONTEXT: &str = "patchswarm kept manifest mask";
+
 type Kept = (WebPlace, Vec<u8>);
 
-/// Where a manifest came from. A URL may hold a password, which is not kept.
+/// Where a manifest came from. A URL may hold a password or a token, and a game's folder may be
+/// read by anyone, or lie on a disk that has no modes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct WebPlace {
     /// The hash of the URL that was given.
     given: Digest,
-    /// Where that led, and so where a withdrawal may lie: so many bytes of the given URL, then these.
-    led_to: Option<(usize, String)>,
+    /// Where that led, and so where a withdrawal may lie.
+    led_to: LedTo,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum LedTo {
+    Itself,
+    /// Only earlier programs write this: so many bytes of the given URL, then these.
+    Plain(usize, String),
+    /// Readable only with the given URL, with which anyone could have asked for it.
+    Masked {
+        salt: [u8; 32],
+        url: Vec<u8>,
+    },
 }
 
 impl WebPlace {
     pub(crate) fn of(options: &Options) -> Option<Self> {
         let given = options.location.as_deref().filter(|it| is_url(it))?.to_str()?;
-        let led_to = options.found_at.as_deref().and_then(Path::to_str).and_then(|found| {
-            let shared = found.chars().zip(given.chars()).take_while(|(one, other)| one == other);
-            let (start, rest) = found.split_at(shared.map(|(it, _)| it.len_utf8()).sum());
-            let is_secret = rest.contains('@') && without_password(found) != found;
-            (!is_secret).then(|| (start.len(), rest.into()))
+        let found = options.found_at.as_deref().and_then(Path::to_str);
+        let led_to = found.map_or(LedTo::Itself, |found| {
+            // No two URLs get the same mask.
+            let salt = blake3::derive_key(SALT_CONTEXT, [given, found].concat().as_bytes());
+            LedTo::Masked { salt, url: masked(found.as_bytes(), given, &salt) }
         });
         Some(Self { given: Digest::of(given.as_bytes()), led_to })
     }
 
     fn found_at(&self, location: &Path) -> Option<PathBuf> {
-        let (shared, rest) = self.led_to.as_ref()?;
-        Some([location.to_str()?.get(..*shared)?, rest].concat().into())
+        let given = location.to_str()?;
+        Some(match &self.led_to {
+            LedTo::Itself => return None,
+            LedTo::Plain(shared, rest) => [given.get(..*shared)?, rest].concat().into(),
+            LedTo::Masked { salt, url } => String::from_utf8(masked(url, given, salt)).ok()?.into(),
+        })
     }
+}
+
+/// Its own inverse.
+fn masked(bytes: &[u8], given: &str, salt: &[u8; 32]) -> Vec<u8> {
+    let (mut hasher, mut mask) = (blake3::Hasher::new_derive_key(MASK_CONTEXT), bytes.to_vec());
+    hasher.update(salt).update(given.as_bytes()).finalize_xof().fill(&mut mask);
+    bytes.iter().zip(mask).map(|(byte, mask)| byte ^ mask).collect()
 }
 
 /// What came from `location`, if the game is half updated to that release.

@@ -25,6 +25,7 @@ mod room;
 mod schedule;
 mod staging;
 mod step;
+mod strays;
 mod survey;
 mod taking;
 #[cfg(test)]
@@ -63,6 +64,9 @@ pub(crate) struct Job<'a> {
     wishes: Wishes,
     pace: &'a Pace,
     record: Option<Record>,
+    strays: Vec<Build>,
+    /// The record says that this release has begun, and the disk cannot tell whether that is so.
+    is_in_doubt: bool,
     /// Read when the release is admitted.
     pin: Option<Pin>,
     /// Where the segments start that have not made what they should.
@@ -97,6 +101,8 @@ impl<'a> Job<'a> {
             wishes,
             pace,
             record,
+            strays: strays::read(disk)?,
+            is_in_doubt: false,
             pin: None,
             failed: BTreeSet::new(),
             guess: None,
@@ -108,7 +114,11 @@ impl<'a> Job<'a> {
         self.pace.heed_withdrawals(!self.has_begun());
         self.disk.check_own_folders()?;
         self.disk.sync_shelves()?;
-        self.admit()?;
+        match self.admit() {
+            // The newer one may never have reached the game.
+            Err(Error::Older { .. }) if self.take_back_another()? => self.keep_pin()?,
+            admitted => _ = admitted.and_then(|()| self.take_back_another())?,
+        }
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
             self.finish_or_give_up(&rewrite, supply)?;
         }
@@ -153,6 +163,7 @@ impl<'a> Job<'a> {
         }
         // Not left for after the lingering. If it fails, `clear_away` tries again and says why.
         self.disk.remove_own(&self.disk.stage()).ok();
+        self.disk.remove(&self.disk.own(strays::NAME)).ok();
         Ok(())
     }
 
@@ -169,10 +180,14 @@ impl<'a> Job<'a> {
     /// A withdrawn release is not installed, even if all of it is here. But once the game has begun
     /// to change, finishing is the only way to a version that can be played.
     fn heed_withdrawal(&self, supply: &dyn Supply) -> Result<(), Error> {
-        match supply.withdrawal()?.filter(|_| !self.has_begun()) {
+        match supply.withdrawal()?.filter(|_| !self.must_finish()) {
             Some(reason) => Err(patchswarm_runtime::Error::Withdrawn(reason).into()),
             None => Ok(()),
         }
+    }
+
+    fn must_finish(&self) -> bool {
+        self.has_begun() && !self.is_in_doubt
     }
 
     fn has_begun(&self) -> bool {
@@ -183,7 +198,7 @@ impl<'a> Job<'a> {
     /// Before the game begins to change. A check or a repair of the installed release waits for nobody.
     fn ask_about_withdrawal(&self, supply: &mut dyn Supply) -> Result<(), Error> {
         let installed = self.record.as_ref().map(|record| record.installed.release);
-        if installed != Some(self.release.manifest().id()) {
+        if self.is_in_doubt || installed != Some(self.release.manifest().id()) {
             supply.ask_about_withdrawal()?;
         }
         self.heed_withdrawal(supply)
@@ -284,12 +299,12 @@ impl<'a> Job<'a> {
         Survey::take(self.disk, builds, self.pace)
     }
 
-    /// Every version of the game that the record or the release describes.
+    /// Every version of the game that our notes or the release describe.
     fn known_builds(&self) -> Vec<&Build> {
         let index = self.release.index();
         let recorded = self.record.iter().flat_map(|record| &record.builds);
         let older = index.payloads.iter().skip(1).map(|payload| &payload.from);
-        recorded.chain(older).chain([&index.build]).collect()
+        recorded.chain(&self.strays).chain(older).chain([&index.build]).collect()
     }
 }
 

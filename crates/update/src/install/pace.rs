@@ -91,6 +91,11 @@ impl Pace {
         Self { tell: Arc::new(drop), ..self.clone() }
     }
 
+    /// For work that is told, and after which the game can be played again.
+    pub(super) fn unstoppable(&self) -> Self {
+        Self::new(Controls::default(), self.tell.clone())
+    }
+
     /// Whether a withdrawal ends a pause, and the update with it.
     pub(super) fn heed_withdrawals(&self, heeds: bool) {
         self.heeds_withdrawals.store(heeds, Ordering::SeqCst);

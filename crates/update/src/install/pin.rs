@@ -83,13 +83,11 @@ impl Job<'_> {
         }
         if let Some(installed) = self.last_installed() {
             if offered.product != installed.product {
-                self.drop_stray_pin(&offered)?;
+                self.correct_stray_pin(&offered)?;
                 let (installed, offered) = (installed.product, offered.product);
                 return Err(Error::OtherProduct { installed, offered });
             }
-            let is_older =
-                offered.publisher == installed.publisher && offered.number < installed.number;
-            if offered.pinned && is_older && !self.wishes.allow_older {
+            if self.is_older(&installed) {
                 return Err(Error::Older {
                     installed: installed.version,
                     offered: offered.version,
@@ -99,14 +97,29 @@ impl Job<'_> {
         self.keep_pin()
     }
 
-    /// The pinned key has turned out to be another game's, so the pin was meant for another folder.
-    /// It would keep this game's own releases out.
-    fn drop_stray_pin(&self, offered: &Installed) -> Result<(), Error> {
+    /// Whether this release is refused as older than that one.
+    pub(super) fn is_older(&self, installed: &Installed) -> bool {
+        let offered = self.installed(false);
+        offered.pinned
+            && offered.publisher == installed.publisher
+            && offered.number < installed.number
+            && !self.wishes.allow_older
+    }
+
+    /// The pinned key has turned out to be another game's, so the pin seems meant for another folder.
+    /// It would keep this game's own releases out. But whoever serves the manifest can bring that
+    /// about, so the pin passes to this game's signer, and is never dropped.
+    fn correct_stray_pin(&self, offered: &Installed) -> Result<(), Error> {
+        let Some((pin, record)) = self.pin.as_ref().zip(self.record.as_ref()) else {
+            return Ok(());
+        };
+        let publisher = record.installed.publisher;
         let is_stray = self.wishes.is_pinned
-            && self.pin.as_ref().is_some_and(|pin| pin.publisher == offered.publisher)
-            && self.record.as_ref().is_some_and(|it| it.installed.publisher != offered.publisher);
+            && pin.publisher == offered.publisher
+            && pin.publisher != publisher;
         if is_stray && is_present(&self.disk.own(UNTRIED))? {
-            COPIES.into_iter().chain([UNTRIED]).try_for_each(|name| self.disk.forget(name))?;
+            Pin { publisher, ..pin.clone() }.keep(self.disk)?;
+            self.disk.forget(UNTRIED)?;
         }
         Ok(())
     }

@@ -194,8 +194,8 @@ impl Rewrite {
         drop_journal(disk).map(|()| true)
     }
 
-    /// Moves the files to the stage, and gives them their room. If one of them is no longer the one
-    /// that the plan was made for, is in use, or cannot grow, the rewrite is given up.
+    /// Moves the files to the stage, and gives them and the stash their room. If a file is no longer
+    /// the one that the plan was made for, is in use, or cannot grow, the rewrite is given up.
     fn take_files(&self, disk: &Disk, pace: &Pace) -> Result<bool, Error> {
         let old = |path| Some((path, self.surveyed.get(path)?.as_file()?));
         let paks: Vec<_> = self.paths().filter_map(old).collect();
@@ -207,7 +207,7 @@ impl Rewrite {
             for file in self.targets.keys().map(|&file| &self.files[file as usize]) {
                 disk.open(&disk.staged(&file.path), file.len)?;
             }
-            Ok(true)
+            disk.open(&disk.own(STASH), self.schedule.stash_len()).map(|_| true)
         };
         let taken = take_all();
         if taken.as_ref().map_or_else(is_refusal, |is_taken| !is_taken) {

@@ -84,7 +84,9 @@ impl Job<'_> {
             }
             least = least.min(fitted.disk_bytes);
             if candidates.is_empty() {
-                let (needed_mib, free_mib) = (least.div_ceil(MIB), free / MIB);
+                // Some disks count their clusters as inodes, and would then be refused again.
+                let spare = SPARE_INODES * self.grain().bytes;
+                let (needed_mib, free_mib) = ((least + spare).div_ceil(MIB), free / MIB);
                 return Err(Error::NoSpace { install: root.into(), needed_mib, free_mib });
             }
             // At least doubling their number, since each try makes the whole plan again.

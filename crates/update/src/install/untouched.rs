@@ -24,7 +24,7 @@ use super::rewrite::Rewrite;
 use super::room::agreeing;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::{Entry, is_listable};
+use crate::format::{Build, Entry, is_listable};
 
 pub(super) const NAME: &str = "before";
 
@@ -62,6 +62,16 @@ enum Was {
     Other,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Judged {
+    Changed,
+    /// A file cannot be read, and may be either version's. All stays as it is, for a later run to judge.
+    InDoubt,
+    TakenBack,
+    /// The same, and a folder was made again, so the survey is no longer true.
+    Remade,
+}
+
 impl Job<'_> {
     /// To be called before the record says that this release has begun.
     pub(super) fn keep_what_was_before(
@@ -70,10 +80,17 @@ impl Job<'_> {
         paks: &[&str],
         survey: &Survey,
     ) -> Result<(), Error> {
+        if self.is_in_doubt
+            && let Some(mut before) = self.recall_before()?
+        {
+            let paths = before.paths.iter_mut().filter(|it| paks.contains(&&*it.path));
+            paths.for_each(|planned| planned.was = Was::Pak);
+            return self.disk.keep(NAME, &before);
+        }
         if self.has_begun() {
             return Ok(());
         }
-        let earlier = self.earlier_builds(survey);
+        let (earlier, new) = (self.earlier_builds(survey), &self.release.index().build);
         let planned = |path: &str| {
             let was = match survey.installed.get(path) {
                 None => Was::Nothing,
@@ -84,7 +101,7 @@ impl Job<'_> {
             };
             let old = earlier.iter().filter_map(|build| survey.entry_at(path, build));
             let old = old.map(|entry| Arc::new(entry.clone())).collect();
-            Planned { path: path.into(), was, nearness: self.nearness(path, survey), old }
+            Planned { path: path.into(), was, nearness: nearness(path, new, survey), old }
         };
         let marked = changes.marked.iter().map(|&(path, _)| path);
         let before = Before {
@@ -130,20 +147,56 @@ impl Job<'_> {
         self.disk.forget(NAME)
     }
 
+    /// The note of the release that is on record as begun.
+    fn recall_before(&self) -> Result<Option<Before>, Error> {
+        let begun = self.record.as_ref().map(|it| &it.installed).filter(|it| !it.ready);
+        let Some(begun) = begun else { return Ok(None) };
+        Ok(self.disk.recall(NAME)?.filter(|before: &Before| {
+            before.release == begun.release
+                && before.paths.iter().all(|planned| is_listable(&planned.path))
+        }))
+    }
+
     /// Says whether the `survey` may no longer be true, because a folder was made again.
     pub(super) fn take_back_if_untouched(&mut self, survey: &Survey) -> Result<bool, Error> {
-        if !self.has_begun() {
+        self.is_in_doubt = false;
+        let before = if self.has_begun() { self.recall_before()? } else { None };
+        let Some(before) = before else { return Ok(false) };
+        let judged = self.judge(before, &self.release.index().build, survey)?;
+        self.is_in_doubt = judged == Judged::InDoubt;
+        self.pace.heed_withdrawals(!self.must_finish());
+        Ok(judged == Judged::Remade)
+    }
+
+    /// The same, if it is another release that is on record as begun. Says whether that has left no
+    /// sign in the game, and this one may replace what was there before it.
+    pub(super) fn take_back_another(&mut self) -> Result<bool, Error> {
+        let is_in_reach = |it: &Before| !it.installed.as_ref().is_some_and(|it| self.is_older(it));
+        if self.has_begun() || !self.recall_before()?.is_some_and(|it| is_in_reach(&it)) {
             return Ok(false);
         }
-        let is_ours = |before: &Before| {
-            before.release == self.release.manifest().id()
-                && before.paths.iter().all(|planned| is_listable(&planned.path))
-        };
-        let Some(before) = self.disk.recall(NAME)?.filter(is_ours) else { return Ok(false) };
+        if let Some(rewrite) = Rewrite::unfinished(self.disk)?
+            && !(rewrite.is_undone(self.disk)? && rewrite.give_up(self.disk)?)
+        {
+            return Ok(false);
+        }
+        self.judge_taken()?;
+        let begun = self.record.as_ref().and_then(|record| record.builds.last().cloned());
+        let Some((before, begun)) = self.recall_before()?.zip(begun) else { return Ok(false) };
+        let survey = Survey::take(self.disk, (&begun, &self.known_builds()), self.pace)?;
+        Ok(self.judge(before, &begun, &survey)? != Judged::Changed)
+    }
+
+    /// `new` is the build of the release that is on record as begun.
+    fn judge(&mut self, before: Before, new: &Build, survey: &Survey) -> Result<Judged, Error> {
         for planned in &before.paths {
-            if self.is_our_work(planned, before.shelf, survey)? {
-                return self.note_change_at(&planned.path).map(|()| false);
+            if self.is_our_work(planned, before.shelf, new, survey)? {
+                return self.note_change_at(&planned.path).map(|()| Judged::Changed);
             }
+        }
+        let mut files = before.paths.iter().filter_map(|it| survey.file(&it.path));
+        if files.any(FoundFile::has_unreadable_piece) {
+            return Ok(Judged::InDoubt);
         }
         // A power cut may have lost a file that we were moving, or the player has deleted it. Either
         // way nothing of the release is here, and yet the old game is not whole.
@@ -151,37 +204,35 @@ impl Job<'_> {
             |it: &&Planned| it.was != Was::Nothing && !survey.installed.contains_key(&it.path);
         let missing: Vec<_> = before.paths.iter().filter(is_missing).collect();
         let mut is_whole = missing.iter().all(|planned| planned.was == Was::Folder);
-        let is_stale = is_whole && !missing.is_empty();
+        let judged =
+            if is_whole && !missing.is_empty() { Judged::Remade } else { Judged::TakenBack };
         for folder in missing {
             is_whole = is_whole
                 && self.disk.reaches(&folder.path)?
                 && self.disk.make_folder(&self.disk.listed(&folder.path))?;
         }
-        // What cannot be read may be either version's.
-        let mut files =
-            before.paths.iter().filter_map(|it| survey.installed.get(&it.path)?.as_file());
-        is_whole &= !files.any(FoundFile::has_unreadable_piece);
         // A killed run may have put a file back, and not synced that.
         let folders = survey.installed.iter().filter(|(_, it)| matches!(it, Found::Folder));
         let planned = before.paths.iter().filter(|it| it.was == Was::Folder).map(|it| &it.path);
         let folders = folders.map(|(path, _)| path).chain(planned).map(String::as_str).chain([""]);
         self.disk.sync_all(&folders.map(|path| self.disk.listed(path)).collect())?;
+        let added = before.paths.iter().filter(|it| it.was == Was::Nothing).map(|it| &*it.path);
+        self.keep_strays(added, new, survey)?;
         let mut record = before.record.and_then(Record::from_kept);
-        if let Some((old, begun)) = record.as_mut().zip(self.record.as_ref()).filter(|_| !is_whole)
-        {
-            // Files of the release may be here after all, and the next update must know them.
-            old.installed.ready = false;
-            // They come first, since what is staged for the last build gets put in its place.
-            let others = begun.builds.iter().filter(|it| !old.builds.contains(it)).cloned();
-            old.builds = others.chain(old.builds.clone()).collect();
-        }
+        record.iter_mut().for_each(|old| old.installed.ready &= is_whole);
         self.take_back_pin(before.installed)?;
         self.set_record(record)?;
-        self.disk.forget(NAME).map(|()| is_stale)
+        self.disk.forget(NAME).map(|()| judged)
     }
 
-    fn is_our_work(&self, planned: &Planned, shelf: u64, survey: &Survey) -> Result<bool, Error> {
-        let Planned { path, was, nearness, old } = planned;
+    fn is_our_work(
+        &self,
+        planned: &Planned,
+        shelf: u64,
+        new: &Build,
+        survey: &Survey,
+    ) -> Result<bool, Error> {
+        let Planned { path, was, old, .. } = planned;
         let is_shelved = *was == Was::Theirs
             && is_present(&self.disk.own(&format!("{SET_ASIDE}/{shelf}/{path}")))?;
         let Some(found) = survey.installed.get(path) else {
@@ -192,19 +243,10 @@ impl Job<'_> {
         if *was == Was::Nothing && is_empty {
             return Ok(false);
         }
-        let is_new = self.release.index().build.find(path).is_some_and(|new| found.is(new));
-        Ok(self.nearness(path, survey) > *nearness
+        let is_new = new.find(path).is_some_and(|new| found.is(new));
+        Ok(nearness(path, new, survey) > planned.nearness
             && !old.iter().any(|old| found.is(old) && found.has_mode_of(old))
             && (*was != Was::Theirs || is_shelved || is_new))
-    }
-
-    /// How many of the release's pieces are in place, one more if all is, and one more for its mode.
-    /// Whatever an update puts at a path is nearer to the release, and a player's edit is not.
-    fn nearness(&self, path: &str, survey: &Survey) -> usize {
-        let new = self.release.index().build.find(path);
-        let Some((new, found)) = new.zip(survey.installed.get(path)) else { return 0 };
-        let whole = if found.is(new) { 1 + usize::from(found.has_mode_of(new)) } else { 0 };
-        whole + found.as_file().map_or(0, |file| agreeing(new, file))
     }
 
     /// A journal too is written before anything changes. Another release's is then given up unasked,
@@ -230,4 +272,12 @@ impl Job<'_> {
         self.check_paths_unused(rewrite.paths())?;
         rewrite.finish(self.disk, self.pace).map(drop)
     }
+}
+
+/// How many of the release's pieces are in place, one more if all is, and one more for its mode.
+/// Whatever an update puts at a path is nearer to the release, and a player's edit is not.
+fn nearness(path: &str, new: &Build, survey: &Survey) -> usize {
+    let Some((new, found)) = new.find(path).zip(survey.installed.get(path)) else { return 0 };
+    let whole = if found.is(new) { 1 + usize::from(found.has_mode_of(new)) } else { 0 };
+    whole + found.as_file().map_or(0, |file| agreeing(new, file))
 }

@@ -144,3 +144,18 @@ fn each_new_folder_needs_an_inode() {
     player.grain = |_| Ok(Grain { bytes: 0, free_inodes: Some(9) });
     player.update(&made).unwrap();
 }
+
+/// As on exFAT through FUSE.
+#[test]
+fn the_room_that_is_asked_for_is_enough_where_inodes_are_clusters() {
+    static CLUSTERS: AtomicUsize = AtomicUsize::new(8);
+    let (made, mut player) = (hundred_folders(), Player::with(&saves()));
+    player.grain = |_| {
+        Ok(Grain { bytes: 128 << 10, free_inodes: Some(CLUSTERS.load(Ordering::SeqCst) as u64) })
+    };
+    player.wishes.disk_max = 1 << 20;
+    let Error::NoSpace { needed_mib, .. } = player.refusal(&made) else { panic!("another error") };
+    player.wishes.disk_max = needed_mib << 20;
+    CLUSTERS.store(8 * needed_mib as usize, Ordering::SeqCst);
+    player.update(&made).unwrap();
+}

@@ -61,7 +61,7 @@ fn another_publishers_other_game_is_refused_with_or_without_a_pin() {
 }
 
 #[test]
-fn an_update_that_is_aimed_at_another_games_folder_leaves_no_pin_there() {
+fn an_update_that_is_aimed_at_another_games_folder_does_not_keep_that_games_releases_out() {
     let ((old, new), mut player) = (versions(), Player::with(&Tree::new()));
     player.update(&release(&old, &[])).unwrap();
     let other = release_as(&old, &[], 2, |recipe| recipe.product = "another".into());
@@ -81,4 +81,18 @@ fn an_update_that_is_aimed_at_another_games_folder_leaves_no_pin_there() {
     assert!(matches!(pinned_run(&mut player, &release_as(&old, &[], 2, |_| ())), Error::Stopped));
     assert!(matches!(pinned_run(&mut player, &other), Error::OtherProduct { .. }));
     assert!(matches!(player.refusal(&release(&new, &[])), Error::OtherPublisher { .. }));
+}
+
+#[test]
+fn another_game_under_a_first_pins_key_does_not_let_a_stranger_in() {
+    let ((old, new), mut player) = (versions(), Player::with(&Tree::new()));
+    player.update(&release(&old, &[])).unwrap();
+    crate::install::pin_first(&Disk::new(player.root()).unwrap(), identity(2).id()).unwrap();
+    player.wishes.is_pinned = true;
+    player.refusal(&release_as(&old, &[], 2, |recipe| recipe.product = "another".into()));
+    player.wishes.is_pinned = false;
+    let strangers = release_as(&new, &[], 3, |_| ());
+    assert!(matches!(player.refusal(&strangers), Error::OtherPublisher { .. }));
+    player.wishes.is_pinned = true;
+    player.update(&release_as(&new, &[], 2, |_| ())).unwrap();
 }

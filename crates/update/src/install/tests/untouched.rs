@@ -7,7 +7,7 @@ use crate::install::disk::Change;
 use crate::installed;
 
 /// The next update dies at its first change, once the file of its own with this name is there.
-fn kill_after(player: &mut Player, name: &str, made: &Made) {
+pub(super) fn kill_after(player: &mut Player, name: &str, made: &Made) {
     let path = player.path(".patchswarm").join(name);
     player.gate = Some(Box::new(move |_, _| match path.exists() {
         true => Err(io::Error::other("killed")),
@@ -63,7 +63,7 @@ fn a_new_file_that_was_placed_and_then_damaged_still_counts_as_a_change() {
 
 /// A game with a record, of which the next release changes `pak`, adds `bonus` and drops `intro`.
 /// The player has edited `settings` and lost `music`, which both releases have alike.
-fn killed_before_its_first_change() -> (Player, Made) {
+pub(super) fn killed_before_its_first_change() -> (Player, Made) {
     let same = || [("music", file(6, 9)), ("readme", file(7, 9)), ("settings", file(8, 9))];
     let (mut old, mut new) = (tree(same()), tree(same()));
     old.extend(tree([("empty", Node::Folder), ("intro", file(3, 9)), ("pak", file(1, PIECE))]));
@@ -125,9 +125,7 @@ fn nor_does_a_folder_of_saves_that_the_release_lists_too() {
     assert!(player.refusal(&Made { is_withdrawn: true, ..made }).to_string().contains("withdrawn"));
 }
 
-/// See journal/bugs/a-folder-of-saves-let-a-withdrawn-release-in.md.
 #[test]
-#[should_panic(expected = "known issue: a killed update's empty file stayed")]
 fn an_empty_file_that_a_killed_update_placed_is_removed_by_the_next() {
     let old = tree([("pak", file(1, PIECE))]);
     let flag = || ("flag", Node::File(Vec::new()));
@@ -137,7 +135,7 @@ fn an_empty_file_that_a_killed_update_placed_is_removed_by_the_next() {
     lay_out(player.root(), &tree([flag()]));
     player.refusal(&Made { is_withdrawn: true, ..made });
     player.update(&release(&tree([("pak", file(3, PIECE))]), &[&old])).unwrap();
-    assert!(!player.path("flag").exists(), "known issue: a killed update's empty file stayed");
+    assert!(!player.path("flag").exists());
 }
 
 #[test]
@@ -220,6 +218,20 @@ fn a_pak_that_cannot_grow_is_put_back_and_the_game_stays_ready() {
             true => Err(io::ErrorKind::FileTooLarge.into()),
             false => Ok(()),
         }
+    }));
+    assert_eq!(player.refusal(&release(&new, &[&old])).code(), patchswarm_runtime::Code::NoSpace);
+    assert!(installed(player.root()).unwrap().unwrap().ready);
+}
+
+#[test]
+fn so_are_paks_whose_stash_cannot_be_made() {
+    let (old, new) = paks(100, 0);
+    let mut player = Player::with(&old);
+    player.update(&release(&old, &[])).unwrap();
+    player.wishes.disk_max = 100 * PIECE as u64;
+    player.gate = Some(Box::new(|_, path| match path.ends_with("rewrite/stash") {
+        true => Err(io::ErrorKind::FileTooLarge.into()),
+        false => Ok(()),
     }));
     assert_eq!(player.refusal(&release(&new, &[&old])).code(), patchswarm_runtime::Code::NoSpace);
     assert!(installed(player.root()).unwrap().unwrap().ready);

@@ -1,0 +1,65 @@
+//! A run that cannot read the game cannot tell how far a killed update had come.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use patchswarm_runtime::files;
+
+use crate::harness::Launch;
+use crate::update_faults::{can_run, meddled, under};
+use crate::updates::{self, MANIFEST, assert_holds};
+use crate::web::{reply, scripted};
+
+/// An update from a URL is killed as it comes to this file, and its release is withdrawn. One run
+/// then cannot read the game, and the URL goes down. Returns the first command.
+fn killed_and_then_unreadable(at: &str) -> (Launch, String) {
+    let launch = Launch::new(1, "");
+    for (folder, version) in [("v1", "old"), ("v2", "new"), ("game", "old")] {
+        fs::create_dir(launch.path(folder)).unwrap();
+        for name in ["first", "second"] {
+            launch.write(&format!("{folder}/{name}"), name.to_string() + version);
+        }
+    }
+    updates::release(&launch, "v1", "--out pub1 --open");
+    updates::release(&launch, "v2", "--out pub2 --open --keys pub1");
+    let _origin = updates::origin(&launch, "--no-http");
+    launch.start("update pub1/public/release.manifest --install game").expect_success();
+
+    let (manifest, is_up) = (launch.read(MANIFEST), Arc::new(AtomicBool::new(true)));
+    let serves = is_up.clone();
+    let url = scripted(move |path, caller| match serves.load(Ordering::SeqCst) {
+        true if path == "/latest" => reply(caller, 200, &manifest),
+        _ => reply(caller, 404, b""),
+    });
+    let pin = files::read_manifest(&launch.path(MANIFEST)).unwrap().publisher();
+    let line = format!("update {url}/latest --install game --publisher {pin}");
+    let kill = format!("strace -f -o trace -e renameat2 -e inject=renameat2:signal=KILL -P {at}");
+    let first = launch.command(&format!("{line} --listen 127.0.0.1:0"));
+    under(&kill.split(' ').collect::<Vec<_>>(), &first).end();
+
+    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub1/publisher.key"));
+    let unreadable = meddled(&launch, ("read,pread64", &["first"], "error=EIO"), "").end();
+    assert_eq!(unreadable.0, Some(11));
+    is_up.store(false, Ordering::SeqCst);
+    (launch, line)
+}
+
+#[test]
+fn a_half_updated_game_is_finished_once_it_can_be_read_again() {
+    if can_run("strace true") {
+        let (launch, line) = killed_and_then_unreadable("second");
+        launch.start(&line).expect_success();
+        assert_holds(&launch, "game", "v2");
+    }
+}
+
+#[test]
+fn an_untouched_one_is_then_ready_again_and_keeps_the_withdrawn_release_out() {
+    if can_run("strace true") {
+        let (launch, line) = killed_and_then_unreadable("first");
+        launch.start(&line).expect_failure(11, "withdrawn");
+        assert_holds(&launch, "game", "v1");
+        assert!(patchswarm_update::installed(&launch.path("game")).unwrap().unwrap().ready);
+    }
+}
