@@ -49,11 +49,11 @@ thread_local! {
 /// card does with interrupts. A thread that was idle is not delayed.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     let bytes_max = BUFFER_SHARE * socket_buffer().unwrap_or(BUFFER_USUAL) as f64;
-    Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(move || nap(bytes_max))
-        .on_thread_unpark(|| RHYTHM.set(Rhythm { woke_at: Instant::now(), ..RHYTHM.get() }))
-        .build()
+    crate::build_runtime(
+        Builder::new_current_thread()
+            .on_thread_park(move || nap(bytes_max))
+            .on_thread_unpark(|| RHYTHM.set(Rhythm { woke_at: Instant::now(), ..RHYTHM.get() })),
+    )
 }
 
 /// How much of the delay of a packet that is read `now` may be our own doing, beyond mere noise.

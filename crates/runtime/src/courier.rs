@@ -82,7 +82,7 @@ async fn ask_mirrors(manifest: &Manifest, options: &Options) -> (Manifest, Optio
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> Result<T, Error> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = patchswarm_net::build_runtime(&mut tokio::runtime::Builder::new_current_thread());
     let runtime = runtime.map_err(Error::System)?;
     let result = runtime.block_on(work);
     // A name that is still being looked up is of no more use.

@@ -127,5 +127,5 @@ fn have_the_same_origins(one: &Manifest, other: &Manifest) -> bool {
 pub(crate) fn network_threads() -> io::Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
     let threads = cores().div_ceil(3).clamp(NETWORK_THREADS.0, NETWORK_THREADS.1);
-    builder.worker_threads(threads).thread_name("network").enable_all().build()
+    patchswarm_net::build_runtime(builder.worker_threads(threads).thread_name("network"))
 }

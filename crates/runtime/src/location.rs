@@ -260,7 +260,8 @@ fn on_the_web<T: Send>(
     fetch: impl AsyncFnOnce(&Client, &Throttle) -> Result<T, Error> + Send,
 ) -> Result<T, Error> {
     let get = || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime =
+            patchswarm_net::build_runtime(&mut tokio::runtime::Builder::new_current_thread());
         let runtime = runtime.map_err(Error::System)?;
         let throttle = Throttle::default();
         let fetch = async { fetch(&Client::new().map_err(failure_at(url))?, &throttle).await };

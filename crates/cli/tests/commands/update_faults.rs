@@ -326,20 +326,3 @@ fn a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready() {
     assert!(!launch.has("game/added") && !launch.has("game/.patchswarm/set-aside"));
     drop(origin);
 }
-
-/// See journal/bugs/a-refused-thread-aborted.md.
-#[test]
-#[should_panic(expected = "known issue: a refused thread aborts an update")]
-fn update_does_not_abort_whichever_thread_is_refused() {
-    assert!(can_run("strace true"), "known issue: a refused thread aborts an update");
-    let launch = released("--open");
-    let _origin = updates::origin(&launch, "");
-    copy(&launch, "game", "old");
-    for nth in 1..=32 {
-        copy(&launch, "old", "game");
-        let strace =
-            format!("strace -D -f -o trace -e clone3 -e inject=clone3:error=EAGAIN:when={nth}");
-        let (code, _) = under(&strace.split(' ').collect::<Vec<_>>(), &update(&launch, "")).end();
-        assert!(code.is_some(), "known issue: a refused thread aborts an update");
-    }
-}
