@@ -10,6 +10,10 @@ Found as C8. Severity S3. Mended.
 
 **Fix.** A skip is written straight to standard error. The crowd is unchanged and must still cause no panic. One of it must still link. Only if the thread had under a third of its turns is that one assertion skipped, loudly. A newcomer must then link at its first dial.
 
+That still failed in 5 of 61 runs in which the process was stopped and woken many times a second, since a dial's 3 s are real time. Once no caller linked with just over a third of the turns, and four times the newcomer's dial ran out.
+So if nobody links in 30 to 79 turns of 97, the same crowd calls a new server without the test's own stalls, and one of it must link. The newcomer dials again, up to ten times in all, only after a dial that ran its whole time with under 80 turns.
+That failed in none of 127 runs, most of them so starved.
+
 **Test.** `troubled_handshakes_harm_neither_end` in `crates/net/tests/links/lossy.rs`.
 
 **Cost.** None.

@@ -53,47 +53,81 @@ async fn call(id: [u8; 32], server: SocketAddr, number: u8) -> bool {
     true
 }
 
-/// On an overloaded machine, timers and new data come due together.
-async fn stall() {
-    std::thread::sleep(Duration::from_millis(30));
-    sleep(Duration::from_millis(1)).await;
+const CALLERS: u8 = 200;
+
+/// A dial gives up after so much real time, in which the one thread that all share has up to 97 turns.
+const DIAL_TIME: Duration = Duration::from_secs(3);
+const TURN: Duration = Duration::from_millis(30);
+/// With fewer turns than the first, no dial need end. With the second, the machine took next to none.
+const TURNS: (u32, u32) = (30, 80);
+
+/// Runs `dials`, and counts the thread's turns in the time of one. If it `stalls`, timers and new data
+/// come due together, as on an overloaded machine.
+async fn with_turns<T>(stalls: bool, dials: impl Future<Output = T>) -> (T, u32) {
+    let (dials_end, mut turns) = (Instant::now() + DIAL_TIME, 0);
+    let counting = async {
+        loop {
+            turns += u32::from(Instant::now() < dials_end);
+            match stalls {
+                true => std::thread::sleep(TURN),
+                false => sleep(TURN).await,
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let outcome = tokio::select! {
+        outcome = dials => outcome,
+        never = counting => never,
+    };
+    (outcome, turns)
 }
 
-/// QUIC once panicked here, in most runs: see `vendor/README.md`.
-#[tokio::test]
-async fn troubled_handshakes_harm_neither_end() {
-    const CALLERS: u8 = 200;
-    let before = panics();
+/// A new server, whether any of a crowd linked to it at its one dial, and the turns that they had.
+async fn crowd(stalls: bool) -> (Peer, bool, u32) {
     let server = Peer::start(Config { links_max: 2_000, ..config(0) }).await;
     let (id, address) = (server.network.id(), server.network.local_addr());
     let mut callers = JoinSet::new();
     for number in 1..=CALLERS {
         callers.spawn(call(id, address, number));
     }
-    let stalling = async {
-        loop {
-            stall().await;
+    let all = async { tokio::join!(callers.join_all(), sleep(DIAL_TIME)).0 };
+    let (outcomes, turns) = with_turns(stalls, all).await;
+    (server, outcomes.contains(&true), turns)
+}
+
+/// Its first dial must link, of those that did not run out while the machine kept the thread waiting.
+async fn link_a_newcomer(server: &Peer) {
+    let mut newcomer = Peer::start(config(CALLERS + 1)).await;
+    for _ in 0..10 {
+        let began = Instant::now();
+        newcomer.dial(server);
+        let (event, turns) = with_turns(false, newcomer.wait(Some)).await;
+        if matches!(event, Event::Linked { .. }) {
+            return;
         }
-    };
-    let (dials_end, mut turns) = (Instant::now() + Duration::from_secs(3), 0);
-    while Instant::now() < dials_end {
-        stall().await;
-        turns += 1;
+        assert!(began.elapsed() >= DIAL_TIME && turns < TURNS.1, "{event:?}, in {turns} turns");
     }
-    let has_linked = tokio::select! {
-        outcomes = callers.join_all() => outcomes.contains(&true),
-        never = stalling => never,
-    };
-    // All share this thread, which has up to 97 turns in the time of a dial.
-    if !has_linked && turns < 30 {
+    panic!("no dial linked");
+}
+
+/// QUIC once panicked here, in most runs: see `vendor/README.md`.
+#[tokio::test]
+async fn troubled_handshakes_harm_neither_end() {
+    let before = panics();
+    let (server, mut has_linked, mut turns) = crowd(true).await;
+    link_a_newcomer(&server).await;
+    server.network.shutdown().await;
+    // The machine's stalls and ours together may have used up the dials' time, so ours are left out.
+    if !has_linked && (TURNS.0..TURNS.1).contains(&turns) {
+        let server;
+        (server, has_linked, turns) = crowd(false).await;
+        server.network.shutdown().await;
+    }
+    if !has_linked && turns < TURNS.0 {
         writeln!(stderr(), "SKIPPED: with {turns} turns, no troubled handshake could end").ok();
     } else {
-        assert!(has_linked);
+        assert!(has_linked, "in {turns} turns");
     }
-    let mut newcomer = Peer::start(config(CALLERS + 1)).await;
-    newcomer.dial(&server);
-    newcomer.linked().await;
-    server.network.shutdown().await;
     assert_eq!(panics(), before);
 }
 
