@@ -329,7 +329,7 @@ Each broken history had one late player.
 | 4a | In 7700006 a player's UDP was blocked 0.8 s after the injection, and it reached an origin by TCP 3.6 s later. The wait for the key and the wait for the next dial add up. A set case was late in 5 runs of 5 at the default interval (2.14 to 2.21T), and in 4 of 5 at 2 s (up to 2.33T). With no firewall it took 0.9T. | no; [its page](bugs/a-silent-link-kept-a-player-from-tcp.md) said mended |
 | 4a, 4c | In 7700009 a player had no link for 4.4 s after a pause of 17 s. The cores were 99% busy, its loop ran late, and the tracer that fails its calls came on meanwhile. In a set case, 8 paused players of 8 had a link within 0.03 s. The cause is not proved. | no, but it is like [a start on a full machine](bugs/newcomers-start-late-on-a-full-machine.md) |
 | 4a | In 7700010 the origins were cut off, and a player shut a culprit out 2.6 s after most others. It was under that tracer for 2 s of them, on full cores. The cause is not proved. | no |
-| 4c | In 7700005 an `update` with a spent budget had ended its peer, and took 9 s to commit while both origins were down. It then ran a peer for 0.1 s. The judge counts the time between the two as on line. | not the system's doing |
+| 4c | In 7700005 an `update` with a spent budget had ended its peer, and took 9 s to commit while both origins were down. It then ran a peer for 0.1 s. The judge counts the time between the two as on line. | not the system's doing; [the judge is mended](bugs/the-judge-counted-an-update-without-a-peer.md) |
 | 5a, 5d, F6 | In a set case, reads of a quarter of the file failed for 15 s at both an origin and a seeder. Nobody finished in 7 runs of 12, nor in 2 of 3 at 25 s. In four of those each source had written over sound generations, which it had set aside. If both find one damaged at once, each counts on the other's claim, and neither reads it again. A lone origin recovered in 3 runs of 3, and in 3 of 3 beside an attacker. | no; [its page](bugs/an-outage-passed-for-rot.md) said mended |
 | 4a | In a set case, an origin's reads hung, with a seeder two players from the witness on slow lines. All 5 runs were late, at 2.37 to 4.07T, not counting the origin. With no fault it took 0.9T. | no; [its page](bugs/a-witness-waited-for-a-deaf-origin.md) said mended |
 
@@ -359,4 +359,4 @@ An independent tester ran six histories on cores that were 77 to 89% busy, and f
 | 7800003 | 4c, at 2.02T, by [a player whose UDP was blocked](bugs/a-silent-link-kept-a-player-from-tcp.md) |
 | 7800006 | L5, [as is known](bugs/cancel-said-deleted-of-what-it-kept.md); E2 for 3.4 s, not traced |
 
-The situations held 230 expectations and broke N8, which has no page yet: takers got 156 blocks and givers 259. It then held in four runs of four. K5 was not checked.
+The situations held 230 expectations and broke N8, [by a fault of the check](bugs/the-check-of-takers-broke-by-chance.md): takers got 156 blocks and givers 259. It then held in four runs of four. K5 was not checked.

@@ -6,7 +6,7 @@ import re
 import time
 import urllib.error
 import urllib.request
-from collections import Counter
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +15,9 @@ from histories.judge.maths import Manifest
 from histories.recorder.disks import Ext4
 
 from .bench import MIB, Launch, Run, address, expect, lay, must, noise, programs, rot, situation, until
+
+# A block that comes within three blocks' time of another player's request may have left before that was heard.
+ON_ITS_WAY_US = 200_000
 
 
 def rewrite_memory(run, old, new):
@@ -45,22 +48,38 @@ def an_origin_in_a_thiefs_hands():
     expect("K4", is_right, "a forgery that passes the MAC is not saved", run)
 
 
+def judge_takers(keys, records):
+    """The last two only take. To be served last is to be served when nobody else waits, so blocks of an idle uplink are counted apart."""
+    assert not any(it["event"] == "send" for record in records[4:] for it in record), "a taker gave before it heard its order"
+    waits, arrivals = defaultdict(list), defaultdict(list)
+    for player, record in enumerate(records):
+        asked = {}
+        for line in record:
+            if line["event"] == "asked" and player < 4:
+                asked.setdefault((line["peer"], line["generation"]), []).append(line["t_us"])
+            elif line["event"] == "recv":
+                arrivals[line["from"]].append((line["t_us"], player >= 4))
+                if times := asked.get((line["from"], line["block"]["generation"])):
+                    waits[line["from"]].append((times[-1] + ON_ITS_WAY_US, line["t_us"]))
+    given = taken = ahead = 0
+    for giver in keys[:4]:
+        for t, is_taker in sorted(arrivals[giver])[len(arrivals[giver]) // 2 :]:  # A taker is a newcomer for its first 32 blocks.
+            given, taken = given + (not is_taker) / 3, taken + is_taker / 2
+            ahead += (is_taker and any(since < t < end for since, end in waits[giver])) / 2
+    counts = f"{taken:.0f} blocks each, {ahead:.0f} of them while another waited, and {given:.0f} for those who give"
+    expect("N8", ahead < given / 4 and taken < given, f"players serve them last: {counts}")
+
+
 @situation
 def players_who_only_take():
     launch = Launch("patch", noise(1, 16 * MIB), options="--block-size 16KiB", serve=False)
     launch.serve("--up-mbit 12")
     runs = [launch.fetch(it, f"--commands --up-mbit 2 --record {it}.record") for it in range(6)]
-    keys = [it.until("started")["peer"] for it in runs]
     for run in runs[4:]:
-        run.order(command="set_uploading", uploading=False)
+        run.order(command="set_uploading", uploading=False)  # At once, since each block that it gave would pay for 32.
+    keys = [it.until("started")["peer"] for it in runs]
     assert all(it.code(120) == 0 for it in runs)
-    sent = Counter()
-    for giver in range(4):
-        sends = [it for it in map(json.loads, open(f"{giver}.record")) if it["event"] == "send"]
-        for send in sends[len(sends) // 2 :]:  # A taker is a newcomer for its first 32 blocks.
-            sent[keys.index(send["to"]) >= 4] += len(send["blocks"])
-    to_taker, to_giver = sent[True] / 2, sent[False] / 3
-    expect("N8", to_taker < to_giver / 2, f"players serve them last: {to_taker:.0f} blocks each, and {to_giver:.0f} for those who give")
+    judge_takers(keys, [[json.loads(it) for it in open(f"{player}.record")] for player in range(6)])
 
 
 @situation

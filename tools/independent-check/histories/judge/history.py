@@ -47,7 +47,7 @@ class Run:
     def __init__(self, node, start):
         self.node, self.start, self.told, self.how, self.end, self.code, self.stderr = node, start, inf, None, inf, None, ""
         self.events, self.orders, self.record, self.looks = [], [], [], []
-        self.on_line, self.verified = (start, inf), {}
+        self.on_line, self.between_peers, self.verified = (start, inf), [], {}
 
     def said(self, *names):
         return [(t, event) for t, event in self.events if event["event"] in names]
@@ -62,7 +62,7 @@ class Run:
         return [line for line in self.record if line["event"] in names]
 
     def is_on_line(self, t):
-        return self.on_line[0] <= t <= self.on_line[1]
+        return self.on_line[0] <= t <= self.on_line[1] and not any(ended < t < up for ended, up in self.between_peers)
 
 
 class Node:
@@ -176,6 +176,10 @@ class History:
             # An update has a peer only while it downloads or lingers, and any player closes its links shortly before it exits.
             starts = run.first("started") if self.is_update and run.node.role == "player" else run.start
             run.on_line = starts, run.record[-1]["t"] if run.record and run.how is None else inf
+            if self.is_update and run.node.role == "player":
+                # It may run one peer after another. Each writes a sample as it ends, so one that hangs still counts.
+                pairs = zip(run.record, run.record[1:])
+                run.between_peers = [(last["t"], it["t"]) for last, it in pairs if it["event"] == "up" and last["event"] == "sample"]
 
     def check(self, promise, holds, node, t, label, detail=""):
         self.tried[promise] += 1
