@@ -8,11 +8,12 @@ Found as new. Severity S3. Mended.
 
 **Cause.** [The path was resolved step by step](keys-got-into-the-patch-by-a-missing-folder.md), but such a link was taken for a missing folder.
 
-**Fix.** Its target is resolved in the same way, up to eight links deep.
+**Fix.** Its target is resolved in the same way, up to eight links deep. A longer chain, or a loop, is refused with 2.
 
-**Test.** `nor_by_way_of_a_link_through_such_a_folder` in `crates/cli/tests/commands/secrets.rs`. It was run without the fix, and failed.
+**Test.** `nor_by_way_of_a_link_through_such_a_folder` in `crates/cli/tests/commands/secrets.rs`. It was run without the fix, and failed. So was
+`nor_by_way_of_more_such_links_than_are_followed`, without the refusal.
 
 **Cost.** None.
 
 **Independent check.** An independent tester tried relative, absolute and looping links, and each was refused. A chain of ten links still put the keys
-inside the patch.
+inside the patch, since the ninth was taken for a folder. The refusal was added for that.

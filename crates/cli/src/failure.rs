@@ -24,6 +24,10 @@ pub(crate) enum Failure {
     PatchChanged(PathBuf),
     #[error("{0} is inside the patch, where its keys could be published; choose another --out")]
     OutInsidePatch(PathBuf),
+    #[error(
+        "{0} leads through too many links to tell where its keys would go; choose another --out"
+    )]
+    OutBehindLinks(PathBuf),
     #[error("{0} is a secret key, which every player would get; move it out of the patch")]
     SecretInPatch(PathBuf),
     #[error("another patchswarm is writing to {0}; wait for it, or choose another --out")]
@@ -100,7 +104,7 @@ impl Failure {
             }
             | Self::PatchChanged(_) => Code::System,
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
-            Self::SecretInPatch(_) => Code::Usage,
+            Self::SecretInPatch(_) | Self::OutBehindLinks(_) => Code::Usage,
             Self::OutInUse(_) => Code::InUse,
             Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
             Self::WouldOverwrite(_) => Code::Conflict,

@@ -138,7 +138,8 @@ impl Launch {
         let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew };
 
         let out = std::path::absolute(&args.out).to("find", &args.out)?;
-        let out = resolve(&out, LINKS_MAX);
+        let out =
+            resolve(&out, LINKS_MAX).ok_or_else(|| Failure::OutBehindLinks(args.out.clone()))?;
         for path in published {
             let patch = path.canonicalize().to("read", path)?;
             if out.starts_with(&patch) {
@@ -194,16 +195,17 @@ impl Drop for Out {
 /// How many links that lead nowhere yet are followed. A loop of them must end.
 const LINKS_MAX: u32 = 8;
 
-/// Where an absolute path will lead once its missing folders have been made.
-fn resolve(path: &Path, links: u32) -> PathBuf {
-    path.components().fold(PathBuf::new(), |mut so_far, part| {
+/// Where an absolute path will lead once its missing folders have been made. `None` if that takes
+/// more `links`.
+fn resolve(path: &Path, links: u32) -> Option<PathBuf> {
+    path.components().try_fold(PathBuf::new(), |mut so_far, part| {
         match part {
             std::path::Component::ParentDir => _ = so_far.pop(),
             _ => so_far.push(part),
         }
-        so_far.canonicalize().unwrap_or_else(|_| match so_far.read_link() {
-            Ok(target) if links > 0 => resolve(&so_far.with_file_name(target), links - 1),
-            _ => so_far,
+        so_far.canonicalize().ok().or_else(|| match so_far.read_link() {
+            Ok(target) => resolve(&so_far.with_file_name(target), links.checked_sub(1)?),
+            Err(_) => Some(so_far),
         })
     })
 }

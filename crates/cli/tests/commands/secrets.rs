@@ -87,3 +87,15 @@ fn nor_by_way_of_a_link_through_such_a_folder() {
     std::os::unix::fs::symlink("new/../build", launch.path("late")).unwrap();
     launch.fail("publish build --origin a:1 --out new/../late/keys", 2, "inside the patch");
 }
+
+#[test]
+fn nor_by_way_of_more_such_links_than_are_followed() {
+    let launch = with_a_build();
+    let link = |target: String, name: u32| {
+        std::os::unix::fs::symlink(target, launch.path(&format!("link{name}"))).unwrap();
+    };
+    link("new/../build".into(), 0);
+    (1..10).for_each(|name| link(format!("link{}", name - 1), name));
+    launch.fail("publish build --origin a:1 --out new/../link9/out", 2, "too many links");
+    assert!(!launch.has("build/out"));
+}
