@@ -1,6 +1,6 @@
 # A folder that was changed under the name of a download does not get its name back
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -9,12 +9,10 @@ there, or changed one's length. The next `get` heard of a withdrawal, and left t
 
 **Cause.** `give_name_back` opens the patch, which fits the folder to its shape, and that counts as the start of a repair.
 
-**Fix.** None yet. Left to try: rename the folder without opening it.
+**Fix.** A file or a folder that awaits its repair, and no longer has its shape, is not fitted when it is opened. It gets its shape as it is written to, and
+at the save. Until the first write it is put back just as the player left it, whether the withdrawal lies beside the manifest or comes from a peer.
 
-**Test.** The expected failure below, in `crates/cli/tests/commands/withdrawals.rs`.
+**Test.** `so_does_one_in_which_the_player_has_deleted_or_resized_a_file_meanwhile` in `crates/cli/tests/commands/withdrawals.rs`. It was run without the fix, and
+failed. Beside it, `with_no_withdrawal_such_an_output_is_repaired_and_what_the_player_wrote_is_set_aside` is its converse.
 
-**Cost.** None.
-
-**Still open.** If a patch is withdrawn while its rotten folder awaits repair at `OUTPUT.partial`, and the player has deleted or resized a file there, `get`
-refits the folder, says nothing of any copy that it sets aside, and leaves it under that name. The expected failure is
-`so_does_a_folder_from_which_the_player_has_deleted_a_file_meanwhile`.
+**Cost.** Such a repair takes no room at its start, so it learns of a disk that is too small only when a write fails.

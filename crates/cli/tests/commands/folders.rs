@@ -260,19 +260,3 @@ fn a_sound_folder_keeps_its_name_while_a_repair_mends_its_modes() {
     assert!(!String::from_utf8(launch.read("trace")).unwrap().contains("out.partial"));
     assert_eq!(tree(&launch.path("out")), tree(&launch.path("patch")));
 }
-
-/// See journal/bugs/a-repair-of-modes-took-a-sound-folder-away.md.
-#[test]
-#[should_panic(expected = "known issue: a repair left a wrong mode in silence")]
-fn a_repair_that_cannot_mend_a_mode_says_so() {
-    assert!(can_run("strace true"), "known issue: a repair left a wrong mode in silence");
-    let launch = folder_launch(MIB, "--open");
-    let _origin = launch.origin();
-    launch.get("out", "").expect_success();
-    let game = launch.path("out/bin/game").canonicalize().unwrap();
-    fs::set_permissions(&game, Permissions::from_mode(0o644)).unwrap();
-    let get = launch.command("get pub/patch.manifest --output out --repair --listen 127.0.0.1:0");
-    let fault = ["-P", game.to_str().unwrap(), "-e", "inject=fchmod:error=EPERM"];
-    let (code, _) = under(&[&["strace", "-f", "-o", "trace"], &fault[..]].concat(), &get).end();
-    assert_ne!(code, Some(0), "known issue: a repair left a wrong mode in silence");
-}

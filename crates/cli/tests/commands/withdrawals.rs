@@ -291,15 +291,59 @@ fn an_output_that_has_rotted_gets_its_name_back_if_a_later_run_hears_of_the_with
     }
 }
 
+/// As `find_rot_and_die`, for a folder or a file. The player then gives the rotten file this length, or deletes it.
+fn find_rot_and_reshape(is_folder: bool, len: Option<usize>) -> (Launch, &'static str) {
+    let (launch, rotten) = match is_folder {
+        true => (crate::folders::folder_launch(GENERATION, "--open"), "out/data/world"),
+        false => (Launch::new(MIB + 5, "--open"), "out"),
+    };
+    find_rot_and_die(&launch, rotten);
+    let waiting = rotten.replacen("out", "out.partial", 1);
+    match len {
+        Some(len) => launch.write(&waiting, vec![7; len]),
+        None => fs::remove_file(launch.path(&waiting)).unwrap(),
+    }
+    (launch, rotten)
+}
+
+const RESHAPINGS: [(bool, Option<usize>); 5] = [
+    (true, None),
+    (true, Some(9)),
+    (true, Some(2 * MIB)),
+    (false, Some(9)),
+    (false, Some(2 * MIB)),
+];
+
 #[test]
-#[should_panic(expected = "known issue: a folder that was changed does not get its name back")]
-fn so_does_a_folder_from_which_the_player_has_deleted_a_file_meanwhile() {
-    let launch = crate::folders::folder_launch(GENERATION, "--open");
-    find_rot_and_die(&launch, "out/data/world");
-    fs::remove_file(launch.path("out.partial/data/world")).unwrap();
-    launch.write(STATEMENT, withdrawal(&launch));
-    launch.get("out", "").expect_failure(11, "crashes");
-    assert!(launch.has("out"), "known issue: a folder that was changed does not get its name back");
+fn so_does_one_in_which_the_player_has_deleted_or_resized_a_file_meanwhile() {
+    for is_beside_the_manifest in [false, true] {
+        for (is_folder, len) in RESHAPINGS {
+            let (launch, rotten) = find_rot_and_reshape(is_folder, len);
+            let _origin = launch.origin();
+            launch.succeed(WITHDRAW);
+            if !is_beside_the_manifest {
+                fs::remove_file(launch.path(STATEMENT)).unwrap();
+            }
+            launch.get("out", "").expect_failure(11, "crashes");
+            assert!(launch.has("out") && !launch.has("out.set-aside"), "{rotten} {len:?}");
+            assert!(fs::read(launch.path(rotten)).ok() == len.map(|len| vec![7; len]));
+        }
+    }
+}
+
+#[test]
+fn with_no_withdrawal_such_an_output_is_repaired_and_what_the_player_wrote_is_set_aside() {
+    for (is_folder, len) in RESHAPINGS {
+        let (launch, rotten) = find_rot_and_reshape(is_folder, len);
+        let _origin = launch.origin();
+        launch.get("out", "").expect_success();
+        assert!(launch.read(rotten) == launch.read(&rotten.replacen("out", "patch", 1)));
+        if let Some(len) = len {
+            let aside = crate::folders::tree(&launch.path("out.set-aside"));
+            let kept = aside.into_values().flatten().flat_map(|(bytes, _)| bytes);
+            assert!(kept.filter(|&byte| byte == 7).count() >= len, "{rotten} {len}");
+        }
+    }
 }
 
 /// Only the first generation can be had, so the repair cannot end.

@@ -16,7 +16,7 @@ use super::careful::Careful;
 use super::lent::Lent;
 use super::names::{Names, Past, exists};
 use super::scan::GiveUp;
-use super::storage::{Storage, Version};
+use super::storage::Version;
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext, Place};
@@ -97,7 +97,7 @@ impl Download {
             false => open::partial(&names, manifest, past, &aside)?,
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
-        let was_output = in_place || (!repair && is_as_taken_back(&names, &*file, manifest)?);
+        let was_output = in_place || (!repair && names.is_unwritten(manifest.id())?);
         if !was_output {
             names.drop_note()?;
         }
@@ -124,7 +124,7 @@ impl Download {
             false => Some(download.examine_partial(past)?),
         };
         let Some(found) = found else { return Ok(None) };
-        if !matches!(found, Found::Output(_)) {
+        if !matches!(found, Found::Output(_)) && (in_place || !download.was_reshaped()?) {
             download.careful.keep_tails()?;
             if let Err(error) = download.patch.file.reserve(working_len(layout)) {
                 if matches!(found, Found::Nothing) {
@@ -225,6 +225,9 @@ impl Download {
 
     fn finish_writing(&self) -> Result<Version, Error> {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
+        if self.repair {
+            file.mend_modes(&|| Ok(()))?;
+        }
         let finish = || {
             // Where this is refused, the change time is left to go by.
             file.finish_writing(SystemTime::now() - BACKDATING).ok();
@@ -278,15 +281,6 @@ impl Download {
     fn stage(&self) -> MutexGuard<'_, Stage> {
         self.stage.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-/// Whether the partial is an output to which no repair has written, and which still has its shape.
-fn is_as_taken_back(names: &Names, file: &dyn Storage, manifest: &Manifest) -> Result<bool, Error> {
-    if !names.is_unwritten(manifest.id())? {
-        return Ok(false);
-    }
-    let (version, layout) = (file.version()?, manifest.layout());
-    Ok(version.fits(layout.size()) || version.fits(working_len(layout)))
 }
 
 #[cfg(test)]

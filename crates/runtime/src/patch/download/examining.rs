@@ -1,5 +1,8 @@
 //! What a start makes of the partial or the output that it finds.
 
+use std::fs::File;
+use std::sync::Arc;
+
 use patchswarm_trust::Manifest;
 
 use super::{Download, Found, Stage, Verified};
@@ -39,7 +42,7 @@ impl Download {
         let ownership = self.state.ownership_of(output);
         let is_as_saved =
             |version: &Version| ownership == Some(Ownership::Left(version.fingerprint));
-        let (mut synced, mut wants_modes) = (None, self.repair && !is_linked);
+        let (mut synced, mut wants_modes) = (None, self.repair);
         let (version, damaged) = loop {
             let before = file.version()?;
             let fits = before.fits(layout.size());
@@ -50,11 +53,13 @@ impl Download {
                 file.forget_cached(output)?;
             }
             let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
+            if !fits || !damaged.is_empty() {
+                break (file.version()?, damaged);
+            }
             // Without `--repair` a mode may be the player's own doing, and is left.
             // Only once: where it has no effect, it still moves the change times.
-            let mends_modes = std::mem::take(&mut wants_modes);
-            if !fits || !damaged.is_empty() || (mends_modes && file.mend_modes()) {
-                break (file.version()?, damaged);
+            if std::mem::take(&mut wants_modes) {
+                file.mend_modes(&|| self.open_if_changeable(is_linked).map(drop))?;
             }
             // On Windows the sync itself may move a change time, so it is not done over for that.
             let contents = Some((before.modified, before.files));
@@ -73,6 +78,28 @@ impl Download {
             _ => return Err(Error::OutputTaken(output.to_path_buf())),
         }
         // The player keeps what they have unless the repair can be done.
+        let opened = self.open_if_changeable(is_linked)?;
+        let ranges = ranges_of(layout, &damaged);
+        file.check_writable(output, &ranges, is_rot)?;
+        if self.repair {
+            let held = match self.is_folder {
+                true => version.held,
+                false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,
+            };
+            ensure_room(working_len(layout).saturating_sub(held), output)?;
+            file.mend_modes(&|| Ok(()))?;
+        } else {
+            let len = ranges.iter().map(|range| range.end - range.start).sum();
+            ensure_room(len, output)?;
+            self.patch.aside.expect(len);
+        }
+        self.take_back(&mut self.stage())?;
+        Ok(Some(Found::Leftovers))
+    }
+
+    /// Opens the output, unless it is a link or another user's.
+    fn open_if_changeable(&self, is_linked: bool) -> Result<Arc<File>, Error> {
+        let output = &self.names.output;
         let found = output.symlink_metadata().to("read", output)?;
         if is_linked || found.is_symlink() {
             return Err(Error::Linked(output.to_path_buf()));
@@ -84,21 +111,7 @@ impl Download {
         };
         let opened = opened.to("read", output)?;
         files::ensure_own(output, &opened)?;
-        let ranges = ranges_of(layout, &damaged);
-        file.check_writable(output, &ranges, is_rot)?;
-        if self.repair {
-            let held = match found.is_dir() {
-                true => version.held,
-                false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,
-            };
-            ensure_room(working_len(layout).saturating_sub(held), output)?;
-        } else {
-            let len = ranges.iter().map(|range| range.end - range.start).sum();
-            ensure_room(len, output)?;
-            self.patch.aside.expect(len);
-        }
-        self.take_back(&mut self.stage())?;
-        Ok(Some(Found::Leftovers))
+        Ok(opened)
     }
 
     /// To be called about once a second. A folder is read by its path, so in one that was replaced by
@@ -122,7 +135,9 @@ impl Download {
             return Ok(());
         }
         file.ensure_at(&self.names.partial)?;
-        if !file.version()?.fits(size) {
+        // The room past the end is ours to take off. Any other shape is the player's doing.
+        let version = file.version()?;
+        if !version.fits(size) && !self.is_folder && version.fits(working_len(self.patch.layout)) {
             self.careful.keep_tails()?;
             file.trim(size)?;
         }
@@ -131,6 +146,14 @@ impl Download {
         files::sync_folder_of(&self.names.output)?;
         self.names.unmark();
         Ok(())
+    }
+
+    /// Whether the player has deleted or resized a file of an output that awaits its repair. It
+    /// then gets its shape only as it is written to, so that until then it can be put back as it is.
+    pub(super) fn was_reshaped(&self) -> Result<bool, Error> {
+        let lens = [self.patch.layout.size(), working_len(self.patch.layout)];
+        let fits = |version: Version| lens.iter().any(|&len| version.fits(len));
+        Ok(self.was_output && !fits(self.patch.file.version()?))
     }
 
     /// Whether an earlier run may have left something to [put back](Self::put_back).
