@@ -10,18 +10,23 @@ file stops it.
 **Cause.** The look that a server takes once a key interval dropped every error, and did not ask whether an unsigned statement [is a damaged
 withdrawal](a-damaged-withdrawal-passes-for-another-patchs.md).
 
-**Fix.** A file that is a damaged withdrawal of this very patch, and the same at two looks in a row, ends the server as it would at a start. Any other damaged
-or unreadable file is logged once. A running server does not stop for those. One that does not parse may as well be an amendment that is being copied, and one
-on the web is unsigned, so that a web server could end every origin of a sound launch.
+**Fix.** A file that is a damaged withdrawal of this very patch, and the same at two looks in a row, ends the server as it would at a start. So does a file on its own
+disk that does not parse, if the byte after its label says that it is a withdrawal. Any other damaged or unreadable file is logged once, and a running server
+does not stop for it.
 
-**Test.** `a_running_origin_does_not_go_on_beside_one_with_a_flipped_bit` in `crates/cli/tests/commands/withdrawals_beside.rs`. It was run without the fix, and
-failed.
+**Test.** `a_running_origin_does_not_go_on_beside_one_with_a_flipped_bit` and `a_running_origin_does_not_go_on_beside_one_that_was_cut_short` in
+`crates/cli/tests/commands/withdrawals_beside.rs`. Each was run without its part of the fix, and failed.
 
-**Cost.** None while the file is sound.
+**Cost.** None while the file is sound. A copy of a withdrawal that stalls for two key intervals ends the server with 3, where it would have stayed to tell
+players. That holds even if it is another patch's, which a stump may not show.
 
 **Independent check.** An independent tester put a withdrawal with a flipped bit beside a running origin, which ended. Under `--also` only that
 release ended, another patch's file did nothing, and an origin that already knew went on telling players.
 
-**Still open.** A running server only logs a warning, and goes on serving, if a withdrawal beside its manifest is cut short or unreadable, or is damaged and on
-the web. It cannot tell that from a failed upload of an amendment, which must not stop a launch. The expected failure is
-`a_running_origin_does_not_go_on_beside_one_that_was_cut_short`.
+**Why no fix is possible for the rest.** The first 23 bytes of a withdrawal's file are those of an amendment's, and a file that cannot be read shows no bytes at
+all. A server that stopped for those would stop for every failed copy of an amendment, against promise 5. And a damaged file on the web is unsigned, so
+whoever runs that web server, or is on the path to it, could make one up and end every origin of a sound launch.
+
+**Still open.** A running server only logs a warning, and goes on serving, if a withdrawal beside its manifest is unreadable, is cut or damaged within its first
+24 bytes, or is damaged and on the web. It cannot tell that from a failed copy of an amendment, or from a forgery, which must not stop a launch. The expected
+failure is `nor_beside_one_that_was_cut_before_it_says_what_it_is`.

@@ -26,7 +26,7 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
 /// The manifest under the latest statement that an origin has or, if none answers, a peer that we
 /// know of or a mirror. For a player that is about to act on what it has. Blocks likewise, or until
 /// `controls` are stopped. If no peer answers, a damaged statement on the web is an error, unless the
-/// player's own peer `had_a_neighbour` [lately](crate::WORD_LASTS): one behind a NAT cannot be called.
+/// player's own peer `had_a_neighbour` [lately](crate::WORD_LASTS): one behind a NAT may take no call.
 pub fn ask_for_statements(
     options: &Options,
     had_a_neighbour: bool,

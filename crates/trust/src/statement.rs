@@ -8,6 +8,9 @@ use crate::{PatchId, PeerId, Signature, TermsError};
 /// The first bytes of a statement's file.
 const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
 
+/// The byte after the label, if a [`Change::Withdrawal`] comes first.
+const WITHDRAWAL_TAG: u8 = 1;
+
 /// Room for a sentence or two.
 const REASON_LEN_MAX: usize = 500;
 
@@ -91,6 +94,11 @@ impl Statement {
     /// Whether these bytes begin as such a file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
         bytes.starts_with(FILE_LABEL) || (!bytes.is_empty() && FILE_LABEL.starts_with(bytes))
+    }
+
+    /// Whether these bytes begin as the file of a withdrawal does, and no amendment's. It proves nothing.
+    pub fn begins_as_withdrawal(bytes: &[u8]) -> bool {
+        bytes.strip_prefix(FILE_LABEL).and_then(<[u8]>::first) == Some(&WITHDRAWAL_TAG)
     }
 
     /// Reads such a file, without checking what it says.

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use patchswarm_runtime::files;
+use serde_json::json;
 
 use crate::harness::{Launch, PATIENCE, Process};
 use crate::update_faults::{can_run, fetch_everything, held_at, update};
@@ -179,7 +180,30 @@ fn a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before()
     );
 }
 
-/// A neighbour behind a NAT may still be up. The run would see no more than it does here.
+/// Its NAT may let strangers in, as through a mapped port.
+#[test]
+fn a_last_look_calls_a_remembered_neighbour_though_that_is_behind_a_nat() {
+    let launch = released("--open");
+    let neighbour = UdpSocket::bind("127.0.0.1:0").unwrap();
+    neighbour.set_read_timeout(Some(PATIENCE)).unwrap();
+    let address = json!({
+        "direct": neighbour.local_addr().unwrap(),
+        "home": { "origin": 0, "symmetric": false, "ipv6": false },
+    });
+    let peer = files::read_key(&launch.path("pub2/admission.key")).unwrap().id();
+    let resume = json!({
+        "patch": files::read_manifest(&launch.path(MANIFEST)).unwrap().id(),
+        "contacts": [{ "peer": peer, "address": address, "seeder": false }],
+        "waited_ms": 0,
+        "wall_ms": 0,
+    });
+    fs::create_dir_all(launch.path("v2/.patchswarm/state")).unwrap();
+    launch.write("v2/.patchswarm/state/resume.json", resume.to_string());
+    let _player = launch.start(&format!("update {MANIFEST} --install v2"));
+    neighbour.recv_from(&mut [0; 2048]).expect("it was not called");
+}
+
+/// A neighbour whose NAT lets no stranger in may still be up. The run would see no more than it does here.
 #[test]
 #[should_panic(expected = "known issue: a damaged file stops a later run")]
 fn a_damaged_file_on_a_mirror_stops_no_later_run_of_an_update_that_had_a_neighbour() {

@@ -41,13 +41,25 @@ fn a_running_origin_does_not_go_on_beside_one_with_a_flipped_bit() {
     origin.expect_failure(3, "not a whole patchswarm statement");
 }
 
+/// The shortest has the label, and the one byte that tells a withdrawal from an amendment.
+#[test]
+fn a_running_origin_does_not_go_on_beside_one_that_was_cut_short() {
+    for len in [24, 60, 90] {
+        let launch = Launch::new(MIB, "--open");
+        let mut origin = launch.origin();
+        launch.write(STATEMENT, &withdrawal(&launch)[..len]);
+        origin.expect_failure(3, "not a whole patchswarm statement");
+    }
+}
+
+/// See journal/bugs/a-running-origin-passed-over-a-damaged-withdrawal.md.
 #[test]
 #[should_panic(expected = "known issue: a running origin serves beside a cut withdrawal")]
-fn a_running_origin_does_not_go_on_beside_one_that_was_cut_short() {
+fn nor_beside_one_that_was_cut_before_it_says_what_it_is() {
     let launch = Launch::new(MIB, "--open");
     launch.write("manifest", launch.read("pub/patch.manifest"));
     let _origin = launch.origin();
-    launch.write(STATEMENT, &withdrawal(&launch)[..60]);
+    launch.write(STATEMENT, &withdrawal(&launch)[..23]);
     let code = launch.start("get manifest --output out").end().0;
     assert_ne!(code, Some(0), "known issue: a running origin serves beside a cut withdrawal");
 }

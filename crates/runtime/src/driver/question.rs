@@ -49,11 +49,12 @@ impl Question {
     }
 }
 
-/// Those that the user has named, and some from the last run, seeders first.
+/// Those that the user has named, and some from the last run, seeders first. Those behind a NAT come
+/// last: it may let strangers in, as through a mapped port.
 fn known_peers(options: &Options) -> Vec<Origin> {
     let mut remembered = remembered_contacts(&options.state, &options.manifest);
-    remembered.retain(|contact| contact.address.home.is_none());
-    remembered.sort_by_key(|contact| !contact.seeder);
+    remembered.retain(|contact| contact.address.direct.is_some());
+    remembered.sort_by_key(|contact| (contact.address.home.is_some(), !contact.seeder));
     remembered.truncate(NEIGHBOURS_ASKED);
     let as_callee = |contact: &Contact| {
         let is_origin = options.manifest.origin_index(&contact.peer).is_some();
