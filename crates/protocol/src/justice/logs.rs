@@ -23,7 +23,7 @@ const PUSHED_MAX: u32 = 8;
 /// source. And how often to the others, who need it only if their parents hold it back.
 const NEWS_PER_INTERVAL: (u32, u32) = (64, 4);
 
-/// Logs that one neighbour may tell us of. There is one for each start of an origin.
+/// Logs that one neighbour may tell us of, beyond as many as we have. There is one for each start of an origin.
 const LOGS_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -87,7 +87,10 @@ impl Logs {
 
     /// This neighbour says that it has so many entries of a log.
     pub(crate) fn heard_length(&mut self, link: LinkId, log: LogId, len: u32) {
-        let Some(logs) = self.links.get_mut(&link).filter(|it| it.len() < LOGS_MAX) else { return };
+        let Some(logs) = self.links.get_mut(&link) else { return };
+        if logs.len() >= self.lengths.len() + LOGS_MAX && !logs.contains_key(&log) {
+            return;
+        }
         let theirs = &mut logs.entry(log).or_default().theirs;
         let mut at = self.lengths.get(&log).map_or(*theirs, |&ours| ours.max(*theirs));
         *theirs = len.max(*theirs);

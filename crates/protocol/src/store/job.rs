@@ -174,7 +174,7 @@ impl Job {
     pub fn writes(&self) -> bool {
         matches!(
             *self.0,
-            Task::Receive { .. }
+            Task::Receive { slot: Some(_), .. }
                 | Task::Shelve { .. }
                 | Task::Solve { .. }
                 | Task::Import { .. }

@@ -99,8 +99,9 @@ impl Gate {
         (self.spares.len() * cx.manifest.layout().block_len()) as u64
     }
 
+    /// A player of one payload has only the next key to judge a spare of another by.
     pub(crate) fn is_judging(&self) -> bool {
-        self.judging > 0 || !self.arriving.is_empty()
+        self.judging > 0 || !self.arriving.is_empty() || !self.spares.is_empty()
     }
 
     pub(crate) fn is_checking(&self) -> bool {
