@@ -91,9 +91,9 @@ impl Case {
         // A key that is only a little late should cost little.
         let is_early =
             cx.now - self.opened_at < cx.interval / 8 && reviewers.iter().any(|it| it.is_holder);
-        // So should one whose origin is about to answer.
+        // So should one whose origin is about to answer. Only the first are asked meanwhile, so only they count.
         let is_origin = |it: &&Reviewer| it.is_holder && it.role == Role::Origin;
-        let awaits_origin = reviewers.iter().filter(is_origin).any(|it| {
+        let awaits_origin = reviewers.iter().take(FIRST).filter(is_origin).any(|it| {
             self.asked.get(&it.link).is_none_or(|asked| {
                 asked.agrees >= asked.covers || cx.now - asked.at < cx.interval / 4
             })
