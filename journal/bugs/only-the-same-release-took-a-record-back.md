@@ -6,6 +6,7 @@ Found as new. Severity S2. Mended.
 
 **How it showed.** A rewrite's first rename failed with `EBUSY`. The game was byte for byte the old one, but its own release was then refused as older, and it stayed not ready.
 In another case an update was killed before its first change, a file of the game was deleted, and the release was withdrawn. The next update set aside a player's file, at a path that only the withdrawn release listed.
+A second tester found that a run for a third release moved the withdrawn one's staged files into the untouched game, which then counted as half updated.
 
 **Cause.** [The record was taken back](an-untouched-game-counted-as-begun.md) only by a run for the release that it named. And one that came back as not ready kept that release's build, for the sake of unreadable files.
 

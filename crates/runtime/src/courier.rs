@@ -8,7 +8,7 @@ use patchswarm_trust::{Manifest, Origin};
 use tokio::task::JoinSet;
 
 use crate::driver::{Exchange, Patience, Question, base_config, joined};
-use crate::location::{ASKING_MAX, insist, manifest_urls};
+use crate::location::{ASKING_MAX, insist, is_url, manifest_urls, read_beside};
 use crate::{Controls, Error, Options, amended_manifest};
 
 /// So that a mirror that fails is asked about six times.
@@ -58,12 +58,20 @@ pub fn ask_for_statements(
     })?
 }
 
-/// And the manifest's server, and any mirror that an answer names. Also returns the error for a
+/// And the manifest's server or folder, and any mirror that an answer names. Also returns the error for a
 /// statement that is damaged.
 async fn ask_mirrors(manifest: &Manifest, options: &Options) -> (Manifest, Option<Error>) {
     let (client, mut answers) = (LazyClient::default(), JoinSet::new());
     let own = [options.mirrors.clone(), manifest_urls(options)].concat();
     let (mut manifest, mut asked, mut damage) = (manifest.clone(), BTreeSet::new(), None);
+    for place in options.location.iter().chain(&options.found_at).filter(|it| !is_url(it)) {
+        match read_beside(place, &manifest) {
+            Ok(statements) => manifest = manifest.amended_by_any(&statements),
+            Err(error @ Error::Statement { .. }) => damage = Some(error),
+            // Like a mirror that is down. It may be a share that is no longer mounted.
+            Err(_) => {}
+        }
+    }
     loop {
         for url in manifest.terms().mirrors.iter().chain(&own) {
             if asked.insert(url.clone()) {

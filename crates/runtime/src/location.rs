@@ -57,13 +57,12 @@ pub fn load_manifest_unless_stopped(
     let Loaded { manifest, found_at } = load_alone(location, pinned, controls, tell)?;
     // A name such as `latest.manifest` often leads to the release's own folder.
     let mut statements = Vec::new();
-    for beside in std::iter::once(location).chain(found_at.as_deref()).map(statement_location) {
-        statements.extend(match as_url(&beside) {
+    for place in std::iter::once(location).chain(found_at.as_deref()) {
+        statements.extend(match as_url(&statement_location(place)) {
             Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
                 fetch_statements(url, &manifest, client, throttle).await
             })?,
-            None => unless_damaged(read_statements(beside.clone())?, &manifest)
-                .map_err(|reason| Error::Statement { path: beside, reason })?,
+            None => read_beside(place, &manifest)?,
         });
     }
     if !statements.iter().all(|statement| manifest.is_signed(statement)) {
@@ -169,6 +168,13 @@ fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
         false if path.ancestors().any(Path::is_symlink) => Ok(path.canonicalize().ok()),
         false => Ok(None),
     }
+}
+
+/// The statements beside a manifest that is a file, unchecked.
+pub(crate) fn read_beside(file: &Path, manifest: &Manifest) -> Result<Vec<Statement>, Error> {
+    let path = statement_location(file);
+    unless_damaged(read_statements(path.clone())?, manifest)
+        .map_err(|reason| Error::Statement { path, reason })
 }
 
 /// The statements in a file, unchecked, or none if there is no such file.

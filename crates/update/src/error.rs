@@ -63,6 +63,11 @@ pub enum Error {
     FileInUse { path: PathBuf, user: String },
     #[error("the update that was to be finished had not changed the game; update again")]
     NotBegun,
+    #[error(
+        "cannot read {0}, since the disk fails there; check the disk and update again, and delete \
+         that file only if it stays unreadable"
+    )]
+    NoteUnreadable(PathBuf),
     #[error("{0} is read-only; make it writable, and update again")]
     ReadOnly(PathBuf),
     #[error(
@@ -117,7 +122,10 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Self::Runtime(error) => error.code(),
-            Self::BuildChanged(_) | Self::ReadOnly(_) | Self::Unreadable(_) => Code::System,
+            Self::BuildChanged(_)
+            | Self::ReadOnly(_)
+            | Self::Unreadable(_)
+            | Self::NoteUnreadable(_) => Code::System,
             Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
             Self::NotARelease
             | Self::Format(_)

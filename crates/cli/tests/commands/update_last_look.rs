@@ -229,3 +229,17 @@ fn a_last_look_waits_for_a_slow_mirror() {
     let line = format!("update {MANIFEST} --install v2 --mirror {url}");
     launch.start(&line).expect_failure(11, "crashes");
 }
+
+#[test]
+fn a_withdrawal_that_is_put_beside_the_manifests_file_meanwhile_is_heeded() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let file = withdrawal_of(&launch, MANIFEST, "pub2/publisher.key");
+    fetch_everything(&launch, "");
+    let mut player = held_before_the_commit(&launch, "--json");
+    launch.write(&format!("{MANIFEST}.statement"), file);
+    assert_eq!(player.kill().expect("error")["code"], 11);
+    assert_holds(&launch, "game", "v1");
+}

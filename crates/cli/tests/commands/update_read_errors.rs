@@ -1,4 +1,4 @@
-//! A run that cannot read the game cannot tell how far a killed update had come.
+//! What cannot be read says nothing of how far a killed update had come.
 
 use std::fs;
 use std::sync::Arc;
@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_runtime::files;
 
-use crate::harness::Launch;
-use crate::update_faults::{can_run, meddled, under};
+use crate::harness::{Launch, Process};
+use crate::update_faults::{TIGHT, can_run, in_place_release, meddled, under, update};
 use crate::updates::{self, MANIFEST, assert_holds};
 use crate::web::{reply, scripted};
 
@@ -62,4 +62,39 @@ fn an_untouched_one_is_then_ready_again_and_keeps_the_withdrawn_release_out() {
         assert_holds(&launch, "game", "v1");
         assert!(patchswarm_update::installed(&launch.path("game")).unwrap().unwrap().ready);
     }
+}
+
+#[test]
+fn a_note_that_cannot_be_read_is_not_taken_for_none() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = in_place_release();
+    let origin = updates::origin(&launch, "");
+    meddled(&launch, ("unlinkat", &[".patchswarm/rewrite/journal"], "signal=KILL"), TIGHT).end();
+    drop(origin);
+    for notes in [&["installed", "installed.copy"][..], &["rewrite/journal"], &["rewrite/position"]]
+    {
+        let notes: Vec<_> = notes.iter().map(|note| format!(".patchswarm/{note}")).collect();
+        let notes: Vec<_> = notes.iter().map(String::as_str).collect();
+        meddled(&launch, ("read", &notes, "error=EIO"), TIGHT).expect_failure(1, "cannot read");
+    }
+    Process::spawn(update(&launch, TIGHT)).expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_rewrite_waits_out_a_passing_read_error() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = in_place_release();
+    let origin = updates::origin(&launch, "");
+    meddled(&launch, ("openat", &[".patchswarm/rewrite/position.new"], "signal=KILL"), TIGHT).end();
+    drop(origin);
+    let call = ("read", &[".patchswarm/download/payload"][..], "error=EIO:when=1..4");
+    let mut second = meddled(&launch, call, &format!("{TIGHT} --json"));
+    while second.expect("phase")["phase"] != "committing" {}
+    second.expect_success();
+    assert_holds(&launch, "game", "v2");
 }

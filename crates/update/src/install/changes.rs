@@ -9,6 +9,7 @@ use patchswarm_runtime::files::{FileContext, if_present};
 
 use super::Job;
 use super::found::{self, Found};
+use super::reading;
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
@@ -67,9 +68,11 @@ impl<'a> Job<'a> {
             let was_installed = versions.any(|entry| {
                 matches!(
                     (&entry.kind, found),
-                    (Kind::Folder, Found::Folder) | (Kind::File { .. }, Found::File(_))
+                    (Kind::Folder, Found::Folder)
+                        | (Kind::File { .. } | Kind::Link { .. }, Found::File(_) | Found::Link(_))
                 )
-            });
+            }) || (matches!(found, Found::Link(_))
+                && self.leads_only_to_the_game(path, &earlier)?);
             let (fate, is_folder) = (self.fate(path, survey)?, matches!(found, Found::Folder));
             let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
             let is_in_the_way = way.any(|folder| changes.vacated.contains(folder));
@@ -121,6 +124,25 @@ impl<'a> Job<'a> {
             }
         }
         Ok(if matches!(found, Found::Folder) { Fate::Delete } else { Fate::SetAside })
+    }
+
+    /// Whether the link that has a dropped folder's place leads to files of the game, and to no saves.
+    fn leads_only_to_the_game(&self, link: &str, earlier: &[&Build]) -> Result<bool, Error> {
+        let (mut unread, mut has_files) = (vec![link.to_string()], false);
+        while let Some(path) = unread.pop() {
+            let Some(entry) = earlier.iter().find_map(|build| build.find(&path)) else {
+                return Ok(false);
+            };
+            let listed = self.disk.listed(&path);
+            has_files |= entry.kind != Kind::Folder;
+            // The other disk may be out of reach, and the game then sees nothing of it either.
+            if entry.kind == Kind::Folder {
+                let Ok(children) = reading::children(&listed) else { return Ok(false) };
+                let names = children.iter().filter_map(|child| child.file_name());
+                unread.extend(names.map(|name| format!("{path}/{}", name.display())));
+            }
+        }
+        Ok(has_files)
     }
 
     /// A folder that the build leaves empty, such as one for saves, may be the player's own link

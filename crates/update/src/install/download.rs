@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::Disk;
 use super::pace::Pace;
 use super::plan::{Plan, bytes_of};
-use super::reading::{self, is_present};
+use super::reading::{self, Patience, is_present};
 use super::step::{Body, Step};
 use crate::Error;
 use crate::format::Payload;
@@ -207,9 +207,14 @@ impl Download {
     }
 
     /// The same, from the saved file. If that has gone, the step fails its hash.
-    pub(super) fn read_saved(&self, disk: &Disk, step: &Step) -> Result<Vec<u8>, Error> {
+    pub(super) fn read_saved(
+        &self,
+        disk: &Disk,
+        step: &Step,
+        patience: &mut Patience,
+    ) -> Result<Vec<u8>, Error> {
         self.read(disk, step, |offset, bytes| {
-            reading::read_from(&disk.place(&Self::file(disk)), offset, bytes)
+            patience.insist(|| reading::read_from(&disk.place(&Self::file(disk)), offset, bytes))
         })
     }
 }

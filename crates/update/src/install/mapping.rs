@@ -6,7 +6,7 @@
 use patchswarm_runtime::files::FileContext;
 
 use super::disk::Disk;
-use super::reading::{self, is_present};
+use super::reading::{self, Patience, is_present};
 use crate::Error;
 use crate::format::is_listable;
 
@@ -19,7 +19,8 @@ type LastByte = (String, u64, u8);
 pub(super) fn is_mapped(disk: &Disk, path: &str, len: u64) -> Result<bool, Error> {
     let (pak, mut byte) = (disk.unjudged(path), [0]);
     let Some(offset) = len.checked_sub(1) else { return Ok(false) };
-    reading::read_from(&disk.place(&pak), offset, &mut byte).to("read", &pak)?;
+    let read = || reading::read_from(&disk.place(&pak), offset, &mut byte);
+    Patience::default().insist(read).to("read", &pak)?;
     disk.keep::<LastByte>(NOTE, &(path.into(), offset, byte[0]))?;
     match disk.open(&pak, offset).map(drop) {
         Err(error) if error.is_held() => disk.forget(NOTE).map(|()| true),
@@ -29,7 +30,7 @@ pub(super) fn is_mapped(disk: &Disk, path: &str, len: u64) -> Result<bool, Error
 
 /// Also after a crash in [`is_mapped`].
 pub(super) fn put_back_last_byte(disk: &Disk) -> Result<(), Error> {
-    let note = disk.recall::<LastByte>(NOTE)?.filter(|(path, ..)| is_listable(path));
+    let note = disk.recall_vital::<LastByte>(NOTE)?.filter(|(path, ..)| is_listable(path));
     let Some((path, offset, byte)) = note else { return Ok(()) };
     let pak = disk.unjudged(&path);
     if is_present(&pak)? {

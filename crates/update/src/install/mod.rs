@@ -12,8 +12,10 @@ mod disk;
 mod download;
 mod flushes;
 mod found;
+mod in_place;
 mod kept_manifest;
 mod mapping;
+mod missing;
 mod obstacles;
 mod pace;
 mod pin;
@@ -119,6 +121,9 @@ impl<'a> Job<'a> {
             Err(Error::Older { .. }) if self.take_back_another()? => self.keep_pin()?,
             admitted => _ = admitted.and_then(|()| self.take_back_another())?,
         }
+        if let Some(Err(error)) = self.record.as_ref().map(|record| record.mend(self.disk)) {
+            tracing::warn!(%error, "the record of what is installed is kept only once");
+        }
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
             self.finish_or_give_up(&rewrite, supply)?;
         }
@@ -134,6 +139,7 @@ impl<'a> Job<'a> {
             if self.take_back_if_untouched(&survey)? {
                 continue;
             }
+            self.note_missing(&survey)?;
             if self.wishes.only_to_finish && !self.has_begun() {
                 return Err(Error::NotBegun);
             }
@@ -195,10 +201,16 @@ impl<'a> Job<'a> {
         installed.is_some_and(|it| !it.ready && it.release == self.release.manifest().id())
     }
 
-    /// Before the game begins to change. A check or a repair of the installed release waits for nobody.
-    fn ask_about_withdrawal(&self, supply: &mut dyn Supply) -> Result<(), Error> {
+    /// Before the game begins to change. A repair asks too, since the player may have gone back to
+    /// another version by hand.
+    fn ask_about_withdrawal(
+        &self,
+        changes: &changes::Changes,
+        supply: &mut dyn Supply,
+    ) -> Result<(), Error> {
         let installed = self.record.as_ref().map(|record| record.installed.release);
-        if self.is_in_doubt || installed != Some(self.release.manifest().id()) {
+        let is_new = installed != Some(self.release.manifest().id());
+        if !self.must_finish() && (is_new || self.is_in_doubt || changes.paths().next().is_some()) {
             supply.ask_about_withdrawal()?;
         }
         self.heed_withdrawal(supply)
@@ -212,7 +224,7 @@ impl<'a> Job<'a> {
         supply: &mut dyn Supply,
     ) -> Result<(), Error> {
         self.pace.go_on_after(|| {
-            self.ask_about_withdrawal(supply)?;
+            self.ask_about_withdrawal(changes, supply)?;
             self.check_way(changes, survey)?;
             self.check_unused(changes)
         })
@@ -221,7 +233,7 @@ impl<'a> Job<'a> {
     /// Returns false if it was only a pause that kept a rewrite from beginning.
     fn carry_out(
         &mut self,
-        Fitted { plan, schedule, download, disk_bytes, .. }: Fitted,
+        Fitted { plan, schedule, download, disk_bytes, rewrite_bytes, .. }: Fitted,
         survey: &Survey,
         supply: &mut dyn Supply,
     ) -> Result<bool, Error> {
@@ -250,38 +262,19 @@ impl<'a> Job<'a> {
             if !changes.marked.is_empty() && self.learn_modes()? {
                 self.check_markable(&changes)?;
             }
+            let is_staged = self.is_rest_staged(&rewrite, &changes)?;
             self.take_a_last_look(&changes, survey, supply)?;
             // There is no way back, so the stage and the download must have been seen since.
             if survey.is_stale(self.pace) {
                 return Ok(false);
             }
-            self.rewrite(&rewrite, &changes, survey)?;
+            // The game may have been played meanwhile, and no second download can be counted on.
+            if is_staged && self.is_rest_unchanged(&rewrite, survey)? {
+                self.check_room_left(rewrite_bytes)?;
+                self.rewrite(&rewrite, &changes, survey)?;
+            }
         }
         Ok(true)
-    }
-
-    fn rewrite(
-        &mut self,
-        rewrite: &Rewrite,
-        changes: &changes::Changes,
-        survey: &Survey,
-    ) -> Result<(), Error> {
-        let (disk, before, installed) = (self.disk, self.record.clone(), self.last_installed());
-        self.mark_unready(changes, &Vec::from_iter(rewrite.paths()), survey)?;
-        rewrite.begin(disk)?;
-        let finished = rewrite.finish(disk, self.pace);
-        let is_refused = finished.as_ref().is_err_and(rewrite::is_refusal);
-        // Otherwise the journal still needs whatever lies unjudged.
-        let is_refused = is_refused && Rewrite::unfinished(disk)?.is_none();
-        if finished.is_ok() || is_refused {
-            self.judge_taken()?;
-        }
-        // The paks are back in their places, so the game is as playable as it was.
-        if (is_refused || matches!(finished, Ok(false))) && rewrite.is_undone(disk)? {
-            self.take_back_pin(installed)?;
-            self.set_record(before)?;
-        }
-        finished.map(drop)
     }
 
     /// What was staged for another release may have every piece right, and yet be too long.

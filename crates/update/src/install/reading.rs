@@ -4,10 +4,16 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
 
 use patchswarm_runtime::files::{self, Access, FileContext, Kind, Place, if_present, patiently};
 
 use crate::{Error, platform};
+
+/// Together these make 10 s, which outlasts the reset of a disk.
+const WAIT: Duration = Duration::from_millis(250);
+const WAITS_MAX: u32 = 40;
 
 /// What is at `path` itself, even if that is a link.
 pub(super) fn metadata(path: &Path) -> Result<Option<Metadata>, Error> {
@@ -63,8 +69,29 @@ pub(super) fn read_at(file: &File, offset: u64, buffer: &mut [u8]) -> io::Result
 }
 
 /// The same, and a file that has gone leaves the buffer unfilled too.
-pub(super) fn read_from(place: &Place, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-    open_at(place)?.iter().try_for_each(|file| read_at(file, offset, buffer).map(drop))
+pub(super) fn read_from(place: &Place, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+    open_at(place)?.map_or(Ok(true), |file| read_at(&file, offset, buffer))
+}
+
+/// For bytes that are about to be overwritten, or that may not be had again. A disk that is cut off
+/// for a moment looks like a bad sector.
+#[derive(Default)]
+pub(super) struct Patience {
+    /// Since a read last came right by waiting. So many bad sectors cost no longer than one.
+    waits: u32,
+}
+
+impl Patience {
+    /// Repeats a `read` that returns false.
+    pub(super) fn insist<E>(&mut self, mut read: impl FnMut() -> Result<bool, E>) -> Result<(), E> {
+        let mut is_read = read()?;
+        while !is_read && self.waits < WAITS_MAX {
+            thread::sleep(WAIT);
+            is_read = read()?;
+            self.waits = if is_read { 0 } else { self.waits + 1 };
+        }
+        Ok(())
+    }
 }
 
 /// `None` if the disk cannot give the bytes back. One such error alone may be a passing one.

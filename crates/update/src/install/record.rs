@@ -8,10 +8,14 @@ use patchswarm_trust::{PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
+use super::reading::is_present;
 use crate::format::{Build, Entry};
 use crate::{Error, Release};
 
 const NAME: &str = "installed";
+
+/// Nothing else knows which files are the old version's. This is written first, so it is never the older.
+const COPY: &str = "installed.copy";
 
 /// The release that a folder holds, or was last being brought to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +32,8 @@ pub struct Installed {
     pub version: String,
     /// See [`Index::number`](crate::format::Index::number).
     pub number: u64,
-    /// False from before an update's first change to the game until after its last. The game must
-    /// not be started meanwhile.
+    /// False from before an update's first change to the game until after its last, and while
+    /// files that a repair has found to be missing are not back. The game must not be started meanwhile.
     pub ready: bool,
 }
 
@@ -44,7 +48,26 @@ pub(super) type Kept = (Installed, Vec<(u32, Vec<Arc<Entry>>)>);
 
 impl Record {
     pub(super) fn read(disk: &Disk) -> Result<Option<Self>, Error> {
-        Ok(disk.recall(NAME)?.and_then(Self::from_kept))
+        let kept = match disk.recall_vital(NAME) {
+            first @ (Ok(None) | Err(Error::NoteUnreadable(_)))
+                if is_present(&Self::path(disk))? =>
+            {
+                disk.recall_vital(COPY)?.map_or(first, |copy| Ok(Some(copy)))?
+            }
+            first => first?,
+        };
+        Ok(kept.and_then(Self::from_kept))
+    }
+
+    /// Replaces whichever of its two notes says something else, or nothing.
+    pub(super) fn mend(&self, disk: &Disk) -> Result<(), Error> {
+        let kept = self.to_kept();
+        for name in [COPY, NAME] {
+            if disk.recall(name)?.as_ref() != Some(&kept) {
+                disk.keep(name, &kept)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn path(disk: &Disk) -> PathBuf {
@@ -52,9 +75,9 @@ impl Record {
     }
 
     pub(super) fn write(record: Option<&Self>, disk: &Disk) -> Result<(), Error> {
-        match record {
-            Some(record) => disk.keep(NAME, &record.to_kept()),
-            None => disk.forget(NAME),
+        match record.map(Self::to_kept) {
+            Some(kept) => [COPY, NAME].iter().try_for_each(|name| disk.keep(name, &kept)),
+            None => [NAME, COPY].iter().try_for_each(|name| disk.forget(name)),
         }
     }
 

@@ -15,7 +15,7 @@ use super::download::Download;
 use super::found::{self, Found};
 use super::pace::{Meter, Pace, Phase};
 use super::plan::Plan;
-use super::reading;
+use super::reading::{self, Patience};
 use super::schedule::{Batch, Block, Schedule, blocks};
 use super::step::{FILE_LEN_MAX, Files, PlanFile, Span};
 use super::survey::Survey;
@@ -48,6 +48,7 @@ struct OldBytes<'a> {
     stash: &'a File,
     slots: BTreeMap<Block, u32>,
     block_len: u32,
+    patience: Patience,
 }
 
 impl Rewrite {
@@ -71,7 +72,7 @@ impl Rewrite {
 
     /// One that an earlier run began.
     pub(super) fn unfinished(disk: &Disk) -> Result<Option<Self>, Error> {
-        let rewrite = disk.recall(JOURNAL)?.filter(Self::is_harmless);
+        let rewrite = disk.recall_vital(JOURNAL)?.filter(Self::is_harmless);
         // That run may have died just after it deleted the journal, which must not come back.
         if rewrite.is_none() && reading::is_folder(&disk.own(FOLDER))? {
             disk.sync(&disk.own(FOLDER))?;
@@ -100,6 +101,13 @@ impl Rewrite {
     /// The listed paths of the files.
     pub(super) fn paths(&self) -> impl Iterator<Item = &str> {
         self.targets.keys().map(|&file| self.files[file as usize].path.as_str())
+    }
+
+    /// The listed paths of the other files of the game that it reads.
+    pub(super) fn sources(&self) -> BTreeSet<&str> {
+        let reads = self.schedule.steps().flat_map(|step| &step.reads);
+        let files = reads.map(|span| &self.files[span.file as usize]);
+        files.filter(|file| !file.is_staged).map(|file| file.path.as_str()).collect()
     }
 
     /// Whether each file is still the one that the plan was made for.
@@ -145,7 +153,7 @@ impl Rewrite {
     /// A step that comes out wrong, since something has rotted, is left out. The next survey finds
     /// its pieces missing. Returns false if it was given up before it overwrote anything.
     pub(super) fn finish(&self, disk: &Disk, pace: &Pace) -> Result<bool, Error> {
-        let stashed: Option<usize> = disk.recall(POSITION)?;
+        let stashed: Option<usize> = disk.recall_vital(POSITION)?;
         // The run that wrote the position may have died before it synced the name.
         disk.sync_way_to(&disk.own(FOLDER))?;
         // Somebody may have cleaned it away, and no run could then get past the journal.
@@ -166,13 +174,14 @@ impl Rewrite {
             stash: &stash,
             slots: BTreeMap::new(),
             block_len,
+            patience: Patience::default(),
         };
         for (number, batch) in batches.iter().enumerate() {
             if Some(number) > stashed {
                 let mut bytes = vec![0; block_len as usize];
                 for &((file, place), slot) in &batch.stash {
                     let offset = place * u64::from(block_len);
-                    old.files.read(Span { file, offset, len: block_len }, &mut bytes)?;
+                    old.read_file(Span { file, offset, len: block_len }, &mut bytes)?;
                     disk.write((&stash, &path), u64::from(slot) * u64::from(block_len), &bytes)?;
                 }
                 disk.sync(&path)?;
@@ -232,7 +241,7 @@ impl Rewrite {
     ) -> Result<(), Error> {
         let mut written = BTreeSet::new();
         for step in &batch.steps {
-            let body = self.download.read_saved(disk, step)?;
+            let body = self.download.read_saved(disk, step, &mut old.patience)?;
             if let Some(made) = step.make(&body, |span, buffer| old.read(span, buffer))? {
                 step.writes.iter().try_for_each(|write| old.files.write(write, &made))?;
                 written.extend(step.writes.iter().map(|write| old.files.path(write.to.file)));
@@ -257,6 +266,10 @@ fn drop_journal(disk: &Disk) -> Result<(), Error> {
 }
 
 impl OldBytes<'_> {
+    fn read_file(&mut self, span: Span, buffer: &mut [u8]) -> Result<(), Error> {
+        self.patience.insist(|| self.files.read(span, buffer))
+    }
+
     fn read(&mut self, span: Span, mut buffer: &mut [u8]) -> Result<(), Error> {
         let (step, mut offset) = (u64::from(self.block_len), span.offset);
         for block in blocks(span, self.block_len) {
@@ -264,11 +277,11 @@ impl OldBytes<'_> {
             let part = buffer.split_off_mut(..len).expect("no longer than the buffer");
             match self.slots.get(&block) {
                 Some(&slot) => {
-                    reading::read_at(self.stash, u64::from(slot) * step + offset % step, part)
-                        .map(drop)
+                    let at = u64::from(slot) * step + offset % step;
+                    (self.patience.insist(|| reading::read_at(self.stash, at, part)))
                         .to("read the stash of", &self.files.path(span.file))?
                 }
-                None => self.files.read(Span { offset, len: len as u32, ..span }, part)?,
+                None => self.read_file(Span { offset, len: len as u32, ..span }, part)?,
             }
             offset += len as u64;
         }

@@ -14,7 +14,7 @@ use super::reading;
 use super::schedule::Schedule;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::{Entry, Kind};
+use crate::format::{Build, Entry, Kind};
 use crate::platform::{Grain, Sight};
 
 const MIB: u64 = 1 << 20;
@@ -35,6 +35,10 @@ pub(super) struct Fitted {
     pub(super) schedule: Schedule,
     pub(super) download: Download,
     pub(super) disk_bytes: u64,
+    /// What is taken only once the rewrite has begun, its journal included.
+    pub(super) rewrite_bytes: u64,
+    /// About the journal's length, which is not part of `disk_bytes`.
+    journal_bytes: u64,
     /// New files, folders and links.
     inodes: u64,
 }
@@ -62,7 +66,7 @@ impl Job<'_> {
     /// Rewriting in place takes the game away for a while and cannot overlap the download, so as few
     /// files as possible go that way, the largest first.
     fn fit(&self, survey: &Survey) -> Result<Fitted, Error> {
-        let (root, free) = (self.disk.root(), self.free_bytes()?);
+        let (room, notes, allowed) = (self.room()?, self.bytes_of_notes(), self.bytes_allowed()?);
         let mut candidates: Vec<(&Entry, &FoundFile)> =
             (self.release.index().build.entries().iter())
                 .filter_map(|entry| Some((&**entry, survey.file(&entry.path)?)))
@@ -76,21 +80,24 @@ impl Job<'_> {
         let mut in_place: BTreeSet<&str> =
             candidates.extract_if(.., is_barely_changed).map(|(entry, _)| &*entry.path).collect();
 
-        let (held, mut least) = (self.generations_held()?, u64::MAX);
+        let (held, mut least) = (self.generations_held()?, (u64::MAX, 0));
         loop {
             let fitted = self.measure(survey, &in_place, &held)?;
-            if fitted.disk_bytes <= free {
+            // The limit is on the download and the game's files. The disk must hold the notes too.
+            let notes = notes + fitted.journal_bytes;
+            let (needed, free) = match room.saturating_sub(notes) < allowed {
+                true => (fitted.disk_bytes + notes, room),
+                false => (fitted.disk_bytes, allowed),
+            };
+            if needed <= free {
                 return self.check_inodes(fitted.inodes).map(|()| fitted);
             }
-            least = least.min(fitted.disk_bytes);
+            least = least.min((needed, free));
             if candidates.is_empty() {
-                // Some disks count their clusters as inodes, and would then be refused again.
-                let spare = SPARE_INODES * self.grain().bytes;
-                let (needed_mib, free_mib) = ((least + spare).div_ceil(MIB), free / MIB);
-                return Err(Error::NoSpace { install: root.into(), needed_mib, free_mib });
+                return Err(self.no_space(least.0, least.1));
             }
             // At least doubling their number, since each try makes the whole plan again.
-            let (mut short, twice) = (fitted.disk_bytes - free, 2 * in_place.len());
+            let (mut short, twice) = (needed - free, 2 * in_place.len());
             while (short > 0 || in_place.len() < twice)
                 && let Some((entry, file)) = candidates.pop()
             {
@@ -110,8 +117,44 @@ impl Job<'_> {
     }
 
     pub(super) fn free_bytes(&self) -> Result<u64, Error> {
-        let root = self.disk.root();
-        Ok(fs4::available_space(root).to("read", root)?.min(self.wishes.disk_max))
+        Ok(self.room()?.saturating_sub(self.bytes_of_notes()).min(self.wishes.disk_max))
+    }
+
+    fn room(&self) -> Result<u64, Error> {
+        Ok((self.disk.room)(self.disk.root()).to("read", self.disk.root())?)
+    }
+
+    /// What this run has fetched ahead is part of what it may take.
+    fn bytes_allowed(&self) -> Result<u64, Error> {
+        let taken = if self.guess.is_some() { Download::bytes_held(self.disk)? } else { 0 };
+        Ok(self.wishes.disk_max.saturating_sub(taken))
+    }
+
+    /// Both builds are listed in the record, its copy, their draft and the note of what was before.
+    /// A game that is half updated has those already.
+    fn bytes_of_notes(&self) -> u64 {
+        if self.has_begun() {
+            return 0;
+        }
+        let (index, listed) = (self.release.index(), |it: &Build| note_len(&it.entries()));
+        let old = match &self.record {
+            Some(record) => record.builds.iter().map(listed).sum(),
+            None => index.payloads.iter().map(|payload| listed(&payload.from)).max().unwrap_or(0),
+        };
+        let kept = self.wishes.fetched_from.as_ref().map(|_| self.release.manifest().to_bytes());
+        4 * (old + listed(&index.build)) + 2 * kept.map_or(0, |bytes| bytes.len() as u64)
+    }
+
+    /// Something else may have filled the disk during the download.
+    pub(super) fn check_room_left(&self, rewrite_bytes: u64) -> Result<(), Error> {
+        let (needed, free) = (rewrite_bytes + self.bytes_of_notes(), self.room()?);
+        if needed <= free { Ok(()) } else { Err(self.no_space(needed, free)) }
+    }
+
+    fn no_space(&self, needed: u64, free: u64) -> Error {
+        // Some disks count their clusters as inodes, and would then be refused again.
+        let needed_mib = (needed + SPARE_INODES * self.grain().bytes).div_ceil(MIB);
+        Error::NoSpace { install: self.disk.root().into(), needed_mib, free_mib: free / MIB }
     }
 
     /// A disk that does not answer is taken for a usual one.
@@ -155,13 +198,23 @@ impl Job<'_> {
             |path: &&str| Some(build.find(path)?.size().saturating_sub(survey.file(path)?.len));
         let is_new = |path: &String| !survey.staged.contains_key(path);
         let new_files = plan.files.iter().filter(|file| file.is_staged && is_new(&file.path));
-        let inodes = (new_files.count() + self.new_folders_and_links(survey)) as u64;
-        let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
-            + self.growth_by_writes(&plan, survey)?
-            + inodes * self.file_overhead()
+        let (files, folders) =
+            (new_files.count() as u64, self.new_folders_and_links(survey) as u64);
+        let in_place_bytes = self.growth_by_writes(&plan, survey, false)?
             + in_place.iter().filter_map(growth).sum::<u64>()
-            + schedule.stash_len();
-        Ok(Fitted { plan, schedule, download, disk_bytes, inodes })
+            + schedule.stash_len()
+            + folders * self.file_overhead();
+        let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
+            + self.growth_by_writes(&plan, survey, true)?
+            + files * self.file_overhead()
+            + in_place_bytes;
+        let paks = in_place.iter().filter_map(|path| survey.file(path));
+        let journal_bytes = match in_place.is_empty() {
+            true => 0,
+            false => note_len(&(&plan.files, &schedule, Vec::from_iter(paks))),
+        };
+        let (rewrite_bytes, inodes) = (in_place_bytes + journal_bytes, files + folders);
+        Ok(Fitted { plan, schedule, download, disk_bytes, rewrite_bytes, journal_bytes, inodes })
     }
 
     /// The release's own, and the folders that old files keep while they are judged.
@@ -176,12 +229,14 @@ impl Job<'_> {
         build.entries().iter().filter(is_new).count() + folders.collect::<BTreeSet<_>>().len()
     }
 
-    /// What the steps write, less what they write over. A file that is rewritten may have holes.
-    fn growth_by_writes(&self, plan: &Plan, survey: &Survey) -> Result<u64, Error> {
+    /// What the steps write, in the stage or else in place, less what they write over. A file that
+    /// is rewritten may have holes.
+    fn growth_by_writes(&self, plan: &Plan, survey: &Survey, in_stage: bool) -> Result<u64, Error> {
         let mut written = BTreeMap::<u32, u64>::new();
         for write in plan.steps.iter().flat_map(|step| &step.writes) {
             *written.entry(write.to.file).or_default() += u64::from(write.to.len);
         }
+        written.retain(|&number, _| plan.files[number as usize].is_staged == in_stage);
         let mut growth = 0;
         for (number, bytes) in written {
             let file = &plan.files[number as usize];
@@ -201,6 +256,10 @@ impl Job<'_> {
         let shared = file.map_or(0, |file| (self.disk.bytes_shared)(&file));
         Ok(reading::bytes_held(path)?.saturating_sub(shared))
     }
+}
+
+fn note_len(note: &impl serde::Serialize) -> u64 {
+    postcard::to_stdvec(note).map_or(0, |bytes| bytes.len() as u64)
 }
 
 /// How many of the file's pieces are the entry's, in the same place.

@@ -87,7 +87,7 @@ impl Job<'_> {
                 continue;
             };
             let body = download.read(disk, step, |offset, bytes| supply.read(offset, bytes))?;
-            match step.make(&body, |span, buffer| files.read(span, buffer))? {
+            match step.make(&body, |span, buffer| files.read(span, buffer).map(drop))? {
                 Some(made) => (step.writes.iter().filter(|write| is_staged(write.to.file)))
                     .try_for_each(|write| files.write(write, &made))?,
                 None => _ = failed.insert(step.body.as_ref().map(|body| body.bytes.start)),

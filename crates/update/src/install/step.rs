@@ -124,14 +124,15 @@ impl<'a> Files<'a> {
     }
 
     /// A file that has gone since the survey reads as zeros, like a bad sector, and the step then fails its hash.
-    pub(super) fn read(&mut self, span: Span, buffer: &mut [u8]) -> Result<(), Error> {
+    /// Returns false for a bad sector.
+    pub(super) fn read(&mut self, span: Span, buffer: &mut [u8]) -> Result<bool, Error> {
         if self.reading.as_ref().is_none_or(|(open, _)| *open != span.file) {
             let path = self.path(span.file);
             let opened = reading::open_at(&self.disk.place(&path)).to("read", &path)?;
             self.reading = opened.map(|file| (span.file, file));
         }
-        let read = |(_, file): &(u32, File)| read_at(file, span.offset, buffer).map(drop);
-        let read = self.reading.iter().try_for_each(read);
+        let read = |(_, file): &(u32, File)| read_at(file, span.offset, buffer);
+        let read = self.reading.as_ref().map_or(Ok(true), read);
         Ok(read.to("read", &self.path(span.file))?)
     }
 

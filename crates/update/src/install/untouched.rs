@@ -151,7 +151,7 @@ impl Job<'_> {
     fn recall_before(&self) -> Result<Option<Before>, Error> {
         let begun = self.record.as_ref().map(|it| &it.installed).filter(|it| !it.ready);
         let Some(begun) = begun else { return Ok(None) };
-        Ok(self.disk.recall(NAME)?.filter(|before: &Before| {
+        Ok(self.disk.recall_vital(NAME)?.filter(|before: &Before| {
             before.release == begun.release
                 && before.paths.iter().all(|planned| is_listable(&planned.path))
         }))

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::found::Found;
 use super::pin::Pin;
 use super::record::{Installed, Record};
-use super::{Disk, Job, Pace, Wishes};
+use super::{Disk, Job, Pace, Wishes, missing};
 use crate::{Error, Release};
 
 /// A path that an update would change.
@@ -69,7 +69,8 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
 /// every start.
 pub fn installed(install: &Path) -> Result<Option<Installed>, Error> {
     let Some(disk) = existing(install)? else { return Ok(None) };
-    Ok(Record::read(&disk)?.map(|record| record.installed))
+    let Some(Record { installed, .. }) = Record::read(&disk)? else { return Ok(None) };
+    Ok(Some(Installed { ready: installed.ready && !missing::is_noted(&disk)?, ..installed }))
 }
 
 /// The publisher to whom this folder is pinned.

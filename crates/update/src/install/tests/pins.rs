@@ -12,7 +12,7 @@ fn pinned() -> (Player, Made, Made) {
     (player, foreign, release_as(&old, &[], 1, |recipe| recipe.number = 9))
 }
 
-fn rot(player: &Player, note: &str) {
+pub(super) fn rot(player: &Player, note: &str) {
     let path = player.path(".patchswarm").join(note);
     let mut bytes = fs::read(&path).unwrap();
     bytes[40] ^= 1;
@@ -20,10 +20,10 @@ fn rot(player: &Player, note: &str) {
 }
 
 #[test]
-fn a_pin_outlasts_rot_in_any_two_of_its_three_notes() {
+fn a_pin_outlasts_rot_in_all_but_one_of_its_notes() {
     for rotten in [["installed", "pin"], ["installed", "pin.copy"], ["pin", "pin.copy"]] {
         let (mut player, foreign, older) = pinned();
-        rotten.iter().for_each(|note| rot(&player, note));
+        rotten.iter().chain(&["installed.copy"]).for_each(|note| rot(&player, note));
         assert!(matches!(player.refusal(&foreign), Error::OtherPublisher { .. }));
         assert!(matches!(player.refusal(&older), Error::Older { .. }));
     }
@@ -32,7 +32,7 @@ fn a_pin_outlasts_rot_in_any_two_of_its_three_notes() {
 #[test]
 fn a_pin_that_is_all_rotten_must_be_given_again() {
     let (mut player, foreign, _) = pinned();
-    ["installed", "pin", "pin.copy"].iter().for_each(|note| rot(&player, note));
+    ["installed", "installed.copy", "pin", "pin.copy"].iter().for_each(|note| rot(&player, note));
     assert!(matches!(player.refusal(&foreign), Error::PinDamaged(_)));
     player.wishes.is_pinned = true;
     player.update(&foreign).unwrap();

@@ -1,0 +1,20 @@
+# `installed` called a game ready that an update had found to be gone
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** The game's files had been deleted. A repair saw that, and then had no room or was stopped. `installed` went on saying that the game was ready.
+
+**Cause.** The record changed only just before the commit.
+
+**Fix.** A repair that finds a file of the game missing leaves the note `missing`, and `installed` then says that it is not ready. So does an update to another release, if all the files are gone.
+The note goes when an update ends, or finds the files back. It does not make the game count as half updated, so a withdrawal is still heeded.
+
+**Test.** `a_game_in_which_a_repair_has_found_a_file_missing_is_not_ready_until_it_is_back` and `an_update_to_another_release_says_so_only_of_a_game_that_is_gone` in
+`crates/update/src/install/tests/known_wrong.rs`. They were run without the fix, and failed.
+
+**Cost.** A player who has deleted a file on purpose, and whose repair cannot finish, is told that the game is not ready. A file that differs may be a mod, and one that is missing while another
+release comes may be a film, so neither takes the game away from the player.
+
+**Independent check.** None yet.

@@ -1,0 +1,17 @@
+# A withdrawn release was installed again over the version that the player had put back
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** An update was killed while it lingered. The release was withdrawn, and the player copied the old files back. The next update replaced them from its leftover download, and never called the origin.
+
+**Cause.** A repair of the release on record asked nobody about a withdrawal, unless it had to download.
+
+**Fix.** It asks whenever it is about to replace, add or remove anything. A check that changes nothing, or only a mode, still waits for nobody, and nor does a game that is half updated.
+
+**Test.** `a_repair_that_changes_the_game_asks_about_a_withdrawal_and_a_check_does_not` in `crates/update/src/install/tests/known_wrong.rs`. It was run without the fix, and failed.
+
+**Cost.** With no network, such a repair waits some seconds for the origins and mirrors.
+
+**Independent check.** None yet.
