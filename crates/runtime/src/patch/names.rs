@@ -76,6 +76,8 @@ impl Names {
                 Past::Download { is_this_patch }
             }
             Some((Ownership::Downloading(_), _)) | None => Past::Unknown,
+            // Version 1 noted a download so too, and its unfinished files must not pass for the player's.
+            Some((Ownership::Writing, false)) => Past::Unknown,
             Some(_) => Past::Output,
         })
     }

@@ -70,6 +70,19 @@ fn what_is_not_listed_in_an_unknown_partial_is_set_aside_and_told_of() {
 }
 
 #[test]
+fn so_is_what_a_program_of_version_one_had_downloaded_of_another_patch() {
+    let (home, next) = (Home::new(), Published::folder(&[("a.ini", noise(99))]));
+    assert_eq!(home.get(&game(), false, &mut killed_at(6)).unwrap(), Ended::Killed);
+    let path = home.path("state/file.json");
+    let mut note: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    note["ownership"] = "writing".into();
+    fs::write(path, note.to_string()).unwrap();
+    assert!(home.path("game.partial/data/pak").exists());
+    home.get(&next, false, &mut || false).unwrap();
+    assert!(home.holds(&next) && !home.path("game/data/pak").exists());
+}
+
+#[test]
 fn a_download_that_was_never_the_output_sets_nothing_aside() {
     let (home, first, next) = (Home::new(), game(), game());
     for patch in [&first, &first, &next] {
