@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
-    Controls, Error, Loaded, Manifest, Options, Part, amended_manifest,
-    load_manifest_unless_stopped, move_records, read_statements,
+    Controls, Error, Loaded, Manifest, Options, Part, amended_manifest, is_url,
+    load_manifest_unless_stopped, move_records, read_statements, statement_location,
 };
 use patchswarm_trust::Statement;
 use patchswarm_update::Release;
@@ -65,13 +65,23 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
                 options.manifest = amended_manifest(state, &options.manifest)?;
             }
         }
-        for note in withdrawal_notes(options).into_iter().flatten() {
+        for note in withdrawal_notes(options).into_iter().flatten().chain(as_written(options)) {
             options.manifest =
                 options.manifest.amended_by_any(&read_statements(note).unwrap_or_default());
         }
         move_records(elsewhere, &options.state, &options.manifest)?;
     }
     Ok(all)
+}
+
+/// A statement's file that was put beside the manifest under the name that `withdraw` or `amend` gave it.
+fn as_written(options: &Options) -> Vec<PathBuf> {
+    let id = format!("{:.16}", options.manifest.id());
+    let places = options.location.iter().chain(&options.found_at).filter(|it| !is_url(it));
+    let names = [&id, "patch.manifest", Release::MANIFEST];
+    let paths =
+        places.flat_map(|it| names.map(|name| statement_location(&it.with_file_name(name))));
+    paths.filter(|it| it.is_file()).collect()
 }
 
 /// Where a server notes that a release is withdrawn: beside its public folder, which may be copied

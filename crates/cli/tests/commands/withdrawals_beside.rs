@@ -144,3 +144,18 @@ fn a_neighbour_that_left_before_the_mirror_was_used_does_not_excuse_a_cut_upload
     has_left.store(true, Ordering::SeqCst);
     player.expect_failure(3, "not a whole patchswarm statement");
 }
+
+#[test]
+fn a_server_finds_one_under_each_name_that_withdraw_gives_it() {
+    let launch = Launch::new(MIB, "--open");
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    for name in [&format!("{:.16}", manifest.id()), "patch.manifest", "release.manifest"] {
+        let folder = format!("beside-{name}");
+        fs::create_dir(launch.path(&folder)).unwrap();
+        launch.write(&format!("{folder}/ours"), launch.read("pub/patch.manifest"));
+        launch.write(&format!("{folder}/{name}.statement"), withdrawal(&launch));
+        let line = format!("{folder}/ours patch --state {folder}/state --no-http");
+        let mut origin = launch.start(&format!("origin {line} --key pub/origin-0.key"));
+        origin.expect("withdrawn");
+    }
+}

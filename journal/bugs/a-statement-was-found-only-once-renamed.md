@@ -1,0 +1,17 @@
+# An origin served on beside a withdrawal that had not been renamed
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** With the origin down, `withdraw` said to start one with the statement's file beside its manifest. The operator did, the origin served, and a player installed the withdrawn release.
+The file was named after the patch's id, since `withdraw` had been given a URL. Under the units, `release.manifest.statement` lay beside `patch.manifest`.
+
+**Cause.** A server read only the file that has its own manifest's name, and neither the message nor the guides said so.
+
+**Fix.** A server that starts also reads, beside a manifest on its disk, the three names that `withdraw` and `amend` write. Only what the publisher has signed for this patch counts.
+The guides now give the name that running servers and players look for.
+
+**Test.** `a_server_finds_one_under_each_name_that_withdraw_gives_it` in `crates/cli/tests/commands/withdrawals_beside.rs`. Without the fix the origin served.
+
+**Cost.** None.
