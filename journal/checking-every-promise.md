@@ -354,7 +354,7 @@ An independent tester ran six histories on cores that were 77 to 89% busy, and f
 
 | seed | broken |
 | --- | --- |
-| 7800001, 7800004 | E2: no `progress` for 4.7 and 3.4 s, between an update's two downloads. This has no page yet. |
+| 7800001, 7800004 | E2: no `progress` for 4.7 and 3.4 s, [between an update's two downloads](bugs/no-progress-between-an-updates-downloads.md). |
 | 7800002, 7800005 | none; excuses were used |
 | 7800003 | 4c, at 2.02T, by [a player whose UDP was blocked](bugs/a-silent-link-kept-a-player-from-tcp.md) |
 | 7800006 | L5, [as is known](bugs/cancel-said-deleted-of-what-it-kept.md); E2 for 3.4 s, not traced |

@@ -1,6 +1,6 @@
 # A withdrawn release was installed again over the version that the player had put back
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -15,3 +15,6 @@ Found as new. Severity S1. Mended.
 **Cost.** With no network, such a repair waits some seconds for the origins and mirrors.
 
 **Independent check.** None yet.
+
+**Still open.** After a player has copied another version over the game, `installed` still names the one on record as ready, even once a repair has seen that and stopped. `verify` tells. There is no record of that other version
+to put back, and "not ready" would keep the player from the one version that works. The expected failure is `a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record`.

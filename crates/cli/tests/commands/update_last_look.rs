@@ -11,7 +11,7 @@ use patchswarm_runtime::files;
 use serde_json::json;
 
 use crate::harness::{Launch, PATIENCE, Process};
-use crate::update_faults::{can_run, fetch_everything, held_at, update};
+use crate::update_faults::{can_run, fetch_everything, held_at, meddled, update};
 use crate::updates::{self, MANIFEST, assert_holds, released};
 use crate::web::{reply, scripted};
 use crate::withdrawals::withdrawal_of;
@@ -242,4 +242,19 @@ fn a_withdrawal_that_is_put_beside_the_manifests_file_meanwhile_is_heeded() {
     launch.write(&format!("{MANIFEST}.statement"), file);
     assert_eq!(player.kill().expect("error")["code"], 11);
     assert_holds(&launch, "game", "v1");
+}
+
+/// See journal/bugs/no-progress-between-an-updates-downloads.md.
+#[test]
+#[should_panic(expected = "known issue: no progress while an update has no peer")]
+fn an_update_reports_progress_while_it_has_no_peer() {
+    assert!(can_run("strace true"), "known issue: no progress while an update has no peer");
+    let launch = released("--open");
+    fetch_everything(&launch, "");
+    let slow = ("openat", &[".patchswarm/before.new"][..], "delay_enter=4000000");
+    let mut player = meddled(&launch, slow, "--json");
+    let told = player.wait_until(|it| it["event"] == "progress");
+    player.expect_success();
+    assert_holds(&launch, "game", "v2");
+    assert!(told.is_some(), "known issue: no progress while an update has no peer");
 }

@@ -121,3 +121,16 @@ fn a_dropped_file_leaves_a_linked_folder_that_holds_saves_too() {
     assert!(player.path("dlc/save").exists());
     assert!(!player.path("dlc/pak").exists(), "known issue: a dropped file is still in reach");
 }
+
+/// See journal/bugs/a-withdrawn-release-undid-a-restored-backup.md.
+#[test]
+#[should_panic(expected = "known issue: the record names a version that is not there")]
+fn a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record() {
+    let [old, new] = [1, 2].map(|seed| tree([("game", file(seed, 9))]));
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.update(&made).unwrap();
+    lay_out(player.root(), &old);
+    player.is_offline = true;
+    player.refusal(&made);
+    assert!(!is_ready(&player), "known issue: the record names a version that is not there");
+}
