@@ -56,6 +56,9 @@ pub(super) fn take(
                 return Err(in_use(path, SOME_PROGRAM.into()));
             }
         }
+    }
+    // Only now, since those syncs would make an earlier pak's old name go before its new one is safe.
+    for (file, &(path, _)) in &unjudged {
         disk.rename(file, &disk.staged(path))?;
     }
     let places = [Disk::staged, Disk::unjudged, Disk::listed].into_iter();

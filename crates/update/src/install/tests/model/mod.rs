@@ -270,6 +270,11 @@ fn a_journal_that_a_killed_run_deleted_does_not_come_back_after_a_later_power_cu
 }
 
 #[test]
+fn a_pak_outlasts_a_power_cut_while_the_next_is_tried_for_a_mapping() {
+    Story::new(910_111, Scope { links: false, paks: true, late_losses: false }).tell().unwrap();
+}
+
+#[test]
 fn random_updates_lose_nothing_and_end_in_the_right_tree() {
     explore(Scope { links: false, paks: false, late_losses: false });
 }
