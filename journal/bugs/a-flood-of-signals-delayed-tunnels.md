@@ -1,6 +1,6 @@
 # A stranger's flood of signals delayed every tunnel to a source that has `--up-mbit`
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -8,12 +8,13 @@ Found as new. Severity S3. Partly mended.
 
 **Cause.** A regression of [counting signals against the limit](signals-pass-the-limit-on-what-is-sent.md). A tunnel opens with an echo, and once the answers' part was spent, that was dropped as often as the flood's answers.
 
-**Fix.** Those who ask through a relay, who count as one address, keep their quarter of the answers even when the whole part is spent. Askers by UDP make up for it.
+**Fix.** Those who ask through a relay keep their quarter of the answers even when the whole part is spent. Askers by UDP make up for it.
 The tester's newcomers now link in 1.4 to 1.7 s at 0.25 to 1 Mbit/s.
 
+That quarter is shared by the addresses from which the source's own relay sees its clients call. The more of them keep asking, the longer each must wait, so together they take little over half of it, and a newcomer finds room.
+Keys cost nothing, so an address is all that tells a newcomer from a flood. One that shares the flood's address shares its answers too, and so does everybody if it comes from over 256 real addresses.
+
 **Test.** `a_flood_by_udp_from_many_addresses_delays_no_tunnel` in `crates/net/src/nat/shares.rs`. It was run without the fix, and failed.
+`a_flood_through_a_relay_delays_no_tunnel` beside it was an expected failure. Its newcomers now have addresses of their own.
 
 **Cost.** In a flood, askers by UDP may lose a quarter of the answers. The total is the same.
-
-**Still open.** At a source that has `--up-mbit`, all who send signals through a relay share one allowance of answers, so a flood that comes that way delays new links by TCP. The expected failure is
-`a_flood_through_a_relay_delays_no_tunnel`.

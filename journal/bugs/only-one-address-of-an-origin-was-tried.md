@@ -1,6 +1,6 @@
 # A player tried only one address of an origin's name, and could wait for ever beside a live origin
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent tester of the promises, on real processes.
 
@@ -11,12 +11,17 @@ Found as new. Severity S2. Partly mended.
 **Fix.** Dials take the addresses in turn, signals move on from one that does not answer, and a probe tries four. The first of the tester's players now saves.
 For the others, every peer at `0.0.0.0` now listens on IPv6 as well if an origin has a name, a source by TCP too. A name's IPv6 addresses are used if it has no IPv4 address that the machine has a route to.
 
+A route for IPv4 may also lead nowhere. So while an origin whose name has both stays silent, a peer calls both by TCP every 30 s, and uses IPv6 for as long as only that answers. Plain turns would not do:
+after any failed dial a player would be known by an address that most others cannot call. The calls of a last look or of `withdraw` make no address known, so they simply try both.
+
 **Test.** `a_dead_address_under_an_origins_name_stalls_nobody` in `crates/cli/tests/commands/stalls.rs`, and `the_addresses_of_a_name_are_tried_in_turn_until_one_answers` in `crates/net/src/nat/introducers.rs`.
 For IPv6, the tests in `crates/net/tests/links/families.rs`, and `an_origin_whose_name_has_only_an_ipv6_address_is_in_reach` in `crates/runtime/src/driver/addresses.rs`. Those were run without the fix, and failed.
+For a dead route, `an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one` in `stalls.rs`. With IPv4 dropped, a real player saved in 14 s, with UDP or without, and before the fix not in 90 s.
+One whose origin was merely down for 12 s sent it no datagram over IPv6.
 
 **Cost.** After a link to a live address has ended, the next dial may go to a dead one. Sources whose origins have names have an IPv6 port open.
 A player with only IPv6 has no path to peers that are known by IPv4 alone.
-Giving IPv6 addresses a turn beside IPv4 ones would mend what is open, but after any failed dial a player with both would be known by an address that most others cannot call. That has not been tried.
+A peer with both that hears nothing from an origin by UDP makes two or three requests by TCP every 30 s.
 
 **Independent check.** Players saved in 14 of 14 runs with one or two dead addresses beside the live one. Where the name server rotated its answers some took 14 s instead of 4 or 9, and with two dead addresses of three `withdraw` reached nobody in 2 runs of 3, and said so.
 A second developer read both parts of the fix and undid each alone, and its test then failed.
@@ -24,6 +29,3 @@ An independent tester saw players save where a name had only IPv6, the player ha
 an origin given `--listen [::]:PORT` was no longer reached by IPv4 players (3 of 3), who had saved by TCP before the fix.
 An independent tester ran swarms, seeders and withdrawals on a name with only IPv6, also with no UDP, and on machines with IPv6 turned off or its port
 taken, and all worked. An origin at `--listen [::]:PORT` could no longer be reached over IPv4 (3 of 3), which was mended and checked (3 of 3).
-
-**Still open.** A player whose machine has a route for IPv4 that leads nowhere never tries the IPv6 address of an origin whose name has both, unless it is given `--listen [::]:0`. The expected failure is
-`an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one`.

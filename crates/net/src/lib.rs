@@ -41,7 +41,7 @@ pub use error::BindError;
 pub use event::{Event, Events};
 pub use iroh::endpoint::Connection;
 pub use nap::runtime;
-pub use nat::usable_addresses;
+pub use nat::{spare_addresses, usable_addresses};
 pub use network::Network;
 pub use panics::{abort_on_fatal_panics, is_contained_panic};
 pub use patchswarm_pacing::Lane;

@@ -157,6 +157,10 @@ impl Pacer {
         self.downlink.ceiling()
     }
 
+    pub(crate) fn slow_downlink(&self, now: Instant) -> Option<f64> {
+        self.downlink.slow_speed(self.budget.seconds(now))
+    }
+
     pub(crate) fn uplink_speed(&self) -> u64 {
         self.budget.speed()
     }

@@ -9,15 +9,11 @@ use iroh::{
     EndpointAddr, PublicKey, TransportAddr,
     endpoint::{ConnectOptions, ConnectingError, ConnectionError},
 };
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::timeout,
-};
+use tokio::time::timeout;
 
 use crate::{
     host::Host,
-    nat::{self, BUSY_HEADER, KEY_REQUEST},
+    nat::{self, BUSY_HEADER},
 };
 
 /// Time for two tries at a handshake.
@@ -49,7 +45,7 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
     let by_udp = || async { timeout(PROBE_MAX, shake_hands(host, swarm, key, at)).await.ok()? };
     let by_tcp = async {
         let asked_at = Instant::now();
-        let answer = timeout(PROBE_MAX, ask_relay(at)).await.ok()??;
+        let answer = timeout(PROBE_MAX, nat::knock(at)).await.ok()??;
         Some((answer, asked_at.elapsed()))
     };
     match tokio::join!(by_udp(), by_tcp) {
@@ -88,16 +84,4 @@ async fn shake_hands(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -
         Err(_) => return None,
     };
     Some(if TLS_ALERTS.contains(&code.into()) { Found::Stranger } else { Found::Origin })
-}
-
-/// Waits for an answer, since the system accepts connections even for a process that hangs.
-async fn ask_relay(at: SocketAddr) -> Option<String> {
-    let mut stream = TcpStream::connect(at).await.ok()?;
-    let request = format!("{KEY_REQUEST}Host: {at}\r\nConnection: close\r\n\r\n");
-    stream.write_all(request.as_bytes()).await.ok()?;
-    let mut answer = Vec::with_capacity(256);
-    while answer.len() < "HTTP/".len() {
-        stream.read_buf(&mut answer).await.ok().filter(|&len| len > 0)?;
-    }
-    answer.starts_with(b"HTTP/").then(|| String::from_utf8_lossy(&answer).into_owned())
 }

@@ -44,6 +44,12 @@ impl Room {
         self.is_trusted
     }
 
+    /// Until its first frame a link is anybody's, as a handshake is. So it has no say in how full the
+    /// downlink is, and what it sends is not taken from the other links' part of a limit.
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.is_open || self.was_asked || self.is_trusted
+    }
+
     /// The owner waits for so many frames more, or fewer.
     pub(crate) fn expect(&mut self, frames: isize, pools: &mut Pools) {
         self.expected = self.expected.saturating_add_signed(frames);

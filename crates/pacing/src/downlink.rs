@@ -6,11 +6,13 @@
 
 mod grants;
 mod senders;
+mod slowness;
 #[cfg(test)]
 mod tests;
 
 use grants::{Grant, Grants};
 use senders::Senders;
+use slowness::Slowness;
 
 use crate::PACKET;
 use crate::governor::{Governor, Reading};
@@ -77,6 +79,7 @@ pub struct Downlink {
     governor: Governor,
     senders: Senders,
     grants: Grants,
+    slowness: Slowness,
     /// Running totals, as in a [`Reading`].
     carried: f64,
     allowed: f64,
@@ -102,6 +105,7 @@ impl Default for Downlink {
             governor: Governor::new(SPEED_FIRST, QUEUE_TARGET),
             senders: Senders::default(),
             grants: Grants::default(),
+            slowness: Slowness::default(),
             carried: 0.0,
             allowed: 0.0,
             stretch: 1.0,
@@ -119,6 +123,7 @@ impl Downlink {
     /// So many bytes have come by this link, and so many of its packets have not.
     pub fn received(&mut self, link: u64, bytes: usize, lost_packets: usize) {
         self.senders.received(link, bytes, lost_packets);
+        self.slowness.count_lost(lost_packets);
     }
 
     /// Whether to leave half of the downlink idle, for a game.
@@ -129,6 +134,11 @@ impl Downlink {
     /// The most that is to arrive while a game is played, once the downlink has been measured.
     pub fn ceiling(&self) -> Option<f64> {
         self.governor.ceiling()
+    }
+
+    /// What the downlink carries, if that is too little to share among many senders.
+    pub fn slow_speed(&self, now: f64) -> Option<f64> {
+        self.slowness.speed(now)
     }
 
     /// The links that have lately sent.
@@ -173,7 +183,10 @@ impl Downlink {
         // A queue while little arrives is a hiccup, or is somewhere else.
         let is_used = self.senders.rate() > CAPPED.1 * total.min(speed);
         let is_capped = self.senders.parts().any(|part| part > CAPPED.0);
-        is_used && (self.governor.is_full() || is_capped && (is_known || limit == Some(total)))
+        let is_full =
+            is_used && (self.governor.is_full() || is_capped && (is_known || limit == Some(total)));
+        self.slowness.observe(now, self.carried, is_full);
+        is_full || self.slowness.overflows(now)
     }
 
     /// Returns how long a new cap takes to show.

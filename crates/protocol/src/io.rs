@@ -71,6 +71,8 @@ pub enum Input {
     UplinkSpeed(u64),
     /// The most that the user lets us receive, in bits a second.
     DownlinkLimit(Option<u64>),
+    /// What our downlink carries, in bits a second, while it is known to be too slow for many senders.
+    SlowDownlink(Option<u64>),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.

@@ -142,6 +142,22 @@ impl Launch {
         Some(Process::spawn(command(&format!("exec \"$0\" {line} --json --listen 127.0.0.1:0"))))
     }
 
+    /// The same for a player and its origin, on a machine of their own that has only loopback, with IPv6.
+    pub(crate) fn start_apart(&self, hosts: &str, origin: &str, player: &str) -> Option<Process> {
+        self.write("hosts", hosts);
+        let command = |then: &str| {
+            let mut command = Command::new("unshare");
+            let first = "mount --bind hosts /etc/hosts && ip link set lo up";
+            let script = format!("{first} && grep -q lo /proc/net/if_inet6 && {then}");
+            command.current_dir(&self.folder).env("RESOLV_MULTI", "on");
+            command.args(["-rmnpf", "--kill-child", "--mount-proc", "sh", "-c", &script, BINARY]);
+            command
+        };
+        command("true").output().ok().filter(|output| output.status.success())?;
+        let both = format!("{{ \"$0\" {origin} >/dev/null & exec \"$0\" {player} --json; }}");
+        Some(Process::spawn(command(&both)))
+    }
+
     pub(crate) fn get(&self, output: &str, options: &str) -> Process {
         self.start(&format!("get pub/patch.manifest --output {output} {options}"))
     }

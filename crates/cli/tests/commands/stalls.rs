@@ -133,3 +133,16 @@ fn a_dead_address_under_an_origins_name_stalls_nobody() {
         None => crate::skip("this test needs a mount namespace"),
     }
 }
+
+#[test]
+fn an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one() {
+    let launch = Launch::new(MIB, "--open");
+    launch.succeed("publish patch --open --out two --origin two.test:7400 --key-interval 500ms");
+    let origin = "origin two/patch.manifest patch --key two/origin-0.key --no-http";
+    let origin = format!("{origin} --listen '[::1]:7400'");
+    let hosts = "127.0.0.1 two.test\n::1 two.test\n";
+    match launch.start_apart(hosts, &origin, "get two/patch.manifest --output out") {
+        Some(mut player) => _ = player.expect("saved"),
+        None => crate::skip("this test needs namespaces, and IPv6"),
+    }
+}

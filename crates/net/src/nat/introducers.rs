@@ -15,7 +15,9 @@ use tokio::{
 };
 
 use super::{
-    Nat, direct, lock,
+    Nat, direct,
+    families::Family,
+    lock,
     sending::{send, send_call},
     signal::{Cookie, Reach, Request, Signal, Token},
     surroundings,
@@ -63,6 +65,7 @@ struct Entry {
     /// All that the lookup found, and whether the one in use has answered since.
     found: Vec<SocketAddr>,
     has_answered: bool,
+    family: Family,
     token: Token,
     cookie: Cookie,
     /// Where it last saw our datagrams come from.
@@ -91,8 +94,19 @@ impl Entry {
     fn new(id: Introducer, name: String) -> Option<Self> {
         let relay = format!("http://{name}").parse().ok()?;
         let (token, cookie) = (rand::random(), Cookie::default());
-        let (address, found, has_answered) = Default::default();
-        Some(Self { id, name, relay, address, found, has_answered, token, cookie, seen: None })
+        let (address, found, has_answered, family) = Default::default();
+        Some(Self {
+            id,
+            name,
+            relay,
+            address,
+            found,
+            has_answered,
+            family,
+            token,
+            cookie,
+            seen: None,
+        })
     }
 
     /// Takes a lookup. A name may have dead addresses, so one that has not answered gives way to the next.
@@ -171,6 +185,19 @@ impl Introducers {
 
     pub(super) fn all(&self) -> Vec<Introducer> {
         lock(&self.state).list.iter().map(|entry| entry.id).collect()
+    }
+
+    /// Those of the addresses `found` under an origin's name that a peer at `local` is to use.
+    pub(crate) fn choose_among(
+        &self,
+        name: &str,
+        found: Vec<SocketAddr>,
+        local: SocketAddr,
+    ) -> Vec<SocketAddr> {
+        match lock(&self.state).list.iter().find(|entry| entry.name == name) {
+            Some(entry) => entry.family.choose(found, local),
+            None => surroundings::usable_addresses(found, local),
+        }
     }
 
     pub(super) fn has_origin_at(&self, address: SocketAddr) -> bool {
@@ -265,13 +292,16 @@ pub(super) async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> 
     if let Some((address, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE) {
         return Some(address);
     }
-    let found = lookup_host(&name).await.into_iter().flatten();
-    let found = surroundings::usable_addresses(found.collect(), nat.config.listen);
+    let found: Vec<_> = lookup_host(&name).await.into_iter().flatten().collect();
     let mut state = lock(state);
     let entry = state.entry(id).filter(|entry| entry.name == name)?;
     // Another request may have looked it up meanwhile.
     if entry.address == known {
-        entry.choose(found);
+        // An origin asks the others nothing, and may have no way to its own outside address.
+        if known.is_some() && !nat.config.is_origin() {
+            entry.family.review(&found, nat.config.listen, entry.has_answered);
+        }
+        entry.choose(entry.family.choose(found, nat.config.listen));
     }
     Some(entry.address?.0)
 }

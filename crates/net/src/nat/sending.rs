@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use iroh::endpoint::transports::FourTuple;
 use tokio::time::{sleep, timeout};
 
-use super::{Nat, signal::Signal, socket_address, subscriber};
+use super::{Nat, shares::Asker, signal::Signal, socket_address, subscriber};
 use crate::{lines::Line, wire::PACKET_HEADERS};
 
 /// How long a signal may wait for room in the socket.
@@ -38,9 +38,16 @@ pub(super) async fn send_call(nat: &Nat, path: &FourTuple, signal: &Signal) {
 
 /// Sends what a signal that came this way has `asked` for, if there is room.
 pub(super) async fn send_answer(nat: &Nat, asked: &FourTuple, path: &FourTuple, signal: &Signal) {
-    let asker = socket_address(&asked.remote().into()).map(|it| subscriber(it.ip()));
+    let asker = asker(nat, asked);
     if nat.shares().may_answer(asker, size(signal), Instant::now()) {
         send(nat, path, signal).await;
+    }
+}
+
+fn asker(nat: &Nat, asked: &FourTuple) -> Asker {
+    match socket_address(&asked.remote().into()) {
+        Some(address) => Asker::ByUdp(subscriber(address.ip())),
+        None => Asker::Relayed(nat.visitors.get().and_then(|it| it.address_on(asked))),
     }
 }
 

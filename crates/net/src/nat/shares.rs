@@ -29,21 +29,32 @@ const REPEAT_BYTES: f64 = 2.3 * HANDSHAKE_BYTES;
 const REPEAT_PARTS: f64 = 2.0;
 const REPEATS_SAVED: Duration = Duration::from_secs(1);
 
+/// Who has sent a signal.
+#[derive(Clone, Copy)]
+pub(super) enum Asker {
+    /// The address may be forged.
+    ByUdp(IpAddr),
+    /// Our own relay knows its client's address. All who come through other relays count as one.
+    Relayed(Option<IpAddr>),
+}
+
 pub(crate) struct Shares {
     /// In bytes a second.
     limit: Option<f64>,
     calls: Bucket<Instant>,
     answers: Bucket<Instant>,
     repeats: Bucket<Instant>,
-    /// All who ask through a relay count as one.
-    askers: LruCache<Option<IpAddr>, Bucket<Instant>>,
+    askers: LruCache<IpAddr, Bucket<Instant>>,
+    /// The part of the answers that is kept for those who ask through relays, and each one's of that.
+    relayed: Bucket<Instant>,
+    relayed_askers: LruCache<Option<IpAddr>, Bucket<Instant>>,
 }
 
 impl Shares {
     pub(super) fn new(now: Instant) -> Self {
-        let askers = LruCache::sparse(ASKERS_MAX);
-        let [calls, answers, repeats] = [Bucket::new(now); 3];
-        Self { limit: None, calls, answers, repeats, askers }
+        let (askers, relayed_askers) = (LruCache::sparse(ASKERS_MAX), LruCache::sparse(ASKERS_MAX));
+        let [calls, answers, repeats, relayed] = [Bucket::new(now); 4];
+        Self { limit: None, calls, answers, repeats, askers, relayed, relayed_askers }
     }
 
     /// In bits a second.
@@ -65,18 +76,37 @@ impl Shares {
     }
 
     /// Whether there is room for this answer. Whoever gets none asks again.
-    pub(super) fn may_answer(&mut self, asker: Option<IpAddr>, bytes: usize, now: Instant) -> bool {
+    pub(super) fn may_answer(&mut self, asker: Asker, bytes: usize, now: Instant) -> bool {
         let (cost, debt) = (self.cost(bytes), self.answers.debt(now));
-        // A tunnel opens only with an answer, so no flood by UDP may take the relays' own part.
-        let has_room = debt <= PART_SAVED / 2
-            || ((debt <= PART_SAVED || asker.is_none()) && {
-                let own = self.askers.get_or_insert_mut(asker, || Bucket::new(now));
+        let has_room = match asker {
+            _ if debt <= PART_SAVED / 2 => true,
+            Asker::ByUdp(_) if debt > PART_SAVED => false,
+            Asker::ByUdp(address) => {
+                let own = self.askers.get_or_insert_mut(address, || Bucket::new(now));
                 own.spend(now, cost * ASKER_PARTS, Duration::ZERO)
-            });
+            }
+            // A tunnel opens only with an answer, so no flood by UDP may take the relays' own part.
+            Asker::Relayed(address) => self.spend_relayed(address, cost * ASKER_PARTS, now),
+        };
         if has_room {
             self.answers.charge(now, cost);
         }
         has_room
+    }
+
+    /// The more addresses keep asking, the longer each must wait. Together they take little over half
+    /// of the part, so a newcomer finds room.
+    fn spend_relayed(&mut self, address: Option<IpAddr>, cost: Duration, now: Instant) -> bool {
+        let is_waiting = |own: &Bucket<Instant>| !own.debt(now).is_zero();
+        if self.relayed_askers.get(&address).is_some_and(is_waiting)
+            || !self.relayed.spend(now, cost, PART_SAVED)
+        {
+            return false;
+        }
+        let others = self.relayed_askers.iter().filter(|(_, own)| is_waiting(own)).count() as u32;
+        let own = self.relayed_askers.get_or_insert_mut(address, || Bucket::new(now));
+        own.charge(now, cost * (2 * others + 1));
+        true
     }
 
     /// Sets room aside for a dial, if there is any. Returns what to give back if it is answered.
@@ -104,7 +134,7 @@ mod tests {
         let (mut now, mut bytes) = (Instant::now(), 0);
         let mut shares = Shares::new(now);
         shares.set_limit(Some(800_000));
-        let from = |host: u8| Some(IpAddr::from([192, 0, 2, host]));
+        let from = |host: u8| Asker::ByUdp([192, 0, 2, host].into());
         for tick in 1..=100_000 {
             now += Duration::from_micros(100);
             bytes += 80 * usize::from(shares.may_answer(from(1), 80, now));
@@ -114,7 +144,7 @@ mod tests {
     }
 
     /// Whether each of a hundred requests through a relay is answered, 0.1 s apart, in a flood.
-    fn are_tunnels_answered(flooder: fn(u32) -> Option<IpAddr>) -> bool {
+    fn are_tunnels_answered(flooder: fn(u32) -> Asker) -> bool {
         let (mut now, mut bytes, mut are_answered) = (Instant::now(), 0, true);
         let mut shares = Shares::new(now);
         shares.set_limit(Some(800_000));
@@ -122,7 +152,8 @@ mod tests {
             now += Duration::from_micros(100);
             bytes += 80 * usize::from(shares.may_answer(flooder(tick), 80, now));
             if tick % 1_000 == 0 {
-                are_answered &= shares.may_answer(None, 80, now);
+                let newcomer = [198, 51, 100, (tick / 1_000) as u8].into();
+                are_answered &= shares.may_answer(Asker::Relayed(Some(newcomer)), 80, now);
                 bytes += 80;
             }
         }
@@ -132,15 +163,22 @@ mod tests {
 
     #[test]
     fn a_flood_by_udp_from_many_addresses_delays_no_tunnel() {
-        assert!(are_tunnels_answered(|tick| Some([192, 0, 2, tick as u8 % 16].into())));
-        assert!(are_tunnels_answered(|tick| Some(tick.to_be_bytes().into())));
+        assert!(are_tunnels_answered(|tick| Asker::ByUdp([192, 0, 2, tick as u8 % 16].into())));
+        assert!(are_tunnels_answered(|tick| Asker::ByUdp(tick.to_be_bytes().into())));
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a flood of signals through a relay delays tunnels")]
     fn a_flood_through_a_relay_delays_no_tunnel() {
-        let are_answered = are_tunnels_answered(|_| None);
-        assert!(are_answered, "known issue: a flood of signals through a relay delays tunnels");
+        fn client(host: u8) -> Asker {
+            Asker::Relayed(Some([192, 0, 2, host].into()))
+        }
+        assert!(are_tunnels_answered(|_| Asker::Relayed(None)));
+        assert!(are_tunnels_answered(|_| client(1)));
+        assert!(are_tunnels_answered(|tick| client(tick as u8 % 16)));
+        assert!(are_tunnels_answered(|tick| match tick % 2 {
+            0 => client((tick / 2) as u8 % 16),
+            _ => Asker::ByUdp(tick.to_be_bytes().into()),
+        }));
     }
 
     #[test]
@@ -149,6 +187,6 @@ mod tests {
         let mut shares = Shares::new(now);
         shares.on_called(usize::MAX, now);
         assert!(shares.call_wait(now).is_zero());
-        assert!((0..100_000).all(|_| shares.may_answer(None, 80, now)));
+        assert!((0..100_000).all(|_| shares.may_answer(Asker::Relayed(None), 80, now)));
     }
 }

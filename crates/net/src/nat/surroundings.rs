@@ -59,15 +59,25 @@ pub(crate) fn ipv6_beside(config: &Config) -> Option<SocketAddr> {
 /// call it. IPv6 is used if the name or this machine's routes leave nothing else.
 pub fn usable_addresses(found: Vec<SocketAddr>, local: SocketAddr) -> Vec<SocketAddr> {
     let (ipv4, ipv6): (Vec<_>, Vec<_>) = found.into_iter().partition(SocketAddr::is_ipv4);
-    let has_route = |from: IpAddr, to: &[SocketAddr]| {
-        to.iter().any(|&it| source_towards((from, 0).into(), it).is_some())
-    };
     let needs_ipv6 = || {
         local.ip().is_unspecified()
             && has_route(Ipv6Addr::UNSPECIFIED.into(), &ipv6)
             && !has_route(local.ip(), &ipv4)
     };
     if local.is_ipv6() || needs_ipv6() { ipv6 } else { ipv4 }
+}
+
+/// The IPv6 addresses that it could use instead, if its route for IPv4 leads nowhere.
+pub fn spare_addresses(found: &[SocketAddr], local: SocketAddr) -> Vec<SocketAddr> {
+    let (ipv4, ipv6): (Vec<_>, Vec<_>) = found.iter().partition(|it| it.is_ipv4());
+    let has_both = local.ip() == Ipv4Addr::UNSPECIFIED
+        && has_route(Ipv6Addr::UNSPECIFIED.into(), &ipv6)
+        && has_route(local.ip(), &ipv4);
+    if has_both { ipv6 } else { Vec::new() }
+}
+
+fn has_route(from: IpAddr, to: &[SocketAddr]) -> bool {
+    to.iter().any(|&it| source_towards((from, 0).into(), it).is_some())
 }
 
 fn global_ipv6(bound: SocketAddr) -> Option<SocketAddrV6> {
@@ -102,16 +112,5 @@ mod tests {
         assert_eq!(of(&[]), Kind::Public);
         assert_eq!([of(&[7]), of(&[9, 9])], [Kind::Cone; 2]);
         assert_eq!([of(&[9]), of(&[7, 9]), of(&[9, 9, 8])], [Kind::Symmetric; 3]);
-    }
-
-    /// Loopback has a route, and no origin answers at port 9.
-    #[test]
-    #[should_panic(expected = "known issue: a dead route for IPv4 hides an origin's IPv6 address")]
-    fn an_origins_ipv6_address_gets_a_turn_beside_a_dead_ipv4_one() {
-        let [dead, other] = ["127.0.0.1:9", "[::1]:7400"].map(|it| it.parse().unwrap());
-        assert!(
-            usable_addresses(vec![dead, other], ([0; 4], 0).into()).contains(&other),
-            "known issue: a dead route for IPv4 hides an origin's IPv6 address"
-        );
     }
 }

@@ -16,9 +16,10 @@ use tokio::{
 
 use super::{
     Nat, direct,
+    knock::KEY_REQUEST,
     probing::{Attempt, Heard, repeat},
     reachable,
-    relay::{BUSY_HEADER, KEY_REQUEST, TUNNEL_PATH, Visitors},
+    relay::{BUSY_HEADER, TUNNEL_PATH, Visitors},
     send,
     signal::Signal,
 };

@@ -48,7 +48,7 @@ impl Pacer {
         packets: impl Iterator<Item = &'a mut [u8]>,
         now: Instant,
     ) {
-        let Some(Link { channel, route, .. }) = self.links.get_mut(&link) else { return };
+        let Some(Link { channel, route, room, .. }) = self.links.get_mut(&link) else { return };
         let mut throttle = self.shared.throttle.lock().unwrap_or_else(PoisonError::into_inner);
         let Some(lowest) = throttle.lowest_lane(now) else { return };
         let (mut arrivals, before) = (Vec::new(), channel.traffic().received_bytes);
@@ -57,7 +57,9 @@ impl Pacer {
             count += 1;
             Ok(channel.receive(packet, lowest, now, &mut arrivals)? || has_newest)
         });
-        let wait = throttle.admit((channel.traffic().received_bytes - before) as usize, now);
+        let counts = room.is_in_use() || arrivals.iter().any(|it| matches!(it, Arrival::Frame(..)));
+        let bytes = if counts { channel.traffic().received_bytes - before } else { 0 };
+        let wait = throttle.admit(bytes as usize, now);
         let limit = throttle.state(now);
         drop(throttle);
         if outcome == Ok(true)
@@ -137,7 +139,7 @@ impl Pacer {
     fn on_note(&mut self, link: u64, note: &Note, limit: Option<(f64, f64)>, now: Instant) {
         self.report_round_trip(link, now);
         let (links, seconds) = (self.links.len(), self.budget.seconds(now));
-        let Some(Link { channel, feedback, opened_at, told, .. }) = self.links.get_mut(&link)
+        let Some(Link { channel, feedback, room, opened_at, told, .. }) = self.links.get_mut(&link)
         else {
             return;
         };
@@ -147,7 +149,12 @@ impl Pacer {
         let known_queue = own.as_secs_f64() + self.downlink.queue();
         if let Some(wait) = feedback.on_note(times, known_queue, seconds, now) {
             let wait = wait.saturating_sub(own).as_secs_f64();
-            self.downlink.waited(link, wait, told.round_trip.as_secs_f64());
+            if room.is_in_use() {
+                self.downlink.waited(link, wait, told.round_trip.as_secs_f64());
+            } else {
+                told.received =
+                    (channel.traffic().received_bytes, channel.traffic().missed_packets);
+            }
         }
         if note.wants_echo {
             feedback.on_asked(now);
@@ -191,5 +198,48 @@ impl Pacer {
         if self.downlink.advance(seconds, limit) {
             self.shared.reporter.report(Event::DownlinkFull);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        channel::{Channel, Path},
+        event::Reporter,
+        pacer::Shared,
+        room::Room,
+        route::Route,
+        wire::{DATAGRAM_MAX, Piece},
+    };
+
+    /// A link brings 20 KB at once, to a limit of 0.1 Mbit/s. Returns whether others' blocks still
+    /// get in, and how many links have a say in the downlink's queue.
+    fn after_a_burst(is_asked: bool) -> (bool, usize) {
+        let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+        let _events = reporter.join(Vec::new());
+        let (shared, now) = (Shared { meter, bell, throttle, reporter }, Instant::now());
+        shared.throttle.lock().unwrap().set_limit(Some(100_000), now);
+        let mut pacer = Pacer::new(shared.clone(), 16, 1 << 20, now);
+        let from = FourTuple::Ip { remote: ([192, 0, 2, 1], 1).into(), local: None };
+        let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
+        let end = |is_caller| Channel::new(&[[1; 32], [2; 32]], is_caller, [1 << 16; 3], path, now);
+        pacer.add(0, (end(false), Route::new(from.clone()), Room::new(1 << 16)), []).unwrap();
+        pacer.expect(0, is_asked.into());
+        let mut caller = end(true);
+        for offset in (0..20_000).step_by(1_000) {
+            let (lane, bytes) = (Lane::Bulk, &[0; 1_000]);
+            let piece = Part::Piece(Piece { lane, frame: 0, frame_len: 1 << 16, offset, bytes });
+            let parts = [Part::Note(Note::default()).to_vec(), piece.to_vec()].concat();
+            let mut packet = caller.write_raw(&parts, now).unwrap().seal();
+            pacer.receive(0, &from, [&mut packet[..]].into_iter(), now);
+        }
+        let lowest = shared.throttle.lock().unwrap().lowest_lane(now);
+        (lowest == Some(Lane::Bulk), pacer.downlink.senders().count())
+    }
+
+    #[test]
+    fn a_caller_that_has_brought_no_frame_takes_nothing_from_the_other_links() {
+        assert_eq!([false, true].map(after_a_burst), [(true, 0), (false, 1)]);
     }
 }

@@ -198,6 +198,7 @@ impl Node {
             Input::ReadyLinks(links) => self.upload.ready_links = links,
             Input::UplinkSpeed(speed) => cx.uplink_speed = Some(speed),
             Input::DownlinkLimit(limit) => self.download.narrows.limit = limit,
+            Input::SlowDownlink(speed) => self.download.narrows.measured = speed,
             Input::DownlinkFull => self.download.downlink_full(cx),
             Input::HomeChanged(home) => {
                 self.mesh.set_home(home);

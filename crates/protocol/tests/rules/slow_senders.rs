@@ -5,7 +5,7 @@ use std::time::Duration;
 use patchswarm_protocol::{Event, Fault, Input};
 
 use crate::paced::{
-    Holder, is_time_for, millis, player, player_with_block_cost, received, run, say_serving,
+    Holder, STEP, is_time_for, millis, player, player_with_block_cost, received, run, say_serving,
     seconds,
 };
 use crate::rig::{Name, Rig};
@@ -94,8 +94,7 @@ fn a_low_limit_is_not_shared_among_more_senders_than_can_finish_a_block() {
     for name in names.clone() {
         Holder::link(&mut rig, name, seconds(1000), millis(20));
     }
-    let asked =
-        |rig: &Rig| rig.events.iter().filter(|it| matches!(it, Event::Asked { .. })).count();
+    let asked = |rig: &Rig| requests(rig).len();
     run(&mut rig, seconds(4), |rig| {
         names.clone().for_each(|name| say_serving(rig, name, true));
         rig.give(Input::DownlinkFull);
@@ -106,14 +105,21 @@ fn a_low_limit_is_not_shared_among_more_senders_than_can_finish_a_block() {
     assert!(asked(&rig) > 2);
 }
 
-/// See journal/bugs/a-low-limit-was-shared-among-too-many.md.
+fn requests(rig: &Rig) -> Vec<u8> {
+    let blocks = |event: &Event| match event {
+        Event::Asked { blocks, .. } => Some(*blocks),
+        _ => None,
+    };
+    rig.events.iter().filter_map(blocks).collect()
+}
+
 #[test]
-#[should_panic(expected = "known issue: a slow line is shared among too many")]
 fn nor_is_a_line_that_is_as_slow_with_no_limit_set() {
     let (mut rig, names) = (player(8, true), 100..112);
     for name in names.clone() {
         Holder::link(&mut rig, name, seconds(1000), millis(20));
     }
+    rig.give(Input::SlowDownlink(Some(250_000)));
     // The line stays full and no block is finished, so links are given up and made again.
     run(&mut rig, seconds(15), |rig| rig.give(Input::DownlinkFull));
     names.clone().for_each(|name| rig.hang_up(name));
@@ -122,13 +128,13 @@ fn nor_is_a_line_that_is_as_slow_with_no_limit_set() {
         Holder::link(&mut rig, name, seconds(1000), millis(20));
     }
     run(&mut rig, seconds(1), |rig| rig.give(Input::DownlinkFull));
-    let asked = rig.events.iter().filter(|it| matches!(it, Event::Asked { .. })).count();
-    assert!(asked <= 3, "known issue: a slow line is shared among too many");
+    assert_eq!(requests(&rig), [1, 1]);
+    rig.give(Input::SlowDownlink(None));
+    run(&mut rig, STEP, |_| {});
+    assert!(requests(&rig).len() > 4, "a line that has become fast is still narrowed");
 }
 
-/// See journal/bugs/teasers-starve-a-limited-player.md.
 #[test]
-#[should_panic(expected = "known issue: a teaser holds a limited player's only turn")]
 fn a_sender_that_makes_a_limited_line_seem_full_does_not_keep_others_out() {
     let mut rig = player(8, true);
     rig.give(Input::DownlinkLimit(Some(190_000)));
@@ -139,5 +145,19 @@ fn a_sender_that_makes_a_limited_line_seem_full_does_not_keep_others_out() {
         teaser.step(rig);
         honest.step(rig);
     });
-    assert!(received(&rig) > 0, "known issue: a teaser holds a limited player's only turn");
+    assert!(received(&rig) > 0);
+}
+
+#[test]
+fn the_first_senders_on_a_slow_line_do_not_keep_their_places() {
+    let mut rig = player(8, true);
+    rig.give(Input::SlowDownlink(Some(190_000)));
+    let mut first = Holder::link(&mut rig, ATTACKER, seconds(4), millis(20));
+    let mut second = Holder::link(&mut rig, HONEST, millis(100), millis(20));
+    run(&mut rig, seconds(10), |rig| {
+        rig.give(Input::DownlinkFull);
+        first.step(rig);
+        second.step(rig);
+    });
+    assert!(received(&rig) > 2);
 }

@@ -2,18 +2,28 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use patchswarm_net::{Address, usable_addresses};
+use patchswarm_net::{Address, Network, spare_addresses, usable_addresses};
 use patchswarm_trust::{Origin, PeerId};
 
-/// Those that a socket at `local` can reach. Looked up at every dial, since the studio may move an origin.
-pub(super) async fn addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
-    let found = tokio::net::lookup_host(&origin.address).await.into_iter().flatten();
-    usable_addresses(found.collect(), local)
+/// Those that this network uses. Looked up at every dial, since the studio may move an origin.
+pub(super) async fn addresses_of(origin: &Origin, network: &Network) -> Vec<SocketAddr> {
+    network.choose_addresses(&origin.address, resolve(origin).await)
+}
+
+/// All that a socket at `local` can reach, for calls by which nobody comes to know our address.
+pub(super) async fn all_addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
+    let found = resolve(origin).await;
+    let spare = spare_addresses(&found, local);
+    [usable_addresses(found, local), spare].concat()
+}
+
+async fn resolve(origin: &Origin) -> Vec<SocketAddr> {
+    tokio::net::lookup_host(&origin.address).await.into_iter().flatten().collect()
 }
 
 /// A name may have dead addresses beside a live one, so dials take them in `turn`.
-pub(super) async fn look_up(origin: Origin, local: SocketAddr, turn: usize) -> (PeerId, Address) {
-    let direct = in_turn(addresses_of(&origin, local).await, turn);
+pub(super) async fn look_up(origin: Origin, network: Network, turn: usize) -> (PeerId, Address) {
+    let direct = in_turn(addresses_of(&origin, &network).await, turn);
     (origin.key, Address { direct, home: None })
 }
 
@@ -46,7 +56,7 @@ mod tests {
     #[tokio::test]
     async fn an_origin_whose_name_has_only_an_ipv6_address_is_in_reach() {
         let origins = [Origin { key: PeerId([1; 32]), address: "::1:7400".into() }];
-        let found = addresses_of(&origins[0], default_listen(None, &origins)).await;
+        let found = all_addresses_of(&origins[0], default_listen(None, &origins)).await;
         let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
         assert_eq!(found.len(), usize::from(has_ipv6));
     }

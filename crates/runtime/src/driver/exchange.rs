@@ -10,7 +10,7 @@ use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::addresses::addresses_of;
+use super::addresses::all_addresses_of;
 use super::calls::{Calls, Patience};
 use super::joined;
 use crate::Error;
@@ -157,7 +157,8 @@ impl Exchange {
 async fn look_up(peer: Origin, local: SocketAddr, time: Duration) -> (PeerId, Vec<SocketAddr>) {
     let began = Instant::now();
     loop {
-        let mut found = timeout(LOOKUP_MAX, addresses_of(&peer, local)).await.unwrap_or_default();
+        let mut found =
+            timeout(LOOKUP_MAX, all_addresses_of(&peer, local)).await.unwrap_or_default();
         if !found.is_empty() || began.elapsed() >= time {
             found.truncate(ADDRESSES_MAX);
             return (peer.key, found);

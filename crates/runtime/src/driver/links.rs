@@ -273,8 +273,7 @@ impl Links {
                 Action::DialOrigin(index) => {
                     if let Some(origin) = self.manifest.terms().origins.get(usize::from(index)) {
                         let turn = self.origin_dials.entry(index).or_default();
-                        let local = self.network.local_addr();
-                        self.lookups.spawn(look_up(origin.clone(), local, *turn));
+                        self.lookups.spawn(look_up(origin.clone(), self.network.clone(), *turn));
                         *turn = turn.wrapping_add(1);
                     }
                 }

@@ -284,6 +284,7 @@ impl Driver {
             self.sample();
             self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
             self.inputs.push(Input::DownlinkLimit(self.wishes.borrow().limits.down));
+            self.inputs.push(Input::SlowDownlink(self.links.network().slow_downlink()));
             if self.role == Role::Seeder {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));

@@ -126,7 +126,7 @@ impl Stalls {
 
 /// The least of what is wrong at each of the origin's addresses.
 async fn examine(origin: Origin, network: Network) -> (Option<Stall>, String) {
-    let found = timeout(LOOK_UP_MAX, addresses_of(&origin, network.local_addr())).await;
+    let found = timeout(LOOK_UP_MAX, addresses_of(&origin, &network)).await;
     let mut probes = JoinSet::new();
     for address in found.into_iter().flatten().take(ADDRESSES_PROBED) {
         let network = network.clone();

@@ -4,7 +4,8 @@ use data_encoding::BASE64;
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::{KEY_REQUEST, TUNNEL_PATH, VERSION};
+use super::{TUNNEL_PATH, VERSION};
+use crate::nat::knock::KEY_REQUEST;
 
 /// Several times the length of an honest caller's request.
 const LEN_MAX: usize = 2048;

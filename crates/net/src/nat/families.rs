@@ -1,0 +1,73 @@
+//! Whether an origin whose name has both is spoken to over IPv4 or IPv6.
+//!
+//! A peer is known by the address that an origin sees, and most others can call only IPv4. So silence
+//! alone moves nobody to IPv6, or an origin's restart would: it must answer there, and then not by IPv4.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use tokio::{task::JoinSet, time::timeout};
+
+use super::{
+    knock::knock,
+    surroundings::{spare_addresses, usable_addresses},
+};
+
+/// From one trial to the next, while the origin is silent or is spoken to over IPv6.
+const TRIAL_PAUSE: Duration = Duration::from_secs(30);
+/// The addresses of each family that a trial calls, and how long they have to answer.
+const CALLS_MAX: (usize, Duration) = (8, Duration::from_millis(2500));
+
+#[derive(Default)]
+pub(super) struct Family {
+    is_ipv4_dead: Arc<AtomicBool>,
+    tried_at: Option<Instant>,
+}
+
+impl Family {
+    /// Those of the addresses `found` that a peer which listens at `local` is to use.
+    pub(super) fn choose(&self, found: Vec<SocketAddr>, local: SocketAddr) -> Vec<SocketAddr> {
+        let spare = self.is_ipv4_dead.load(Relaxed).then(|| spare_addresses(&found, local));
+        spare.filter(|it| !it.is_empty()).unwrap_or_else(|| usable_addresses(found, local))
+    }
+
+    /// Begins a trial of both, if one is due.
+    pub(super) fn review(&mut self, found: &[SocketAddr], local: SocketAddr, has_answered: bool) {
+        if (has_answered && !self.is_ipv4_dead.load(Relaxed))
+            || self.tried_at.is_some_and(|at| at.elapsed() < TRIAL_PAUSE)
+        {
+            return;
+        }
+        let (ipv4, ipv6) = (usable_addresses(found.to_vec(), local), spare_addresses(found, local));
+        if ipv6.is_empty() {
+            return;
+        }
+        self.tried_at = Some(Instant::now());
+        let is_ipv4_dead = self.is_ipv4_dead.clone();
+        tokio::spawn(async move {
+            // IPv4 goes last, so that an origin which comes back meanwhile is found there.
+            let by_ipv6 = any_answers(&ipv6).await;
+            let by_ipv4 = any_answers(&ipv4).await || any_answers(&ipv4).await;
+            if by_ipv4 || by_ipv6 {
+                is_ipv4_dead.store(!by_ipv4, Relaxed);
+            }
+        });
+    }
+}
+
+async fn any_answers(addresses: &[SocketAddr]) -> bool {
+    let call = |&at| timeout(CALLS_MAX.1, knock(at));
+    let mut calls: JoinSet<_> = addresses.iter().take(CALLS_MAX.0).map(call).collect();
+    while let Some(answer) = calls.join_next().await {
+        if matches!(answer, Ok(Ok(Some(_)))) {
+            return true;
+        }
+    }
+    false
+}
