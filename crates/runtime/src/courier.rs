@@ -73,11 +73,15 @@ async fn ask_mirrors(manifest: &Manifest, options: &Options) -> (Manifest, Optio
         }
     }
     loop {
-        for url in manifest.terms().mirrors.iter().chain(&own) {
+        let present = || manifest.terms().mirrors.iter().chain(&own);
+        for url in present().chain(manifest.published_mirrors()) {
             if asked.insert(url.clone()) {
+                // It may have been put back since, but may as well be a stranger's now.
+                let was_dropped = present().all(|it| it != url);
                 let (url, manifest, client) = (url.clone(), manifest.clone(), client.clone());
                 answers.spawn(async move {
-                    insist(&url, &manifest, &client, MIRROR_PAUSE, ASKING_MAX).await
+                    let answer = insist(&url, &manifest, &client, MIRROR_PAUSE, ASKING_MAX).await;
+                    if was_dropped { Ok(answer.unwrap_or_default()) } else { answer }
                 });
             }
         }

@@ -1,9 +1,47 @@
 //! Where the origins are, and from which socket they can be reached.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 
 use patchswarm_net::{Address, Network, spare_addresses, usable_addresses};
-use patchswarm_trust::{Origin, PeerId};
+use patchswarm_trust::{Manifest, Origin, PeerId};
+use tokio::time::Instant;
+
+/// An origin that has been moved is also dialled where it was published, once a dial has had the first
+/// time to fail. That is repeated at most as often as the second, since the address may be a stranger's now.
+const FORMER_DIALS: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(10));
+
+/// Our dials to one origin.
+#[derive(Default)]
+pub(super) struct Dials {
+    turn: usize,
+    /// How many there have been to where it was published, and when the next is due unless it answers.
+    former_turn: usize,
+    former_due: Option<Instant>,
+}
+
+impl Dials {
+    /// Counts a dial. Returns its turn, and that of one to the published address if one is due.
+    pub(super) fn next(&mut self, now: Instant) -> (usize, Option<usize>) {
+        let take = |turn: &mut usize| std::mem::replace(turn, turn.wrapping_add(1));
+        let is_due = *self.former_due.get_or_insert(now + FORMER_DIALS.0) <= now;
+        if is_due {
+            self.former_due = Some(now + FORMER_DIALS.1);
+        }
+        (take(&mut self.turn), is_due.then(|| take(&mut self.former_turn)))
+    }
+
+    pub(super) fn linked(&mut self) {
+        self.former_due = None;
+    }
+}
+
+/// Where this origin was published, if that is elsewhere. It may have been moved back by a statement
+/// that we have missed, or not be moved yet.
+pub(super) fn former_place(manifest: &Manifest, origin: &Origin) -> Option<Origin> {
+    let published = manifest.published_origins().iter().find(|it| it.key == origin.key);
+    published.filter(|it| it.address != origin.address).cloned()
+}
 
 /// Those that this network uses. Looked up at every dial, since the studio may move an origin.
 pub(super) async fn addresses_of(origin: &Origin, network: &Network) -> Vec<SocketAddr> {

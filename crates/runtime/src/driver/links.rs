@@ -14,7 +14,7 @@ use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
 use patchswarm_trust::{Manifest, PeerId};
 use tokio::task::JoinSet;
 
-use super::addresses::{default_listen, look_up};
+use super::addresses::{Dials, default_listen, former_place, look_up};
 use super::backlog::Backlog;
 use super::seeders::is_seeder;
 use super::{BATCH_MAX, joined};
@@ -48,8 +48,8 @@ pub(super) struct Links {
     actions: Vec<Action>,
     /// Each ends in the origin's key and, if its name resolved, its address.
     lookups: JoinSet<(PeerId, net::Address)>,
-    /// How often each origin has been dialled.
-    origin_dials: BTreeMap<u8, usize>,
+    /// How each origin has been dialled.
+    origin_dials: BTreeMap<PeerId, Dials>,
     /// Origins and seeders only.
     banned_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
     /// Origins only.
@@ -271,10 +271,13 @@ impl Links {
                     self.network.dial(peer.0, net::Address { direct, home });
                 }
                 Action::DialOrigin(index) => {
-                    if let Some(origin) = self.manifest.terms().origins.get(usize::from(index)) {
-                        let turn = self.origin_dials.entry(index).or_default();
-                        self.lookups.spawn(look_up(origin.clone(), self.network.clone(), *turn));
-                        *turn = turn.wrapping_add(1);
+                    let origins = &self.manifest.terms().origins;
+                    let Some(origin) = origins.get(usize::from(index)) else { continue };
+                    let dials = self.origin_dials.entry(origin.key).or_default();
+                    let (turn, former_turn) = dials.next(tokio::time::Instant::now());
+                    let former = former_place(&self.manifest, origin).zip(former_turn);
+                    for (place, turn) in [(origin.clone(), turn)].into_iter().chain(former) {
+                        self.lookups.spawn(look_up(place, self.network.clone(), turn));
                     }
                 }
                 Action::Send(link, lane, frame) => self.network.send_parts(link.0, lane, frame),
@@ -307,6 +310,7 @@ impl Links {
             net::Event::Linked { link, peer, seen_at, dialled } => {
                 if self.manifest.origin_index(&PeerId(peer)).is_some() {
                     self.network.trust(link);
+                    self.origin_dials.entry(PeerId(peer)).and_modify(Dials::linked);
                 }
                 Input::Linked { link: LinkId(link), peer: PeerId(peer), seen_at, dialled }
             }

@@ -1,0 +1,17 @@
+# A peer that had kept an amendment never tried the manifest's own address again
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** An origin was moved by `amend`, and later moved back. A peer had heard of the first move, and was away for the second. Its `get` or `seed` never found the origin, and its `update` installed a release that
+had been withdrawn, though the origin was up at the address in its own manifest (3 of 3 each). Likewise, `withdraw` did not reach an origin that had not been moved yet, or whose new address was mistyped.
+
+**Cause.** An amendment replaces the lists of origins and mirrors, and nothing else was ever called.
+
+**Fix.** Once an origin's present address has failed, the published one is dialled too: by a running peer every 10 s at most, and by a last look, `amend` and `withdraw` in each round. It is never dialled first, or a machine that was left
+running there could answer for the one that counts. A last look that no origin answers also asks the published mirrors. A damaged file at one that has been dropped is ignored, since it may be a stranger's now.
+
+**Test.** Those in `crates/cli/tests/commands/moved_back.rs`, and `a_former_address_is_dialled_once_the_present_one_has_failed` in `crates/runtime/src/driver/calls.rs`. The first four were run without the fix, and failed.
+
+**Cost.** While an origin that has been moved is down, a last look takes about 15 s and not 7, and whoever has its old address is sent handshakes that it cannot answer.
