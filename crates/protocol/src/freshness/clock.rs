@@ -131,6 +131,9 @@ impl Clock {
             return self.poll.judge(cx);
         }
         self.notice_step(cx);
+        if self.origins.all_slide_back() && self.poll.is_alone(cx) {
+            self.origins.forget_earlier_times();
+        }
         let error_ms = self.origins.error(cx.now.millis(), self.offset);
         let was_accused = std::mem::replace(&mut self.is_accused, error_ms.abs() > skew_ms(cx));
         if self.is_accused {

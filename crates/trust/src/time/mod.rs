@@ -5,6 +5,7 @@
 
 mod bounds;
 mod origins;
+mod slide;
 
 pub use bounds::TimeBounds;
 pub use origins::OriginTimes;

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 
 use super::TimeBounds;
+use super::slide::Slide;
 use crate::{ChainId, KeyRelease, Stamp, Terms};
 
 /// A seal's stamps count for this many key intervals, so that an origin that was wrong and has died
@@ -37,6 +38,7 @@ pub struct OriginTimes {
     floors: BTreeMap<u8, (Reading, TimeBounds)>,
     /// The last time that each origin and our clock both told.
     shared: BTreeMap<u8, TimeBounds>,
+    slides: BTreeMap<u8, Slide>,
     /// When each origin was first heard.
     met: BTreeMap<u8, i64>,
     /// Seals from before this were sent on clocks that have slipped since.
@@ -70,6 +72,7 @@ impl OriginTimes {
             agreed: None,
             floors: BTreeMap::new(),
             shared: BTreeMap::new(),
+            slides: BTreeMap::new(),
             met: BTreeMap::new(),
             slipped_at: 0,
         }
@@ -100,6 +103,11 @@ impl OriginTimes {
         // An origin that has lost time may have been frozen, and not know yet. So its last word stands.
         self.readings.retain(|old| !is_same_origin(old) || raw.is_behind(old.bounds));
         self.met.entry(chain.origin).or_insert(now);
+        self.slides.entry(chain.origin).or_insert(Slide::new(raw, now)).follow(
+            raw,
+            now,
+            self.interval,
+        );
         let went_back = self.readings.iter().any(is_same_origin)
             || self.lent(chain.origin, now).any(|time| raw.is_behind(*time));
 
@@ -147,6 +155,18 @@ impl OriginTimes {
         self.readings.retain(|_| keep);
     }
 
+    /// Whether every origin that we hear keeps falling behind us, and yet trusts its own clock.
+    pub fn all_slide_back(&self) -> bool {
+        let slides = |it: &Reading| !it.doubted && self.slides[&it.chain.origin].goes_on();
+        !self.readings.is_empty() && self.readings.iter().all(slides)
+    }
+
+    /// Our monotonic clock runs fast, so the times that were carried forward on it are wrong.
+    pub fn forget_earlier_times(&mut self) {
+        self.agreed = None;
+        self.shared.clear();
+    }
+
     /// The least that a wall clock with the offset `own` is ahead by, or behind by if negative.
     pub fn error(&mut self, now: i64, own: i64) -> i64 {
         self.readings.retain(|reading| now < reading.until);
@@ -163,7 +183,7 @@ impl OriginTimes {
         if reading.span == ANY_TIME {
             return (if error.abs() <= self.skew { 2 } else { 3 }, 0);
         }
-        // Nothing that befalls our own clocks makes an origin's seem to go back.
+        // No step or freeze of our own clocks makes an origin's seem to go back.
         let earlier = self.agreed.iter().chain(self.shared.get(&reading.chain.origin));
         let earlier = earlier.chain(self.lent(reading.chain.origin, now));
         let left = earlier.filter(|time| reading.bounds.is_behind(**time));
