@@ -39,6 +39,7 @@ pub(super) struct Keeper {
     next_resume: Time,
     next_spare_resume: Time,
     next_sync: Time,
+    ticket: Chore,
     resume: Chore,
     data: Chore,
     pub(super) statements: KeptStatements,
@@ -64,15 +65,20 @@ impl Keeper {
             next_resume: now.monotonic,
             next_spare_resume: now.monotonic,
             next_sync: now.monotonic + SYNC_EVERY,
+            ticket: Chore::default(),
             resume: Chore::default(),
             data: Chore::default(),
         }
     }
 
-    pub(super) fn keep_ticket(&self, ticket: &Ticket) {
-        if let Err(error) = self.state.keep_ticket(ticket) {
-            tracing::warn!(%error, "the ticket was not saved, and a restart asks for another");
-        }
+    /// A peer is given one ticket, so this is not called again while the disk stalls.
+    pub(super) fn keep_ticket(&mut self, ticket: Ticket) {
+        let state = self.state.clone();
+        self.ticket.attempt(move || {
+            if let Err(error) = state.keep_ticket(&ticket) {
+                tracing::warn!(%error, "the ticket was not saved, and a restart asks for another");
+            }
+        });
     }
 
     pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Contacts) {
@@ -103,6 +109,7 @@ impl Keeper {
             result = self.proofs.finished() => result,
             result = self.late_proofs.finished() => result,
             result = self.memos.finished() => result,
+            result = self.ticket.finished() => result,
             result = self.resume.finished() => result,
             result = self.data.finished() => result,
             result = self.statements.finished() => result,
@@ -113,6 +120,7 @@ impl Keeper {
     pub(super) async fn finish(&mut self, contacts: Contacts, now: Now) -> Result<(), Error> {
         self.resume.settle().await?;
         self.keep_resume(contacts, now);
+        self.ticket.settle().await?;
         self.statements.finish().await?;
         self.memos.finish().await?;
         self.proofs.finish().await?;

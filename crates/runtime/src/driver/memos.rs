@@ -1,4 +1,6 @@
-//! Takes what a node must remember to the disk, and keeps trying if that is full or failing.
+//! Takes what a node must remember to the disk, and keeps trying if that is full, failing or stalled.
+
+use std::mem::take;
 
 use patchswarm_protocol::Memo;
 
@@ -9,98 +11,162 @@ use crate::{Error, Report};
 /// The lists here are no longer than the logs, which the node holds in memory anyway.
 pub(super) struct Memos {
     journal: Journal<Memo>,
-    /// Oldest first.
-    unsynced: Vec<Memo>,
-    /// How many of those are written.
-    written: usize,
-    /// They wait until the memos that came with them are synced.
-    untold: Vec<Report>,
-    /// How many of those wait no longer.
-    safe: usize,
-    /// Ends with how many memos and reports it has made safe.
-    syncing: Chore<Result<(usize, usize), Error>>,
+    unwritten: Batch,
+    writing: Chore<Done>,
+    unsynced: Batch,
+    syncing: Chore<Done>,
+    /// These wait no longer.
+    safe: Vec<Report>,
+    /// How many reports still do.
+    waiting: usize,
+    /// A sync has failed, so all that is unsynced must be written again.
+    must_rewrite: bool,
     /// Nothing is tried again before the next tick.
     has_failed: bool,
     has_warned: bool,
 }
 
+/// Memos, oldest first, and the reports that wait until they are synced.
+#[derive(Default)]
+struct Batch {
+    memos: Vec<Memo>,
+    reports: Vec<Report>,
+}
+
+type Done = (Result<(), Error>, Batch);
+
+impl Batch {
+    fn is_empty(&self) -> bool {
+        self.memos.is_empty() && self.reports.is_empty()
+    }
+
+    fn append(&mut self, mut later: Self) {
+        self.memos.append(&mut later.memos);
+        self.reports.append(&mut later.reports);
+    }
+
+    fn prepend(&mut self, earlier: Self) {
+        let later = std::mem::replace(self, earlier);
+        self.append(later);
+    }
+}
+
 impl Memos {
     pub(super) fn new(journal: Journal<Memo>) -> Self {
-        let (unsynced, written, untold, safe, syncing) = Default::default();
-        let (has_failed, has_warned) = (false, false);
-        Self { journal, unsynced, written, untold, safe, syncing, has_failed, has_warned }
+        Self {
+            journal,
+            unwritten: Batch::default(),
+            writing: Chore::default(),
+            unsynced: Batch::default(),
+            syncing: Chore::default(),
+            safe: Vec::new(),
+            waiting: 0,
+            must_rewrite: false,
+            has_failed: false,
+            has_warned: false,
+        }
     }
 
     pub(super) fn remember(&mut self, memo: Memo) {
-        self.unsynced.push(memo);
-        self.write();
+        self.unwritten.memos.push(memo);
     }
 
     /// Holds back a report until no power cut can make it untrue.
     pub(super) fn tell_once_synced(&mut self, report: Report) {
-        self.untold.push(report);
+        self.unwritten.reports.push(report);
+        self.waiting += 1;
     }
 
     /// Ends a turn, and returns the reports that may now be told.
     pub(super) fn flush(&mut self) -> Vec<Report> {
-        let told = self.untold.drain(..std::mem::take(&mut self.safe)).collect();
-        if !self.untold.is_empty() {
+        self.write();
+        if !self.unsynced.reports.is_empty() {
             self.sync();
         }
-        told
+        take(&mut self.safe)
     }
 
     /// To be called about once a second.
     pub(super) fn tick(&mut self) {
         self.has_failed = false;
         self.write();
-        if self.written > 0 {
-            self.sync();
-        }
+        self.sync();
     }
 
-    /// Waits for a sync to end. Safe to cancel.
+    /// Waits for a write or a sync to end. Safe to cancel.
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
-        match self.syncing.finished().await? {
-            Ok((memos, reports)) => {
-                self.unsynced.drain(..memos);
-                self.written -= memos;
-                self.safe += reports;
-            }
-            Err(error) => {
-                self.journal.forget_unsynced();
-                self.written = 0;
-                self.fail(&error);
-            }
+        tokio::select! {
+            done = self.writing.finished() => self.take_written(done?),
+            done = self.syncing.finished() => self.take_synced(done?),
         }
         Ok(())
     }
 
-    /// Waits for the disk only if a report does.
+    /// Waits until all is written, and for a sync only if a report does.
     pub(super) async fn finish(&mut self) -> Result<(), Error> {
         self.has_failed = false;
-        self.write();
-        while self.safe < self.untold.len() && !self.has_failed {
+        loop {
+            self.write();
+            if self.has_failed || (self.waiting == 0 && self.writing.is_idle()) {
+                return Ok(());
+            }
             self.sync();
             self.finished().await?;
         }
-        Ok(())
     }
 
     fn write(&mut self) {
-        if !self.has_failed {
-            match self.journal.append(&self.unsynced[self.written..]) {
-                Ok(()) => self.written = self.unsynced.len(),
-                Err(error) => self.fail(&error),
+        if self.has_failed || !self.writing.is_idle() {
+            return;
+        }
+        let rewrites = take(&mut self.must_rewrite);
+        if rewrites {
+            self.unwritten.prepend(take(&mut self.unsynced));
+        }
+        if self.unwritten.is_empty() {
+            return;
+        }
+        let (journal, batch) = (self.journal.clone(), take(&mut self.unwritten));
+        let write = move || {
+            if rewrites {
+                journal.forget_unsynced();
+            }
+            (journal.append(&batch.memos), batch)
+        };
+        if let Some(done) = self.writing.attempt(write) {
+            self.take_written(done);
+        }
+    }
+
+    fn take_written(&mut self, (result, batch): Done) {
+        match result {
+            Ok(()) => self.unsynced.append(batch),
+            Err(error) => {
+                self.unwritten.prepend(batch);
+                self.fail(&error);
             }
         }
     }
 
     fn sync(&mut self) {
-        if self.syncing.is_idle() && !self.has_failed {
-            let journal = self.journal.clone();
-            let counts = (self.written, self.untold.len() - self.safe);
-            self.syncing.start(move || Ok(journal.sync().map(|()| counts)));
+        let may_sync = self.syncing.is_idle() && !self.has_failed && !self.must_rewrite;
+        if may_sync && !self.unsynced.is_empty() {
+            let (journal, batch) = (self.journal.clone(), take(&mut self.unsynced));
+            self.syncing.start(move || Ok((journal.sync(), batch)));
+        }
+    }
+
+    fn take_synced(&mut self, (result, batch): Done) {
+        match result {
+            Ok(()) => {
+                self.waiting -= batch.reports.len();
+                self.safe.extend(batch.reports);
+            }
+            Err(error) => {
+                self.unsynced.prepend(batch);
+                self.must_rewrite = true;
+                self.fail(&error);
+            }
         }
     }
 

@@ -44,7 +44,7 @@ impl Driver {
                     self.keeper.late_proofs.discard(culprit);
                 }
                 Output::Remember(memo) => self.keeper.memos.remember(memo),
-                Output::KeepTicket(ticket) => self.keeper.keep_ticket(&ticket),
+                Output::KeepTicket(ticket) => self.keeper.keep_ticket(ticket),
                 Output::Save if self.saved_at.is_some() => {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }

@@ -1,6 +1,6 @@
 //! Takes each proof to the disk: written, so that it survives a kill, and then synced.
 //!
-//! A disk that is full or failing ends nobody. The proof then waits in memory, from where it is handed
+//! A disk that is full, failing or stalled stops nobody. The proof then waits in memory, from where it is handed
 //! out, and is not declared synced until a later try has succeeded.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,7 +17,7 @@ use crate::state::{Evidence, Journal};
 /// Proofs that an origin or a seeder also holds in memory, to hand out: a whole launch's, in 50 MB.
 const HELD_MAX: usize = 16_384;
 
-/// More proofs than this at once are a flood. They are written off the loop, and synced as one journal
+/// More proofs than this at once are a flood. The loop does not wait for them, and they are synced as one journal
 /// entry after another, since a sync for each file would keep an origin's log waiting for seconds.
 const FEW: usize = 4;
 
@@ -37,23 +37,32 @@ pub(super) struct Proofs {
     room: usize,
     /// All of these are held, and so can be handed out already.
     unwritten: Batch,
-    /// So are these, which the disk has refused since the last tick.
+    /// Their files go before the next batch is written.
+    discarded: Vec<PeerId>,
+    /// Held too, since the disk has refused them since the last tick.
     refused: Batch,
     has_warned: bool,
-    writing: Chore<Done<Arc<Conviction>>>,
+    writing: Chore<Vec<Written>>,
     unsynced: Batch,
-    syncing: Chore<Done<PeerId>>,
+    syncing: Chore<Synced>,
     /// An earlier run may have been killed between writing a proof and syncing it.
     inherited: Vec<PeerId>,
-    syncing_inherited: Chore<Done<PeerId>>,
+    syncing_inherited: Chore<Synced>,
     /// Since the driver last asked.
     synced: Vec<PeerId>,
     /// At a source, all that have been synced, in the order in which their files are read again.
     on_disk: VecDeque<PeerId>,
+    /// Ends with a culprit, and whether its file has rotted.
+    scrubbing: Chore<(PeerId, bool)>,
+    /// Found so by a read that was slow.
+    lost: Vec<PeerId>,
 }
 
-/// What a chore has done, or else why not and the proofs that must be written again.
-type Done<T> = Result<Vec<T>, (Error, Batch)>;
+/// A proof, and why it was not written, if so.
+type Written = (Arc<Conviction>, Result<(), Error>);
+
+/// Whose proofs are synced, or else why not and the proofs that must be written again.
+type Synced = Result<Vec<PeerId>, (Error, Batch)>;
 
 impl Proofs {
     pub(super) fn new(
@@ -79,6 +88,7 @@ impl Proofs {
             held: BTreeMap::new(),
             held_max: 0,
             unwritten: Vec::new(),
+            discarded: Vec::new(),
             refused: Vec::new(),
             has_warned: false,
             writing: Chore::default(),
@@ -88,6 +98,8 @@ impl Proofs {
             syncing: Chore::default(),
             synced: Vec::new(),
             on_disk: VecDeque::new(),
+            scrubbing: Chore::default(),
+            lost: Vec::new(),
         }
     }
 
@@ -102,9 +114,8 @@ impl Proofs {
             return;
         };
         self.room = room;
-        match self.hold(&conviction, self.held_max) {
-            true => self.unwritten.push(conviction),
-            false => self.write(conviction),
+        if self.hold(&conviction, self.held_max + HELD_MAX) {
+            self.unwritten.push(conviction);
         }
     }
 
@@ -115,7 +126,8 @@ impl Proofs {
             batch.retain(|it| it.culprit() != culprit);
         }
         self.inherited.retain(|&it| it != culprit);
-        self.evidence.path(&culprit).remove_file().ok();
+        self.discarded.push(culprit);
+        self.write();
     }
 
     /// `None` if it has rotted or is gone.
@@ -134,34 +146,21 @@ impl Proofs {
     /// Reads one file again, since a source hands its proofs out from memory and would never notice rot.
     /// One that has rotted is written anew, or else its culprit is returned, for the proof to be fetched.
     pub(super) fn scrub(&mut self) -> Option<PeerId> {
-        let culprit = self.on_disk.pop_front()?;
-        if !matches!(self.evidence.read(&culprit), Ok(None)) {
-            self.on_disk.push_back(culprit);
-            return None;
+        if self.scrubbing.is_idle()
+            && let Some(culprit) = self.on_disk.pop_front()
+        {
+            let evidence = self.evidence.clone();
+            let read = move || (culprit, matches!(evidence.read(&culprit), Ok(None)));
+            if let Some(scrubbed) = self.scrubbing.attempt(read) {
+                self.take_scrubbed(scrubbed);
+            }
         }
-        let held = self.held.get(&culprit).cloned();
-        self.room += usize::from(held.is_none() && self.room < usize::MAX);
-        self.unwritten.extend(held.clone());
-        held.is_none().then_some(culprit)
+        self.lost.pop()
     }
 
     /// Ends a turn. Proofs that come while others are being written or synced go together next.
     pub(super) fn flush(&mut self) {
-        if self.writing.is_idle() {
-            let batch: Batch =
-                self.unwritten.drain(..BATCH_MAX.min(self.unwritten.len())).collect();
-            if batch.len() <= FEW {
-                batch.into_iter().for_each(|conviction| self.write(conviction));
-            } else {
-                let evidence = self.evidence.for_another_thread();
-                self.writing.start(move || {
-                    Ok(match batch.iter().try_for_each(|it| evidence.write(it)) {
-                        Ok(()) => Ok(batch),
-                        Err(error) => Err((error, batch)),
-                    })
-                });
-            }
-        }
+        self.write();
         if !self.unsynced.is_empty() && self.syncing.is_idle() {
             let (evidence, floods) = (self.evidence.clone(), self.floods.clone());
             let batch = std::mem::take(&mut self.unsynced);
@@ -181,13 +180,11 @@ impl Proofs {
 
     /// Waits for a batch to be written or synced. Safe to cancel.
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
-        let done = tokio::select! {
-            written = self.writing.finished() => written?.map(|it| self.unsynced.extend(it)),
-            synced = self.syncing_inherited.finished() => synced?.map(|it| self.synced.extend(it)),
-            synced = self.syncing.finished() => synced?.map(|it| self.synced.extend(it)),
-        };
-        if let Err((error, batch)) = done {
-            self.postpone(&error, batch);
+        tokio::select! {
+            written = self.writing.finished() => self.take_written(written?),
+            synced = self.syncing_inherited.finished() => self.note_synced(synced?),
+            synced = self.syncing.finished() => self.note_synced(synced?),
+            scrubbed = self.scrubbing.finished() => self.take_scrubbed(scrubbed?),
         }
         Ok(())
     }
@@ -213,10 +210,55 @@ impl Proofs {
         self.held.contains_key(&conviction.culprit())
     }
 
-    fn write(&mut self, conviction: Arc<Conviction>) {
-        match self.evidence.write(&conviction) {
-            Ok(()) => self.unsynced.push(conviction),
-            Err(error) => self.postpone(&error, vec![conviction]),
+    /// A few are written before the turn ends, unless the disk stalls. So are all of a player's.
+    fn write(&mut self) {
+        if !self.writing.is_idle() || (self.unwritten.is_empty() && self.discarded.is_empty()) {
+            return;
+        }
+        let batch: Batch = self.unwritten.drain(..BATCH_MAX.min(self.unwritten.len())).collect();
+        let is_flood = batch.len() > FEW && self.held_max > 0;
+        let (evidence, discarded) = (self.evidence.clone(), std::mem::take(&mut self.discarded));
+        let write = move || {
+            discarded.iter().for_each(|culprit| drop(evidence.path(culprit).remove_file()));
+            batch.iter().map(|it| (it.clone(), evidence.write(it))).collect()
+        };
+        if is_flood {
+            self.writing.start(move || Ok(write()));
+        } else if let Some(written) = self.writing.attempt(write) {
+            self.take_written(written);
+        }
+    }
+
+    fn take_written(&mut self, written: Vec<Written>) {
+        for (conviction, result) in written {
+            match result {
+                _ if self.discarded.contains(&conviction.culprit()) => {}
+                Ok(()) => {
+                    if self.held.len() > self.held_max {
+                        self.held.remove(&conviction.culprit());
+                    }
+                    self.unsynced.push(conviction);
+                }
+                Err(error) => self.postpone(&error, vec![conviction]),
+            }
+        }
+    }
+
+    fn note_synced(&mut self, synced: Synced) {
+        match synced {
+            Ok(culprits) => self.synced.extend(culprits),
+            Err((error, batch)) => self.postpone(&error, batch),
+        }
+    }
+
+    fn take_scrubbed(&mut self, (culprit, has_rotted): (PeerId, bool)) {
+        match self.held.get(&culprit) {
+            _ if !has_rotted => self.on_disk.push_back(culprit),
+            Some(held) => self.unwritten.push(held.clone()),
+            None => {
+                self.room = self.room.saturating_add(1);
+                self.lost.push(culprit);
+            }
         }
     }
 
@@ -234,7 +276,7 @@ impl Proofs {
     }
 }
 
-fn sync(evidence: &Evidence, floods: Option<&Journal<Proof>>, batch: Batch) -> Done<PeerId> {
+fn sync(evidence: &Evidence, floods: Option<&Journal<Proof>>, batch: Batch) -> Synced {
     let culprits: Vec<_> = batch.iter().map(|it| it.culprit()).collect();
     let synced = match floods.filter(|_| batch.len() > FEW) {
         None => evidence.sync(&culprits),
@@ -246,7 +288,7 @@ fn sync(evidence: &Evidence, floods: Option<&Journal<Proof>>, batch: Batch) -> D
     synced.map(|()| culprits).map_err(|error| (error, batch))
 }
 
-fn sync_inherited(evidence: &Evidence, culprits: Vec<PeerId>) -> Done<PeerId> {
+fn sync_inherited(evidence: &Evidence, culprits: Vec<PeerId>) -> Synced {
     let Err(error) = evidence.sync(&culprits) else { return Ok(culprits) };
     let read = |culprit| evidence.read(culprit).ok()?.map(Arc::new);
     Err((error, culprits.iter().filter_map(read).take(HELD_MAX).collect()))
