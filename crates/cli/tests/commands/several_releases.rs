@@ -277,3 +277,36 @@ fn a_running_origin_finds_a_withdrawal_where_the_link_to_another_releases_manife
     launch.write("stored.statement", withdrawal_of(&launch, "stored", "pub2/publisher.key"));
     origin.expect("withdrawn");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdrawal() {
+    const BAD_SECTOR: &str = r#"
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        ssize_t read(int file, void *to, size_t len) {
+            char link[32], path[4096] = "";
+            sprintf(link, "/proc/self/fd/%d", file);
+            ssize_t end = readlink(link, path, sizeof path - 1) - strlen("NAME");
+            if (end < 0 || strcmp(path + end, "NAME")) return syscall(SYS_read, file, to, len);
+            return errno = EIO, -1;
+        }"#;
+    let launch = two_releases();
+    let mut first = origin(&launch, launch.port, &["pub1", "pub2"]);
+    launch.succeed(&format!("withdraw {} --reason crashes", as_publisher("pub1")));
+    fs::remove_file(launch.path("pub1/public/release.manifest.statement")).unwrap();
+    first.terminate().end();
+    let id = files::read_manifest(&launch.path("pub1/public/release.manifest")).unwrap().id();
+    for folder in ["pub1", "pub1/public"] {
+        _ = fs::remove_file(launch.path(&format!("{folder}/{id:.16}.withdrawn")));
+    }
+
+    for name in [&format!("{id}.statement"), ".statement-spare", "resume.json"] {
+        let line = "origin pub1/public/release.manifest pub1/public --also pub2/public --no-http";
+        let mut command =
+            launch.command(&format!("{line} --key pub2/origin-0.key --json --listen 127.0.0.1:0"));
+        launch.preload(&mut command, &BAD_SECTOR.replace("NAME", name));
+        Process::spawn(command).expect("withdrawn");
+    }
+}

@@ -7,8 +7,8 @@ use patchswarm_trust::{Manifest, PatchId};
 use serde::de::IgnoredAny;
 
 use super::{Labelled, lock};
-use crate::Error;
 use crate::files::{self, FileContext, Place};
+use crate::{Error, platform};
 
 /// Moves whatever the state folder `from` holds about this patch to `to`: its statements, its
 /// culprits and their proofs. After a crash, the same call moves the rest.
@@ -49,6 +49,11 @@ fn is_about(path: &Path, patch: PatchId) -> Result<bool, Error> {
         let id = format!("{patch:.16}");
         return Ok(name.split('.').any(|part| part.starts_with(&id)));
     }
-    let label = serde_json::from_slice::<Labelled<IgnoredAny>>(&files::read_small(path)?);
+    // These are only hints, so one on a bad sector is as good as a damaged one.
+    let json = match files::read_small(path).or_else(|_| files::read_small(path)) {
+        Err(Error::File { reason, .. }) if platform::is_unreadable(&reason) => return Ok(false),
+        json => json?,
+    };
+    let label = serde_json::from_slice::<Labelled<IgnoredAny>>(&json);
     Ok(label.is_ok_and(|label| label.patch == patch))
 }

@@ -5,11 +5,11 @@ use std::path::Path;
 use patchswarm_trust::{Manifest, Statement};
 
 use super::State;
-use crate::Error;
 use crate::files::{self, FileContext, Place, Readers};
+use crate::{Error, platform};
 
 /// The manifest under the statements that a state folder has kept, where they outrank its own. A
-/// damaged file counts as none, but one that cannot be read may hold a withdrawal.
+/// damaged file counts as none, but one that cannot be read may hold a withdrawal, unless its twin is sound.
 pub fn amended_manifest(state: &Path, manifest: &Manifest) -> Result<Manifest, Error> {
     amended(&Place::named_folder(state), manifest)
 }
@@ -42,12 +42,22 @@ impl State {
 }
 
 fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
-    let [first, spare] = paths(state, manifest).map(|path| read(&path));
-    Ok(manifest.amended_by_any(first?.iter().chain(&spare?)))
+    let statements = match paths(state, manifest).map(|path| read(&path)) {
+        // Both are synced before anything is confirmed, so either can stand for the other.
+        [Ok(sound), Err(Error::File { reason, .. })]
+        | [Err(Error::File { reason, .. }), Ok(sound)]
+            if platform::is_unreadable(&reason)
+                && sound.iter().any(|it| manifest.is_signed(it)) =>
+        {
+            sound
+        }
+        [first, spare] => [first?, spare?].concat(),
+    };
+    Ok(manifest.amended_by_any(&statements))
 }
 
 fn read(path: &Place) -> Result<Vec<Statement>, Error> {
-    let bytes = files::read_own(path).to("read", path)?.unwrap_or_default();
+    let bytes = files::persistently(|| files::read_own(path)).to("read", path)?.unwrap_or_default();
     Ok(Statement::from_file(&bytes).unwrap_or_default())
 }
 

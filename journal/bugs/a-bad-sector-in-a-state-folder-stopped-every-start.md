@@ -1,0 +1,18 @@
+# One unreadable file in a state folder stopped every start
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** Every read of one copy of a kept statement failed, and the peer exited with 1 at each start, though the other copy was whole. At a
+server with `--also`, so did a bad sector under `resume.json`.
+
+**Cause.** A statement that cannot be read may be a withdrawal, so either copy's error ended the start. The search for a patch's files among several
+state folders passed on any error.
+
+**Fix.** Both copies are synced before anything is confirmed. So if one is on a bad sector, and the other holds a statement of the publisher's, that
+one is used. A hint on a bad sector counts as a damaged one.
+
+**Test.** `a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdrawal`.
+
+**Cost.** A statement that was never confirmed, because only its first copy was written, is forgotten if that copy then cannot be read.
