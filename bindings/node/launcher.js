@@ -29,6 +29,7 @@ function show({ kind, phase, done_bytes, total_bytes, bytes_per_s, message }) {
   if (kind === "phase") console.log(`${phase} files: ${bytes}`);
   if (kind === "stalled") console.log(`stalled: ${message}`);
   if (kind === "saved") console.log("ready to play");
+  if (kind === "other" && message) console.log(message);
 }
 
 try {

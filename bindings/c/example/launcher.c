@@ -50,7 +50,7 @@ static void show(const PatchswarmEvent *event) {
         break;
     case PATCHSWARM_KIND_STALLED: printf("stalled: %s\n", event->message); break;
     case PATCHSWARM_KIND_SAVED: puts("ready to play"); break;
-    default: break;
+    default: if (*event->message && event->kind == PATCHSWARM_KIND_OTHER) puts(event->message);
     }
     fflush(stdout);
 }

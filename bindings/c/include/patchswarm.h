@@ -41,7 +41,7 @@ typedef enum PatchswarmCode {
 
 // The kinds of event.
 typedef enum PatchswarmKind {
-  // One that a launcher may ignore, or read from its JSON.
+  // One that a launcher may ignore if it has no `message`, or read from its JSON.
   PATCHSWARM_KIND_OTHER = 0,
   // The download's progress, about once a second.
   PATCHSWARM_KIND_PROGRESS = 1,
@@ -137,8 +137,9 @@ typedef struct PatchswarmEvent {
   uint64_t bytes_per_s;
   // For `PROGRESS`: the time left at that rate, or 0 if nobody can say.
   uint64_t left_s;
-  // Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, and for
-  // `PROGRESS` a few on why nothing moves, for as long as that is so.
+  // Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, for
+  // `PROGRESS` a few on why nothing moves, for as long as that is so, and for `OTHER` where a
+  // file was set aside.
   const char *message;
   // The whole event, as `patchswarm --json` prints it; docs/commands.md lists the fields.
   const char *json;

@@ -28,8 +28,9 @@ pub struct Event {
     pub bytes_per_s: u64,
     /// For `PROGRESS`: the time left at that rate, or 0 if nobody can say.
     pub left_s: u64,
-    /// Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, and for
-    /// `PROGRESS` a few on why nothing moves, for as long as that is so.
+    /// Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, for
+    /// `PROGRESS` a few on why nothing moves, for as long as that is so, and for `OTHER` where a
+    /// file was set aside.
     pub message: *const c_char,
     /// The whole event, as `patchswarm --json` prints it; docs/commands.md lists the fields.
     pub json: *const c_char,
@@ -39,7 +40,7 @@ pub struct Event {
 #[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// One that a launcher may ignore, or read from its JSON.
+    /// One that a launcher may ignore if it has no `message`, or read from its JSON.
     Other = 0,
     /// The download's progress, about once a second.
     Progress = 1,
@@ -119,6 +120,10 @@ impl Told {
                 (Event { kind: Kind::Stalled, ..OTHER }, message.as_str())
             }
             runtime::Report::Saved { .. } => (Event { kind: Kind::Saved, ..OTHER }, ""),
+            runtime::Report::SetAside { to } => {
+                let message = format!("what was in the way is kept in {}", to.display());
+                return Self::new(OTHER, &message, report);
+            }
             _ => (OTHER, ""),
         };
         Self::new(event, message, report)
@@ -131,6 +136,9 @@ impl Told {
                 in_phase(phase.into(), done_bytes, total_bytes)
             }
             update::Report::Saved { .. } => Event { kind: Kind::Saved, ..OTHER },
+            update::Report::SetAside { path, to } => {
+                return Self::new(OTHER, &format!("{path} is kept as {}", to.display()), report);
+            }
             _ => OTHER,
         };
         Self::new(event, "", report)
@@ -164,6 +172,20 @@ impl From<update::Phase> for Phase {
             update::Phase::Applying => Self::Applying,
             update::Phase::Rewriting => Self::Rewriting,
             update::Phase::Committing => Self::Committing,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_set_aside_has_words_for_the_player() {
+        let of_peer = Told::of_peer(&runtime::Report::SetAside { to: "shelf".into() });
+        let of_update = update::Report::SetAside { path: "mod".into(), to: "shelf".into() };
+        for told in [of_peer, Told::of_update(&of_update)] {
+            assert!(told.message.to_str().unwrap().ends_with("shelf"));
         }
     }
 }

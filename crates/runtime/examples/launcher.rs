@@ -47,6 +47,7 @@ fn launch() -> Result<ExitCode, Box<dyn Error>> {
                 println!("{percent:3}% at {} kB/s", status.bytes_per_s / 1000);
             }
             Report::Saved { .. } => println!("ready to play"),
+            Report::SetAside { to } => println!("what was in the way is kept in {}", to.display()),
             Report::Changed { .. } => println!("the game was changed; offer to repair it"),
             Report::Refused { .. } => println!("please set this computer's clock"),
             Report::TurnedAway { .. } => println!("this account may not download the patch"),
