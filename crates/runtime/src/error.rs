@@ -115,7 +115,9 @@ pub enum Error {
     NotOurs(PathBuf),
     #[error("another patchswarm is using the state folder {0}; stop it, or choose another --state")]
     StateInUse(PathBuf),
-    #[error("another patchswarm is downloading to {0}; stop it, or choose another --output")]
+    #[error(
+        "another patchswarm is downloading to {0}, or a program has locked it; stop that, or choose another --output"
+    )]
     OutputInUse(PathBuf),
     #[error(
         "{0} is right, but cannot be made safe from a power cut while another program has it \

@@ -12,11 +12,13 @@ use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 use crate::clock::Clock;
 use crate::driver::{Driver, joined};
 use crate::opened::{Build, Opened};
-use crate::patch::{Attempt, Custody, Download, Found, GiveUp, Selected, Source, Verified};
+use crate::patch::{
+    Attempt, Custody, Download, Found, GiveUp, MayOverwrite, Selected, Source, Verified,
+};
 use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, State};
-use crate::{Controls, Ending, Error, Options, Part, Report, platform};
+use crate::{Controls, Ending, Error, Options, Part, Report, ask_for_statements, platform};
 
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
 
@@ -38,14 +40,14 @@ pub(crate) async fn run(
     // Off this thread, since it may hash a whole patch, and a signal must be heard meanwhile.
     let (own_options, own_controls) = (options.clone(), controls.clone());
     let hashed = Arc::new(AtomicU64::new(0));
-    let own_hashed = hashed.clone();
+    let (own_hashed, asking) = (hashed.clone(), controls.clone());
     // Hashing asks this before each generation, which is also how we learn how far it has come.
     let stopped = move || {
         own_hashed.fetch_add(1, Ordering::Relaxed);
         own_controls.is_stopped()
     };
     let opened = tokio::select! {
-        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped)) => opened,
+        opened = tokio::task::spawn_blocking(move || open(&own_options, watcher, &stopped, &asking)) => opened,
         never = report_checking(&options, &hashed, &reports) => match never {},
     };
     let Some(opened) = joined(opened)? else { return Ok(Ending::Stopped) };
@@ -80,6 +82,7 @@ fn open(
     options: &Options,
     watcher: Sender<Infallible>,
     stopped: GiveUp,
+    controls: &Controls,
 ) -> Result<Option<Opened>, Error> {
     let manifest = &options.manifest;
     if let Some(pinned) = options.publisher.filter(|&pinned| pinned != manifest.publisher()) {
@@ -93,15 +96,13 @@ fn open(
     let state = Arc::new(State::open(options.place(&options.state), manifest)?.watched_by(watcher));
     let options = &Options { manifest: state.amended_manifest()?, ..options.clone() };
     let manifest = &options.manifest;
-    if let (Some(reason), Part::Player { .. }) = (manifest.withdrawal(), &options.part) {
-        // It may have come from a file or a URL that the next run does not find.
-        if let Err(error) = state.keep_statements(manifest) {
-            tracing::warn!(%error, "the publisher's statement was not saved");
-        }
+    if let Part::Player { .. } = options.part
+        && let Err(withdrawn) = ensure_not_withdrawn(manifest, &state)
+    {
         if let Err(error) = give_name_back(options, &state, stopped) {
             tracing::warn!(%error, "the output did not get its name back");
         }
-        return Err(Error::Withdrawn(reason.into()));
+        return Err(withdrawn);
     }
     let (identity, ticket) = credentials(options, &state)?;
     let mut clock = Clock::new(options.clock_shift.as_deref())?;
@@ -109,9 +110,13 @@ fn open(
     let evidence = state.evidence()?;
     let floods = evidence.recover()?;
     let (journal, memos) = state.memos()?;
-    let Some((custody, stored, verified)) = open_patch(options, &identity, &state, stopped)? else {
-        return Ok(None);
+    let may_overwrite = || match options.selected {
+        // An update asks for itself.
+        Some(_) => Ok(()),
+        None => ensure_not_withdrawn(&ask_for_statements(options, true, controls)?, &state),
     };
+    let opened = open_patch(options, &identity, &state, stopped, &may_overwrite)?;
+    let Some((custody, stored, verified)) = opened else { return Ok(None) };
 
     let resume = state.resume();
     let waited = match stored {
@@ -140,12 +145,21 @@ fn open(
     Ok(Some(Opened { settings, state, kept, custody, verified, clock, record }))
 }
 
+/// A withdrawal is kept, since it may have come from where the next run does not find it.
+fn ensure_not_withdrawn(manifest: &Manifest, state: &State) -> Result<(), Error> {
+    let Some(reason) = manifest.withdrawal() else { return Ok(()) };
+    if let Err(error) = state.keep_statements(manifest) {
+        tracing::warn!(%error, "the publisher's statement was not saved");
+    }
+    Err(Error::Withdrawn(reason.into()))
+}
+
 /// An output that was taken back for a repair, which will now never be made.
 fn give_name_back(options: &Options, state: &Arc<State>, stopped: GiveUp) -> Result<(), Error> {
     let Part::Player { output, repair: false, .. } = &options.part else { return Ok(()) };
     if Download::awaits_its_name(options.place(output), &options.manifest)?
         && let Some((Custody::Download(download), ..)) =
-            open_patch(options, &state.identity()?, state, stopped)?
+            open_patch(options, &state.identity()?, state, stopped, &|| Ok(()))?
     {
         download.put_back()?;
     }
@@ -182,6 +196,7 @@ fn open_patch(
     identity: &Identity,
     state: &Arc<State>,
     stopped: GiveUp,
+    may_overwrite: MayOverwrite,
 ) -> Result<Option<(Custody, Stored, Option<Verified>)>, Error> {
     let manifest = &options.manifest;
     let (output, repair) = match &options.part {
@@ -196,7 +211,7 @@ fn open_patch(
     let Some((download, found)) = Download::open(
         options.place(output),
         options.selected.clone(),
-        repair,
+        repair.then_some(may_overwrite),
         manifest,
         identity,
         state,

@@ -203,3 +203,25 @@ fn secrets_are_private_and_the_publishers_key_can_be_reused() {
     let (old, new) = (manifest("pub/patch.manifest"), manifest("next/patch.manifest"));
     assert!(old.publisher() == new.publisher() && old.id() != new.id());
 }
+
+#[test]
+#[cfg(unix)]
+fn a_game_can_lock_its_saved_file_for_reading_while_the_player_lingers() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    let mut player = launch.get("out", "--linger 1h");
+    player.expect("saved");
+    std::fs::File::open(launch.path("out")).unwrap().try_lock_shared().unwrap();
+    launch.get("out", "--state other").expect_failure(6, "another patchswarm");
+}
+
+#[test]
+#[cfg(unix)]
+#[should_panic(expected = "known issue: a game's lock is taken for a download's")]
+fn a_saved_file_can_be_checked_while_a_game_has_locked_it_for_reading() {
+    let launch = Launch::new(MIB, "--open");
+    let game = std::fs::File::open(launch.path("patch")).unwrap();
+    game.lock_shared().unwrap();
+    let (code, _) = launch.get("patch", "").end();
+    assert!(code == Some(0), "known issue: a game's lock is taken for a download's");
+}

@@ -92,3 +92,18 @@ fn so_is_one_in_another_users_folder() {
     launch.get("out", "--repair").expect_failure(5, "another user");
     assert!(is_still_wrong(&launch));
 }
+
+#[test]
+fn a_bit_that_is_set_on_an_output_that_was_there_is_synced_before_it_is_called_saved() {
+    if !can_run("strace true") {
+        return;
+    }
+    let (launch, _origin) = with_a_wrong_bit();
+    fs::set_permissions(launch.path("out/bin/game"), Permissions::from_mode(0o644)).unwrap();
+    let get = launch.command("get pub/patch.manifest --output out --listen 127.0.0.1:0");
+    under(&["strace", "-fy", "-o", "trace", "-e", "fchmod,fsync"], &get).expect_success();
+    let trace = String::from_utf8(launch.read("trace")).unwrap();
+    let calls = Vec::from_iter(trace.lines().filter(|it| it.contains("/out/bin/game>")));
+    assert!(calls.iter().any(|it| it.contains("fchmod(")), "{calls:?}");
+    assert!(calls.last().unwrap().contains("fsync("), "{calls:?}");
+}

@@ -168,6 +168,25 @@ fn a_cancel_deletes_a_download_whose_state_folder_was_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a state folder knows only its last download")]
+fn a_cancel_deletes_a_download_whose_state_folder_has_served_another_since() {
+    let launch = Launch::new(MIB, "--open");
+    for output in ["out", "other"] {
+        let mut player = launch.get(output, "--state state");
+        player.expect("started");
+        player.terminate().end();
+    }
+    let line = "get pub/patch.manifest --output out --state state --json --commands";
+    let ((input, mut orders), mut command) = (io::pipe().unwrap(), launch.command(line));
+    command.args(["--listen", "127.0.0.1:0"]).stdin(input);
+    let mut player = Process::spawn(command);
+    player.expect("started");
+    writeln!(orders, r#"{{"command":"cancel"}}"#).unwrap();
+    player.end();
+    assert!(!launch.has("out.partial"), "known issue: a state folder knows only its last download");
+}
+
+#[test]
 fn a_cancel_that_keeps_the_download_says_so() {
     for launch in [Launch::new(MIB, "--open"), crate::folders::folder_launch(1, "--open")] {
         let mut player = launch.get("out", "");

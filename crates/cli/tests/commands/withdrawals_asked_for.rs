@@ -185,3 +185,14 @@ fn a_resumed_download_that_is_whole_follows_an_origin_that_a_mirror_says_has_mov
         None => crate::skip("this test needs a mount namespace"),
     }
 }
+
+#[test]
+fn a_repair_towards_a_withdrawn_patch_leaves_the_output_as_it_is() {
+    let (launch, old) = (Launch::new(MIB, "--open"), vec![7; 2 * MIB]);
+    let _origin = launch.origin();
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
+    std::fs::remove_file(launch.path(STATEMENT)).unwrap();
+    launch.write("out", &old);
+    launch.get("out", "--repair").expect_failure(11, "crashes");
+    assert!(launch.has("out") && launch.read("out") == old);
+}

@@ -36,6 +36,14 @@ impl Lock {
             Err(TryLockError::Error(error)) => Err(error),
         }
     }
+
+    /// Lets in those who only read, as some games say with a lock, and still keeps out a second
+    /// one of ours. On Windows the lock is on a file of its own, and in nobody's way.
+    pub(crate) fn share(&self) {
+        if cfg!(unix) {
+            self.0.try_lock_shared().ok();
+        }
+    }
 }
 
 impl Drop for Lock {

@@ -55,6 +55,9 @@ enum Stage {
     HandedOver,
 }
 
+/// Asked before a repair on request takes an output apart, of which nothing is kept.
+pub(crate) type MayOverwrite<'a> = &'a dyn Fn() -> Result<(), Error>;
+
 /// What was on disk at the start.
 #[derive(Debug)]
 pub(crate) enum Found {
@@ -73,13 +76,13 @@ impl Download {
     pub(crate) fn open(
         output: impl Into<Place>,
         selected: Option<Selected>,
-        repair: bool,
+        repair: Option<MayOverwrite>,
         manifest: &Manifest,
         identity: &Identity,
         state: &Arc<State>,
         give_up: GiveUp,
     ) -> Result<Option<(Self, Found)>, Error> {
-        let output = output.into();
+        let (output, may_overwrite, repair) = (output.into(), repair, repair.is_some());
         files::create_folder_for(&output)?;
         let names = Names::new(output.pinned().to("find the folder of", &output)?);
         let (aside, layout) = (Arc::new(Aside::beside(&names.output, None)), manifest.layout());
@@ -120,7 +123,7 @@ impl Download {
         };
 
         let found = match in_place {
-            true => download.examine_output(is_linked, give_up)?,
+            true => download.examine_output(is_linked, may_overwrite, give_up)?,
             false => Some(download.examine_partial(past)?),
         };
         let Some(found) = found else { return Ok(None) };
@@ -165,7 +168,7 @@ impl Download {
                 *stage = Stage::Renamed;
                 drop(stage);
                 files::sync_folder_of(&self.names.output)?;
-                file.hand_over();
+                file.hand_over()?;
                 return Ok(Attempt::Saved(Verified(before.modified)));
             }
         }

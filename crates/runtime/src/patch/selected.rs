@@ -172,8 +172,8 @@ impl Storage for Spread {
         self.file.finish_writing(time)
     }
 
-    fn hand_over(&self) {
-        self.file.hand_over();
+    fn hand_over(&self) -> Result<(), Error> {
+        self.file.hand_over()
     }
 
     fn is_unsynced(&self) -> bool {

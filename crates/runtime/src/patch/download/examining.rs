@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_trust::Manifest;
 
-use super::{Download, Found, Stage, Verified};
+use super::{Download, Found, MayOverwrite, Stage, Verified};
 use crate::Error;
 use crate::files::{self, FileContext, Place};
 use crate::patch::names::{Names, Past, exists};
@@ -36,6 +36,7 @@ impl Download {
     pub(super) fn examine_output(
         &self,
         is_linked: bool,
+        may_overwrite: Option<MayOverwrite>,
         give_up: GiveUp,
     ) -> Result<Option<Found>, Error> {
         let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
@@ -67,7 +68,7 @@ impl Download {
                 self.sync_found_output(is_as_saved(&before))?;
             }
             if file.version()? == before {
-                file.hand_over();
+                file.hand_over()?;
                 return Ok(Some(Found::Output(Verified(before.modified))));
             }
         };
@@ -81,7 +82,11 @@ impl Download {
         let opened = self.open_if_changeable(is_linked)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
-        if self.repair {
+        if let Some(may_overwrite) = may_overwrite {
+            may_overwrite()?;
+            if give_up() {
+                return Ok(None);
+            }
             let held = match self.is_folder {
                 true => version.held,
                 false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,

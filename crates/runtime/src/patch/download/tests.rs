@@ -36,7 +36,7 @@ impl Bench {
 
     fn open(&self, state: &str) -> Result<(Download, Found), Error> {
         let state = Arc::new(State::open(self.path(state), &self.manifest)?);
-        Download::open(self.path("out"), None, false, &self.manifest, &self.identity, &state, NEVER)
+        Download::open(self.path("out"), None, None, &self.manifest, &self.identity, &state, NEVER)
             .map(Option::unwrap)
     }
 

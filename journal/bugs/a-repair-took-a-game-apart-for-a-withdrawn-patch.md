@@ -1,0 +1,16 @@
+# `get --repair` took a game apart for a patch that was withdrawn
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**How it showed.** `get NEXT --output game --repair` renamed a working game and cut its files to the new lengths. It then heard from the origin that
+the patch was withdrawn, and exited with 11.
+
+**Cause.** The output was taken back before the peer had started, and so before anybody had been asked.
+
+**Fix.** Before `--repair` changes an output's contents, it takes the same last look as an update.
+
+**Test.** `a_repair_towards_a_withdrawn_patch_leaves_the_output_as_it_is`.
+
+**Cost.** A repair starts a round trip later, or 7 to 17 s later while no origin answers.

@@ -1,0 +1,16 @@
+# `get` said `saved`, and a power cut then took an executable bit
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**How it showed.** An output had the right bytes and no executable bits, as it has after a trip through a zip file. `get` set them and exited with 0.
+After a power cut the program could not be run.
+
+**Cause.** The bits were set as the folder was handed over, which is after its sync.
+
+**Fix.** A file whose bit is set then is synced again, and a failure of that is an error.
+
+**Test.** `a_bit_that_is_set_on_an_output_that_was_there_is_synced_before_it_is_called_saved`.
+
+**Cost.** One sync for each such file.
