@@ -13,6 +13,6 @@ state folders passed on any error.
 **Fix.** Both copies are synced before anything is confirmed. So if one is on a bad sector, and the other holds a statement of the publisher's, that
 one is used. A hint on a bad sector counts as a damaged one.
 
-**Test.** `a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdrawal`.
+**Test.** `a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdrawal`. It fails on the program from before the fix.
 
 **Cost.** A statement that was never confirmed, because only its first copy was written, is forgotten if that copy then cannot be read.

@@ -12,7 +12,7 @@ open.
 **Fix.** It becomes a shared one when the file is handed over, which still keeps out a second `get`. The message for exit 6 now says that another
 program may have the lock.
 
-**Test.** `a_game_can_lock_its_saved_file_for_reading_while_the_player_lingers`.
+**Test.** `a_game_can_lock_its_saved_file_for_reading_while_the_player_lingers`. It fails on the program from before the fix.
 
 **Cost.** None.
 

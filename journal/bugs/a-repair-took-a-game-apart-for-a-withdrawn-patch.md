@@ -11,6 +11,6 @@ the patch was withdrawn, and exited with 11.
 
 **Fix.** Before `--repair` changes an output's contents, it takes the same last look as an update.
 
-**Test.** `a_repair_towards_a_withdrawn_patch_leaves_the_output_as_it_is`.
+**Test.** `a_repair_towards_a_withdrawn_patch_leaves_the_output_as_it_is`. It fails on the program from before the fix.
 
 **Cost.** A repair starts a round trip later, or 7 to 17 s later while no origin answers.

@@ -13,7 +13,7 @@ it.
 **Fix.** They are written on another thread, and so is the read that checks a source's proofs for rot. The loop waits up to 100 ms for each, and then
 goes on without it. A proof is handed out from memory until it is written. Nothing is declared before its sync, as before.
 
-**Test.** `a_seeder_goes_on_while_its_disk_holds_up_a_proof_and_a_log`.
+**Test.** `a_seeder_goes_on_while_its_disk_holds_up_a_proof_and_a_log`. It fails on the program from before the fix.
 
 **Cost.** A turn that has a proof or an entry to write waits for another thread. A peer that is killed while its disk stalls loses what was not yet
 written, and fetches it again. A player still reads a proof on the loop when it is asked for one.

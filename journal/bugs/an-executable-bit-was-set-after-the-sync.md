@@ -11,6 +11,6 @@ After a power cut the program could not be run.
 
 **Fix.** A file whose bit is set then is synced again, and a failure of that is an error.
 
-**Test.** `a_bit_that_is_set_on_an_output_that_was_there_is_synced_before_it_is_called_saved`.
+**Test.** `a_bit_that_is_set_on_an_output_that_was_there_is_synced_before_it_is_called_saved`. It fails on the program from before the fix.
 
 **Cost.** One sync for each such file.
