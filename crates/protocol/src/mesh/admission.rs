@@ -74,14 +74,16 @@ impl Mesh {
         // We dial again while a path is down, and all those dials get through when it returns.
         let got_through = |link: &Link| {
             let fresh = if link.role.is_some() { cx.interval } else { cx.interval / 2 };
-            link.dialled && cx.now - link.heard_at < fresh
+            link.dialled && !link.is_given_up && cx.now - link.heard_at < fresh
         };
         if dialled && self.links_to(&peer).any(|(_, link)| got_through(link)) {
             return Some(CloseReason::Rewiring);
         }
         // It dialled us meanwhile, and has a hello on that link only. Changing would lose what is
         // under way there.
-        let is_new = |link: &Link| link.role.is_some() && cx.now - link.opened_at < cx.interval;
+        let is_new = |link: &Link| {
+            link.role.is_some() && !link.is_given_up && cx.now - link.opened_at < cx.interval
+        };
         let crossed = self.links_to(&peer).find(|(_, link)| dialled && is_new(link));
         if let Some(id) = crossed.map(|(id, _)| id) {
             let is_choice = !self.calls_as_stranded(&peer);

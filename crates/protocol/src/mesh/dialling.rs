@@ -71,6 +71,8 @@ pub(crate) struct Needs {
     pub(crate) route: bool,
     /// It has no route, and only an origin can say whether its clock is wrong or its neighbours'.
     pub(crate) time: bool,
+    /// The latest key should have come by now.
+    pub(crate) key: bool,
 }
 
 /// What a dial is for. They take turns, so dead contacts of one kind hold up no other.
@@ -186,6 +188,9 @@ impl Mesh {
         needs: Needs,
         expelled: impl Fn(&PeerId) -> bool,
     ) {
+        if needs.key {
+            self.give_up_origins_if_deaf(cx);
+        }
         while let Some((origin, index)) = self.next_origin(cx, needs) {
             self.dialler.pending.insert(origin, (None, cx.now));
             cx.outputs.push_back(Output::DialOrigin(index));

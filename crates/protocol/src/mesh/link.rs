@@ -46,6 +46,8 @@ pub(super) struct Link {
     /// Its place in [the line](super::line). The lowest is first.
     pub(super) number: u64,
     pub(super) heard_at: Time,
+    /// It is to an origin, whose key has not come, and has been silent since we noticed that.
+    pub(super) is_given_up: bool,
     /// When it last gave us a block or a stamp, and when it last took a block.
     pub(super) gave_at: Time,
     pub(super) took_at: Time,
@@ -89,6 +91,7 @@ impl Link {
             priority: Priority::default(),
             number: u64::MAX,
             heard_at: now,
+            is_given_up: false,
             gave_at: now,
             took_at: now,
             may_introduce: dialled,

@@ -201,7 +201,7 @@ impl Mesh {
 
     pub(crate) fn heard(&mut self, cx: &Context, id: LinkId, message: &Message) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        link.heard_at = cx.now;
+        (link.heard_at, link.is_given_up) = (cx.now, false);
         self.book.introducers.received(&link.peer, || message.encoded_len());
     }
 

@@ -94,6 +94,17 @@ impl Mesh {
             && !origins.flat_map(|it| self.links_to(&it.key)).any(|(_, link)| is_live_origin(link))
     }
 
+    /// A key is overdue. If nobody beyond our router is heard either, a firewall may have come on,
+    /// and only a new dial finds the way by TCP. An origin that is merely late still sends stamps, or
+    /// our neighbours speak. And only the few that have a place at an origin dial for this reason.
+    pub(super) fn give_up_origins_if_deaf(&mut self, cx: &Context) {
+        let is_heard = |it: &Link| !it.is_local && cx.now - it.heard_at < cx.interval / 5;
+        if !self.links.values().any(is_heard) {
+            let origins = self.links.values_mut().filter(|it| it.role == Some(Role::Origin));
+            origins.for_each(|it| it.is_given_up |= cx.now - it.heard_at >= cx.interval / 5);
+        }
+    }
+
     /// The origin to dial now, if we lack one and it is due.
     pub(super) fn next_origin(&mut self, cx: &mut Context, needs: Needs) -> Option<(PeerId, u8)> {
         self.origins.keep_up(cx);
@@ -105,7 +116,8 @@ impl Mesh {
                 Some(_) => cx.interval * 3 / 2,
                 None => self.dialler.patience.max(cx.interval / 2),
             };
-            self.links_to(&origin.peer).any(|(_, link)| cx.now - link.heard_at < silence_max(link))
+            let stands = |it: &Link| !it.is_given_up && cx.now - it.heard_at < silence_max(it);
+            self.links_to(&origin.peer).any(|(_, link)| stands(link))
         };
         // A starved peer may be surrounded by attackers, and only an origin would name anyone else.
         let counts = |origin: &&Origin| {

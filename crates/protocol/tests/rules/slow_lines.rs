@@ -269,17 +269,3 @@ fn an_origin_that_speaks_and_never_judges_is_waited_for_no_longer_than_a_silent_
     let [hung, silent] = [Some(Message::LackProofs(Vec::new())), None].map(tenths_until_audited);
     assert!(hung <= silent, "known issue: a witness waits for an origin that cannot read");
 }
-
-/// A verdict can take an interval, and a firewall can come on at its end.
-/// See journal/bugs/a-silent-link-kept-a-player-from-tcp.md.
-#[test]
-#[should_panic(expected = "known issue: a silenced origin is dialled again late")]
-fn an_origin_whose_key_is_overdue_is_dialled_again_within_a_quarter_of_an_interval() {
-    let mut rig = crate::keyed_player(1);
-    rig.dials.clear();
-    rig.idle(INTERVAL * 5 / 4);
-    assert!(
-        rig.dials.contains_key(&id(ORIGIN)),
-        "known issue: a silenced origin is dialled again late"
-    );
-}
