@@ -10,6 +10,7 @@ use rand_chacha::ChaCha12Rng;
 
 use crate::conduct::Conduct;
 use crate::store::{Job, Task};
+use crate::watchdog::Watchdog;
 use crate::wire::Message;
 use crate::{Event, Fault, LinkId, Now, Output, Role, Settings, Time};
 
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub(crate) rng: ChaCha12Rng,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) conduct: Conduct,
+    pub(crate) watchdog: Watchdog,
     /// What the message in hand costs its sender. The part that handles it may know better than its
     /// length does: news costs nothing, and a small request for a large answer costs the answer.
     pub(crate) message_cost: usize,
@@ -62,6 +64,7 @@ impl Context {
             rng: ChaCha12Rng::from_seed(settings.seed),
             outputs: VecDeque::from([Output::Event(up)]),
             conduct: Conduct::new(settings.manifest.terms().key_interval),
+            watchdog: Watchdog::default(),
             message_cost: 0,
             blamed: Vec::new(),
             last_freshness: 0,
@@ -91,7 +94,11 @@ impl Context {
     }
 
     pub(crate) fn work(&mut self, task: Task) {
-        self.outputs.push_back(Output::Work(Job(Box::new(task))));
+        let job = Job(Box::new(task));
+        if !job.writes() {
+            self.watchdog.began();
+        }
+        self.outputs.push_back(Output::Work(job));
     }
 
     pub(crate) fn report(&mut self, event: Event) {

@@ -16,6 +16,7 @@ mod settings;
 pub mod store;
 mod time;
 mod transfer;
+mod watchdog;
 pub mod wire;
 
 pub use census::Census;

@@ -61,9 +61,11 @@ impl Node {
     pub(super) fn on_audit(&mut self, link: LinkId, audit: Audit, hops_left: u8) {
         let Self { cx, auditing, mesh, routes, download, .. } = self;
         let generation = audit.generation;
-        if self.inventory.is_whole(generation) {
-            auditing.reviews.asked(cx, link, audit, hops_left);
-        } else if generation < cx.generations() {
+        let is_whole = self.inventory.is_whole(generation);
+        if is_whole {
+            auditing.reviews.asked(cx, link, audit.clone(), hops_left);
+        }
+        if (!is_whole || self.announcer.disclaims()) && generation < cx.generations() {
             let reviewers = |cx: &Context| reviewers(cx, (mesh, routes, download), generation);
             auditing.relay.pass_on(cx, link, (audit, hops_left), reviewers);
         }

@@ -209,7 +209,12 @@ impl Node {
                 self.mesh.set_relayed(link, relayed);
                 self.download.set_relayed(link, relayed);
             }
-            Input::Done(outcome) => self.on_outcome(*outcome.0),
+            Input::Done(outcome) => {
+                if !outcome.has_written() {
+                    cx.watchdog.ended();
+                }
+                self.on_outcome(*outcome.0)
+            }
             Input::SaveEnded { damaged } => {
                 self.saved |= cx.role == Role::Player && damaged.is_empty();
                 damaged.into_iter().for_each(|generation| self.damage(generation))

@@ -20,6 +20,8 @@ pub(crate) struct Announcer {
     /// When we last took that back, because something had rotted.
     retracted_at: Option<Time>,
     sent_at: Option<Time>,
+    /// We claim nothing, since our reads hang.
+    disclaims: bool,
 }
 
 impl Announcer {
@@ -35,8 +37,7 @@ impl Announcer {
         self.hungry.insert(link);
         let complete = self.may_say_complete(cx, inventory);
         if !complete || cx.payload != 0 {
-            let ranks =
-                (0..cx.generations()).map(|generation| (generation, inventory.rank(generation)));
+            let ranks = (0..cx.generations()).map(|generation| self.claim(inventory, generation));
             send_ranks(cx, link, &ranks.filter(|&(_, rank)| rank > 0).collect::<Vec<_>>());
         }
         if complete {
@@ -47,7 +48,23 @@ impl Announcer {
     /// Taking it back costs every neighbour a greeting, and rot may be found and mended many times in an
     /// interval. So for an interval after, only the ranks tell that we are whole again.
     fn may_say_complete(&self, cx: &Context, inventory: &Inventory) -> bool {
-        inventory.is_complete() && self.retracted_at.is_none_or(|at| cx.now - at >= cx.interval)
+        inventory.is_complete()
+            && !self.disclaims
+            && self.retracted_at.is_none_or(|at| cx.now - at >= cx.interval)
+    }
+
+    fn claim(&self, inventory: &Inventory, generation: u32) -> (u32, u8) {
+        (generation, if self.disclaims { 0 } else { inventory.rank(generation) })
+    }
+
+    pub(crate) fn disclaim(&mut self, cx: &Context, inventory: &mut Inventory, disclaims: bool) {
+        if std::mem::replace(&mut self.disclaims, disclaims) != disclaims {
+            inventory.changed.extend(0..cx.generations());
+        }
+    }
+
+    pub(crate) fn disclaims(&self) -> bool {
+        self.disclaims
     }
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
@@ -81,8 +98,7 @@ impl Announcer {
             return false;
         }
         let changed = std::mem::take(&mut inventory.changed).into_iter();
-        let ranks: Vec<_> =
-            changed.map(|generation| (generation, inventory.rank(generation))).collect();
+        let ranks: Vec<_> = changed.map(|generation| self.claim(inventory, generation)).collect();
         match (turned, complete) {
             (true, true) if cx.payload != 0 => everyone.for_each(|link| {
                 send_ranks(cx, link, &ranks);

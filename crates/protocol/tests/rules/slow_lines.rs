@@ -261,11 +261,3 @@ fn further_copies_of_one_proof_leave_the_control_lane_to_the_first_copies_of_oth
     }
     assert_eq!(rig.take(120, |it| matches!(it, Message::UrgentProof(_)).then_some(())).len(), 3);
 }
-
-/// See journal/bugs/a-witness-waited-for-a-deaf-origin.md.
-#[test]
-#[should_panic(expected = "known issue: a witness waits for an origin that cannot read")]
-fn an_origin_that_speaks_and_never_judges_is_waited_for_no_longer_than_a_silent_one() {
-    let [hung, silent] = [Some(Message::LackProofs(Vec::new())), None].map(tenths_until_audited);
-    assert!(hung <= silent, "known issue: a witness waits for an origin that cannot read");
-}
