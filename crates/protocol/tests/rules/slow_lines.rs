@@ -261,3 +261,25 @@ fn further_copies_of_one_proof_leave_the_control_lane_to_the_first_copies_of_oth
     }
     assert_eq!(rig.take(120, |it| matches!(it, Message::UrgentProof(_)).then_some(())).len(), 3);
 }
+
+/// The holder would not read the same sketch again for an interval.
+/// See journal/bugs/a-holders-late-answer-was-ignored.md.
+#[test]
+fn a_holders_answer_counts_once_though_the_schedule_has_begun_again() {
+    let mut rig = witness(100..101, HONEST, 50_000_000);
+    FORWARDERS.for_each(|name| rig.link_holder(name));
+    rig.wait(INTERVAL / 2);
+    let salt = |it: &Message| match it {
+        Message::Inquiry { sketch, .. } => Some(sketch.salt),
+        _ => None,
+    };
+    let (last, salt) =
+        rig.sent.iter().rev().find_map(|(name, it)| Some((*name, salt(it)?))).unwrap();
+    rig.sent.clear();
+    rig.wait(INTERVAL / 8);
+    let asked = rig.sent.iter().filter(|it| matches!(it.1, Message::Inquiry { .. }));
+    let asked = Vec::from_iter(asked.map(|it| it.0));
+    assert!(asked.contains(&FORWARDERS.start) && !asked.contains(&last), "{asked:?}, {last}");
+    (0..2).for_each(|_| rig.say(last, Message::WrongChunk { signer: id(100), salt, chunk: 0 }));
+    assert_eq!(rig.take(last, |it| matches!(it, Message::Excerpt(_)).then_some(())).len(), 1);
+}
