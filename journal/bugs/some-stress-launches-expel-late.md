@@ -1,20 +1,25 @@
-# Some stress launches expel late, for causes that have not been traced
+# Some stress launches expelled late, for causes that had not been traced
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** Developers, in sweeps of fresh stress launches.
 
-**How it showed.** `patchswarm-lab sim --random 1 --seed N` breaks 4a or 4c for N = 92000117 and 92000599, and did for 33000108, 33000608 and
-33003554. In 92000028 a suspension lapses; that launch held at `89e6924`, but any change reshuffles a launch. The same sweep of 1,000 had two that
-break 5e, 92000433 (no path could be found) and 92000464, which were not traced either. None breaks promises 1 to 3.
+**How it showed.** `patchswarm-lab sim --random 1 --seed N` broke 4a, 4c or 5e for the seeds below. None broke promises 1 to 3.
 
-**Cause.** Not known. They may be other open bugs: the lapse looks like [this one](a-partition-let-a-culprit-back-in.md).
+**Cause.** Two were bugs of their own. The others belong to pages that are still open, and stay so.
 
-**Fix.** None has been tried.
+| seed | promise | what happened | page |
+| --- | --- | --- | --- |
+| 92000117 | 4a | The only honest holder's answer was ignored | [mended](a-holders-late-answer-was-ignored.md) |
+| 92000028 | 4c | The last holders of a proof left 0.85 intervals after the word. The one player beside them had asked neighbours by lot, of whom three in fifteen had it | [mended](a-new-proof-was-asked-of-those-who-lacked-it.md) |
+| 92000599 | 4a | 21 of 36 peers attack, and return under 1,722 keys. With `T` of 0.58 s, a proof took 0.2 s to reach an origin of 2.4 Mbit/s, and its word 0.24 s to come back. One player was 0.08 s late, once | [open](evidence-waits-on-slow-lines.md) |
+| 33003554 | 4a | 64 injectors, `T` of 0.55 s and no origin in reach. The proof was made in 0.23 s, and took 0.9 s over four slow hops. Four players were up to 0.03 s late | [open](evidence-waits-on-slow-lines.md) |
+| 92000464 | 5e | An origin's clock was stepped by 3.7 s, to within the skew of all three seeders, and it doubted itself | [no fix is possible](a-wrong-clock-fits-a-doubted-origin.md) |
+| 92000433 | 5e | The checker says that no path could be found | [no fix is possible](wrong-clock-with-no-origin.md) |
+| 33000108, 33000608 | 4a or 4c | They held when they were to be traced, since other changes had reshuffled them | not known |
 
-**Test.** `stress_launches_whose_lateness_has_not_been_traced_expel_in_time` in `lab/sim/tests/late_expulsions.rs`.
+**Fix.** See those pages.
+
+**Test.** Theirs. This page had an expected failure that ran six of the seeds, and passed while any was late. What is still late has the expected failures of the open pages.
 
 **Cost.** None.
-
-**Still open.** A few stress launches in a thousand shut a polluter out late, or let one back in for a time, for causes that have not been traced.
-Left to try: trace them. The expected failure is `stress_launches_whose_lateness_has_not_been_traced_expel_in_time`.

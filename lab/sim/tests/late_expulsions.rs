@@ -168,11 +168,3 @@ fn somebody_finishes_though_most_peers_are_attackers_who_return() {
         "known issue: a returning crowd stopped the only origin's blocks"
     );
 }
-
-/// See journal/bugs/some-stress-launches-expel-late.md.
-#[test]
-#[should_panic(expected = "known issue: a stress launch expelled late")]
-fn stress_launches_whose_lateness_has_not_been_traced_expel_in_time() {
-    let seeds = [92_000_117, 92_000_599, 92_000_028, 33_000_108, 33_000_608, 33_003_554];
-    assert!(!any_is_late(&seeds), "known issue: a stress launch expelled late");
-}

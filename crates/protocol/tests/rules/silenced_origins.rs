@@ -60,3 +60,12 @@ fn a_late_key_makes_no_dial_while_anyone_beyond_the_router_is_heard() {
         assert_eq!(has_dialled(&rig), (speaker, is_local) == (HONEST, true));
     }
 }
+
+/// A verdict follows its key, and the polluter's block may have come an interval before that.
+#[test]
+#[should_panic(expected = "known issue: a firewall just after a key is noticed late")]
+fn a_firewall_that_comes_on_just_after_a_key_is_noticed_within_the_interval() {
+    let mut rig = player();
+    rig.idle(INTERVAL * 9 / 10);
+    assert!(has_dialled(&rig), "known issue: a firewall just after a key is noticed late");
+}
