@@ -6,12 +6,12 @@ Found as new. Severity S2. Mended.
 
 **How it showed.** `patchswarm-lab sim --random 1 --seed N` broke 4a, 4c or 5e for the seeds below. None broke promises 1 to 3.
 
-**Cause.** Two were bugs of their own. The others belong to pages that are still open, and stay so.
+**Cause.** One was a bug of its own. The others belong to pages that are still open, and stay so.
 
 | seed | promise | what happened | page |
 | --- | --- | --- | --- |
 | 92000117 | 4a | The only honest holder's answer was ignored | [mended](a-holders-late-answer-was-ignored.md) |
-| 92000028 | 4c | The last holders of a proof left 0.85 intervals after the word. The one player beside them had asked neighbours by lot, of whom three in fifteen had it | [mended](a-new-proof-was-asked-of-those-who-lacked-it.md) |
+| 92000028 | 4c | The last holders of a proof left 0.85 intervals after the word. The one player beside them had asked neighbours by lot, of whom three in fifteen had it | [open](a-partition-let-a-culprit-back-in.md) |
 | 92000599 | 4a | 21 of 36 peers attack, and return under 1,722 keys. With `T` of 0.58 s, a proof took 0.2 s to reach an origin of 2.4 Mbit/s, and its word 0.24 s to come back. One player was 0.08 s late, once | [open](evidence-waits-on-slow-lines.md) |
 | 33003554 | 4a | 64 injectors, `T` of 0.55 s and no origin in reach. The proof was made in 0.23 s, and took 0.9 s over four slow hops. Four players were up to 0.03 s late | [open](evidence-waits-on-slow-lines.md) |
 | 92000464 | 5e | An origin's clock was stepped by 3.7 s, to within the skew of all three seeders, and it doubted itself | [no fix is possible](a-wrong-clock-fits-a-doubted-origin.md) |

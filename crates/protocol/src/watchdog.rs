@@ -13,7 +13,7 @@ const STEP_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Watchdog {
-    /// The time since the first job that was given to the readers after they last ended one. So one
+    /// The time since the first job that was given to the readers after any job last ended. So one
     /// read that never ends does not count against a disk that serves the others.
     waited: Option<Duration>,
     looked_at: Time,

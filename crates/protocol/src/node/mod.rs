@@ -210,9 +210,7 @@ impl Node {
                 self.download.set_relayed(link, relayed);
             }
             Input::Done(outcome) => {
-                if !outcome.has_written() {
-                    cx.watchdog.ended();
-                }
+                cx.watchdog.ended();
                 self.on_outcome(*outcome.0)
             }
             Input::SaveEnded { damaged } => {

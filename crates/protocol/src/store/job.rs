@@ -183,16 +183,6 @@ impl Job {
     }
 }
 
-impl Outcome {
-    /// Whether its job was surely one that [writes](Job::writes).
-    pub(crate) fn has_written(&self) -> bool {
-        matches!(
-            *self.0,
-            Done::Received { .. } | Done::Shelved(_) | Done::Solved { .. } | Done::Imported { .. }
-        )
-    }
-}
-
 impl Store {
     /// Runs one job. An error is the disk's own, and the peer cannot go on after it.
     pub fn run(&self, job: Job, scratch: &mut Scratch) -> io::Result<Outcome> {
