@@ -277,9 +277,7 @@ impl Mesh {
     /// Whether we have room to call peers only because no origin has named them.
     fn explores(&self, cx: &Context) -> bool {
         let mut origins = self.admitted().filter(|(_, it)| it.role == Some(Role::Origin));
-        !self.is_crowded(cx)
-            && self.has_room_for_guests()
-            && origins.any(|(_, link)| link.has_introduced)
+        !self.is_crowded(cx) && origins.any(|(_, link)| link.has_introduced)
     }
 
     /// Twice as many as have few takers, so the number doubles while nearly all of them do.

@@ -86,10 +86,6 @@ impl Mesh {
         self.guests.iter().copied().filter(|id| self.links[id].dialled)
     }
 
-    pub(super) fn has_room_for_guests(&self) -> bool {
-        self.called_guests().count() < CALLED_GUESTS
-    }
-
     fn has_had_its_visit(&self, cx: &Context, id: LinkId) -> bool {
         cx.now - self.links[&id].opened_at >= cx.interval * VISIT_INTERVALS
     }

@@ -288,6 +288,27 @@ fn colluders_that_pose_as_stranded_do_not_keep_us_from_calling_one_that_is() {
     }
 }
 
+#[test]
+fn nor_from_calling_a_contact_that_no_origin_has_named() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    (10..20).for_each(|name| assert!(rig.link(name)));
+    rig.connect(ORIGIN, true);
+    rig.greet(ORIGIN);
+    rig.say(ORIGIN, Message::Peers(vec![contact(10)]));
+    (0..3).for_each(|_| go_on(&mut rig));
+    for name in 60..68 {
+        rig.say(10, news([name]));
+        rig.wait(INTERVAL / 100);
+        link_isolated(&mut rig, name, true);
+        go_on(&mut rig);
+    }
+    rig.connect(HONEST, true);
+    rig.greet(HONEST);
+    rig.say(HONEST, Message::Peers(vec![contact(50)]));
+    (0..4).for_each(|_| go_on(&mut rig));
+    assert_eq!(rig.dials.get(&id(50)), Some(&1));
+}
+
 /// None of them can call us.
 #[test]
 fn stranded_peers_take_turns_at_a_visit_and_the_first_eight_keep_their_places() {
