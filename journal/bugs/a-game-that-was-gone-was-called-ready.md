@@ -8,7 +8,7 @@ Found as new. Severity S1. Mended.
 
 **Cause.** The record changed only just before the commit.
 
-**Fix.** A repair that finds a file of the game missing leaves the note `missing`, and `installed` then says that it is not ready. So does an update to another release, if all the files are gone.
+**Fix.** A repair that finds a file of the game missing leaves the note `missing`, and `installed` then says that it is not ready, for as long as a file is absent. So does an update to another release, if all the files are gone.
 The note goes when an update ends, or finds the files back. It does not make the game count as half updated, so a withdrawal is still heeded.
 
 **Test.** `a_game_in_which_a_repair_has_found_a_file_missing_is_not_ready_until_it_is_back` and `an_update_to_another_release_says_so_only_of_a_game_that_is_gone` in

@@ -8,9 +8,9 @@ Found as new. Severity S2. Mended.
 
 **Cause.** The run that could not tell put the old record back, as not ready, and forgot the note by which a later run could have told.
 
-**Fix.** Such a run leaves the record and the note as they are. It heeds a withdrawal as if the game were untouched, and the next run judges afresh.
+**Fix.** Such a run leaves the record and the note as they are. It heeds a withdrawal as if the game were untouched, puts no staged file of another release in place, and the next run judges afresh.
 
-**Test.** Both tests in `crates/cli/tests/commands/update_read_errors.rs`. They were run without the fix, and failed.
+**Test.** The first three tests in `crates/cli/tests/commands/update_read_errors.rs`. They were run without the fix, and failed.
 
 **Cost.** While the file stays unreadable, the record names the newer release, as not ready. The release before it is admitted meanwhile, though the game may be half updated.
 

@@ -10,6 +10,7 @@ use crate::harness::{Launch, Process};
 use crate::update_faults::{TIGHT, can_run, in_place_release, meddled, under, update};
 use crate::updates::{self, MANIFEST, assert_holds};
 use crate::web::{reply, scripted};
+use crate::withdrawals::withdrawal_of;
 
 /// An update from a URL is killed as it comes to this file, and its release is withdrawn. One run
 /// then cannot read the game, and the URL goes down. Returns the first command.
@@ -21,6 +22,7 @@ fn killed_and_then_unreadable(at: &str) -> (Launch, String) {
             launch.write(&format!("{folder}/{name}"), name.to_string() + version);
         }
     }
+    launch.write("v2/third", "only in v2");
     updates::release(&launch, "v1", "--out pub1 --open");
     updates::release(&launch, "v2", "--out pub2 --open --keys pub1");
     let _origin = updates::origin(&launch, "--no-http");
@@ -61,6 +63,23 @@ fn an_untouched_one_is_then_ready_again_and_keeps_the_withdrawn_release_out() {
         launch.start(&line).expect_failure(11, "withdrawn");
         assert_holds(&launch, "game", "v1");
         assert!(patchswarm_update::installed(&launch.path("game")).unwrap().unwrap().ready);
+    }
+}
+
+#[test]
+fn nor_does_a_run_for_another_release_put_its_staged_files_there_meanwhile() {
+    if can_run("strace true") {
+        let (launch, _) = killed_and_then_unreadable("first");
+        let first = launch.path("game/first").canonicalize().unwrap();
+        let strace = "strace -f -o trace -e read -e inject=read:error=EIO -P";
+        let strace: Vec<_> = strace.split(' ').chain(first.to_str()).collect();
+        // So that this run ends before it plans.
+        let old = "pub1/public/release.manifest";
+        launch
+            .write(&format!("{old}.statement"), withdrawal_of(&launch, old, "pub1/publisher.key"));
+        let back = format!("update {old} --install game --allow-older");
+        assert_eq!(under(&strace, &launch.command(&back)).end().0, Some(11));
+        assert_holds(&launch, "game", "v1");
     }
 }
 

@@ -6,18 +6,30 @@
 use super::Job;
 use super::disk::Disk;
 use super::reading::is_present;
+use super::record::Record;
 use super::survey::Survey;
 use crate::Error;
 use crate::format::Kind;
 
 const NAME: &str = "missing";
 
-pub(super) fn is_noted(disk: &Disk) -> Result<bool, Error> {
-    is_present(&disk.own(NAME))
+/// The player may have put the files back since.
+pub(super) fn is_still_so(disk: &Disk, record: &Record) -> Result<bool, Error> {
+    Ok(is_present(&disk.own(NAME))? && files(record).any(|path| is_gone(disk, path)))
 }
 
 pub(super) fn forget(disk: &Disk) -> Result<(), Error> {
-    if is_noted(disk)? { disk.forget(NAME) } else { Ok(()) }
+    if is_present(&disk.own(NAME))? { disk.forget(NAME) } else { Ok(()) }
+}
+
+fn files(record: &Record) -> impl Iterator<Item = &str> {
+    let entries = record.builds.iter().flat_map(|build| build.entries());
+    entries.filter(|entry| matches!(entry.kind, Kind::File { .. })).map(|entry| &*entry.path)
+}
+
+/// The game follows links, though a survey does not.
+fn is_gone(disk: &Disk, path: &str) -> bool {
+    matches!(disk.listed(path).try_exists(), Ok(false))
 }
 
 impl Job<'_> {
@@ -27,20 +39,14 @@ impl Job<'_> {
         let Some(record) = self.record.as_ref().filter(|it| it.installed.ready) else {
             return Ok(());
         };
-        let (disk, entries) = (self.disk, record.builds.iter().flat_map(|it| it.entries()));
-        let files = entries.filter(|entry| matches!(entry.kind, Kind::File { .. }));
-        // The game follows links, though the survey does not.
-        let is_gone = |path: &str| {
-            !survey.installed.contains_key(path)
-                && matches!(disk.listed(path).try_exists(), Ok(false))
-        };
-        let gone = files.clone().filter(|entry| is_gone(&entry.path)).count();
+        let (disk, unfound) = (self.disk, files(record).filter(|it| survey.file(it).is_none()));
+        let gone = unfound.filter(|path| is_gone(disk, path)).count();
         if gone == 0 {
             return forget(disk);
         }
         let is_repair = record.installed.release == self.release.manifest().id();
         let note = || disk.open(&disk.own(NAME), 0).and_then(|_| disk.sync(&disk.own("")));
-        if (is_repair || gone == files.count())
+        if (is_repair || gone == files(record).count())
             && let Err(error) = note()
         {
             tracing::warn!(%error, "files of the game are missing, but it is on record as ready");

@@ -67,7 +67,7 @@ pub(crate) struct Job<'a> {
     pace: &'a Pace,
     record: Option<Record>,
     strays: Vec<Build>,
-    /// The record says that this release has begun, and the disk cannot tell whether that is so.
+    /// The record says that a release has begun, and the disk cannot tell whether that is so.
     is_in_doubt: bool,
     /// Read when the release is admitted.
     pin: Option<Pin>,
@@ -128,7 +128,9 @@ impl<'a> Job<'a> {
             self.finish_or_give_up(&rewrite, supply)?;
         }
         self.judge_taken()?;
-        self.put_back_staged()?;
+        if !self.is_in_doubt {
+            self.put_back_staged()?;
+        }
         self.heed_withdrawal(supply)?;
         self.fetch_ahead(supply)?;
 

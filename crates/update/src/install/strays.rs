@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use super::Job;
 use super::disk::Disk;
-use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry};
 
@@ -23,15 +22,10 @@ pub(super) fn read(disk: &Disk) -> Result<Vec<Build>, Error> {
 }
 
 impl Job<'_> {
-    /// Nothing was at the paths that `new` was to have `added`.
-    pub(super) fn keep_strays<'p>(
-        &mut self,
-        added: impl Iterator<Item = &'p str>,
-        new: &Build,
-        survey: &Survey,
-    ) -> Result<(), Error> {
+    /// These paths are as `new` has them, and nothing was there before.
+    pub(super) fn keep_strays(&mut self, added: &[&str], new: &Build) -> Result<(), Error> {
         let mut paths = BTreeSet::new();
-        for path in added.filter(|path| new.find(path).is_some_and(|it| survey.has(it))) {
+        for &path in added {
             paths.extend(path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]));
         }
         if paths.is_empty() {

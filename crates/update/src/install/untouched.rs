@@ -65,7 +65,7 @@ enum Was {
 #[derive(Clone, Copy, PartialEq)]
 enum Judged {
     Changed,
-    /// A file cannot be read, and may be either version's. All stays as it is, for a later run to judge.
+    /// The disk cannot tell, as when a file cannot be read. All stays as it is, for a later run to judge.
     InDoubt,
     TakenBack,
     /// The same, and a folder was made again, so the survey is no longer true.
@@ -184,7 +184,9 @@ impl Job<'_> {
         let begun = self.record.as_ref().and_then(|record| record.builds.last().cloned());
         let Some((before, begun)) = self.recall_before()?.zip(begun) else { return Ok(false) };
         let survey = Survey::take(self.disk, (&begun, &self.known_builds()), self.pace)?;
-        Ok(self.judge(before, &begun, &survey)? != Judged::Changed)
+        let judged = self.judge(before, &begun, &survey)?;
+        self.is_in_doubt = judged == Judged::InDoubt;
+        Ok(judged != Judged::Changed)
     }
 
     /// `new` is the build of the release that is on record as begun.
@@ -195,7 +197,11 @@ impl Job<'_> {
             }
         }
         let mut files = before.paths.iter().filter_map(|it| survey.file(&it.path));
-        if files.any(FoundFile::has_unreadable_piece) {
+        let added = before.paths.iter().filter(|it| it.was == Was::Nothing).map(|it| &*it.path);
+        let strays: Vec<_> =
+            added.filter(|it| new.find(it).is_some_and(|it| survey.has(it))).collect();
+        // Another release's run clears those away itself, and need not call the game ready with them.
+        if files.any(FoundFile::has_unreadable_piece) || !(strays.is_empty() || self.has_begun()) {
             return Ok(Judged::InDoubt);
         }
         // A power cut may have lost a file that we were moving, or the player has deleted it. Either
@@ -216,8 +222,7 @@ impl Job<'_> {
         let planned = before.paths.iter().filter(|it| it.was == Was::Folder).map(|it| &it.path);
         let folders = folders.map(|(path, _)| path).chain(planned).map(String::as_str).chain([""]);
         self.disk.sync_all(&folders.map(|path| self.disk.listed(path)).collect())?;
-        let added = before.paths.iter().filter(|it| it.was == Was::Nothing).map(|it| &*it.path);
-        self.keep_strays(added, new, survey)?;
+        self.keep_strays(&strays, new)?;
         let mut record = before.record.and_then(Record::from_kept);
         record.iter_mut().for_each(|old| old.installed.ready &= is_whole);
         self.take_back_pin(before.installed)?;

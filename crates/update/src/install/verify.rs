@@ -69,8 +69,9 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
 /// every start.
 pub fn installed(install: &Path) -> Result<Option<Installed>, Error> {
     let Some(disk) = existing(install)? else { return Ok(None) };
-    let Some(Record { installed, .. }) = Record::read(&disk)? else { return Ok(None) };
-    Ok(Some(Installed { ready: installed.ready && !missing::is_noted(&disk)?, ..installed }))
+    let Some(record) = Record::read(&disk)? else { return Ok(None) };
+    let ready = record.installed.ready && !missing::is_still_so(&disk, &record)?;
+    Ok(Some(Installed { ready, ..record.installed }))
 }
 
 /// The publisher to whom this folder is pinned.

@@ -62,6 +62,7 @@ fn a_game_in_which_a_repair_has_found_a_file_missing_is_not_ready_until_it_is_ba
         assert!(player.refusal(&withdrawn).to_string().contains("withdrawn"));
         if is_put_back {
             lay_out(player.root(), &game);
+            assert!(is_ready(&player));
         }
         player.is_offline = is_put_back;
         player.update(&made).unwrap();

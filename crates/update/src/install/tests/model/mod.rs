@@ -275,6 +275,11 @@ fn a_pak_outlasts_a_power_cut_while_the_next_is_tried_for_a_mapping() {
 }
 
 #[test]
+fn another_release_does_not_call_a_game_ready_with_a_killed_updates_empty_files() {
+    Story::new(911_337, Scope { links: true, paks: false, late_losses: false }).tell().unwrap();
+}
+
+#[test]
 fn random_updates_lose_nothing_and_end_in_the_right_tree() {
     explore(Scope { links: false, paks: false, late_losses: false });
 }
