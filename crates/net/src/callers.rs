@@ -37,6 +37,10 @@ pub(crate) struct Callers {
 pub(crate) struct Extras(Arc<AtomicU32>);
 
 impl Extras {
+    pub(crate) fn owed(&self) -> u32 {
+        self.0.load(Relaxed)
+    }
+
     pub(crate) fn on_unfinished(&self) {
         self.0.fetch_add(REPEATS, Relaxed);
     }
@@ -74,18 +78,14 @@ enum Source {
 }
 
 impl Callers {
-    pub(crate) fn new(links_max: usize, now: Instant) -> Self {
+    pub(crate) fn new(links_max: usize, extras: Extras, now: Instant) -> Self {
         Self {
             unproven: Share::default(),
             unproven_max: links_max.div_ceil(16),
             proven: LruCache::sparse(NonZero::<usize>::MIN.saturating_add(4 * links_max)),
             uplink: Bucket::new(now),
-            extras: Extras::default(),
+            extras,
         }
-    }
-
-    pub(crate) fn extras(&self) -> Extras {
-        self.extras.clone()
     }
 
     /// An address may hold no more places than are left, so it leaves half for the next.
@@ -146,7 +146,8 @@ mod tests {
     #[test]
     fn stalled_handshakes_from_a_few_addresses_leave_places_for_others() {
         for (free, strangers) in [(63, 1), (63, 8), (4, 1)] {
-            let (mut callers, mut stalled) = (Callers::new(72, Instant::now()), Vec::new());
+            let (mut callers, mut stalled) =
+                (Callers::new(72, Extras::default(), Instant::now()), Vec::new());
             let room = |taken: usize| Room { places: free - taken, price: None };
             for host in (0..strangers).cycle().take(1_000) {
                 stalled.extend(call(&mut callers, host, room(stalled.len()), Instant::now()));
@@ -159,7 +160,7 @@ mod tests {
     fn part_taken_by_one_caller(is_source: bool) -> f64 {
         let (handshake, mut now) = (Duration::from_millis(43), Instant::now());
         let room = Room { places: 63, price: Some(HandshakePrice::new(handshake, is_source)) };
-        let (mut callers, mut answered) = (Callers::new(72, now), 0);
+        let (mut callers, mut answered) = (Callers::new(72, Extras::default(), now), 0);
         for tick in 1..=3_000 {
             now += Duration::from_millis(20);
             answered += u32::from(call(&mut callers, 1, room, now).is_some());
@@ -180,11 +181,11 @@ mod tests {
     fn handshakes_that_are_never_finished_get_no_more_of_a_busy_source() {
         let (handshake, mut now) = (Duration::from_millis(14), Instant::now());
         let room = Room { places: 1_000, price: Some(HandshakePrice::new(handshake, true)) };
-        let (mut callers, mut answered) = (Callers::new(72, now), Vec::new());
+        let (mut callers, mut answered) = (Callers::new(72, Extras::default(), now), Vec::new());
         for tick in 0..3_000 {
             now += Duration::from_millis(20);
             if tick >= 150 && answered[tick - 150] {
-                callers.extras().on_unfinished();
+                callers.extras.on_unfinished();
             }
             answered.push(call(&mut callers, 1, room, now).is_some());
         }

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, broadcast};
 
 use crate::{
     Config,
+    callers::Extras,
     event::Reporter,
     lines::{Line, Lines},
     nat::Nat,
@@ -38,6 +39,7 @@ pub(crate) struct Host {
     pub(crate) dialling: Semaphore,
     /// Names each peer that a dial has got through to, and the swarm.
     pub(crate) answered: broadcast::Sender<(usize, [u8; 32])>,
+    pub(crate) extras: Extras,
     next_link: AtomicU64,
     pub(crate) lines: Arc<Lines>,
     connections: Mutex<HashMap<u64, Connection>>,
@@ -56,6 +58,7 @@ impl Host {
             places: Arc::new(Semaphore::new(config.links_max)),
             dialling: Semaphore::new(DIALS_AT_ONCE),
             answered: broadcast::Sender::new(ANSWERS_KEPT),
+            extras: Extras::default(),
             next_link: AtomicU64::new(0),
             lines,
             connections: Mutex::default(),

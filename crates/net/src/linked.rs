@@ -23,6 +23,7 @@ use tokio::{
 };
 
 use crate::{
+    callers::Extras,
     channel::{Channel, Hearing, Path, Secret},
     event::Event,
     host::Host,
@@ -73,6 +74,7 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
     }
     let (uses_udp, opened_at) = (!remote.is_relay() && line == Line::Internet, Instant::now());
     let (at, in_trouble) = (nat::socket_address(&remote), Notify::new());
+    let mut extras = connection.side().is_server().then_some(&host.extras);
     let hearing = tokio::select! {
         _ = connection.closed() => {
             host.pacer_of(link).remove(link);
@@ -85,13 +87,26 @@ pub(crate) async fn run(host: &Host, Opened { connection, remote, line, place }:
         never = follow_paths(host, link, &connection) => match never {},
         never = judge_udp(host, link, (&connection, at), &in_trouble), if uses_udp => match never {},
         never = ping(host, link, (&ping_quic, &connection), &in_trouble) => match never {},
+        never = charge_if_silent(host, link, &mut extras) => match never {},
     };
+    extras.filter(|_| hearing == Some(Hearing::Mute)).inspect(|it| it.on_unfinished());
     host.connections().remove(&link);
     if uses_udp {
         host.nat.ask_if_no_link_works();
     }
     host.reporter.report_holding(Event::Closed { link }, Some(place));
     uses_udp && hearing == Some(Hearing::Mute) && opened_at.elapsed() >= MUTE_AFTER
+}
+
+/// A caller that vanishes after its handshake draws as many repeats as one that never finishes it.
+async fn charge_if_silent(host: &Host, link: u64, extras: &mut Option<&Extras>) -> Infallible {
+    if extras.is_some() {
+        sleep(MUTE_AFTER).await;
+        let is_silent = |it: &Channel| it.hearing() == Hearing::Mute || it.is_unanswered();
+        let is_silent = host.pacer_of(link).channel(link).is_some_and(is_silent);
+        extras.take_if(|_| is_silent).inspect(|it| it.on_unfinished());
+    }
+    pending().await
 }
 
 fn open(host: &Host, link: u64, connection: &Connection, remote: &TransportAddr) -> Option<Orders> {
