@@ -11,17 +11,22 @@ the players had of them over its only copy. Nobody ever finished, in 7 runs of 7
 damaged generation again, but took blocks for it from anyone.
 
 **Fix.** The first sector to count as bad must fail for 10 s, and each must fail again after another part of the patch has been read past the cache.
-If nothing can be read, the volume is gone, and after those 10 s the peer exits with 1, having changed nothing. And a source asks for nothing of a
-damaged generation until a neighbour has it whole. Meanwhile it reads it again once an interval.
+If nothing can be read, the volume is gone, and after those 10 s the peer exits with 1, having changed nothing. And a source asks for a
+damaged generation only those who have it whole, and reads it again once an interval until one of them has delivered a block. A claim alone changes
+nothing. The same holds for damage that a small patch shows at a start. An origin still [keeps the sound blocks](rotten-origin-mends-slowly.md) at once, but
+an unreadable sector leaves none, so that writes nothing.
 
 **Test.** `a_volume_that_drops_out_is_waited_for_and_never_taken_for_damage` and `an_outage_is_waited_for_though_a_hole_can_be_read` in
 `crates/runtime/src/patch/sectors.rs`, `a_volume_that_drops_out_for_a_moment_is_not_taken_for_damage` in `crates/cli/tests/commands/get_faults.rs`,
 and `a_source_writes_nothing_over_what_nobody_has_whole_and_reads_it_again` in `crates/protocol/tests/rules/lingering.rs`. Each fails without its part
-of the fix.
+of the fix. Beside the last, `it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment`, `and_while_that_neighbour_is_asked_for_it_and_sends_nothing`
+and `and_if_the_outage_was_there_at_its_start` were run without the last fix, and failed.
 
 **Cost.** A run's first bad sector holds up a worker for 10 s, and so can delay a stop or a verdict by that much. A small patch on a disk that is bad
 throughout gives an error, and is not fetched again. A source no longer pieces a generation together from neighbours who each have only a part; one of
-them must finish it first.
+them must finish it first. While it waits for a first block it hashes up to 20 damaged generations in an interval.
+Real rot is mended a round trip later from neighbours who have only a part. At first they stayed unasked even after that, and in the random launch of seed 236, where every seeder
+rots at once, an expulsion took 2.05 intervals. With `once_a_holder_has_delivered_those_who_have_a_part_are_asked_at_once` it takes 1.93; before the fix it took 1.70.
 
 **Independent check.** An independent tester broke the first fix, which trusted one probe at once, with real outages of a loop device: a hole, a
 mapped page or the near part of a volume could still be read. The wait and the second reading were added for that. A bad stretch of 3 MiB had also
@@ -36,7 +41,10 @@ That tester also saw that what had waited for a generation did not go on once it
 An independent tester cut off a real block device for 5 s and for 14 s, with holes, mapped pages and part of the volume: nothing was overwritten in
 seven runs, and bad stretches of up to 3 MiB were mended. In 36 launches with real rot all players finished once a sound copy was put back or came
 online.
+That left a source that never read again once a neighbour had claimed the generation for a moment, which the last fix mends: with that tester's script all
+players then finished in 12 runs of 12, and nothing was overwritten.
 
-**Still open.** If part of a source's volume cannot be read for over 10 s while a neighbour claims to have that part, and then does not deliver, the source never reads it again, and may write
-over it, having set aside what it could read. With no other copy the launch stops. Left to try: keep reading until a holder has delivered, and write nothing before. The expected failure is
-`it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment`.
+**Still open.** If part of a source's volume takes writes but cannot be read for over 10 s, and a neighbour that claims to have that part sends some blocks of it and no
+more, or false ones, those lie over the sound bytes, of which only what could be read is set aside. With no other copy the launch stops. Blocks are written
+at once so that [a restart frees no polluter](a-restart-freed-a-polluter.md); gathering them in memory instead was not built. The expected failure is
+`and_after_it_has_sent_one_block_and_gone`.

@@ -84,6 +84,9 @@ pub enum Input {
         /// The generations that failed the last check. Empty means that the patch is saved.
         damaged: Vec<u32>,
     },
+    /// A source's generation that was once whole did not match at the start. The disk may have
+    /// failed only for a moment.
+    Doubt(u32),
     /// Whether the driver is fetching this generation elsewhere, so that we should not start on it.
     Reserve {
         /// The generation.

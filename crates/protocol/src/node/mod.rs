@@ -217,6 +217,7 @@ impl Node {
                 self.saved |= cx.role == Role::Player && damaged.is_empty();
                 damaged.into_iter().for_each(|generation| self.damage(generation))
             }
+            Input::Doubt(generation) => self.inventory.doubt(cx, generation),
             Input::FetchProof(culprit) => self.on_contact(culprit),
             Input::ProofSynced(culprit) => self.on_proof_synced(culprit),
             Input::ProofLost(culprit) => self.on_proof_lost(culprit),

@@ -173,10 +173,13 @@ impl Node {
         let was_whole = self.inventory.is_whole(generation);
         self.inventory.damage(&mut self.cx, generation);
         if was_whole && self.cx.role != Role::Player {
-            if self.download.holders(generation).is_empty() {
-                self.inventory.doubt(&self.cx, generation);
-            } else if self.cx.role == Role::Origin && !self.inventory.is_being_read(generation) {
+            self.inventory.doubt(&self.cx, generation);
+            if self.cx.role == Role::Origin
+                && !self.download.holders(generation).is_empty()
+                && !self.inventory.is_being_read(generation)
+            {
                 // Bad blocks go unnoticed until an origin can tag again, so it fetches as little as it can.
+                // A sector that cannot be read spoils every block, so in an outage this writes nothing.
                 self.inventory.salvage(&mut self.cx, generation);
             }
         }

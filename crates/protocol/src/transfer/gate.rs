@@ -122,6 +122,10 @@ impl Gate {
         let arrived = Arrived::now(cx, block);
         let arrival = arrived.arrival();
         let welcome = asked && self.hash.admits(generation, &signer);
+        // From the first block on, those who hold only a part may be asked too.
+        if welcome && inventory.is_doubted(generation) {
+            inventory.reopened.insert(generation);
+        }
         let partial = inventory
             .open
             .get_mut(&generation)

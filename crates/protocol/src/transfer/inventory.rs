@@ -124,7 +124,6 @@ impl Inventory {
         self.state(generation) == Some(State::Lacking)
             && !self.open.contains_key(&generation)
             && !self.generations[generation as usize].reserved
-            && !self.is_doubted(generation)
     }
 
     pub(crate) fn held_if_lacking(&self, generation: u32) -> Option<u8> {

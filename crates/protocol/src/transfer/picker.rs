@@ -101,27 +101,28 @@ impl Picker<'_> {
     fn room(&self, supplier: &Supplier, generation: u32) -> u8 {
         match self.inventory.open.get(&generation) {
             Some(partial) => self.gain(supplier, generation, partial),
-            None if self.inventory.open.len() < OPEN_MAX && self.is_new(generation) => {
+            None if self.inventory.open.len() < OPEN_MAX && self.is_new(supplier, generation) => {
                 supplier.rank(generation)
             }
             None => 0,
         }
     }
 
-    fn is_new(&self, generation: u32) -> bool {
-        self.inventory.is_untouched(generation) && self.may_pick(generation, 0)
+    fn is_new(&self, supplier: &Supplier, generation: u32) -> bool {
+        self.inventory.is_untouched(generation) && self.may_pick(supplier, generation, 0)
     }
 
     /// We hold, or have asked for, so many of its blocks.
-    fn may_pick(&self, generation: u32, held: u8) -> bool {
+    fn may_pick(&self, supplier: &Supplier, generation: u32, held: u8) -> bool {
         self.reserved != Some(generation)
+            && (!self.inventory.is_doubted(generation) || supplier.rank(generation) == FULL)
             && self.household.is_none_or(|household| household.is_ours(generation, held))
     }
 
     /// How many blocks the supplier might add to an open generation.
     fn gain(&self, supplier: &Supplier, generation: u32, partial: &Partial) -> u8 {
         let rank = supplier.rank(generation);
-        if rank == 0 || !self.may_pick(generation, partial.covered()) {
+        if rank == 0 || !self.may_pick(supplier, generation, partial.covered()) {
             return 0;
         }
         // A mix from a larger space than all that we have and expect is sure to be new.
@@ -151,9 +152,9 @@ impl Picker<'_> {
         }
         let count = cx.generations();
         let start = cx.rng.random_range(0..count);
-        let candidates = (start..count)
-            .chain(0..start)
-            .filter(|&generation| supplier.rank(generation) > 0 && self.is_new(generation));
+        let candidates = (start..count).chain(0..start).filter(|&generation| {
+            supplier.rank(generation) > 0 && self.is_new(supplier, generation)
+        });
         // Ties are broken by chance: the first after a long gap would be everyone's choice.
         let rarity = |&generation: &u32| (self.supply[generation as usize], cx.rng.random::<u8>());
         let generation = candidates.take(RARITY_SAMPLE).min_by_key(rarity)?;

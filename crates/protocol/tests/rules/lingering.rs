@@ -1,8 +1,8 @@
 //! A source, or a player that stays after its save, carries the whole patch even if its copy rots.
 
-use patchswarm_protocol::Role;
 use patchswarm_protocol::store::Disk;
 use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::{Input, Role, Stored};
 
 use crate::imports::import;
 use crate::rig::{Flaw, GENERATION_LEN, INTERVAL, Launch, ORIGIN, Rig};
@@ -103,19 +103,88 @@ fn a_source_writes_nothing_over_what_nobody_has_whole_and_reads_it_again() {
     assert!(serves(&mut rig, 0));
 }
 
+/// A source whose first generation has just read as noise, as in an outage. One neighbour has a part of
+/// it, and another claims to have it whole.
+fn source_in_an_outage(role: Role) -> Rig {
+    let mut rig = Rig::new(&Launch::of_generations(2), role);
+    rig.link(TAKER);
+    assert!(serves(&mut rig, 0));
+    rig.link_holder(ATTACKER);
+    rig.link(HONEST);
+    rig.say(HONEST, Message::Have(vec![(0, 20)]));
+    toggle_outage(&rig);
+    assert!(!serves(&mut rig, 0));
+    rig
+}
+
+fn toggle_outage(rig: &Rig) {
+    (0..GENERATION_LEN / 2).for_each(|at| rig.disk.rot(at));
+}
+
+fn reads_again_after_the_outage(rig: &mut Rig) -> bool {
+    toggle_outage(rig);
+    rig.wait(INTERVAL * 9 / 8);
+    rig.disk.starts_with(&rig.launch.bytes) && serves(rig, 0)
+}
+
+#[test]
+fn it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment() {
+    for role in [Role::Seeder, Role::Origin] {
+        let mut rig = source_in_an_outage(role);
+        rig.wait(INTERVAL / 4);
+        rig.hang_up(ATTACKER);
+        rig.wait(INTERVAL * 2);
+        assert_eq!(rig.upload(HONEST, 8, Flaw::None), 0);
+        assert!(reads_again_after_the_outage(&mut rig));
+    }
+}
+
+#[test]
+fn and_while_that_neighbour_is_asked_for_it_and_sends_nothing() {
+    for role in [Role::Seeder, Role::Origin] {
+        let mut rig = source_in_an_outage(role);
+        rig.wait(INTERVAL / 4);
+        crate::paced::say_serving(&mut rig, ATTACKER, true);
+        assert!(!rig.requests(ATTACKER).is_empty());
+        assert_eq!(rig.upload(HONEST, 8, Flaw::None), 0);
+        assert!(reads_again_after_the_outage(&mut rig));
+    }
+}
+
+#[test]
+fn and_if_the_outage_was_there_at_its_start() {
+    let mut rig = Rig::new(&Launch::of_generations(2), Role::Seeder);
+    toggle_outage(&rig);
+    rig.settings.stored = Stored::Unknown;
+    rig.restart();
+    rig.give(Input::Doubt(0));
+    rig.link(TAKER);
+    rig.link(HONEST);
+    rig.say(HONEST, Message::Have(vec![(0, 20)]));
+    rig.wait(INTERVAL * 2);
+    assert_eq!(rig.upload(HONEST, 8, Flaw::None), 0);
+    assert!(reads_again_after_the_outage(&mut rig));
+}
+
+#[test]
+fn once_a_holder_has_delivered_those_who_have_a_part_are_asked_at_once() {
+    let mut rig = source_in_an_outage(Role::Seeder);
+    crate::paced::say_serving(&mut rig, HONEST, true);
+    assert!(rig.requests(HONEST).is_empty());
+    assert_eq!(rig.upload(ATTACKER, 1, Flaw::None), 1);
+    assert!(!rig.requests(HONEST).is_empty());
+}
+
 /// See journal/bugs/an-outage-passed-for-rot.md.
 #[test]
-#[should_panic(expected = "known issue: a source never read its copy again")]
-fn it_reads_it_again_though_a_neighbour_claimed_to_have_it_for_a_moment() {
-    let mut rig = Rig::new(&Launch::of_generations(2), Role::Seeder);
-    rig.link(TAKER);
-    rig.link_holder(HONEST);
-    rig.disk.rot(0);
-    assert!(!serves(&mut rig, 0));
-    rig.hang_up(HONEST);
-    rig.disk.write(0, &rig.launch.bytes[..1]).unwrap();
-    rig.wait(INTERVAL * 4);
-    assert!(serves(&mut rig, 0), "known issue: a source never read its copy again");
+#[should_panic(expected = "known issue: one block was written over the only copy")]
+fn and_after_it_has_sent_one_block_and_gone() {
+    let mut rig = source_in_an_outage(Role::Seeder);
+    rig.wait(INTERVAL / 4);
+    assert_eq!(rig.upload(ATTACKER, 1, Flaw::None), 1);
+    rig.hang_up(ATTACKER);
+    let is_sound = reads_again_after_the_outage(&mut rig);
+    assert!(is_sound, "known issue: one block was written over the only copy");
 }
 
 #[test]

@@ -1,7 +1,8 @@
-//! A source's damaged generations that no neighbour has whole.
+//! A source's generations that were whole, and seem damaged.
 //!
-//! The few blocks that others hold could not mend one, and would be written over what may be the only
-//! copy. The disk may even have failed only for a moment. So it is left alone, and read again.
+//! The disk may have failed only for a moment, and the few blocks that others hold would be written over
+//! what may be the only copy. So each is read again, until a neighbour that has it whole delivers a block.
+//! A claim alone changes nothing: that neighbour's disk may have the same fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,30 +23,29 @@ impl Inventory {
         self.doubts.read_at.insert(generation, cx.now);
     }
 
-    pub(super) fn is_doubted(&self, generation: u32) -> bool {
-        self.doubts.read_at.contains_key(&generation)
+    /// Whether no block has been written over it yet, so that only a whole holder may be asked.
+    pub(in crate::transfer) fn is_doubted(&self, generation: u32) -> bool {
+        self.doubts.read_at.contains_key(&generation) && self.held_if_lacking(generation) == Some(0)
     }
 
     pub(crate) fn is_being_read(&self, generation: u32) -> bool {
         self.doubts.reading.contains(&generation)
     }
 
-    /// Lets those be fetched that a neighbour now `has_whole`, and reads each of the others once an interval.
-    pub(crate) fn tend_doubts(&mut self, cx: &mut Context, has_whole: impl Fn(u32) -> bool) {
-        let Self { doubts: Doubts { read_at, reading }, generations, reopened, .. } = self;
-        let is_settled = |&generation: &u32, _: &mut Time| {
-            let is_lacking = generations[generation as usize].state == State::Lacking;
-            !reading.contains(&generation) && (!is_lacking || has_whole(generation))
+    /// Reads each once an interval.
+    pub(crate) fn tend_doubts(&mut self, cx: &mut Context) {
+        self.doubts.read_at.retain(|&it, _| self.generations[it as usize].state != State::Whole);
+        let Doubts { read_at, reading } = &self.doubts;
+        let is_due = |&(&generation, &at): &(&u32, &Time)| {
+            cx.now - at >= cx.interval
+                && self.is_doubted(generation)
+                && !reading.contains(&generation)
         };
-        reopened.extend(read_at.extract_if(.., is_settled).map(|(generation, _)| generation));
-        let is_due =
-            |it: &(&u32, &mut Time)| cx.now - *it.1 >= cx.interval && !reading.contains(it.0);
         if reading.len() < INSPECTIONS_MAX
-            && let Some((&generation, at)) =
-                read_at.iter_mut().filter(is_due).min_by_key(|it| *it.1)
+            && let Some((&generation, _)) = read_at.iter().filter(is_due).min_by_key(|it| *it.1)
         {
-            *at = cx.now;
-            reading.insert(generation);
+            self.doubts.read_at.insert(generation, cx.now);
+            self.doubts.reading.insert(generation);
             cx.work(Task::Inspect { generation });
         }
     }
@@ -53,9 +53,7 @@ impl Inventory {
     /// False if this inspection was not of a doubted generation.
     pub(crate) fn read_again(&mut self, cx: &mut Context, generation: u32, intact: bool) -> bool {
         let was_doubted = self.doubts.reading.remove(&generation);
-        let is_lacking = self.held_if_lacking(generation).is_some();
-        if was_doubted && intact && is_lacking && !self.open.contains_key(&generation) {
-            self.doubts.read_at.remove(&generation);
+        if was_doubted && intact && self.is_doubted(generation) {
             self.set_whole(cx, generation);
         }
         was_doubted
