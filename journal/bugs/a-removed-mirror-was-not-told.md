@@ -1,6 +1,6 @@
 # No command said to tell a mirror that had been removed
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -9,11 +9,17 @@ the release from the old mirror, and exited with 0.
 
 **Cause.** The commands named only the mirrors in the latest list.
 
-**Fix.** They also name those in the manifest, and those in the list that they replace, which leads a player on to the next list.
+**Fix.** They also name those in the manifest, and those in the list that they replace, which leads a player on to the next list. An empty list leads nowhere, so
+`amend` also notes every mirror beside the key, in `PATCH.servers-so-far`, and both commands name those too.
 
-**Test.** `a_mirror_that_was_removed_is_named_for_each_upload` in `crates/cli/tests/commands/uploads.rs`.
+**Test.** `a_mirror_that_was_removed_is_named_for_each_upload` in `crates/cli/tests/commands/uploads.rs`. It was run without the note, and failed.
 
 **Cost.** An upload or two more.
 
 **Independent check.** The first tester's script passes. A second tester replaced the mirror twice, and an update that knew only the second mirror
 read the next list there, did not follow it, and installed the withdrawn release (3 of 3).
+A third found that `withdraw` named no upload once an amendment had added the only mirror and another had removed it, and an update that knew that mirror
+installed the release (3 of 3). The note was added for that.
+
+**Still open.** `withdraw` does not name a mirror that was both added and removed by amendments made with another copy of the publisher's key. No later list has it, and
+no peer keeps an earlier one. Upload there too. The expected failure is `so_is_one_that_was_added_and_removed_with_another_copy_of_the_key`.

@@ -14,6 +14,6 @@ unchanged, so two withdrawals need no order.
 
 **Test.** `origins_that_were_moved_or_added_are_still_found_afterwards` in `crates/cli/tests/commands/withdrawals.rs`.
 
-**Cost.** A change of format: earlier builds cannot read a file that holds both.
+**Cost.** A change of format: earlier builds cannot read a file that holds both. So the list [has a file of its own now](an-amendment-hid-a-withdrawal-from-old-launchers.md).
 
 **Independent check.** The script that first showed it passes, and so does the withdrawal in [the operator's drill](also-listened-on-a-withdrawn-releases-port.md).

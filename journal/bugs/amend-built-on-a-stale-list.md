@@ -14,6 +14,6 @@ meanwhile.
 
 **Test.** `nothing_is_built_on_a_list_that_nobody_has_confirmed_unless_that_is_asked_for` in `crates/cli/tests/commands/amendments.rs`.
 
-**Cost.** Moving an origin that is already dead, with no other peer in reach, needs the new option.
+**Cost.** Moving an origin that is already dead, with no other peer in reach, needs the new option. [So does any amendment while an origin is silent](amend-took-one-origins-word-for-all.md), by a later fix.
 
 **Independent check.** The script that first showed it passes. Nothing else was run.

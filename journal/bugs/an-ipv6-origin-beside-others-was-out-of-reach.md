@@ -13,6 +13,6 @@ such a list too, and nobody ever dialled its IPv6 origin.
 
 **Test.** `an_origin_that_peers_could_not_reach_from_their_socket_is_never_signed` in `crates/cli/tests/commands/amendments.rs`.
 
-**Cost.** Format: readers refuse a mixed list, which used to work while its IPv4 origin was up.
+**Cost.** Readers too refused a mixed list at first, which [stopped launches that were under way](an-upgrade-refused-a-mixed-list-of-origins.md).
 
 **Independent check.** In the first tester's scripts `amend` and `publish` now refuse a mixed list, and the withdrawal reaches the origin, its seeder and a newcomer. The changed test of addresses no longer spoils the second origin alone, but `a_mistyped_address_is_refused` still does, so nothing is checked less.

@@ -247,6 +247,7 @@ impl PeerArgs {
             manifest,
             location: Some(self.manifest.clone()),
             found_at,
+            also_at: Vec::new(),
             publisher: self.publisher,
             part,
             selected: None,

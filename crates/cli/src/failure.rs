@@ -72,10 +72,10 @@ pub(crate) enum Failure {
     )]
     NobodySaved,
     #[error(
-        "no peer answered, so this could undo an amendment that was made elsewhere, and nothing was \
-         written; run this again, name a running seeder with --peer, or add --origins-down"
+        "the origin at {0} did not answer, so this could undo an amendment that was made elsewhere, \
+         and nothing was written; run this again, or add --origins-down if nobody else has amended"
     )]
-    NobodyAsked,
+    NotAsked(String),
     #[error("another statement was made meanwhile, and it stands; run this again")]
     Outranked,
     #[error(
@@ -114,7 +114,7 @@ impl Failure {
             | Self::Outranked
             | Self::ReplacedAnother
             | Self::SameAsWithdrawn => Code::Conflict,
-            Self::NobodyTold(_) | Self::NobodySaved | Self::NobodyAsked => Code::Network,
+            Self::NobodyTold(_) | Self::NobodySaved | Self::NotAsked(_) => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::Proof { .. } => Code::BadProof,
         }

@@ -5,6 +5,7 @@
 mod args;
 mod blocking;
 mod command;
+mod earlier;
 mod environment;
 mod failure;
 mod http;

@@ -48,6 +48,11 @@ impl LogArgs {
     }
 }
 
+/// For a command that has no options for its log.
+pub(crate) fn install_for_warnings() {
+    LogArgs { log_format: None, log_level: LevelFilter::WARN }.install();
+}
+
 /// Each message is fixed text, so that it can be searched for, and the rest is in fields.
 pub(crate) fn report(report: &Report) {
     match report {

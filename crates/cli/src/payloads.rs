@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
     Controls, Error, Loaded, Manifest, Options, Part, amended_manifest, is_url,
-    load_manifest_unless_stopped, move_records, read_statements, statement_location,
+    load_manifest_unless_stopped, move_records, read_with_servers, statement_location,
 };
 use patchswarm_trust::Statement;
 use patchswarm_update::Release;
@@ -50,8 +50,17 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
     let mut all = vec![first];
     for public in also {
         let other = beside(&all[0], public)?;
-        if all.iter().all(|it| it.manifest.id() != other.manifest.id()) {
-            all.push(other);
+        match all.iter_mut().find(|it| it.manifest.id() == other.manifest.id()) {
+            None => all.push(other),
+            // It is served once, but a statement may lie in either place, now or later.
+            Some(same) => {
+                let mut known = other.manifest.statements().cloned().collect::<Vec<_>>();
+                for note in withdrawal_notes(&other).into_iter().flatten() {
+                    known.extend(read_with_servers(note).unwrap_or_default());
+                }
+                same.manifest = same.manifest.amended_by_any(&known);
+                same.also_at.extend(other.location.into_iter().chain(other.found_at));
+            }
         }
     }
     let top = all[0].state.clone();
@@ -67,7 +76,7 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
         }
         for note in withdrawal_notes(options).into_iter().flatten().chain(as_written(options)) {
             options.manifest =
-                options.manifest.amended_by_any(&read_statements(note).unwrap_or_default());
+                options.manifest.amended_by_any(&read_with_servers(note).unwrap_or_default());
         }
         move_records(elsewhere, &options.state, &options.manifest)?;
     }
@@ -131,12 +140,13 @@ fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
     let state = inner_state(&first.state, &manifest);
     let mut options = Options { manifest, state, ticket: None, record: None, ..first.clone() };
     options.mirrors.clear();
+    options.also_at.clear();
     (options.location, options.found_at) = (Some(location), found_at);
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {
         *path = public.join(Release::PAYLOADS);
     }
     if let Part::Seeder { .. } = options.part {
-        patchswarm_runtime::share_identity(&first.state, &options.state)?;
+        patchswarm_runtime::share_identity(&first.state, &options.state, &first.manifest)?;
     }
     Ok(options)
 }

@@ -82,12 +82,7 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
     let launch = Launch::prepare(&args.launch, manifest_path, &[&args.path])?;
     let (block_len, terms) = (args.launch.block_len(), launch.terms.clone());
     let manifest = hash_and_sign(&args.path, block_len, terms, &launch.publisher)?;
-    // A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
-    if let Some(earlier) = &args.launch.keys
-        && amended_in(earlier, &manifest)?.withdrawal().is_some()
-    {
-        return Err(Failure::SameAsWithdrawn);
-    }
+    args.launch.refuse_if_withdrawn(&manifest)?;
     launch.write(&manifest)?;
     answer(format_args!(
         "patch      {} ({})",
@@ -99,6 +94,16 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
 }
 
 impl LaunchArgs {
+    /// A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
+    pub(crate) fn refuse_if_withdrawn(&self, manifest: &Manifest) -> Result<(), Failure> {
+        match &self.keys {
+            Some(earlier) if amended_in(earlier, manifest)?.withdrawal().is_some() => {
+                Err(Failure::SameAsWithdrawn)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(crate) fn block_len(&self) -> Option<usize> {
         self.block_size.map(|bytes| bytes.try_into().unwrap_or(usize::MAX))
     }

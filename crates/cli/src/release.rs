@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
-use patchswarm_runtime::files;
+use patchswarm_runtime::files::{self, FileContext, Place};
 use patchswarm_update::{Recipe, Release, name_of};
 
 use crate::failure::Failure;
@@ -42,6 +42,11 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     let public = args.launch.out.join("public");
     let builds: Vec<_> = args.from.iter().chain([&args.build]).map(PathBuf::as_path).collect();
     let mut launch = Launch::prepare(&args.launch, public.join(Release::MANIFEST), &builds)?;
+    // A server or a mirror may still be reading an earlier release's.
+    let payloads = public.join(Release::PAYLOADS);
+    if files::if_present(payloads.symlink_metadata()).to("read", &payloads)?.is_some() {
+        return Err(Failure::WouldOverwrite(payloads));
+    }
     launch.terms.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let recipe = Recipe {
@@ -55,10 +60,18 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     };
 
     files::create_folder(&public)?;
-    let (payloads, bar) = (public.join(Release::PAYLOADS), Bar::new());
-    let watcher = |task: &str, done, total| bar.show(task, done, total);
-    let release = recipe.make(&payloads, launch.terms.clone(), &launch.publisher, &watcher)?;
-    drop(bar);
+    // Under another name, so that a run that fails leaves nothing in the way of the next.
+    let draft = Place::from(files::with_suffix(&payloads, ".new"));
+    files::if_present(draft.remove_file()).to("delete", &draft)?;
+    let make = || {
+        let bar = Bar::new();
+        let watcher = |task: &str, done, total| bar.show(task, done, total);
+        let release = recipe.make(&draft, launch.terms.clone(), &launch.publisher, &watcher)?;
+        args.launch.refuse_if_withdrawn(release.manifest())?;
+        draft.move_to(&payloads.as_path().into()).to("rename", &draft)?;
+        Ok::<_, Failure>(release)
+    };
+    let release = make().inspect_err(|_| drop(draft.remove_file()))?;
     launch.write(release.manifest())?;
 
     let (index, id) = (release.index(), release.manifest().id());

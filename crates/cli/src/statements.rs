@@ -8,14 +8,16 @@ use clap::Args;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_runtime::files::{self, Lock, Readers};
 use patchswarm_runtime::{
-    Error, Exchange, exchange_statements, is_url, load_manifest, load_manifest_as_published,
-    read_statements, statement_location, without_password,
+    Error, Exchange, is_url, load_manifest, load_manifest_as_published, read_with_servers,
+    servers_location, statement_location, without_password,
 };
-use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement};
+use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement, StatementError};
 use patchswarm_update::Release;
 
 use crate::args::{parse_contact, parse_origin};
+use crate::earlier::Earlier;
 use crate::failure::Failure;
+use crate::log;
 use crate::payloads::mirror_urls;
 use crate::screen::print;
 
@@ -60,35 +62,50 @@ pub(crate) struct AmendArgs {
     /// Stop using a web mirror
     #[arg(long, value_name = "URL")]
     remove_mirror: Vec<String>,
-    // Gains an amendment while no peer answers; nothing was measured. Off because one that is built
-    // on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
+    // Gains an amendment while an origin does not answer; nothing was measured. Off because one that is
+    // built on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
     // statement in hand. See journal/bugs/amend-built-on-a-stale-list.md.
-    /// Go on if no peer answers; the statement beside the manifest must then be the latest
+    /// Go on though an origin does not answer; it must then hold no later statement than this command finds
     #[arg(long)]
     origins_down: bool,
 }
 
 pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
+    log::install_for_warnings();
     let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open_at_any_cost()?;
     let change = Change::withdrawal(manifest.id(), &args.reason);
     let peers = args.common.peers(&manifest.terms().origins);
-    args.common.announce(&manifest, &sign(&manifest, &publisher, change)?, &peers).map(drop)
+    args.common.announce(&manifest, &sign(&manifest, &publisher, change)?, peers).map(drop)
 }
 
 pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
+    log::install_for_warnings();
     let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open()?;
+    let mut earlier = Earlier::read(&args.common.publisher_key, &manifest);
     // A statement replaces whole lists, so it must build on the latest, wherever that was made.
-    let before = exchange_statements(&manifest, &args.common.peers(&manifest.terms().origins))?;
+    let mut asked = args.common.peers(&manifest.terms().origins);
+    let mut before = earlier.exchange(&manifest, &mut asked)?;
+    // That list may name origins that ours did not, and one of them may hold a later one still.
+    while (before.manifest.terms().origins.iter())
+        .any(|it| !before.answered.contains(&it.key) && !asked.contains(it))
+    {
+        asked = args.common.peers(&before.manifest.terms().origins);
+        before = earlier.exchange(&before.manifest, &mut asked)?;
+    }
     let old = &before.manifest;
     if let Some(reason) = old.withdrawal() {
         return Err(Error::Withdrawn(reason.into()).into());
     }
-    let new = sign(old, &publisher, args.change(&before)?)?;
-    if before.answered.is_empty() && !args.origins_down {
-        return Err(Failure::NobodyAsked);
+    let new = sign(old, &publisher, args.change(&before, &earlier)?)?;
+    new.check_family().map_err(StatementError::from)?;
+    // One receipt confirms an amendment, so any one origin may be alone in holding the latest.
+    let silent = old.terms().origins.iter().find(|it| !before.answered.contains(&it.key));
+    if let Some(silent) = silent.filter(|_| !args.origins_down) {
+        return Err(Failure::NotAsked(silent.address.clone()));
     }
+    earlier.note([old, &new]);
 
     let (old, origins) = (&old.terms().origins, &new.terms().origins);
     for index in old.len()..origins.len() {
@@ -102,13 +119,13 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
         print(format_args!("secret     {}", path.display()));
     }
     // An origin that is to move may not have done so yet, and one that is added has had no key.
-    let running =
-        old.iter().zip(origins).map(|(old, new)| match before.answered.contains(&old.key) {
-            true => old.clone(),
-            false => new.clone(),
-        });
+    let running = origins[..old.len()].iter().map(|new| {
+        let answered =
+            asked.iter().rfind(|it| it.key == new.key && before.answered.contains(&it.key));
+        answered.unwrap_or(new).clone()
+    });
     let peers = args.common.peers(&running.collect::<Vec<_>>());
-    let replaced = args.common.announce(&before.manifest, &new, &peers)?;
+    let replaced = args.common.announce(&before.manifest, &new, peers)?;
     match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
         true => Err(Failure::ReplacedAnother),
         false => Ok(()),
@@ -117,7 +134,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
 
 impl AmendArgs {
     /// A peer still holds `earlier` if it has missed the last amendment, which may have been this one.
-    fn change(&self, before: &Exchange) -> Result<Change, Failure> {
+    fn change(&self, before: &Exchange, noted: &Earlier) -> Result<Change, Failure> {
         let (old, earlier) = (&before.manifest, before.replaced.as_ref());
         let mut origins: Vec<_> = old.terms().origins.iter().map(|it| it.address.clone()).collect();
         for (index, address) in &self.move_origin {
@@ -127,6 +144,7 @@ impl AmendArgs {
         let mut mirrors = old.terms().mirrors.clone();
         for url in &mirror_urls(old, &self.remove_mirror) {
             let was_listed = old.published_mirrors().contains(url)
+                || noted.mirrors().any(|it| it == without_password(url))
                 || earlier.is_some_and(|it| matches!(&it.change, Change::Servers { mirrors, .. } if mirrors.contains(url)));
             if !was_listed && !old.terms().mirrors.contains(url) {
                 // With no peer to show the earlier list, nothing says that the last run was not this one.
@@ -181,11 +199,13 @@ impl StatementArgs {
         Ok((amended_in(&folder, &manifest)?, publisher))
     }
 
-    /// A withdrawal builds on no earlier statement, so a damaged one is moved out of its way, or passed over.
+    /// A withdrawal builds on no earlier statement, so one that is damaged or unreadable is moved out of its way, or passed over.
     fn open_at_any_cost(&self) -> Result<(Manifest, Identity), Failure> {
         loop {
             match self.open() {
-                Err(Failure::Runtime(Error::Statement { path, .. })) => {
+                Err(Failure::Runtime(Error::Statement { path, .. } | Error::File { path, .. }))
+                    if is_url(&path) || path.extension().is_some_and(|it| it == "statement") =>
+                {
                     let aside = files::with_suffix(&path, ".damaged");
                     if is_url(&path) || std::fs::rename(&path, &aside).is_err() {
                         print(format_args!("damaged    {}", path.display()));
@@ -204,7 +224,7 @@ impl StatementArgs {
         let mut manifest = load_manifest(&self.manifest, Some(publisher.id()))
             .or_else(|_| load_manifest_as_published(&self.manifest, publisher.id()))?;
         for path in statements_in(&self.publisher_key.with_file_name(""), &manifest) {
-            manifest = manifest.amended_by_any(&read_statements(path).unwrap_or_default());
+            manifest = manifest.amended_by_any(&read_with_servers(path).unwrap_or_default());
         }
         Ok((manifest, publisher))
     }
@@ -219,12 +239,14 @@ impl StatementArgs {
 
     /// The URLs beside which players may look for a statement. One that has heard of no amendment,
     /// or not of this one, asks mirrors that have been removed since.
-    fn urls(&self, old: &Manifest, new: &Manifest) -> Vec<String> {
+    fn urls(&self, old: &Manifest, new: &Manifest, earlier: &Earlier) -> Vec<String> {
         let own = self.manifest.to_str().filter(|_| is_url(&self.manifest));
         let mut urls = Vec::from_iter(own.map(String::from));
         for mirrors in [&new.terms().mirrors[..], &old.terms().mirrors, new.published_mirrors()] {
             add_missing(&mut urls, mirrors);
         }
+        urls.iter_mut().for_each(|url| *url = without_password(url));
+        add_missing(&mut urls, &Vec::from_iter(earlier.mirrors().map(String::from)));
         urls
     }
 
@@ -242,31 +264,26 @@ impl StatementArgs {
         &self,
         old: &Manifest,
         manifest: &Manifest,
-        peers: &[Origin],
+        mut peers: Vec<Origin>,
     ) -> Result<Option<Statement>, Failure> {
         let path = self.statement_path(manifest);
-        let write = |manifest: &Manifest| {
-            files::write_durably(
-                &path,
-                &Statement::to_file(manifest.statements()),
-                Readers::Everyone,
-            )
-        };
+        let write = |manifest: &Manifest| write_statements(&path, manifest);
         let mut written = write(manifest);
         match &written {
             Ok(()) => print(format_args!("public     {}", path.display())),
             Err(error) => print(format_args!("unwritten  {error}")),
         }
 
+        let earlier = Earlier::read(&self.publisher_key, manifest);
         let Exchange { manifest: latest, replaced, answered, informed } =
-            exchange_statements(manifest, peers)?;
+            earlier.exchange(manifest, &mut peers)?;
         if !latest.statements().eq(manifest.statements()) {
             written = write(&latest);
         }
         if latest.statement() != manifest.statement() {
             return Err(Failure::Outranked);
         }
-        for Origin { key, address } in peers {
+        for Origin { key, address } in &peers {
             let outcome = match (informed.contains(key), answered.contains(key)) {
                 (true, _) => "told      ",
                 (false, true) => "not saved ",
@@ -281,8 +298,8 @@ impl StatementArgs {
             tracing::warn!(%error, "the swarm has been told, but there is no file to upload; run this again where it can be written");
             return Ok(replaced);
         }
-        for url in &self.urls(old, &latest) {
-            let copy = statement_location(Path::new(&without_password(url)));
+        for url in &self.urls(old, &latest, &earlier) {
+            let copy = statement_location(Path::new(url));
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
         }
         match (informed.is_empty(), answered.is_empty()) {
@@ -293,12 +310,25 @@ impl StatementArgs {
     }
 }
 
+/// The file at `path` gets only the one that outranks, which every launcher can read.
+fn write_statements(path: &Path, manifest: &Manifest) -> Result<(), Error> {
+    let write = |path: &Path, statement| {
+        files::write_durably(path, &Statement::to_file(statement), Readers::Everyone)
+    };
+    if let servers @ Some(_) = manifest.statements().nth(1)
+        && let Err(error) = write(&servers_location(path), servers)
+    {
+        tracing::warn!(%error, "the last list of servers was not kept");
+    }
+    write(path, manifest.statement())
+}
+
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
 /// given the manifest's path or its URL.
 pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
     let mut manifest = manifest.clone();
     for path in statements_in(keys, &manifest) {
-        manifest = manifest.amended_by_any(&read_statements(path)?);
+        manifest = manifest.amended_by_any(&read_with_servers(path)?);
     }
     Ok(manifest)
 }

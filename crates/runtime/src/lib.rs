@@ -75,7 +75,7 @@ pub use error::Error;
 pub use host::Host;
 pub use location::{
     Loaded, Tell, is_url, load_manifest, load_manifest_as_published, load_manifest_unless_stopped,
-    read_statements, statement_location,
+    read_statements, read_with_servers, servers_location, statement_location,
 };
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{Selected, cancel_download};

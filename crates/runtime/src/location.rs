@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, without_password};
-use patchswarm_trust::{Manifest, PeerId, Statement, StatementError};
+use patchswarm_trust::{Change, Manifest, PeerId, Statement, StatementError};
 use tokio::time::{sleep, timeout};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -173,7 +173,7 @@ fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
 /// The statements beside a manifest that is a file, unchecked.
 pub(crate) fn read_beside(file: &Path, manifest: &Manifest) -> Result<Vec<Statement>, Error> {
     let path = statement_location(file);
-    unless_damaged(read_statements(path.clone())?, manifest)
+    unless_damaged(read_with_servers(path.clone())?, manifest)
         .map_err(|reason| Error::Statement { path, reason })
 }
 
@@ -184,6 +184,22 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
     }
     Statement::from_file(&files::read_small(&path)?)
         .map_err(|reason| Error::Statement { path, reason })
+}
+
+/// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
+/// file. A program of version 1 takes a file that holds both for none.
+pub fn servers_location(statement: &Path) -> PathBuf {
+    files::with_suffix(statement, ".servers")
+}
+
+/// The same as [`read_statements`] and, if there is a withdrawal, the [list](servers_location) beside it
+/// as far as that can be read.
+pub fn read_with_servers(path: PathBuf) -> Result<Vec<Statement>, Error> {
+    let (servers, mut statements) = (servers_location(&path), read_statements(path)?);
+    if statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. })) {
+        statements.extend(read_statements(servers).unwrap_or_default());
+    }
+    Ok(statements)
 }
 
 /// Whatever a web server sends for a missing file counts as none. But one that fails to answer may

@@ -22,6 +22,8 @@ pub struct Options {
     pub location: Option<PathBuf>,
     /// Where a redirect led from there. A statement is looked for beside both.
     pub found_at: Option<PathBuf>,
+    /// Other copies of the manifest, beside which a running server looks too.
+    pub also_at: Vec<PathBuf>,
     /// The key that must have signed the manifest. Anyone can sign one, so a launcher sets this.
     pub publisher: Option<PeerId>,
     /// What the peer does, and with which file or folder.
@@ -144,6 +146,7 @@ impl Options {
             manifest,
             location: None,
             found_at: None,
+            also_at: Vec::new(),
             publisher: None,
             part,
             selected: None,

@@ -150,6 +150,7 @@ impl Manifest {
     ) -> Result<Self, ManifestError> {
         // Before hashing, which takes a while.
         terms.check()?;
+        terms.check_family(&terms.origins[0])?;
         let values = generation_values(patch, layout)?;
         let file_hash = Subtree::whole(layout.size()).value_of_generations(&values);
         let spare = |index| amending::spare_key(publisher, terms.admission, file_hash, index).id();

@@ -114,7 +114,6 @@ impl Terms {
                 return Err(TermsError::Address(origin.address.clone()));
             }
         }
-        self.check_family(&self.origins[0])?;
         if self.mirrors.len() > MIRRORS_MAX {
             return Err(TermsError::MirrorCount(self.mirrors.len()));
         }
@@ -130,7 +129,8 @@ impl Terms {
         Ok(())
     }
 
-    /// Whether a peer that can dial `origin` can dial all of these.
+    /// Whether a peer that can dial `origin` can dial all of these. It is a rule for signing only:
+    /// programs of version 1 signed such lists, and those launches must still be served and withdrawn.
     pub(crate) fn check_family(&self, origin: &Origin) -> Result<(), TermsError> {
         let other = self.origins.iter().find(|it| it.is_ipv6() != origin.is_ipv6());
         other.map_or(Ok(()), |it| Err(TermsError::OtherFamily(it.address.clone())))

@@ -3,9 +3,19 @@
 use patchswarm_runtime::{exchange_statements, files};
 use patchswarm_trust::{Change, Statement};
 
-use crate::harness::{Launch, MIB, Process};
+use crate::harness::{Launch, MIB, Process, free_port};
 use crate::statements::{AS_PUBLISHER, STATEMENT};
 use crate::updates::{self, MANIFEST};
+
+/// It has its own copy of the manifest, and so finds no statement by itself.
+pub(crate) fn distant_origin(launch: &Launch, index: u8, port: u16) -> Process {
+    launch.write(&format!("manifest-{index}"), launch.read("pub/patch.manifest"));
+    let line = format!("origin manifest-{index} patch --key pub/origin-{index}.key --no-http");
+    let mut origin =
+        Process::spawn(launch.command(&format!("{line} --json --listen 127.0.0.1:{port}")));
+    origin.expect("started");
+    origin
+}
 
 #[test]
 fn a_mistyped_address_is_never_signed() {
@@ -36,7 +46,7 @@ fn an_origin_whose_name_makes_no_url_stops_nobody_and_can_be_put_right() {
     let _origin = launch.origin();
     launch.succeed(&format!("amend {AS_PUBLISHER} --add-origin xn--a.localhost:1"));
     launch.get("out", "").expect_success();
-    launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 1=localhost:1"));
+    launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 1=localhost:1 --origins-down"));
 }
 
 #[test]
@@ -63,8 +73,9 @@ fn a_releases_mirror_is_named_by_its_public_folder() {
 fn amendments_that_are_started_together_all_take_effect() {
     let launch = Launch::new(MIB, "--open");
     let mut origin = launch.origin();
-    let amend =
-        |port| launch.command(&format!("amend {AS_PUBLISHER} --add-origin localhost:{port}"));
+    // The second does not hear from the origin that the first has added.
+    let line = format!("amend {AS_PUBLISHER} --origins-down");
+    let amend = |port| launch.command(&format!("{line} --add-origin localhost:{port}"));
     let commands = [1, 3].map(|port| Process::spawn(amend(port)));
     commands.into_iter().for_each(|mut command| command.expect_success());
     origin.expect("amended");
@@ -76,7 +87,7 @@ fn amendments_that_are_started_together_all_take_effect() {
 #[test]
 fn one_that_replaces_an_amendment_from_another_machine_says_so() {
     let launch = Launch::new(MIB, "--open");
-    let _origin = launch.origin();
+    let _origin = distant_origin(&launch, 0, launch.port);
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     let mut slow = launch.command(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1"));
     let held_once = r#"int fsync(int file) {
@@ -108,10 +119,7 @@ fn a_removal_that_nobody_heard_of_can_be_run_again() {
     let remove = "--remove-mirror http://localhost:1/a --remove-mirror http://localhost:1/b";
     let line = format!("amend {AS_PUBLISHER} {remove}");
     launch.fail(&format!("{line} --origins-down"), 7, "run this again");
-    // The origin must not find it by itself.
-    std::fs::rename(launch.path(STATEMENT), launch.path("kept")).unwrap();
-    let _origin = launch.origin();
-    std::fs::rename(launch.path("kept"), launch.path(STATEMENT)).unwrap();
+    let _origin = distant_origin(&launch, 0, launch.port);
     launch.succeed(&line);
 }
 
@@ -124,4 +132,69 @@ fn a_removal_can_be_run_again_while_the_origin_is_still_down() {
     let line = format!("amend {AS_PUBLISHER} --remove-mirror http://localhost:1/b --origins-down");
     launch.fail(&line, 7, "run this again");
     launch.fail(&line, 7, "run this again");
+}
+
+/// The silent origin could be the only one to have confirmed a later list.
+#[test]
+fn nor_on_a_list_that_only_some_origins_have_confirmed() {
+    let (launch, port) = (Launch::new(1000, "--open"), free_port());
+    let _origin = distant_origin(&launch, 0, launch.port);
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-origin localhost:{port}"));
+    std::fs::remove_file(launch.path(STATEMENT)).unwrap();
+    let line = format!("amend {AS_PUBLISHER} --add-origin localhost:1");
+    launch.fail(&line, 7, &format!("localhost:{port} did not answer"));
+    assert!(!launch.has(STATEMENT) && !launch.has("pub/origin-2.key"));
+
+    let _added = distant_origin(&launch, 1, port);
+    launch.succeed(&line);
+}
+
+#[test]
+fn an_origin_that_has_not_moved_yet_is_told_where_it_still_is() {
+    let (launch, port) = (Launch::new(1000, "--open"), free_port());
+    launch.write(STATEMENT, moved_to(&launch, &format!("localhost:{port}")));
+    let mut origin = distant_origin(&launch, 0, port);
+    launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 0=localhost:1"));
+    let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    assert!(said.contains(&format!("told       localhost:{port}")), "{said}");
+    origin.expect("withdrawn");
+}
+
+#[test]
+fn a_running_server_takes_an_amendment_that_is_put_beside_its_manifest_and_goes_on_looking() {
+    let launch = Launch::new(1000, "--open");
+    let mut seeder = launch.seed("patch", "");
+    seeder.expect("started");
+    launch.write(STATEMENT, moved_to(&launch, "localhost:1"));
+    assert_eq!(seeder.expect("amended")["origins"][0], "localhost:1");
+    launch.write(STATEMENT, crate::withdrawals::withdrawal(&launch));
+    seeder.expect("withdrawn");
+}
+
+fn moved_to(launch: &Launch, address: &str) -> Vec<u8> {
+    let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
+    let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
+    let change = Change::Servers { serial: 1, origins: vec![address.into()], mirrors: Vec::new() };
+    Statement::to_file([&Statement::issue(&manifest, &publisher, change)])
+}
+
+#[test]
+fn one_that_an_older_program_signed_holds_though_it_would_not_be_signed_now() {
+    let launch = Launch::new(1000, "--open");
+    launch.write(STATEMENT, moved_to(&launch, "[::1]:1"));
+    let said = launch.command(&format!("withdraw {AS_PUBLISHER}")).output().unwrap().stdout;
+    assert!(String::from_utf8(said).unwrap().contains("no answer  [::1]:1"));
+}
+
+#[test]
+fn a_damaged_amendment_is_not_passed_over_in_silence() {
+    let launch = Launch::new(1000, "--open");
+    let _origin = distant_origin(&launch, 0, launch.port);
+    let mut file = moved_to(&launch, "localhost:1");
+    *file.last_mut().unwrap() ^= 1;
+    launch.write(STATEMENT, file);
+    let mut amend =
+        launch.command(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1"));
+    let said = String::from_utf8(amend.output().unwrap().stderr).unwrap();
+    assert!(said.contains("ignoring a statement"), "{said}");
 }

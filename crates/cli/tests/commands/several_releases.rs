@@ -310,3 +310,33 @@ fn a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdra
         Process::spawn(command).expect("withdrawn");
     }
 }
+
+#[test]
+fn a_withdrawal_counts_in_a_folder_whose_release_is_also_the_first() {
+    for is_there_at_the_start in [true, false] {
+        let launch = two_releases();
+        let manifest = "pub1/public/release.manifest";
+        launch.write("first", launch.read(manifest));
+        launch.write("payloads", launch.read("pub1/public/release.payloads"));
+        let withdraw = || {
+            let withdrawal = withdrawal_of(&launch, manifest, "pub2/publisher.key");
+            launch.write(&format!("{manifest}.statement"), withdrawal);
+        };
+        is_there_at_the_start.then(withdraw);
+        let mut seeder = launch.start("seed first payloads --also pub1/public");
+        if !is_there_at_the_start {
+            seeder.expect("started");
+            withdraw();
+        }
+        seeder.expect("withdrawn");
+    }
+}
+
+#[test]
+fn a_seeder_of_open_releases_that_has_lost_its_identity_becomes_a_new_peer() {
+    let launch = two_releases();
+    fs::create_dir(launch.path("state")).unwrap();
+    launch.write("state/identity.key", "damaged");
+    let line = "seed pub1/public/release.manifest pub1/public --also pub2/public --state state";
+    launch.start(line).expect("started");
+}

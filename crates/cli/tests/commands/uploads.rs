@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
+use patchswarm_trust::Statement;
+
 use crate::harness::Launch;
 use crate::statements::{AS_PUBLISHER, STATEMENT};
 use crate::web::{reply, scripted};
@@ -35,7 +37,43 @@ fn a_mirror_that_was_removed_is_named_for_each_upload() {
         assert!([old, new].iter().all(|it| said.contains(&format!("/{it}.statement"))), "{said}");
     }
     let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
-    assert!(said.contains("/a.statement") && said.contains("/c.statement"), "{said}");
+    assert!(["a", "b", "c"].iter().all(|it| said.contains(&format!("/{it}.statement"))), "{said}");
+}
+
+/// See journal/bugs/a-removed-mirror-was-not-told.md.
+#[test]
+#[should_panic(expected = "known issue: a mirror that was removed elsewhere is not named")]
+fn so_is_one_that_was_added_and_removed_with_another_copy_of_the_key() {
+    let launch = Launch::new(1, "--open");
+    let _origin = launch.origin();
+    launch.write("publisher.key", launch.read("pub/publisher.key"));
+    for change in ["add", "remove"] {
+        launch.succeed(&format!("amend {AS_PUBLISHER} --{change}-mirror http://localhost:1/b"));
+    }
+    let said = launch.succeed("withdraw pub/patch.manifest --publisher-key publisher.key");
+    assert!(said.contains("/b."), "known issue: a mirror that was removed elsewhere is not named");
+}
+
+/// A launcher of version 1 takes a file of two statements for none.
+#[test]
+fn a_withdrawal_lies_alone_in_its_file_after_an_amendment_too() {
+    let launch = Launch::new(1, "--open");
+    let _origin = launch.origin();
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    let file = launch.read(STATEMENT);
+    assert!(Statement::begins_as_withdrawal(&file));
+    assert_eq!(Statement::from_file(&file).unwrap().len(), 1);
+}
+
+/// Not even root can read a folder as a file.
+#[test]
+fn an_earlier_statement_that_cannot_be_read_stops_no_withdrawal() {
+    let launch = Launch::new(1, "--open");
+    let mut origin = launch.origin();
+    fs::create_dir(launch.path(STATEMENT)).unwrap();
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    origin.expect("withdrawn");
 }
 
 #[test]

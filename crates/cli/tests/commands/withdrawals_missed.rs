@@ -221,7 +221,8 @@ fn one_that_was_made_by_url_is_not_overwritten_by_an_amendment_by_path() {
 #[test]
 fn a_seeder_that_missed_a_move_tells_the_origin_at_its_new_address() {
     let (launch, port) = (Launch::new(MIB, "--open"), free_port());
-    let mut seeder = launch.seed("patch", "");
+    launch.write("manifest", launch.read("pub/patch.manifest"));
+    let mut seeder = launch.start("seed manifest patch");
     let contact = seeder.contact();
     let moved = format!("--origins-down --move-origin 0=localhost:{port}");
     launch.fail(&format!("amend {AS_PUBLISHER} {moved}"), 7, "has not heard yet");

@@ -162,7 +162,7 @@ impl Driver {
             news: vec![Report::Started { peer, role, listen }],
         };
         if role != Role::Player {
-            driver.audience.lookout.spawn(lookout::watch(options));
+            driver.audience.lookout.spawn(lookout::Lookout::new(options).watch());
         }
         if is_resumed {
             driver.ask_before_saving(options);

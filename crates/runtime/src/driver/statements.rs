@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, sleep};
 
 use super::exchange::Exchange;
+use super::lookout::Lookout;
 use super::question::Question;
 use super::{Driver, joined};
 use crate::{Error, Options, Report};
@@ -49,8 +50,8 @@ pub(super) struct Audience {
     question: JoinSet<Result<Exchange, Error>>,
     /// That question, until it is settled. An amendment may name other origins to put it to.
     unsettled: Option<Question>,
-    /// A server's, for a withdrawal beside its manifest.
-    pub(super) lookout: JoinSet<Result<Vec<Statement>, Error>>,
+    /// A server's, for a statement beside its manifest.
+    pub(super) lookout: JoinSet<(Lookout, Result<Vec<Statement>, Error>)>,
     last_closed_at: Option<Time>,
     /// How much had come from mirrors by then, unless the download was all here.
     mirror_bytes_then: Option<u64>,
@@ -80,7 +81,13 @@ impl Audience {
                 }
                 Ok(answer.iter().flat_map(|it| it.manifest.statements().cloned()).collect())
             }
-            Some(found) = self.lookout.join_next() => joined(found),
+            Some(found) = self.lookout.join_next() => {
+                let (lookout, found) = joined(found);
+                if found.as_ref().is_ok_and(|it| it.iter().all(|it| matches!(it.change, Change::Servers { .. }))) {
+                    self.lookout.spawn(lookout.watch());
+                }
+                found
+            }
             else => pending().await,
         }
     }

@@ -53,9 +53,15 @@ pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
 }
 
 /// Gives the state folder `to` the identity of `from`, as peers that share a [`Host`](crate::Host)
-/// must have.
-pub fn share_identity(from: &Path, to: &Path) -> Result<(), Error> {
-    peer_key(from)?;
+/// must have. `from` is for that `manifest`, on which it depends whether a lost identity can be replaced.
+pub fn share_identity(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), Error> {
+    match peer_key(from) {
+        Err(Error::IdentityDamaged(_)) if manifest.terms().open => {
+            let (_lock, from) = lock(from.into())?;
+            identity::restore(&from, true)?;
+        }
+        found => _ = found?,
+    }
     let (_lock, to) = lock(to.into())?;
     let missing = || Error::IdentityDamaged(from.join(identity::IDENTITY));
     identity::replace(&to, &identity::read(&Place::named_folder(from))?.ok_or_else(missing)?)

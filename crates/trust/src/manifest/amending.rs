@@ -39,9 +39,14 @@ impl Manifest {
             amendment.terms.origins = self.origin_keys().zip(origins).map(origin).collect();
             amendment.terms.mirrors.clone_from(mirrors);
             amendment.terms.check()?;
-            amendment.terms.check_family(&self.published_origins()[0])?;
         }
         Ok(Self(self.0.clone(), Some(Arc::new(amendment))))
+    }
+
+    /// Fails if peers could not reach all of these origins from one socket. To be asked before a new
+    /// list is announced.
+    pub fn check_family(&self) -> Result<(), TermsError> {
+        self.terms().check_family(&self.published_origins()[0])
     }
 
     /// Whether the publisher made this statement for this patch, whatever has outranked it since.

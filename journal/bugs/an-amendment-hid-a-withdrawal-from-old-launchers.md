@@ -1,0 +1,17 @@
+# After an amendment, a launcher of version 1 could not read the withdrawal
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** The operator amended a launch, withdrew it, and made every upload. A player with the older program saved the withdrawn patch from a mirror, in 6 runs of 6.
+
+**Cause.** [The file held the withdrawal and then the list of servers](a-withdrawal-erased-the-addresses.md). Version 1 refuses such a file, and on the web takes it for none.
+It can link with no peer of version 2, so nothing else could tell it.
+
+**Fix.** The file holds the withdrawal alone. The list goes into a second file, whose name ends in `.statement.servers`, and is read with a withdrawal that lies on
+a disk. A file that holds both is still read.
+
+**Test.** `a_withdrawal_lies_alone_in_its_file_after_an_amendment_too` in `crates/cli/tests/commands/uploads.rs`. It was run without the fix, and failed.
+
+**Cost.** A moved or added origin that starts after the withdrawal with an empty state folder needs both files, and its manifest on a disk, to find its address.

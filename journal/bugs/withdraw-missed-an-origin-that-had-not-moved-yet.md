@@ -1,0 +1,15 @@
+# `withdraw` did not call an origin that had not moved yet
+
+Found as new. Severity S2. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** After `amend --move-origin`, with the old machine still running or a typo in the address, `withdraw` exited with 7, and the origin went on serving.
+
+**Cause.** It called only the addresses in the latest list.
+
+**Fix.** Every call falls back to the address in the manifest. For a later move, `amend` notes each address beside the key, in `PATCH.servers-so-far`. Both commands call an origin that is silent at the address that it had before.
+
+**Test.** `an_origin_that_has_not_moved_yet_is_told_where_it_still_is` in `crates/cli/tests/commands/amendments.rs`. It was run without the fix, and failed.
+
+**Cost.** Each round of calls takes 7 s more while an origin that has moved more than once is down.
