@@ -36,8 +36,6 @@ pub(super) struct Case {
 
 struct Asked {
     at: Time,
-    /// Since when it has owed an answer and given none. Asking about a newer block does not move that.
-    silent_since: Time,
     as_holder: bool,
     /// The newest block that it was asked about, and the newest that it says is good.
     covers: Arrival,
@@ -97,7 +95,7 @@ impl Case {
         let is_origin = |it: &&Reviewer| it.is_holder && it.role == Role::Origin;
         let awaits_origin = reviewers.iter().take(FIRST).filter(is_origin).any(|it| {
             self.asked.get(&it.link).is_none_or(|asked| {
-                asked.agrees >= asked.covers || cx.now - asked.silent_since < cx.interval / 4
+                asked.agrees >= asked.covers || cx.now - asked.at < cx.interval / 4
             })
         });
         let is_early = is_early || awaits_origin;
@@ -123,18 +121,12 @@ impl Case {
 
     pub(super) fn asking(&mut self, at: Time, reviewers: &[Reviewer], covers: Arrival) {
         for it in reviewers {
-            let unanswered = self.asked.get(&it.link).filter(|old| old.agrees < old.covers);
-            let silent_since = unanswered.map_or(at, |old| old.silent_since);
-            let asked = Asked { at, silent_since, as_holder: it.is_holder, covers, agrees: 0 };
-            self.asked.insert(it.link, asked);
+            self.asked.insert(it.link, Asked { at, as_holder: it.is_holder, covers, agrees: 0 });
         }
     }
 
     pub(super) fn agreed(&mut self, link: LinkId, is_origin: bool, covers: Arrival) {
-        if let Some(asked) = self.asked.get_mut(&link) {
-            asked.agrees = asked.agrees.max(covers);
-            asked.silent_since = asked.at;
-        }
+        self.asked.entry(link).and_modify(|it| it.agrees = it.agrees.max(covers));
         if is_origin {
             self.cleared = self.cleared.max(covers);
         }
