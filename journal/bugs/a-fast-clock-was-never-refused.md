@@ -10,15 +10,19 @@ origins and neighbours, and went on trading.
 **Cause.** An origin that falls behind the time that it once shared with a peer is not believed against that time, since that is how its freeze looks.
 But the shared time is carried forward on the peer's monotonic clock, and to a fast one every origin falls behind.
 
-**Fix.** A freeze loses time at once, and a drift bit by bit. When every origin has done the latter, none doubts itself, and none of several
-neighbours tells the peer's time, the peer forgets the earlier times.
+**Fix.** A long freeze loses time at once, and a drift bit by bit. When every origin has done the latter, none doubts itself, and no neighbour tells
+the peer's time though several are players, the peer forgets the earlier times. The tester's player was then refused 3.9 s after it had passed the
+allowed skew, and stayed so.
 
-**Test.** `a_clock_that_runs_fast_is_refused_and_stays_so_when_it_runs_true_again` in `crates/protocol/tests/rules/drifting_clocks.rs`. Two more there
-show that slow origins, and sudden losses, still refuse no right clock.
+**Test.** `a_clock_that_runs_fast_is_refused_and_stays_so_when_it_runs_true_again` in `crates/protocol/tests/rules/drifting_clocks.rs`, which fails
+without the fix. Three more there show that slow servers, and large losses, still refuse no right clock.
 
-**Cost.** A right clock is now refused if its origins and all its neighbours slew back together, and no origin doubts itself. It sees just what a fast
-one does.
+**Cost.** A right clock is now refused if its origins and all its neighbours, two players among them, lose time together bit by bit, and no origin
+doubts itself. It sees just what a fast one does.
 
-**Still open.** A clock that runs fast is served if an origin is its only neighbour, or a neighbour drifts with it. No fix is possible: it sees just
-what it would if the origins ran slow. No bad block passes for it. The expected failure is
+**Independent check.** An independent tester broke the first form, in which servers counted among the several neighbours. Two origins that shared a
+slow clock, or froze twice for 0.4 s, then stranded a right player. `nor_one_that_has_only_servers_for_neighbours` shows that this is mended.
+
+**Still open.** A clock that runs fast is served if it has fewer than two players for neighbours, or a neighbour drifts with it. No fix is possible:
+it sees just what it would if the servers ran slow together. No bad block passes for it. The expected failure is
 `a_clock_that_runs_fast_is_refused_though_an_origin_is_its_only_neighbour`.

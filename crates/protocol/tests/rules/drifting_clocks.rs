@@ -5,11 +5,15 @@ use patchswarm_protocol::Role;
 use crate::clocks::{FAR_MS, SECOND_ORIGIN, was_ever_refused};
 use crate::rig::{Launch, Name, ORIGIN, Rig};
 
-const NEIGHBOUR: Name = 5;
+const PLAYERS: [Name; 2] = [5, 6];
 
 /// A twelfth of each interval, which is as fast as a time service slews.
 fn slew() -> impl Iterator<Item = i64> {
     (0..30).map(|interval| -83 * interval)
+}
+
+fn with_players(origins: &[Name]) -> Vec<Name> {
+    [origins, &PLAYERS].concat()
 }
 
 fn player_beside(neighbours: &[Name]) -> Rig {
@@ -21,7 +25,7 @@ fn player_beside(neighbours: &[Name]) -> Rig {
 /// One interval passes, in which these are so far ahead of us.
 fn hear(rig: &mut Rig, names: &[Name], ahead_ms: i64) {
     names.iter().for_each(|&name| rig.vote(name, ahead_ms));
-    let origins = names.iter().filter(|&&name| name != NEIGHBOUR);
+    let origins = names.iter().filter(|name| !PLAYERS.contains(name));
     rig.tell_time_for(20, &Vec::from_iter(origins.map(|&name| (name, [ahead_ms; 2]))));
     let key = rig.disclose();
     rig.say(ORIGIN, key);
@@ -29,7 +33,7 @@ fn hear(rig: &mut Rig, names: &[Name], ahead_ms: i64) {
 
 #[test]
 fn a_clock_that_runs_fast_is_refused_and_stays_so_when_it_runs_true_again() {
-    for all in [&[ORIGIN, NEIGHBOUR][..], &[ORIGIN, SECOND_ORIGIN, NEIGHBOUR]] {
+    for all in &[with_players(&[ORIGIN]), with_players(&[ORIGIN, SECOND_ORIGIN])] {
         let mut rig = player_beside(all);
         let skew_ms = rig.launch.manifest.terms().max_skew.as_millis() as i64;
         for ahead_ms in slew().chain([-83 * 29; 20]) {
@@ -42,18 +46,25 @@ fn a_clock_that_runs_fast_is_refused_and_stays_so_when_it_runs_true_again() {
 
 #[test]
 fn origins_that_run_slow_refuse_no_clock_that_a_neighbour_bears_out() {
-    let mut rig = player_beside(&[ORIGIN, SECOND_ORIGIN, NEIGHBOUR]);
+    let mut rig = player_beside(&with_players(&[ORIGIN, SECOND_ORIGIN]));
     for ahead_ms in slew() {
-        rig.vote(NEIGHBOUR, 0);
-        hear(&mut rig, &[ORIGIN, SECOND_ORIGIN], ahead_ms);
+        rig.vote(PLAYERS[0], 0);
+        hear(&mut rig, &[ORIGIN, SECOND_ORIGIN, PLAYERS[1]], ahead_ms);
         // Up to there a real origin's stamp would reach towards our vote, and these do not.
         assert!(!rig.is_refused() || ahead_ms > -1000, "{ahead_ms}");
     }
 }
 
 #[test]
+fn nor_one_that_has_only_servers_for_neighbours() {
+    let mut rig = player_beside(&[ORIGIN, SECOND_ORIGIN]);
+    slew().for_each(|ahead_ms| hear(&mut rig, &[ORIGIN, SECOND_ORIGIN], ahead_ms));
+    assert!(!rig.is_refused());
+}
+
+#[test]
 fn nor_do_origins_and_neighbours_that_lose_much_time_at_once() {
-    let all = [ORIGIN, SECOND_ORIGIN, NEIGHBOUR];
+    let all = with_players(&[ORIGIN, SECOND_ORIGIN]);
     let mut rig = player_beside(&all);
     for ahead_ms in [0, 0, -FAR_MS, -2 * FAR_MS, -3 * FAR_MS, -3 * FAR_MS] {
         hear(&mut rig, &all, ahead_ms);
