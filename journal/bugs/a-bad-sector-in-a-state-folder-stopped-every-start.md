@@ -10,9 +10,12 @@ server with `--also`, so did a bad sector under `resume.json`.
 **Cause.** A statement that cannot be read may be a withdrawal, so either copy's error ended the start. The search for a patch's files among several
 state folders passed on any error.
 
-**Fix.** Both copies are synced before anything is confirmed. So if one is on a bad sector, and the other holds a statement of the publisher's, that
+**Fix.** Both copies are synced before anything is confirmed. So if one is on a bad sector, and the other holds statements that are all the publisher's, that
 one is used. A hint on a bad sector counts as a damaged one.
 
 **Test.** `a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdrawal`. It fails on the program from before the fix.
 
 **Cost.** A statement that was never confirmed, because only its first copy was written, is forgotten if that copy then cannot be read.
+
+**Independent check.** An independent tester found that the first fix let one sound statement vouch for the twin. With a flipped bit in the withdrawal beside an amendment,
+`get` then called the withdrawn patch saved. That was mended, and the end of the same test, which failed without it, shows so.

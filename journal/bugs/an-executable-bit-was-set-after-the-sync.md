@@ -14,3 +14,6 @@ After a power cut the program could not be run.
 **Test.** `a_bit_that_is_set_on_an_output_that_was_there_is_synced_before_it_is_called_saved`. It fails on the program from before the fix.
 
 **Cost.** One sync for each such file.
+
+**Independent check.** An independent tester found that the new sync opened the file for writing, so that `get` exited with 1 for a read-only program. It no longer
+does: `a_program_that_is_read_only_gets_its_bit_too` was run without that, and failed.

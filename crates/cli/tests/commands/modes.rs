@@ -107,3 +107,18 @@ fn a_bit_that_is_set_on_an_output_that_was_there_is_synced_before_it_is_called_s
     assert!(calls.iter().any(|it| it.contains("fchmod(")), "{calls:?}");
     assert!(calls.last().unwrap().contains("fsync("), "{calls:?}");
 }
+
+#[test]
+fn a_program_that_is_read_only_gets_its_bit_too() {
+    let (launch, _origin) = with_a_wrong_bit();
+    let game = launch.path("out/bin/game");
+    fs::set_permissions(&game, Permissions::from_mode(0o444)).unwrap();
+    let get = launch.command("get pub/patch.manifest --output out --listen 127.0.0.1:0");
+    // Root would write to it all the same.
+    let is_root = fs::File::options().write(true).open(&game).is_ok();
+    match is_root && can_run("setpriv --bounding-set=-dac_override true") {
+        true => under(&["setpriv", "--bounding-set=-dac_override"], &get).expect_success(),
+        false => Process::spawn(get).expect_success(),
+    }
+    assert_eq!(fs::metadata(&game).unwrap().permissions().mode() & 0o777, 0o555);
+}

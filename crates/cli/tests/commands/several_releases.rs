@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use patchswarm_coding::Coefficients;
 use patchswarm_runtime::{Host, Options, Part, Peer, Report, files};
-use patchswarm_trust::{Block, Identity, Proof, Ticket};
+use patchswarm_trust::{Block, Change, Identity, Proof, Statement, Ticket};
 
 use crate::harness::{Launch, Process, free_port};
 use crate::http::Site;
@@ -309,6 +309,27 @@ fn a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdra
         launch.preload(&mut command, &BAD_SECTOR.replace("NAME", name));
         Process::spawn(command).expect("withdrawn");
     }
+
+    // The twin has a sound amendment, and a withdrawal with a flipped bit.
+    let manifest = files::read_manifest(&launch.path("pub1/public/release.manifest")).unwrap();
+    let publisher = files::read_key(&launch.path("pub2/publisher.key")).unwrap();
+    let origins = vec![manifest.terms().origins[0].address.clone()];
+    let servers = Change::Servers { serial: 1, origins, mirrors: Vec::new() };
+    let mut both = [Change::withdrawal(id, "crashes"), servers]
+        .map(|change| Statement::issue(&manifest, &publisher, change));
+    both[0].signature.0[0] ^= 1;
+    fs::create_dir(launch.path("state")).unwrap();
+    for kind in ["statement", "statement-spare"] {
+        launch.write(&format!("state/{id}.{kind}"), Statement::to_file(&both));
+    }
+    launch.write("manifest", manifest.to_bytes());
+    launch.write("payloads", launch.read("pub1/public/release.payloads"));
+    let mut command =
+        launch.command("seed manifest payloads --state state --json --listen 127.0.0.1:0");
+    launch.preload(&mut command, &BAD_SECTOR.replace("NAME", ".statement-spare"));
+    let mut seeder = Process::spawn(command);
+    assert!(seeder.wait_until(|event| event["event"] == "started").is_none());
+    seeder.expect_failure(1, "statement-spare");
 }
 
 #[test]

@@ -346,6 +346,18 @@ fn with_no_withdrawal_such_an_output_is_repaired_and_what_the_player_wrote_is_se
     }
 }
 
+#[test]
+fn a_repair_on_request_asks_before_it_touches_an_output_that_waits() {
+    let (launch, _) = find_rot_and_reshape(true, Some(2 * MIB));
+    let _origin = launch.origin();
+    launch.succeed(WITHDRAW);
+    fs::remove_file(launch.path(STATEMENT)).unwrap();
+    launch.get("out", "--repair").expect_failure(11, "crashes");
+    assert!(launch.read("out.partial/data/world") == vec![7; 2 * MIB]);
+    launch.get("out", "").expect_failure(11, "crashes");
+    assert!(launch.has("out"));
+}
+
 /// Only the first generation can be had, so the repair cannot end.
 #[test]
 fn one_that_is_half_repaired_does_not() {

@@ -100,6 +100,12 @@ impl Download {
             false => open::partial(&names, manifest, past, &aside)?,
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
+        if let Some(may_overwrite) = may_overwrite.filter(|_| !in_place && !past.is_ours()) {
+            may_overwrite()?;
+            if give_up() {
+                return Ok(None);
+            }
+        }
         let was_output = in_place || (!repair && names.is_unwritten(manifest.id())?);
         if !was_output {
             names.drop_note()?;

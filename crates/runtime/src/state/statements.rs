@@ -47,7 +47,8 @@ fn amended(state: &Place, manifest: &Manifest) -> Result<Manifest, Error> {
         [Ok(sound), Err(Error::File { reason, .. })]
         | [Err(Error::File { reason, .. }), Ok(sound)]
             if platform::is_unreadable(&reason)
-                && sound.iter().any(|it| manifest.is_signed(it)) =>
+                && !sound.is_empty()
+                && sound.iter().all(|it| manifest.is_signed(it)) =>
         {
             sound
         }
