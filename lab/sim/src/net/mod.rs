@@ -180,6 +180,10 @@ impl Net {
             }
             Due::Acknowledge(link) => self.acknowledge_if_due(link, now),
             Due::Admitted(packet) => self.queue_for_uplink(packet, now),
+            // What a pause has held up must keep to the relay's share too.
+            Due::Forward(packet) if now > due_at + uplink::CONTROL_OVERDRAFT => {
+                self.queue_for_uplink(packet, now)
+            }
             Due::Forward(packet) => self.forward(packet, now),
             Due::Unanswered(number) => self.end_meeting_if_unanswered(number, now),
             Due::Met(number, route) => self.end_meeting(number, route, now),
