@@ -21,9 +21,12 @@ const STRANDED_MAX: usize = 24;
 /// A neighbour can change its word as often as it likes, and each change is news for all the others.
 const TOLD_MAX: (u32, u32) = (768, 12);
 
-/// How many an origin remembers, and how many of those it names to one newcomer.
+/// How many an origin remembers.
 const REPORTS_MAX: usize = 64;
-const HANDED_ON_MAX: usize = 4;
+
+/// It cannot tell which of them take calls. So it names so many to a newcomer at once, and as many
+/// again in each half interval, which leaves that some dials for its other needs.
+const HANDED_ON: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Stranded {
@@ -137,10 +140,12 @@ impl Mesh {
             if link.contact().is_none() || !link.is_live(cx) {
                 continue;
             }
+            let halves = ((cx.now - link.opened_at).div_duration_f32(cx.interval) * 2.0) as usize;
+            let most = halves.saturating_add(1).saturating_mul(HANDED_ON).min(STRANDED_MAX);
             let mut contacts = Vec::new();
             for &&Report { contact, reporter, heard_at } in &left_to_us {
                 let is_news = link.opened_at + cx.interval > heard_at
-                    && link.told_of.len() < HANDED_ON_MAX
+                    && link.told_of.len() < most
                     && !link.told_of.contains(&contact.peer);
                 if is_news && self.book.charge_dial(&reporter, &contact) {
                     link.told_of.push(contact.peer);

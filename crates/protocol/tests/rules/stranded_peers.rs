@@ -150,6 +150,17 @@ fn an_origin_hands_on_the_news_of_a_peer_that_has_gone_as_far_as_that_has_paid()
     assert_eq!([10..11, 10..30].map(newcomers_told), [1, 1]);
 }
 
+#[test]
+fn an_origin_goes_on_to_name_the_older_reports_and_each_once() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    assert!(rig.link(HONEST));
+    rig.say(HONEST, news(50..62));
+    rig.hang_up(HONEST);
+    assert!(rig.link(10));
+    rig.wait(INTERVAL * 5 / 4);
+    assert_eq!(news_for(&mut rig, 10), Vec::from_iter((50..62).rev().map(contact)));
+}
+
 /// Only the first may take calls. See journal/bugs/an-origin-named-only-the-newest-stranded.md.
 #[test]
 #[should_panic(expected = "known issue: an origin names only the newest stranded peers")]
