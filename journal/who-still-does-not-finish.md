@@ -43,7 +43,7 @@ The forty untraced launches above were not looked at again, so these causes stan
 | 33001708w, 33001803w | 5a | [A swarm behind a wrong origin's one neighbour](bugs/a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | mended |
 | 33001537w | 5e | [Keys voided a seal, and none followed](bugs/keys-voided-a-seal-and-none-followed.md) | mended |
 | 33001187w | 5e | [A doubt went unreported behind a cut](bugs/a-doubt-went-unreported-behind-a-cut.md) | mended |
-| 33002060 | 5e | [An origin named only the newest stranded peers](bugs/an-origin-named-only-the-newest-stranded.md) | open |
+| 33002060 | 5e | [An origin named only the newest stranded peers](bugs/an-origin-named-only-the-newest-stranded.md) | partly mended |
 | 33000100, 33003747, 33004103w, 33004544w, 33004578w | 5f, and 5e in three | [An origin that had been outvoted was left with wrong clocks](bugs/a-wrong-clock-alone-with-a-doubted-origin.md). In the last, a thawed origin also doubted itself 0.08 s late | cannot be decided |
 | 33001387w | 5f | [A repaired origin beside one that was still wrong](bugs/a-repaired-origin-goes-on-doubting.md) | cannot be decided |
 | 33001755w, 33001808w, 33003272 | 5e | [A wrong clock fitted an origin in doubt](bugs/a-wrong-clock-fits-a-doubted-origin.md) | cannot be decided |

@@ -33,6 +33,9 @@ of its uplink for the crowd that asks at once. The table has how many of the sus
 
 Under 60 new streams, the first 62 s of 1003330 had no lapse either before or after, though the second row had one in ten streams. But the proofs that were lacking when a culprit called or the harness asked fell from 24 to 38 in a run to 5 to 24.
 
+In seed 92000028 the last holders left 0.85 intervals after the word. The one player beside them had no origin, and had asked by lot among fifteen neighbours, of whom three had the proof. We tried asking one that is nearer to an
+origin first, and then every second time. One of the four streams of `a_proof_is_collected_before_its_holders_lose_their_disks` then had five lapses, so we took that back.
+
 **Test.** `a_partition_straight_after_the_log_entry_lets_no_culprit_back_in` and the others in `crates/protocol/tests/rules/collected_proofs.rs`. Without eagerness and savings, `nor_does_one_while_the_line_is_full_of_blocks`,
 `a_new_proof_is_asked_of_an_origin_first_and_soon_of_others` and `a_holder_saves_up_for_a_crowd_that_wants_a_new_proof` fail. `a_proof_is_collected_before_its_holders_lose_their_disks` in `lab/sim/tests/late_expulsions.rs` was an expected failure that searched 200 streams for a lapse, and now bounds that count. The search is kept beside it, to be run by hand, and found no lapse in its 202 streams.
 
@@ -47,4 +50,4 @@ The events could fill a slow launcher's queue and crowd out `saved`, which now h
 **Independent check.** Of the later fix, with no partition: in two real launches with uplinks of 1 to 3 Mbit/s, beside `frame`, `flood` and `nag`, each of five honest peers came to hold the proofs against all five polluters.
 
 **Still open.** When more than about 32 culprits come at once, their proofs follow the word at only a 32nd of a line that is busy with the download. If in that time a player is cut off from every holder, or they all lose their disks, it lets those polluters in again
-16 key intervals after they call. A larger share would let attackers with spare tickets take as much from every download. The expected failure is `a_partition_lets_none_of_a_large_crowd_back_in_while_the_line_is_full`.
+16 key intervals after they call. Far from the origins, that can befall even one proof, if its holders go within an interval or so. A larger share would let attackers with spare tickets take as much from every download. The expected failure is `a_partition_lets_none_of_a_large_crowd_back_in_while_the_line_is_full`.

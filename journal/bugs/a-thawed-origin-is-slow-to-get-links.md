@@ -7,14 +7,26 @@ Found as new. Severity S2. Open.
 **How it showed.** In stress seed 5107789 the only origin is paused for 8.7 s, which is eleven intervals, and loses all its links. Its first new link opens 1.75 s after it resumes, so it learns of the culprits of that time after 2.7 intervals. That breaks 4c.
 Under three other streams it was late each time. With 25 Mbit/s in place of its 2.5, it took about one interval in all three.
 
-**Cause.** Not wholly traced. Its uplink is full though the node sends nothing: its own dials are given up for want of room. Over 300 calls were made to it during the pause, of which it answers 48 before it asks callers to show that they are still there.
-That accounts for 0.4 s. It is also the relay of 21 players behind symmetric NATs. We have seen this only in the simulator.
+**Cause.** The origin is also the relay of 21 players behind symmetric NATs, and what they sent during the pause waits in it. That takes half of its uplink for seconds, and handshakes begin only while the uplink's queue is short.
+Over 300 calls were made to it meanwhile too, of which it answers 48 before it asks callers to show that they are still there. We have seen this only in the simulator.
 
-**Fix.** None.
+Part of it was the simulator's own fault. At the end of a pause its relay put 305 KB, a whole second of the line, into the modem at once, though it otherwise keeps to half of the line as TCP would.
 
-**Test.** The expected failure below.
+**Fix.** None in the product. The simulated relay now keeps to its share after a pause too (`lab/sim/src/net/mod.rs`). Of eight streams all were late before that, by 0.2 to 1.2 s. Four are now, by up to 0.16 s, and in six
+the first link opens after 0.2 s.
+
+Two changes to the answering of calls were tried in the simulator, under four streams, before that fault was found. All four stayed late under each, so neither was built.
+
+| | time to expel, where 1.55 s is allowed |
+| --- | --- |
+| no change | 1.8 to 2.4 s |
+| only as many unproven callers as the line can answer in 0.1 s | 1.6 to 2.2 s |
+| only the newest of one caller's waiting calls is answered | 1.6 to 2.0 s |
+| both | 1.6 to 1.9 s |
+
+**Test.** The expected failure below, which is unchanged.
 
 **Cost.** None.
 
-**Still open.** An origin with a few Mbit/s that was paused for many key intervals can take over two of them to get its links back, and so to shut out the polluters that others caught meanwhile.
-Left to try: fewer unproven callers at once on a slow line. The expected failure is `a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time`.
+**Still open.** An origin with a few Mbit/s that relays for many players, and was paused for many key intervals, can take a little over two of them to shut out the polluters that others caught meanwhile.
+Answering fewer callers did not mend it. The expected failure is `a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time`.

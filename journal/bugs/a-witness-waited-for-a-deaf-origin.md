@@ -11,7 +11,7 @@ it took 3.4 to 5.3, where it had taken 1.9 to 3.1.
 it does not show that it hears us. And an origin whose reads hung went on claiming the patch, so witnesses and forwarders each took it for the best holder, and asked few others. The proof that came at last
 then waited for the same hung workers.
 
-**Fix.** The wait is `3T/4`. A witness cannot tell a hung origin from a busy one, but the origin can (`watchdog.rs`). If its readers have work and end none for `T/2`, and for at least 2 s, it says that its ranks are 0, as
+**Fix.** The wait is `3T/4`. A witness cannot tell a hung origin from a busy one, but the origin can (`watchdog.rs`). If it has given its readers work, and no job ends for `T/2`, and for at least 2 s, it says that its ranks are 0, as
 it would of rot. It then passes audits on to other holders, and verifies proofs itself. It claims the patch again as soon as a read ends. A pause of the whole process does not count, nor does one read that never ends
 while others do. The tester's script gave 4.2 intervals before, with the origin not yet having expelled the polluter, and 0.2 to 1.2 at every peer in seven runs after.
 

@@ -1,19 +1,22 @@
 # An origin named four stranded peers to a newcomer, and left out the one that took calls
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** A developer, in fresh stress launches with every attack (seed 33002060).
 
 **How it showed.** A cut took away the one peer that joined a group to the origins. A newcomer could have called into that group, but did not, and four wrong clocks there went unrefused for 18 s.
 
-**Cause.** An origin [hands on the names of the stranded](a-path-was-found-late.md) to a newcomer, but names only the newest four. Those were behind NATs, and the fifth was not.
+**Cause.** An origin [hands on the names of the stranded](a-path-was-found-late.md) to a newcomer, but named only the newest four. Those were behind NATs, and the fifth was not.
 
-**Fix.** None yet. With 24 names in place of four, that seed kept every promise. But seed 236 of `random_launches_keep_every_promise` then expelled a polluter up to 0.16 s late. We did not find out whether
-the further dials did that or chance, and undid the change.
+**Fix.** It names four more in each half interval, up to the 24 that a reporter names itself (`mesh/stranded.rs`). The seed then kept promise 5e, and so did four other streams, which had held before too.
 
-**Test.** The expected failure below, in `crates/protocol/tests/rules/stranded_peers.rs`.
+Naming all 24 at once mended that seed as well, but seed 236 of `random_launches_keep_every_promise` was then up to 0.16 s late. We traced that to
+[a witness among colluders](evidence-is-late-to-reach-a-holder.md), which any reshuffling of that launch may bring out. The paced form changes less, and that seed holds under it.
+An origin cannot name first those that take calls: only the reporter knows which it has dialled, and `Stranded` has no field to say so.
 
-**Cost.** None.
+**Test.** `an_origin_goes_on_to_name_the_older_reports_and_each_once` in `crates/protocol/tests/rules/stranded_peers.rs`. Without the fix only four are named, as the expected failure beside it shows.
 
-**Still open.** An origin tells a newcomer of only four stranded peers. If none of those takes calls, a way across a cut can be missed, and expulsions and refusals behind it are late.
-Left to try: name first those that their reporter has dialled. The expected failure is `an_origin_hands_on_an_old_report_beside_many_newer_ones`.
+**Cost.** Up to twenty more dials at a newcomer to a small swarm, eight in an interval. Each is charged to its reporter, as before.
+
+**Still open.** An origin tells a newcomer of only four stranded peers in each half of a key interval. If the one that takes calls is among the oldest of many, the way across a cut is found up to two and a half intervals late,
+and so are expulsions and refusals behind it. The expected failure is `an_origin_hands_on_an_old_report_beside_many_newer_ones`.
