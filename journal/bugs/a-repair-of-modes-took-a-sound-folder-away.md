@@ -18,6 +18,11 @@ before any rename. A repair that was interrupted checks the same before its save
 **Test.** `a_sound_folder_keeps_its_name_while_a_repair_mends_its_modes` in `crates/cli/tests/commands/folders.rs`, which fails without the first fix. The five tests
 in `crates/cli/tests/commands/modes.rs` were run without the second, and each failed.
 
-**Cost.** A repair that changes a bit hashes the folder twice. A kill can leave the trial file, `patchswarm-*.trial`, in the folder. Where no trial file can be
+**Cost.** A repair that changes a bit hashes the folder twice. A bit that cannot be mended keeps `--repair` from mending the bytes beside it too, until the file that the error names
+is made writable. A kill can leave the trial file, `patchswarm-*.trial`, or an unfinished copy, `patchswarm-*.new`, in the folder; either may be deleted.
+Where no trial file can be
 made and every listed file is executable, as on a full or read-only exFAT, the disk is taken to keep no modes: bits are still taken off if that is possible,
 and it is no error if it is not.
+
+**Independent check.** The scripts that first showed each case were run again, on a real exFAT too, and pass. An independent tester who attacked the second fix found
+the bytes that wait for a bit, and the unfinished copy, which are named above.

@@ -15,3 +15,7 @@ The guides now give the name that running servers and players look for.
 **Test.** `a_server_finds_one_under_each_name_that_withdraw_gives_it` in `crates/cli/tests/commands/withdrawals_beside.rs`. Without the fix the origin served.
 
 **Cost.** None.
+
+**Independent check.** An independent tester found that a withdrawal that was cut short was passed over under those names. A damaged one now stops the start with 3, as under
+the manifest's own name, unless it does not parse and another manifest there has its name. `it_does_not_start_beside_one_that_is_cut_short_under_such_a_name` was run
+without that, and failed.

@@ -7,7 +7,7 @@ use patchswarm_runtime::{
     Controls, Error, Loaded, Manifest, Options, Part, amended_manifest, is_url,
     load_manifest_unless_stopped, move_records, read_with_servers, statement_location,
 };
-use patchswarm_trust::Statement;
+use patchswarm_trust::{Statement, StatementError};
 use patchswarm_update::Release;
 
 /// A server is given a release's public folder, in which the patch is one file, or else that file.
@@ -78,6 +78,9 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
             options.manifest =
                 options.manifest.amended_by_any(&read_with_servers(note).unwrap_or_default());
         }
+        if options.manifest.withdrawal().is_none() {
+            as_written(options).into_iter().try_for_each(|it| refuse_damaged(it, options))?;
+        }
         move_records(elsewhere, &options.state, &options.manifest)?;
     }
     Ok(all)
@@ -91,6 +94,21 @@ fn as_written(options: &Options) -> Vec<PathBuf> {
     let paths =
         places.flat_map(|it| names.map(|name| statement_location(&it.with_file_name(name))));
     paths.filter(|it| it.is_file()).collect()
+}
+
+/// Fails for a damaged withdrawal. One that does not parse names no patch, so it is left to any
+/// manifest that has its name.
+fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
+    let bytes = files::read_small(&path).unwrap_or_default();
+    let is_damaged = match Statement::from_file(&bytes) {
+        Ok(unsigned) => unsigned.iter().any(|it| it.seems_to_withdraw(options.manifest.id())),
+        Err(_) => Statement::begins_as_withdrawal(&bytes) && !path.with_extension("").exists(),
+    };
+    if is_damaged {
+        Err(Error::Statement { path, reason: StatementError::Malformed })
+    } else {
+        Ok(())
+    }
 }
 
 /// Where a server notes that a release is withdrawn: beside its public folder, which may be copied

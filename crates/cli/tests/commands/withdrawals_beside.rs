@@ -159,3 +159,16 @@ fn a_server_finds_one_under_each_name_that_withdraw_gives_it() {
         origin.expect("withdrawn");
     }
 }
+
+#[test]
+fn it_does_not_start_beside_one_that_is_cut_short_under_such_a_name() {
+    let launch = Launch::new(MIB, "--open");
+    launch.write("ours", launch.read("pub/patch.manifest"));
+    launch.write("patch.manifest.statement", &withdrawal(&launch)[..40]);
+    let mut seeder = launch.start("seed ours patch");
+    assert!(seeder.wait_until(|event| event["event"] == "started").is_none());
+    seeder.expect_failure(3, "not a whole patchswarm statement");
+
+    launch.write("patch.manifest", "another patch's, whose statement that is");
+    launch.start("seed ours patch").expect("started");
+}
