@@ -10,6 +10,7 @@ use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER};
 
 const CULPRITS: Range<Name> = 100..110;
+const PAUSE: Input = Input::Allow { download: false, upload: false };
 
 fn holder() -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
@@ -69,6 +70,12 @@ fn nor_does_one_while_the_line_is_full_of_blocks() {
     assert!(!lets_a_culprit_in_again(rig));
 }
 
+#[test]
+fn nor_does_one_while_the_player_is_paused() {
+    let rig = cut_off_while(1, |rig| rig.give(PAUSE));
+    assert!(!lets_a_culprit_in_again(rig));
+}
+
 fn wishes(rig: &mut Rig, name: Name) -> usize {
     rig.take(name, |it| if let Message::CollectProofs(it) = it { Some(it.len()) } else { None })
         .iter()
@@ -87,10 +94,14 @@ fn a_new_proof_is_asked_of_an_origin_first_and_soon_of_others() {
 
 /// Forty are listed in each of ten intervals, and the origin sends each proof that it is asked for.
 fn beside_culprits_without_end() -> Rig {
+    beside_culprits_while(|rig| rig.give(Input::DownlinkFull))
+}
+
+fn beside_culprits_while(meanwhile: impl Fn(&mut Rig)) -> Rig {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     assert!(rig.link(ORIGIN));
     for first in (100..500).step_by(10) {
-        rig.give(Input::DownlinkFull);
+        meanwhile(&mut rig);
         rig.list(ORIGIN, first..first + 10);
         let wish = |it: &Message| {
             if let Message::CollectProofs(it) = it { Some(it.clone()) } else { None }
@@ -111,6 +122,17 @@ fn beside_culprits_without_end() -> Rig {
 fn culprits_without_end_take_little_of_a_full_downlink() {
     let rig = beside_culprits_without_end();
     assert!((32..=32 + 3 * 10).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+}
+
+/// It has only the eager ones: 32 at first, and then one in each interval.
+#[test]
+fn culprits_without_end_take_less_of_a_paused_players() {
+    let mut rig = beside_culprits_while(|rig| rig.give(PAUSE));
+    assert!((32..=32 + 10 + 1).contains(&rig.proofs.len()), "{}", rig.proofs.len());
+    rig.wait(INTERVAL * 4);
+    wishes(&mut rig, ORIGIN);
+    rig.wait(INTERVAL * 40);
+    assert_eq!(wishes(&mut rig, ORIGIN), 0);
 }
 
 /// See journal/bugs/a-partition-let-a-culprit-back-in.md.
@@ -193,11 +215,14 @@ fn proofs_that_are_waited_for_use_up_that_share_first() {
 }
 
 #[test]
-fn a_wish_starts_no_search_and_a_paused_player_collects_nothing() {
+fn a_wish_starts_no_search_and_a_paused_player_collects_nothing_that_is_old() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     assert!(rig.link(ORIGIN) && rig.link(ATTACKER));
     rig.give(Input::Allow { download: false, upload: true });
     rig.list(ORIGIN, CULPRITS);
+    rig.say(ATTACKER, Message::CollectProofs(CULPRITS.map(id).collect()));
+    rig.wait(INTERVAL * 4);
+    rig.sent.retain(|(_, it)| !matches!(it, Message::CollectProofs(_)));
     rig.say(ATTACKER, Message::CollectProofs(CULPRITS.map(id).collect()));
     rig.wait(INTERVAL * 5);
     let asks = |it: &Message| matches!(it, Message::GetProofs(_) | Message::CollectProofs(_));

@@ -71,6 +71,10 @@ impl Collection {
 }
 
 impl Proofs {
+    pub(crate) fn collects_eagerly(&self, cx: &Context) -> bool {
+        self.collection.is_eager(cx)
+    }
+
     /// Asks a neighbour for some of the proofs that we lack. Those that it does not send come up
     /// again later, for another. Our downlink has lately carried so many `blocks` in an interval.
     pub(crate) fn collect(
