@@ -72,15 +72,29 @@ fn with_no_origin_a_polluter_beside_a_holder_is_expelled_within_an_interval() {
     assert_eq!(row[0].node.progress().expelled, 1);
 }
 
-#[test]
-fn so_is_one_whose_holder_lies_behind_three_players_without_the_generation() {
+/// Tenths of an interval to expel it, with so many players between the victim and a holder.
+fn tenths_behind(players: usize) -> Option<u32> {
     let launch = launch();
-    let mut row = vec![victim(&launch), player(&launch), player(&launch), player(&launch)];
+    let mut row = vec![victim(&launch)];
+    row.extend((0..players).map(|_| player(&launch)));
     row.iter_mut().for_each(|rig| assert!(rig.link(HONEST)));
     row[1..].iter_mut().for_each(|rig| assert!(rig.link(TAKER)));
-    row[3].say(HONEST, Message::HaveAll);
+    row[players].say(HONEST, Message::HaveAll);
     row.push(holder(&launch, INJECTOR..INJECTOR + 1));
-    assert!(tenths_to_expel(&mut row, |_| {}).is_some_and(|it| it < 10));
+    tenths_to_expel(&mut row, |_| {})
+}
+
+#[test]
+fn so_is_one_whose_holder_lies_behind_three_players_without_the_generation() {
+    assert!(tenths_behind(3).is_some_and(|it| it < 10));
+}
+
+/// See journal/bugs/a-holder-can-be-too-many-hops-away.md.
+#[test]
+#[should_panic(expected = "known issue: the audit ran out of hops")]
+fn so_is_one_whose_holder_lies_behind_nine() {
+    assert!(tenths_behind(8).is_some_and(|it| it < 20));
+    assert!(tenths_behind(9).is_some(), "known issue: the audit ran out of hops");
 }
 
 /// Nothing tells its block from a good one. See journal/bugs/no-key-and-no-holder.md.
