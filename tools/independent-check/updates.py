@@ -52,15 +52,26 @@ def faults(versions, edits):
                     if name not in SAVES and not any(data == files.get(name) for files in [*versions, edits])]
 
 
-def killed(options, phases):
+def at_a_rename():
+    """Kills the program that it runs at one of the commit's renames in `data`, which has 150 files to replace."""
+    calls = "renameat,renameat2"
+    inject = f"inject={calls}:signal=KILL:when={random.randrange(60, 140)}"
+    return ["strace", "-f", "-o", os.devnull, "-P", os.path.abspath("game/data"), "-e", calls, "-e", inject]
+
+
+def killed(options, phases, aimed_rounds=0):
+    """The commit is too short for chance to hit, so in each of the further `aimed_rounds` the first kill is aimed at it."""
     versions, wrong, states = builds(), [], Counter()
-    for _ in range(ROUNDS):
+    for number in range(ROUNDS + aimed_rounds):
         edits = {"data/2": b"a mod", "added1": b"a save where the new version has a file"}
         install(SAVES | edits)
         target = 1
         for kill in range(4):
-            run = Run(f"update r{target}/public/release.manifest --install game {options}")
-            if run.until("phase", phase=random.choice(phases)):
+            is_aimed = number >= ROUNDS and kill == 0
+            run = Run(f"update r{target}/public/release.manifest --install game {options}", at_a_rename() if is_aimed else ())
+            if is_aimed:
+                run.code()
+            elif run.until("phase", phase=random.choice(phases)):
                 time.sleep(random.expovariate(random.choice([30, 300])))
             run.kill()
             found = tree("game")
@@ -79,13 +90,13 @@ def killed(options, phases):
             target = 2 if random.random() < 0.15 else target
         run = Run(f"update r{target}/public/release.manifest --install game {options}")
         wrong += [f"did not finish {run}"] * (run.code() != 0 or tree("game") != versions[target] | SAVES) + faults(versions, edits)
-    expect(not wrong, f"{4 * ROUNDS} kills lose and tear nothing: {dict(states)}", wrong[:5])
+    expect(not wrong, f"{4 * (ROUNDS + aimed_rounds)} kills lose and tear nothing: {dict(states)}", wrong[:5])
     return states
 
 
 def killed_while_staging():
-    states = killed("", ["checking", "downloading", "committing", "committing"])
-    expect(states["mixed"], "some kills left a mixed install")
+    states = killed("", ["checking", "downloading", "committing", "committing"], aimed_rounds=3)
+    expect(states["mixed"] >= 3, "some kills left a mixed install")
 
 
 def killed_in_place():

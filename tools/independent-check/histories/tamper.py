@@ -165,6 +165,11 @@ def withdrawal_ignored(history, records):
         entry["code"] = 9
 
 
+def amendment_unsaid(history, records):
+    gone = set(map(id, events(history, "amended", "player")))
+    history[:] = [it for it in history if id(it) not in gone]
+
+
 def false_alarm(history, records):
     for entry in of(history, "http", path="/health", status=200):
         entry.update(status=503, body='{"healthy":false,"failures":["turned_away"],"warnings":[]}')
@@ -195,6 +200,7 @@ ALTERATIONS = [
     (never_finishes, "5a"),
     (order_ignored, "L1"),
     (withdrawal_ignored, "W3"),
+    (amendment_unsaid, "W1"),
     (false_alarm, "O1"),
     (lost_in_a_power_cut, "X4"),
     (lost_edit, "1f U4"),

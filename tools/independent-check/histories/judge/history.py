@@ -42,9 +42,10 @@ def stretches(start, end, holds):
 
 
 class Run:
-    """One process. It is `told` to end at one time, and has gone at `end`."""
+    """One process. It is `told` to end at one time, and has gone at `end`. Its state folder had the `statements` at its start."""
 
-    def __init__(self, node, start):
+    def __init__(self, node, start, statements):
+        self.statements = statements
         self.node, self.start, self.told, self.how, self.end, self.code, self.stderr = node, start, inf, None, inf, None, ""
         self.events, self.orders, self.record, self.looks = [], [], [], []
         self.on_line, self.between_peers, self.verified = (start, inf), [], {}
@@ -112,7 +113,7 @@ class Node:
         if kind == "node":
             self.facts, self.role, self.place = entry, entry["role"], entry["place"]
         elif kind == "start":
-            self.runs.append(Run(self, t))
+            self.runs.append(Run(self, t, entry.get("statements", [])))
             for steps, value in (self.run, self.runs[-1]), (self.serving, True), (self.awake, True):
                 steps.set(t, value)
             for steps in self.refused, self.doubted, self.held:

@@ -7,6 +7,16 @@ from .history import stretches
 SPREAD_S = 10
 
 
+def killed_as_it_was_told(h, node):
+    """When it started with an amendment that the run before had kept, and perhaps not lived to report. No later run reports it."""
+
+    def starts_with_it(run):
+        return any(it["bytes"] in kept for it in h.of_kind("amendment") for kept in run.statements)
+
+    pairs = zip(node.runs, node.runs[1:])
+    return [later.start for run, later in pairs if run.code == -9 and starts_with_it(later) and not starts_with_it(run)]
+
+
 def spreads(h, verb, word, promise, end):
     """Returns when each peer said that it had the statement."""
     tries = h.commands(verb)
@@ -14,6 +24,8 @@ def spreads(h, verb, word, promise, end):
     heard = {node: [t for run in node.runs for t, _ in run.said(word)] for node in h.honest}
     for run in (it for it in h.runs if it.code == 11 and verb == "withdraw"):
         heard[run.node].append(run.end)
+    for node in h.honest if verb == "amend" else ():
+        heard[node] += killed_as_it_was_told(h, node)
 
     def has(node, t):
         return node.facts.get("added") and verb == "amend" or node.still_knows(heard[node], t)

@@ -66,7 +66,9 @@ class Peer:
     async def start(self, *more):
         self.saved, self.started, self.progress = False, False, None
         argv = self.place.inside([*self.argv, *more])
-        self.note("start", argv=argv)  # First, or a late recorder has the judge take this run's record for another's.
+        statements = [it.read_bytes().hex() for it in self.state.rglob("*.statement*") if it.suffix in (".statement", ".statement-spare")]
+        # First, or a late recorder has the judge take this run's record for another's.
+        self.note("start", argv=argv, statements=statements)
         self.process = await asyncio.create_subprocess_exec(*argv, stdin=PIPE, stdout=PIPE, stderr=PIPE, limit=1 << 22)
         self.watcher = self.launch.spawn(self.watch())
 

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+from pathlib import Path
 
 from . import cast, faults
 from .network import PORT
@@ -22,6 +23,7 @@ async def state(launch, verb, *options):
 async def add_origin(launch, place, after_s):
     await asyncio.sleep(after_s)
     if manifest := await state(launch, "amend", "--add-origin", f"{place.ip}:{PORT}"):
+        launch.note("amendment", bytes=Path(f"{manifest}.statement").read_bytes().hex())
         copy = shutil.copy(manifest, launch.work / "amended.manifest")
         shutil.copy(f"{manifest}.statement", f"{copy}.statement")
         await cast.add_source(launch, "origin", place, copy)
