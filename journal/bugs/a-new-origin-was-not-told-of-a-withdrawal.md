@@ -14,7 +14,7 @@ can.
 
 **Test.** `a_seeder_tells_each_origin_that_comes_back_with_an_empty_state_folder` in `crates/cli/tests/commands/withdrawals_missed.rs`.
 
-**Cost.** After a withdrawal, each origin has one handshake a second from each source that is left running. The word takes up to 2 s to reach a new
+**Cost.** After a withdrawal, each origin has one handshake a second from each source that is left running, which is [too many for thousands](seeders-keep-calling-after-a-withdrawal.md). The word takes up to 2 s to reach a new
 origin, which serves until then: in a tester's runs with a key interval of 0.5 s, a newcomer saved 4 MiB in that time in 4 of 16, and with the default
 in none of 13.
 

@@ -126,7 +126,7 @@ fn a_player_that_slept_through_a_withdrawal_stops_when_it_wakes() {
     expect_withdrawn(player.signal(Signal::CONT));
 }
 
-fn stranger(alpn: Vec<u8>) -> Config {
+pub(crate) fn stranger(alpn: Vec<u8>) -> Config {
     Config {
         secret: rand::random(),
         alpn,
