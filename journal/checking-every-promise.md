@@ -6,7 +6,7 @@ their author wrote none of it. Both need root, and take a folder of programs, wh
 ```sh
 tools/independent-check/history SEED [PROGRAMS]           # about four minutes, on two cores
 tools/independent-check/history SEED [PROGRAMS] --crowd   # 320 players at once; about six minutes, and five cores are too few
-tools/independent-check/history --tamper KEPT             # alters a kept history in 24 ways, and each must be caught
+tools/independent-check/history --tamper KEPT             # alters a kept history in 30 ways, and each must be caught
 tools/independent-check/situate [PROGRAMS]                # about five minutes
 ```
 
@@ -360,3 +360,64 @@ An independent tester ran six histories on cores that were 77 to 89% busy, and f
 | 7800006 | L5, [as is known](bugs/cancel-said-deleted-of-what-it-kept.md); E2 for 3.4 s, not traced |
 
 The situations held 230 expectations and broke N8, [by a fault of the check](bugs/the-check-of-takers-broke-by-chance.md): takers got 156 blocks and givers 259. It then held in four runs of four. K5 was not checked.
+
+## The check at `73201a2`
+
+An independent tester ran ten histories on six cores, two at a time, beside light set cases. No history was repeated. A second checker computed 709,473 blocks again, with 1,003 saves and 330 injectors:
+no bad block passed, no output was wrong, and no honest peer was expelled. The verdicts of the older rows in the list were not changed for it.
+
+| seed | launch | cores busy | times | broken |
+| --- | --- | --- | --- | --- |
+| 8100001 | release | 73% | 0.92, 0.92 | none |
+| 8100002 | folder | 74% | 1.04, 1.08 | none |
+| 8100003 | file | 79% | 0.99, 1.23 | none |
+| 8100004 | open release | 78% | 1.05, 1.22 | none |
+| 8100005 | folder | 85% | 2.35, 2.35 | 4c |
+| 8100006 | file | 86% | 1.16, 1.54 | none |
+| 8100007 | release | 75% | 0.97, 2.11 | 4a |
+| 8100008 | open folder | 76% | 2.35, 2.35 | 4a |
+| 8100009 | file | 78% | 1.79, 1.79 | none |
+| 8100010 | release | 78% | 1.35, 1.35 | W1 |
+| 8100011 | folder; only freezes, cuts and sleeps, to trace 8100005 | 73% | 0.93, 0.98 | 5f |
+| 8100012 | open file; the same | 74% | 1.00, 1.50 | none |
+
+All ten used the usual excuses: an origin served with a wrong clock (5e), a failed system call ended some players, and 4a was not judged with no holder in reach.
+
+| promise | what happened | a known issue then? |
+| --- | --- | --- |
+| 4c | In 8100005 a player had no link for 2.4 s after a freeze of 17 s, on full cores. It was not reproduced, and the cause is not proved. | no, but it is like 7700009 and [a start on a full machine](bugs/newcomers-start-late-on-a-full-machine.md) |
+| 4a | In 8100007 seven players took 2.03 to 2.11T, with three origins cut off. | no; [its page](bugs/a-third-origin-kept-audits-from-the-seeders.md) |
+| 4a | In 8100008 a player's UDP was blocked 1.1 s after the injection. | [yes](bugs/a-silent-link-kept-a-player-from-tcp.md) |
+| W1 | In 8100010 a player kept the amendment, and was killed before it had said so. | not the system's doing; [the judge is mended](bugs/the-judge-missed-an-amendment-before-a-kill.md) |
+| 5f | In 8100011 a newcomer was refused for 0.7 s, by an origin that had just thawed behind a cut. It was not reproduced. | [probably this one](bugs/one-wrong-origin-refuses-right-clocks.md) |
+
+The second checker found the late peers of 8100005 and 8100008 too. Its one breach of 5d, in 8100002, was a call that had been made to fail. A third asked what the judge does not, and all of it held: 2,310 keys were in order and at least `T` apart,
+no honest peer sent a block unasked, none of 573,812 blocks had two verdicts, nothing was traded while refused, no run that saved left a block unjudged, no suspension lapsed, and no honest peer was banned.
+
+**The situations** held all 231 expectations, at 51 MB/s for 6b. K5 was not checked.
+
+**`repeat` failed.** Its three launches of `independent` ran at once beside the set cases, on cores that were 94% busy. All three broke 4a, at up to 5.17T, and one broke 3b once. As a control each seed ran once more alone, and held under
+both checkers, at 1.09, 0.97 and 1.10T. The other two launches held, and all 22 alterations were caught. Of the commands and files, 189 expectations held and one did not: [no kill hit the commit](bugs/no-kill-hit-the-commit.md). That was not run again.
+
+| set case | runs | what happened |
+| --- | --- | --- |
+| audits with 3 or 8 origins that are deaf or cut off | many | [**broke 4a**](bugs/a-third-origin-kept-audits-from-the-seeders.md), at up to 2.86T |
+| audits with 2 deaf origins, on a slow line | many | reported as 4a, at up to 2.73T. But a developer found that the script counted from a sound block; from the first bad one it was 1.1 to 1.4T |
+| a frozen state disk | 5, and 2 controls | [**broke 4a**, and hung](bugs/a-stalled-state-disk-stopped-the-loop.md) |
+| a clock that runs fast | 6, and 3 controls | [**broke 5e**](bugs/a-fast-clock-was-never-refused.md) |
+| callers that finish a handshake and vanish | 8, and a control | [**broke 5a**](bugs/callers-that-vanished-stopped-a-slow-source.md) |
+| turns of the stranded | 30 players twice, 20 once and 14 twice; 2 controls | [**broke 5a**](bugs/stranded-contacts-beyond-eight-were-never-called.md) |
+| 8 and 11 culprits, and then every holder gone | 2, after one that set nothing up | held. With the players paused, [**all let the culprits in again**](bugs/a-paused-player-collected-no-proofs.md) |
+| a line of 24 players | 2 | all saved in the run that waited, but [**a polluter at the far end stayed**](bugs/a-holder-can-be-too-many-hops-away.md) |
+| a line of 10 players | 1 | held |
+| floods of pings on few connections | 3 | held; 60 threads halved the rate |
+| a swarm behind one neighbour of a wrong origin | 3 | served. Right clocks were refused for 0.1 to 0.7 s at each start of that origin, as is known |
+| an origin's clock is slewed | 5 | held, but for 0.8 s at its first caller, as is known |
+| a fast drift and then a step back, with no origin | 1, and a control | held |
+| the end of a chain of 4,096 keys, with 12 polluters | 1 | held, at up to 0.7T |
+| 300 lingering players at a full origin, with faults, and once ten colluders | 1 | held, at up to 0.36T. The victims were holders, so this hardly tries the MAC or 6a |
+| a thaw after 17 s | 24 players | held |
+
+The tester also found thirteen promises that the documents had made since the list was written. They now [have rows](../docs/promise-list.md#promised-since).
+
+**Not run:** a crowd, `history --tamper`, an attack on the turns for last blocks, any check of 2f, 7a, 7b, K5, C1, C6, C7 or T4 to T7, and anything on commits after `73201a2`.

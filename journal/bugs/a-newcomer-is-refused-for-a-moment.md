@@ -22,6 +22,7 @@ refuses it for being ahead, keeps the time that it remembers, and holds a new or
 We first waited `T/2` for other callers, and that broke 5e for a peer whose first dial had been lost.
 
 **What is left** is [an origin with only one neighbour](one-wrong-origin-refuses-right-clocks.md), for as long as no second has come. The checker therefore keeps `excused_misled`.
+History 8100011, long after this fix, again had a newcomer refused for 0.7 s by an origin that had just thawed, this time behind a cut. We count it under that open issue, but have not proved that it belongs there and not here.
 
 **Independent check.** A real origin was frozen six times, for 1.5 to 5 s, with newcomers calling during and just after each freeze. No right clock was refused, and six newcomers that were 3 s off were each refused about 0.1 s after their first link.
 A second developer undid the wait of a dissenter's seals, the newcomer's second question, and the forwarder's keeping back of a stamp, each alone, and a test of the rules failed each time.

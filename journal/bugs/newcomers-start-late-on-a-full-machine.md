@@ -17,9 +17,13 @@ from one that is paused, which promise 4c excuses. The expected failure gives a 
 Until it is on the network the process can neither call nor be called, so no culprit gains anything. The checker still counts that time. At `e5abd6e`, alone on 32 cores, `kestrel-1k` held on seeds 81, 82 and 7104, in 1.14, 1.01 and 1.22 intervals.
 We changed nothing for it, and did not run the old build beside it, so that does not show it mended.
 
+**After a pause.** Two histories had a player that was late in a like way after 17 s of standing still, with the cores 99 to 100% busy. In 7700009 it had no link for 4.4 s, and took 2.20T. In 8100005 it had none for 2.4 s, though it sent 200 KB,
+and took 2.35T. Such a player has lost every link, and must shake hands again as a newcomer does. But we did not sample its threads, so it is **not proved** that the processor was the cause, and the argument above does not cover
+another. With cores to spare it did not show: 8 of 8 had a link within 0.03 s, and 24 of 24 a key within an interval. Two histories with only freezes, cuts and sleeps held 4c too.
+
 **Test.** The expected failure below starves a newcomer in the simulator.
 
 **Cost.** None.
 
-**Still open.** A player that gets almost no processor time as it starts can take more than two key intervals to learn of earlier culprits. Expected failure:
+**Still open.** A player that gets almost no processor time as it starts can take more than two key intervals to learn of earlier culprits. On full cores, two that woke from a long pause took up to 2.35 intervals, for a cause that is not proved. Expected failure:
 `a_newcomer_on_a_full_machine_learns_of_old_culprits_in_time` in `lab/sim/tests/late_expulsions.rs`.

@@ -30,8 +30,11 @@ the first to call. The player is not stranded without a word: it says why it wai
 A swarm behind that one neighbour changes nothing in the argument, since all of it may be 5 s behind as well. But it makes the first history far the likelier, so [that swarm is served](a-swarm-behind-one-neighbour-of-a-wrong-origin.md).
 [Two cases with other evidence](a-frozen-origin-with-one-neighbour.md) are mended too.
 
+**Seen since.** In history 8100011, on cores that were 97% busy, a newcomer with a right clock was refused for 0.7 s. Its first stamp came from an origin that had thawed 0.06 s before, behind a cut, while another origin was frozen.
+That looks like this case, with an origin that had not yet heard from any other neighbour, and [a recount](a-newcomer-is-refused-for-a-moment.md) waits only so long for them. It was not reproduced, and so that is not proved.
+
 **Independent check.** [Liars beside an origin that was stepped](origins-share-a-wrong-time.md) once, twice or by degrees got no right clock
 refused, if that origin had been right at its start.
 
 **Still open.** An origin whose clock was already wrong when its only neighbour came refuses that neighbour, until a second one comes, or most of the player's own neighbours agree with it, or the
-player uses `--correct-clock`. The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.
+player uses `--correct-clock`. An origin that had just thawed behind a cut once refused a newcomer for 0.7 s, probably in this way. The expected failure is `one_player_finishes_beside_an_origin_that_was_wrong_from_the_start`.
