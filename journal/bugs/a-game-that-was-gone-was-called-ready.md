@@ -17,4 +17,5 @@ The note goes when an update ends, or finds the files back. It does not make the
 **Cost.** A player who has deleted a file on purpose, and whose repair cannot finish, is told that the game is not ready. A file that differs may be a mod, and one that is missing while another
 release comes may be a film, so neither takes the game away from the player.
 
-**Independent check.** None yet.
+**Independent check.** An independent tester found that the first fix kept a game from the player for good once its release was withdrawn, though the files were back, or another version had been put there by hand.
+`installed` now looks whether a file is still absent, and no note is left if a version that the release lists is whole: `nor_is_the_player_kept_from_it_because_it_has_fewer_files`, which failed without that.

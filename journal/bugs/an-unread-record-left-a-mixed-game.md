@@ -1,6 +1,6 @@
 # A record that could not be read, or had rotted, left the old version's files in the game
 
-Found as new. Severity S1. Mended.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -14,6 +14,10 @@ Found as new. Severity S1. Mended.
 `crates/cli/tests/commands/update_read_errors.rs`. They were run without the fix, and failed.
 
 **Cost.** One more note, as large as the record. A note on a sector that stays bad stops every update until the player deletes it, as the message says.
-If both copies rot, or the only one that an earlier program wrote, the game is like one from an installer: the update knows only the versions that its release lists.
 
-**Independent check.** None yet.
+**Independent check.** An independent tester found that a copy which an earlier program had left behind was believed, and that making one could take a disk's last room, or keep a half updated game from finishing.
+Now the copy must agree with the hash or the body of a damaged record, unless that is wiped or unreadable. A check makes one only with 16 MiB to spare, and an update on a full disk goes without.
+The tests are in `crates/update/src/install/tests/record_copy.rs`, and those three failed without the change.
+
+**Still open.** If an install's record is deleted, or both its copies rot, files of the old version that the next release does not know stay in the game. A copy beside no record is not believed, since an earlier program
+may have left it there. The expected failure is `the_old_versions_files_go_though_the_record_is_lost`.

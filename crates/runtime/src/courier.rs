@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use patchswarm_mirror::LazyClient;
 use patchswarm_trust::{Manifest, Origin};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::driver::{Exchange, Patience, Question, base_config, joined};
-use crate::location::{ASKING_MAX, insist, is_url, manifest_urls, read_beside};
+use crate::location::{ASKING_MAX, ENQUIRY_MAX, insist, is_url, manifest_urls, read_beside};
 use crate::{Controls, Error, Options, amended_manifest};
 
 /// So that a mirror that fails is asked about six times.
@@ -65,12 +66,15 @@ async fn ask_mirrors(manifest: &Manifest, options: &Options) -> (Manifest, Optio
     let own = [options.mirrors.clone(), manifest_urls(options)].concat();
     let (mut manifest, mut asked, mut damage) = (manifest.clone(), BTreeSet::new(), None);
     for place in options.location.iter().chain(&options.found_at).filter(|it| !is_url(it)) {
-        match read_beside(place, &manifest) {
-            Ok(statements) => manifest = manifest.amended_by_any(&statements),
-            Err(error @ Error::Statement { .. }) => damage = Some(error),
-            // Like a mirror that is down. It may be a share that is no longer mounted.
-            Err(_) => {}
-        }
+        let (place, manifest) = (place.clone(), manifest.clone());
+        let read = spawn_blocking(move || read_beside(&place, &manifest));
+        answers.spawn(async move {
+            match timeout(ENQUIRY_MAX, read).await.map(joined) {
+                Ok(answer @ (Ok(_) | Err(Error::Statement { .. }))) => answer,
+                // Like a mirror that is down. It may be a share that has gone, or hangs.
+                _ => Ok(Vec::new()),
+            }
+        });
     }
     loop {
         let present = || manifest.terms().mirrors.iter().chain(&own);

@@ -258,3 +258,16 @@ fn an_update_reports_progress_while_it_has_no_peer() {
     assert_holds(&launch, "game", "v2");
     assert!(told.is_some(), "known issue: no progress while an update has no peer");
 }
+
+#[test]
+fn a_manifests_folder_that_hangs_does_not_hold_up_the_last_look_for_ever() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    fetch_everything(&launch, "");
+    let mut player = held_before_the_commit(&launch, "--json");
+    let pipe = launch.path(&format!("{MANIFEST}.statement"));
+    assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    player.kill().expect("saved");
+}

@@ -9,7 +9,7 @@ use super::reading::is_present;
 use super::record::Record;
 use super::survey::Survey;
 use crate::Error;
-use crate::format::Kind;
+use crate::format::{Build, Kind};
 
 const NAME: &str = "missing";
 
@@ -41,7 +41,9 @@ impl Job<'_> {
         };
         let (disk, unfound) = (self.disk, files(record).filter(|it| survey.file(it).is_none()));
         let gone = unfound.filter(|path| is_gone(disk, path)).count();
-        if gone == 0 {
+        // The player may have gone back to another version by hand, and can play that.
+        let is_whole = |it: &&Build| it.size() > 0 && it.entries().iter().all(|it| survey.has(it));
+        if gone == 0 || self.known_builds().iter().any(is_whole) {
             return forget(disk);
         }
         let is_repair = record.installed.release == self.release.manifest().id();

@@ -4,18 +4,23 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::{PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use super::reading::is_present;
+use super::reading::{is_present, metadata};
 use crate::format::{Build, Entry};
 use crate::{Error, Release};
 
 const NAME: &str = "installed";
 
-/// Nothing else knows which files are the old version's. This is written first, so it is never the older.
+/// Nothing else knows which files are the old version's. This is written first, so it is the older
+/// only if an earlier program has updated the game since.
 const COPY: &str = "installed.copy";
+
+/// A copy is not worth the room that the game may need for a save.
+const ROOM_LEFT_MIN: u64 = 16 << 20;
 
 /// The release that a folder holds, or was last being brought to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,19 +54,22 @@ pub(super) type Kept = (Installed, Vec<(u32, Vec<Arc<Entry>>)>);
 impl Record {
     pub(super) fn read(disk: &Disk) -> Result<Option<Self>, Error> {
         let kept = match disk.recall_vital(NAME) {
-            first @ (Ok(None) | Err(Error::NoteUnreadable(_)))
-                if is_present(&Self::path(disk))? =>
-            {
-                disk.recall_vital(COPY)?.map_or(first, |copy| Ok(Some(copy)))?
+            Ok(None) if is_present(&Self::path(disk))? && disk.may_have_been(NAME, COPY)? => {
+                disk.recall_vital(COPY)?
             }
+            Err(error @ Error::NoteUnreadable(_)) => Some(disk.recall_vital(COPY)?.ok_or(error)?),
             first => first?,
         };
         Ok(kept.and_then(Self::from_kept))
     }
 
-    /// Replaces whichever of its two notes says something else, or nothing.
+    /// Replaces whichever of its two notes says something else, or nothing, if there is room to spare.
     pub(super) fn mend(&self, disk: &Disk) -> Result<(), Error> {
-        let kept = self.to_kept();
+        let (kept, root) = (self.to_kept(), disk.root());
+        let len = metadata(&Self::path(disk))?.map_or(0, |found| found.len());
+        if (disk.room)(root).to("read", root)? < len + ROOM_LEFT_MIN {
+            return Ok(());
+        }
         for name in [COPY, NAME] {
             if disk.recall(name)?.as_ref() != Some(&kept) {
                 disk.keep(name, &kept)?;
@@ -75,9 +83,17 @@ impl Record {
     }
 
     pub(super) fn write(record: Option<&Self>, disk: &Disk) -> Result<(), Error> {
-        match record.map(Self::to_kept) {
-            Some(kept) => [COPY, NAME].iter().try_for_each(|name| disk.keep(name, &kept)),
-            None => [NAME, COPY].iter().try_for_each(|name| disk.forget(name)),
+        let Some(kept) = record.map(Self::to_kept) else {
+            return [NAME, COPY].iter().try_for_each(|name| disk.forget(name));
+        };
+        match [COPY, NAME].iter().try_for_each(|name| disk.keep(name, &kept)) {
+            // A half updated game must not stay so for want of a copy.
+            Err(Error::Runtime(patchswarm_runtime::Error::DiskFull { .. })) => {
+                disk.remove(&disk.own(&format!("{COPY}.new")))?;
+                disk.forget(COPY)?;
+                disk.keep(NAME, &kept)
+            }
+            written => written,
         }
     }
 

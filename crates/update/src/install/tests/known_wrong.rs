@@ -20,6 +20,7 @@ fn installed_as(build: &Tree) -> (Player, Made) {
 fn a_rotten_record_does_not_leave_the_old_versions_files_in_the_game() {
     let (old, new) = (tree([("event", file(1, 9))]), tree([("pak", file(2, 9))]));
     let (mut player, made) = installed_as(&old);
+    player.room = |_| Ok(1 << 30);
     // Each run mends the one that is damaged.
     for note in ["installed", "installed.copy"] {
         if player.path(".patchswarm").join(note).exists() {
@@ -134,4 +135,17 @@ fn a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record() {
     player.is_offline = true;
     player.refusal(&made);
     assert!(!is_ready(&player), "known issue: the record names a version that is not there");
+}
+
+#[test]
+fn nor_is_the_player_kept_from_it_because_it_has_fewer_files() {
+    let old = tree([("game", file(1, 9))]);
+    let new = tree([("game", file(2, 9)), ("more", file(3, 9))]);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.update(&made).unwrap();
+    lay_out(player.root(), &old);
+    fs::remove_file(player.path("more")).unwrap();
+    player.is_offline = true;
+    player.refusal(&made);
+    assert!(is_ready(&player));
 }
