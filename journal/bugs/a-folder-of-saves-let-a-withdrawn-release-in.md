@@ -21,3 +21,5 @@ That update also removes one that the old game had made, if it is empty.
 **Independent check.** An independent tester reran both cases, and the withdrawn release stayed out. An empty file that the killed update had placed
 stayed in the game, through later updates too.
 That was mended afterwards.
+Another tester found that in a game with no record the strays could pass for its version, so that a save in one of them was set aside. They are now left out of that guess:
+`empty_files_do_not_pass_for_the_version_that_a_game_with_no_record_holds`, which failed without that.

@@ -12,7 +12,7 @@ Found as new. Severity S1. Mended.
 
 **Test.** `a_withdrawal_that_is_put_beside_the_manifests_file_meanwhile_is_heeded` in `crates/cli/tests/commands/update_last_look.rs`. It was run without the fix, and failed.
 
-**Cost.** A share that hangs holds the last look up for 10 s, like a mirror.
+**Cost.** A share that hangs holds the last look up for 10 s, like a mirror. On a FUSE share the game is then made ready, but the system lets the process exit only once the share answers.
 
 **Independent check.** An independent tester found that the first fix waited for ever on a share that hangs, and could not be stopped. The read now has a thread and a limit:
 `a_manifests_folder_that_hangs_does_not_hold_up_the_last_look_for_ever`, beside the other test, hung without that.

@@ -3,7 +3,6 @@
 use std::io;
 use std::num::NonZero;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
@@ -24,9 +23,8 @@ pub(crate) struct Swarm {
     received: Vec<Arc<Mutex<(u64, u64)>>>,
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
-    /// Whether the latest peer had one within [`runtime::WORD_LASTS`] of its last report, and has
-    /// not gone on with mirrors alone since.
-    had_a_neighbour: Arc<AtomicBool>,
+    /// When the latest peer last had a neighbour, unless it has gone on with mirrors alone since.
+    heard_at: Arc<Mutex<Option<Instant>>>,
 }
 
 struct Running {
@@ -39,8 +37,8 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        let (received, mirror_reasons, had_a_neighbour) = Default::default();
-        Self { options, lingers, pace, running: None, received, mirror_reasons, had_a_neighbour }
+        let (received, mirror_reasons, heard_at) = Default::default();
+        Self { options, lingers, pace, running: None, received, mirror_reasons, heard_at }
     }
 
     pub(crate) fn received(&self) -> (u64, u64) {
@@ -51,6 +49,12 @@ impl Swarm {
 
     pub(crate) fn is_running(&self) -> bool {
         self.running.as_ref().is_some_and(|running| !running.thread.is_finished())
+    }
+
+    /// Lately, that is. The peer may have ended long ago.
+    fn had_a_neighbour(&self, now: Instant) -> bool {
+        let heard_at = *self.heard_at.lock().unwrap_or_else(PoisonError::into_inner);
+        heard_at.is_some_and(|at| now.saturating_duration_since(at) < runtime::WORD_LASTS)
     }
 
     /// Stops the peer, and says why if it had failed.
@@ -96,8 +100,7 @@ impl Supply for Swarm {
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
         let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
         self.received.push(received.clone());
-        let (reasons, had_a_neighbour) =
-            (self.mirror_reasons.clone(), self.had_a_neighbour.clone());
+        let (reasons, last_heard) = (self.mirror_reasons.clone(), self.heard_at.clone());
         let mut heard_at = None;
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
@@ -122,9 +125,7 @@ impl Supply for Swarm {
                             heard_at = None;
                         }
                         *received = bytes;
-                        let is_lately =
-                            heard_at.is_some_and(|at| at.elapsed() < runtime::WORD_LASTS);
-                        had_a_neighbour.store(is_lately, Ordering::SeqCst);
+                        *last_heard.lock().unwrap_or_else(PoisonError::into_inner) = heard_at;
                     }
                     match report {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
@@ -173,7 +174,7 @@ impl Supply for Swarm {
 
     /// Always, since a download proves nothing of the time after it, nor that its senders would tell.
     fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
-        let had_a_neighbour = self.had_a_neighbour.load(Ordering::SeqCst);
+        let had_a_neighbour = self.had_a_neighbour(Instant::now());
         self.options.manifest =
             runtime::ask_for_statements(&self.options, had_a_neighbour, &self.pace.controls)?;
         if self.options.manifest.withdrawal().is_some() {
@@ -199,13 +200,27 @@ mod tests {
 
     use super::*;
 
+    fn options(install: &Path) -> runtime::Options {
+        let identity = Identity::from_bytes(&[1; 32]);
+        let terms = Terms { open: true, ..Terms::example(identity.id()) };
+        let manifest = Manifest::publish(&[0][..], Layout::new(1, 64).unwrap(), terms, &identity);
+        crate::Options::new(manifest.unwrap(), install.into()).peer
+    }
+
+    #[test]
+    fn a_neighbours_word_runs_out_though_no_peer_is_running() {
+        let swarm = Swarm::new(options(Path::new("game")), false, Pace::unwatched());
+        let then = Instant::now();
+        *swarm.heard_at.lock().unwrap() = Some(then);
+        assert!(swarm.had_a_neighbour(then + runtime::WORD_LASTS / 2));
+        assert!(!swarm.had_a_neighbour(then + runtime::WORD_LASTS));
+    }
+
     /// A half updated game may need what it has fetched, which only the update knows.
     #[test]
     fn a_cancel_only_stops_the_peer() {
-        let (identity, folder) = (Identity::from_bytes(&[1; 32]), tempfile::tempdir().unwrap());
-        let terms = Terms { open: true, ..Terms::example(identity.id()) };
-        let manifest = Manifest::publish(&[0][..], Layout::new(1, 64).unwrap(), terms, &identity);
-        let mut options = crate::Options::new(manifest.unwrap(), folder.path().into()).peer;
+        let folder = tempfile::tempdir().unwrap();
+        let mut options = options(folder.path());
         // It ends before it calls anybody.
         options.publisher = Some(Identity::from_bytes(&[2; 32]).id());
         let mut swarm = Swarm::new(options, false, Pace::unwatched());

@@ -107,7 +107,8 @@ impl<'a> Job<'a> {
             let files = present.count() - folders;
             (files > 0 || folders == build.entries().len()).then_some((files, folders))
         };
-        let builds = self.known_builds().into_iter().filter_map(|it| Some((likeness(it)?, it)));
+        let versions = self.known_builds().into_iter().filter(|it| !self.strays.contains(it));
+        let builds = versions.filter_map(|it| Some((likeness(it)?, it)));
         builds.max_by_key(|(likeness, _)| *likeness).into_iter().map(|(_, build)| build).collect()
     }
 

@@ -74,3 +74,19 @@ fn but_it_is_once_the_newer_one_has_changed_the_game() {
     assert!(matches!(player.refusal(&numbered(9, &build(1))), Error::Older { .. }));
     assert!(!installed(player.root()).unwrap().unwrap().ready);
 }
+
+#[test]
+fn empty_files_do_not_pass_for_the_version_that_a_game_with_no_record_holds() {
+    let old = tree([("pak", file(1, PIECE))]);
+    let added = tree(["a", "b", "profile"].map(|path| (path, Node::File(Vec::new()))));
+    let new = added.into_iter().chain(tree([("z", file(2, 9))])).chain(old.clone()).collect();
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.kill_at("z");
+    player.update(&made).unwrap_err();
+    player.refusal(&Made { is_withdrawn: true, ..made });
+
+    let (save, next) = (tree([("profile", file(4, 9))]), tree([("pak", file(3, PIECE))]));
+    lay_out(player.root(), &save);
+    player.update(&release(&next, &[&old])).unwrap();
+    player.assert_holds(&[&next, &save]);
+}
