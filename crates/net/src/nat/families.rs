@@ -52,11 +52,10 @@ impl Family {
         let is_ipv4_dead = self.is_ipv4_dead.clone();
         tokio::spawn(async move {
             // IPv4 goes last, so that an origin which comes back meanwhile is found there.
-            let by_ipv6 = any_answers(&ipv6).await;
-            let by_ipv4 = any_answers(&ipv4).await || any_answers(&ipv4).await;
-            if by_ipv4 || by_ipv6 {
-                is_ipv4_dead.store(!by_ipv4, Relaxed);
-            }
+            // If neither answers, IPv4 may still pass UDP.
+            let is_dead =
+                any_answers(&ipv6).await && !any_answers(&ipv4).await && !any_answers(&ipv4).await;
+            is_ipv4_dead.store(is_dead, Relaxed);
         });
     }
 }
@@ -70,4 +69,23 @@ async fn any_answers(addresses: &[SocketAddr]) -> bool {
         }
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nothing listens at port 1.
+    #[tokio::test]
+    async fn a_peer_goes_back_to_ipv4_once_neither_answers() {
+        let found = ["127.0.0.1:1", "[::1]:1"].map(|it| it.parse().unwrap());
+        let (mut family, local) = (Family::default(), ([0; 4], 0).into());
+        family.is_ipv4_dead.store(true, Relaxed);
+        family.review(&found, local, false);
+        // The trial holds the other reference.
+        while Arc::strong_count(&family.is_ipv4_dead) > 1 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(family.choose(found.to_vec(), local), found[..1]);
+    }
 }

@@ -149,15 +149,41 @@ fn a_sender_that_makes_a_limited_line_seem_full_does_not_keep_others_out() {
 }
 
 #[test]
-fn the_first_senders_on_a_slow_line_do_not_keep_their_places() {
-    let mut rig = player(8, true);
-    rig.give(Input::SlowDownlink(Some(190_000)));
-    let mut first = Holder::link(&mut rig, ATTACKER, seconds(4), millis(20));
-    let mut second = Holder::link(&mut rig, HONEST, millis(100), millis(20));
-    run(&mut rig, seconds(10), |rig| {
+fn a_prompt_sender_keeps_its_place_on_a_full_line_beside_a_crowd_of_silent_ones() {
+    let mut rig = player_with_block_cost(8, true, 16 << 10);
+    rig.give(Input::DownlinkLimit(Some(500_000)));
+    let sit = |name| Holder::link(&mut rig, name, seconds(1000), millis(20));
+    let mut sitters = Vec::from_iter((10..18).map(sit));
+    let mut honest = Holder::link(&mut rig, HONEST, millis(300), millis(20));
+    run(&mut rig, seconds(20), |rig| {
         rig.give(Input::DownlinkFull);
-        first.step(rig);
-        second.step(rig);
+        sitters.iter_mut().for_each(|sitter| sitter.step(rig));
+        honest.step(rig);
     });
-    assert!(received(&rig) > 2);
+    assert!(received(&rig) > 45, "{} blocks came", received(&rig));
+}
+
+#[test]
+fn a_narrow_line_that_has_room_is_filled_though_silent_senders_hold_its_places() {
+    let mut rig = player(8, true);
+    rig.give(Input::DownlinkLimit(Some(190_000)));
+    let mut silent = Holder::link(&mut rig, ATTACKER, seconds(1000), millis(20));
+    let mut honest = Holder::link(&mut rig, HONEST, millis(100), millis(20));
+    run(&mut rig, seconds(4), |rig| {
+        silent.step(rig);
+        honest.step(rig);
+    });
+    assert!(received(&rig) > 10, "{} blocks came", received(&rig));
+}
+
+#[test]
+fn a_far_sender_on_a_narrow_line_has_more_than_one_block_on_its_way() {
+    let mut rig = player_with_block_cost(8, true, 16 << 10);
+    rig.give(Input::SlowDownlink(Some(400_000)));
+    let mut holder = Holder::link(&mut rig, HONEST, millis(10), millis(600));
+    run(&mut rig, seconds(5), |rig| {
+        rig.give(Input::DownlinkFull);
+        holder.step(rig);
+    });
+    assert!(received(&rig) > 30, "{} blocks came", received(&rig));
 }

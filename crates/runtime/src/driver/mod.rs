@@ -151,6 +151,8 @@ impl Driver {
             turned_away: false,
             untold: BTreeSet::new(),
             inputs: [
+                // Before the first links open, or all of them would be asked at once.
+                Some(Input::DownlinkLimit(options.limits.down)),
                 options.surveys.then_some(Input::StartSurveys),
                 options.correct_clock.then_some(Input::CorrectClock),
             ]

@@ -212,6 +212,7 @@ impl Download {
         generation: u32,
         inventory: &mut Inventory,
     ) -> Option<bool> {
+        self.review_place(cx, link);
         let supplier = self.suppliers.get_mut(&link)?;
         let before = supplier.requests.len();
         let request = supplier.settle(generation, 1)?;
