@@ -15,3 +15,4 @@ a disk. A file that holds both is still read.
 **Test.** `a_withdrawal_lies_alone_in_its_file_after_an_amendment_too` in `crates/cli/tests/commands/uploads.rs`. It was run without the fix, and failed.
 
 **Cost.** A moved or added origin that starts after the withdrawal with an empty state folder needs both files, and its manifest on a disk, to find its address.
+So does a seeder that is to tell such an origin, and the commands name both. A second `withdraw` by URL, with another copy of the key, must be given that origin by `--peer`.

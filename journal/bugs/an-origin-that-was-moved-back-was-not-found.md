@@ -9,9 +9,9 @@ had been withdrawn, though the origin was up at the address in its own manifest 
 
 **Cause.** An amendment replaces the lists of origins and mirrors, and nothing else was ever called.
 
-**Fix.** Once an origin's present address has failed, the published one is dialled too: by a running peer every 10 s at most, and by a last look, `amend` and `withdraw` in each round. It is never dialled first, or a machine that was left
-running there could answer for the one that counts. A last look that no origin answers also asks the published mirrors. A damaged file at one that has been dropped is ignored, since it may be a stranger's now.
+**Fix.** Once an origin's present address has failed, the published one is dialled too: by a running peer every 10 s at most, and by a last look, `amend` and `withdraw` once all their other calls are over.
+[An answer from there settles nothing](an-old-machine-answered-for-a-moved-origin.md). A last look that no origin answers also asks the published mirrors. A damaged file at one that has been dropped is ignored, since it may be a stranger's now.
 
-**Test.** Those in `crates/cli/tests/commands/moved_back.rs`, and `a_former_address_is_dialled_once_the_present_one_has_failed` in `crates/runtime/src/driver/calls.rs`. The first four were run without the fix, and failed.
+**Test.** Those in `crates/cli/tests/commands/moved_back.rs`. The first four were run without the fix, and failed.
 
 **Cost.** While an origin that has been moved is down, a last look takes about 15 s and not 7, and whoever has its old address is sent handshakes that it cannot answer.

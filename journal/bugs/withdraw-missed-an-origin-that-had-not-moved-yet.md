@@ -8,8 +8,9 @@ Found as new. Severity S2. Mended.
 
 **Cause.** It called only the addresses in the latest list.
 
-**Fix.** Every call falls back to the address in the manifest. For a later move, `amend` notes each address beside the key, in `PATCH.servers-so-far`. Both commands call an origin that is silent at the address that it had before.
+**Fix.** `amend` notes each address beside the key, in `PATCH.servers-so-far`. Both commands call an origin that is silent at the address that it had before, and at
+the one in the manifest. If only that is told, `withdraw` [still exits with 7](an-old-machine-answered-for-a-moved-origin.md), and says so.
 
 **Test.** `an_origin_that_has_not_moved_yet_is_told_where_it_still_is` in `crates/cli/tests/commands/amendments.rs`. It was run without the fix, and failed.
 
-**Cost.** Each round of calls takes 7 s more while an origin that has moved more than once is down.
+**Cost.** Each round of calls takes 7 s more while an origin that has moved is down, and 14 s more if it has moved twice.

@@ -47,38 +47,41 @@ impl Earlier {
         self.lines.iter().filter_map(|line| line.strip_prefix("mirror "))
     }
 
-    /// Calls the `peers`, and then each silent origin where it was before. One that answers there gets
-    /// that address in `peers`.
+    /// Calls the `peers`, and then each silent origin where it was before. Also returns those who
+    /// answered only there. They have not moved yet, or are machines that were left running, so they
+    /// count as silent.
     pub(crate) fn exchange(
         &self,
         manifest: &Manifest,
-        peers: &mut [Origin],
-    ) -> Result<Exchange, Failure> {
-        let mut all = exchange_statements(manifest, peers)?;
-        // Every exchange falls back to those.
-        let is_uncalled = |former: &Origin| !manifest.published_origins().contains(former);
-        let silent = peers.iter().filter(|peer| !all.answered.contains(&peer.key));
-        let moved = Vec::from_iter(silent.filter_map(|peer| self.former(peer)).filter(is_uncalled));
-        if moved.is_empty() {
-            return Ok(all);
+        peers: &[Origin],
+    ) -> Result<(Exchange, Vec<Origin>), Failure> {
+        let (mut all, mut found) = (exchange_statements(manifest, peers)?, Vec::<Origin>::new());
+        for round in 0..2 {
+            let is_silent = |peer: &&Origin| {
+                !all.answered.contains(&peer.key) && found.iter().all(|it| it.key != peer.key)
+            };
+            let formers = peers.iter().filter(is_silent).map(|peer| self.formers(manifest, peer));
+            let moved = Vec::from_iter(formers.filter_map(|it| it.into_iter().nth(round)));
+            if moved.is_empty() {
+                break;
+            }
+            let more = exchange_statements(manifest, &moved)?;
+            found.extend(moved.into_iter().filter(|it| more.is_done_with(manifest, &it.key)));
+            all.manifest = all.manifest.amended_by_any(more.manifest.statements());
         }
-        let more = exchange_statements(manifest, &moved)?;
-        for found in moved.iter().filter(|it| more.answered.contains(&it.key)) {
-            peers.iter_mut().filter(|it| it.key == found.key).for_each(|it| it.clone_from(found));
-        }
-        all.manifest = all.manifest.amended_by_any(more.manifest.statements());
-        all.replaced =
-            more.replaced.filter(|it| it.outranks(all.replaced.as_ref())).or(all.replaced);
-        all.answered.extend(more.answered);
-        all.informed.extend(more.informed);
-        Ok(all)
+        Ok((all, found))
     }
 
-    /// Only the last, since one that is dead costs a command 7 s.
-    fn former(&self, origin: &Origin) -> Option<Origin> {
+    /// The last address and the published one. Each that is dead costs a command 7 s.
+    fn formers(&self, manifest: &Manifest, origin: &Origin) -> Vec<Origin> {
         let prefix = format!("{} ", origin.key);
         let mut noted = self.lines.iter().rev().filter_map(|line| line.strip_prefix(&prefix));
-        let address = noted.find(|it| *it != origin.address)?.into();
-        Some(Origin { key: origin.key, address })
+        let last = noted.find(|it| *it != origin.address);
+        let last = last.map(|it| Origin { key: origin.key, address: it.into() });
+        let mut published = manifest.published_origins().iter();
+        let published = published.find(|it| it.key == origin.key && *it != origin);
+        let mut formers = Vec::from_iter(last.into_iter().chain(published.cloned()));
+        formers.dedup();
+        formers
     }
 }

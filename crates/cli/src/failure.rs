@@ -63,7 +63,8 @@ pub(crate) enum Failure {
     OriginKeyTaken(PathBuf),
     #[error(
         "no peer answered, so the swarm has not heard yet; run this again, name a running seeder \
-         with --peer, or start an origin or a seeder with {0} beside its manifest"
+         with --peer, or start an origin or a seeder with {0} beside its manifest, and with \
+         {0}.servers if there is one"
     )]
     NobodyTold(PathBuf),
     #[error(
@@ -71,6 +72,11 @@ pub(crate) enum Failure {
          whether their disks are full, and run this again"
     )]
     NobodySaved,
+    #[error(
+        "an origin was told only at an address from which it has been moved; if it runs at its new one \
+         too, it has not heard, so run this again once that answers"
+    )]
+    OnlyFormerTold,
     #[error(
         "the origin at {0} did not answer, so this could undo an amendment that was made elsewhere, \
          and nothing was written; run this again, or add --origins-down if nobody else has amended"
@@ -114,7 +120,9 @@ impl Failure {
             | Self::Outranked
             | Self::ReplacedAnother
             | Self::SameAsWithdrawn => Code::Conflict,
-            Self::NobodyTold(_) | Self::NobodySaved | Self::NotAsked(_) => Code::Network,
+            Self::NobodyTold(_) | Self::NobodySaved | Self::OnlyFormerTold | Self::NotAsked(_) => {
+                Code::Network
+            }
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::Proof { .. } => Code::BadProof,
         }

@@ -86,13 +86,13 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     let mut earlier = Earlier::read(&args.common.publisher_key, &manifest);
     // A statement replaces whole lists, so it must build on the latest, wherever that was made.
     let mut asked = args.common.peers(&manifest.terms().origins);
-    let mut before = earlier.exchange(&manifest, &mut asked)?;
+    let (mut before, mut unmoved) = earlier.exchange(&manifest, &asked)?;
     // That list may name origins that ours did not, and one of them may hold a later one still.
     while (before.manifest.terms().origins.iter())
         .any(|it| !before.answered.contains(&it.key) && !asked.contains(it))
     {
         asked = args.common.peers(&before.manifest.terms().origins);
-        before = earlier.exchange(&before.manifest, &mut asked)?;
+        (before, unmoved) = earlier.exchange(&before.manifest, &asked)?;
     }
     let old = &before.manifest;
     if let Some(reason) = old.withdrawal() {
@@ -122,7 +122,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     let running = origins[..old.len()].iter().map(|new| {
         let answered =
             asked.iter().rfind(|it| it.key == new.key && before.answered.contains(&it.key));
-        answered.unwrap_or(new).clone()
+        answered.or(unmoved.iter().find(|it| it.key == new.key)).unwrap_or(new).clone()
     });
     let peers = args.common.peers(&running.collect::<Vec<_>>());
     let replaced = args.common.announce(&before.manifest, &new, peers)?;
@@ -264,7 +264,7 @@ impl StatementArgs {
         &self,
         old: &Manifest,
         manifest: &Manifest,
-        mut peers: Vec<Origin>,
+        peers: Vec<Origin>,
     ) -> Result<Option<Statement>, Failure> {
         let path = self.statement_path(manifest);
         let write = |manifest: &Manifest| write_statements(&path, manifest);
@@ -275,8 +275,8 @@ impl StatementArgs {
         }
 
         let earlier = Earlier::read(&self.publisher_key, manifest);
-        let Exchange { manifest: latest, replaced, answered, informed } =
-            earlier.exchange(manifest, &mut peers)?;
+        let (Exchange { manifest: latest, replaced, answered, informed }, unmoved) =
+            earlier.exchange(manifest, &peers)?;
         if !latest.statements().eq(manifest.statements()) {
             written = write(&latest);
         }
@@ -291,6 +291,9 @@ impl StatementArgs {
             };
             print(format_args!("{outcome} {address}"));
         }
+        for Origin { address, .. } in &unmoved {
+            print(format_args!("told       {address}, from which that origin has been moved"));
+        }
         if let Err(error) = written {
             if informed.is_empty() {
                 return Err(error.into());
@@ -298,12 +301,16 @@ impl StatementArgs {
             tracing::warn!(%error, "the swarm has been told, but there is no file to upload; run this again where it can be written");
             return Ok(replaced);
         }
+        if latest.statements().nth(1).is_some() {
+            print(format_args!("to servers {} too", servers_location(&path).display()));
+        }
         for url in &self.urls(old, &latest, &earlier) {
             let copy = statement_location(Path::new(url));
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
         }
         match (informed.is_empty(), answered.is_empty()) {
             (false, _) => Ok(replaced),
+            (true, _) if !unmoved.is_empty() => Err(Failure::OnlyFormerTold),
             (true, false) => Err(Failure::NobodySaved),
             (true, true) => Err(Failure::NobodyTold(path)),
         }

@@ -155,8 +155,7 @@ fn an_origin_that_has_not_moved_yet_is_told_where_it_still_is() {
     launch.write(STATEMENT, moved_to(&launch, &format!("localhost:{port}")));
     let mut origin = distant_origin(&launch, 0, port);
     launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 0=localhost:1"));
-    let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
-    assert!(said.contains(&format!("told       localhost:{port}")), "{said}");
+    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, "from which it has been moved");
     origin.expect("withdrawn");
 }
 

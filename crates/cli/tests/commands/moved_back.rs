@@ -26,7 +26,7 @@ fn a_player_finds_it_there() {
 #[test]
 fn so_does_a_withdrawal() {
     let (launch, mut origin) = moved_to_nowhere();
-    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, "from which it has been moved");
     origin.expect("withdrawn");
 }
 
@@ -59,4 +59,16 @@ fn a_last_look_also_asks_a_published_mirror_that_has_been_dropped() {
     launch.fail(&line, 7, "has not heard yet");
     served.get_or_init(|| withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
     launch.start(&format!("update {MANIFEST} --install v2")).expect_failure(11, "crashes");
+}
+
+#[test]
+fn a_machine_that_was_left_running_there_keeps_no_last_look_from_the_mirrors() {
+    let launch = updates::released("--open");
+    let publisher = format!("{MANIFEST} --publisher-key pub2/publisher.key");
+    let _left_running = updates::origin(&launch, "--no-http");
+    launch.succeed(&format!("amend {publisher} {TO_NOWHERE}"));
+    let withdrawal = withdrawal_of(&launch, MANIFEST, "pub2/publisher.key");
+    let url = scripted(move |_, caller| reply(caller, 200, &withdrawal));
+    let line = format!("update {MANIFEST} --install v2 --mirror {url}");
+    launch.start(&line).expect_failure(11, "crashes");
 }

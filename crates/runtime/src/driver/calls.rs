@@ -42,8 +42,6 @@ struct Callee {
     rounds: usize,
     /// `None` while its name is being looked up.
     addresses: Option<Vec<SocketAddr>>,
-    /// Where among those the ones begin that it has been moved from.
-    former_from: usize,
     dials_begun: usize,
     dials_ended: usize,
     links: usize,
@@ -79,13 +77,8 @@ impl Calls {
         }
     }
 
-    /// Its `former` addresses are dialled only once the others have failed, or a machine that was
-    /// left running there could answer in its place.
-    pub(crate) fn found(&mut self, peer: &PeerId, present: &[SocketAddr], former: &[SocketAddr]) {
-        let Some(callee) = self.callees.get_mut(peer) else { return };
-        let former = former.iter().filter(|it| !present.contains(it));
-        callee.addresses = Some(present.iter().chain(former).copied().collect());
-        callee.former_from = present.len();
+    pub(crate) fn found(&mut self, peer: &PeerId, addresses: Vec<SocketAddr>) {
+        self.callees.entry(*peer).and_modify(|callee| callee.addresses = Some(addresses));
     }
 
     pub(crate) fn linked(&mut self, peer: &PeerId, now: Instant) {
@@ -166,8 +159,7 @@ impl Callee {
     fn wants_dial(&self) -> bool {
         let count = self.addresses.as_ref().map_or(0, Vec::len);
         let Some(place) = self.dials_begun.checked_rem(count) else { return false };
-        let goes_on = place > 0 && place != self.former_from;
-        self.links == 0 && (goes_on || self.dials_ended >= self.dials_begun)
+        self.links == 0 && (place > 0 || self.dials_ended >= self.dials_begun)
     }
 }
 
@@ -191,7 +183,7 @@ mod tests {
                 let (count, found_at) = if is_origin { (12, lookup) } else { (1, Duration::ZERO) };
                 let address = |it| SocketAddr::from(([192, 0, peer.0[0], it], 7400));
                 if time == found_at {
-                    calls.found(&peer, &Vec::from_iter((0..count).map(address)), &[]);
+                    calls.found(&peer, (0..count).map(address).collect());
                 }
             }
             if let Some((_, peer)) = running.pop_front_if(|(at, _)| *at + DIAL_TIME <= time) {
@@ -222,25 +214,12 @@ mod tests {
         let (peer, start) = (PeerId([0; 32]), Instant::now());
         let patience = Patience::players(Duration::from_secs(3), None);
         let mut calls = Calls::new([(peer, true)].into_iter(), patience);
-        calls.found(&peer, &[SocketAddr::from(([192, 0, 2, 1], 7400))], &[]);
+        calls.found(&peer, vec![SocketAddr::from(([192, 0, 2, 1], 7400))]);
         for now in [start, start + DIAL_TIME] {
             assert!(!calls.is_over(now) && calls.take_dial(now).is_some());
             calls.failed(&peer);
         }
         assert!(calls.is_over(start + 2 * DIAL_TIME));
-    }
-
-    #[test]
-    fn a_former_address_is_dialled_once_the_present_one_has_failed() {
-        let (peer, later) = (PeerId([0; 32]), Instant::now() + DIAL_TIME * 9);
-        let [present, former] = [1, 2].map(|it| SocketAddr::from(([192, 0, 2, it], 7400)));
-        let mut calls = Calls::new([(peer, true)].into_iter(), Patience::PUBLISHERS);
-        calls.found(&peer, &[present], &[present, former]);
-        assert_eq!(calls.take_dial(Instant::now()), Some((peer, present)));
-        assert_eq!(calls.take_dial(later), None);
-        calls.failed(&peer);
-        assert!(!calls.is_over(later));
-        assert_eq!(calls.take_dial(later), Some((peer, former)));
     }
 
     #[test]

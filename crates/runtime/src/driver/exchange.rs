@@ -10,16 +10,13 @@ use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::addresses::{all_addresses_of, former_place};
+use super::addresses::all_addresses_of;
 use super::calls::{Calls, Patience};
 use super::joined;
 use crate::Error;
 
 /// Time for a name server's answer, if the first question is lost and repeated after 5 s.
 const LOOKUP_MAX: Duration = Duration::from_secs(10);
-
-/// A name that an origin has left may have no name server, and holds up its present one only so long.
-const FORMER_LOOKUP_MAX: Duration = Duration::from_secs(1);
 
 /// Between lookups that find nothing.
 const LOOKUP_PAUSE: Duration = Duration::from_millis(200);
@@ -70,10 +67,7 @@ impl Exchange {
         let keys = peers.iter().map(|peer| (peer.key, ours.origin_index(&peer.key).is_some()));
         let mut calls = Calls::new(keys, patience);
         let named: BTreeMap<_, _> = peers.iter().map(|peer| (peer.key, peer.clone())).collect();
-        let look_up = |peer| {
-            let former = former_place(&ours, &peer);
-            look_up_both(peer, former, network.local_addr(), patience.time)
-        };
+        let look_up = |peer| look_up(peer, network.local_addr(), patience.time);
         let mut lookups: JoinSet<_> = named.into_values().map(look_up).collect();
         while !is_enough(self) {
             let now = Instant::now();
@@ -87,8 +81,8 @@ impl Exchange {
             let event = tokio::select! {
                 event = events.recv() => event?,
                 Some(found) = lookups.join_next() => {
-                    let (peer, [present, former]) = joined(found);
-                    calls.found(&peer, &present, &former);
+                    let (peer, addresses) = joined(found);
+                    calls.found(&peer, addresses);
                     continue;
                 }
                 () = sleep_until(wake_at.unwrap_or(now)), if wake_at.is_some() => continue,
@@ -135,7 +129,7 @@ impl Exchange {
     }
 
     /// Whether the peer has shown its statement, and confirmed any that we `brought`.
-    pub(crate) fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
+    pub fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
         self.informed.contains(peer)
             || (brought.statement().is_none() && self.answered.contains(peer))
     }
@@ -159,28 +153,15 @@ impl Exchange {
     }
 }
 
-async fn look_up_both(
-    peer: Origin,
-    former: Option<Origin>,
-    local: SocketAddr,
-    time: Duration,
-) -> (PeerId, [Vec<SocketAddr>; 2]) {
-    let mut old: JoinSet<_> =
-        former.into_iter().map(|it| look_up(it, local, Duration::ZERO)).collect();
-    let (key, present) = (peer.key, look_up(peer, local, time).await);
-    let old = timeout(FORMER_LOOKUP_MAX, old.join_next()).await.ok().flatten();
-    (key, [present, old.map(joined).unwrap_or_default()])
-}
-
 /// A lookup that finds nothing is repeated for `time`.
-async fn look_up(peer: Origin, local: SocketAddr, time: Duration) -> Vec<SocketAddr> {
+async fn look_up(peer: Origin, local: SocketAddr, time: Duration) -> (PeerId, Vec<SocketAddr>) {
     let began = Instant::now();
     loop {
         let mut found =
             timeout(LOOKUP_MAX, all_addresses_of(&peer, local)).await.unwrap_or_default();
         if !found.is_empty() || began.elapsed() >= time {
             found.truncate(ADDRESSES_MAX);
-            return found;
+            return (peer.key, found);
         }
         sleep(LOOKUP_PAUSE).await;
     }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{Manifest, Origin};
 
+use super::addresses::former_place;
 use super::calls::Patience;
 use super::exchange::Exchange;
 use super::links::base_config;
@@ -43,9 +44,23 @@ impl Question {
     pub(crate) async fn ask(self) -> Result<Exchange, Error> {
         let Self { manifest, neighbours, from, patience } = self;
         let peers = [manifest.terms().origins.clone(), neighbours].concat();
-        let mut config = base_config(&manifest, rand::random());
-        config.listen = from.unwrap_or(config.listen);
-        Exchange::with(&manifest, config, &peers, patience, Exchange::is_settled).await
+        let ask = async |manifest: &Manifest, peers: &[Origin]| {
+            let mut config = base_config(manifest, rand::random());
+            config.listen = from.unwrap_or(config.listen);
+            Exchange::with(manifest, config, peers, patience, Exchange::is_settled).await
+        };
+        let mut exchange = ask(&manifest, &peers).await?;
+        // An origin may have been moved back. But a machine that was left running there knows no
+        // better than we do, so all that counts of its answer is what the publisher has signed.
+        let origins = manifest.terms().origins.iter();
+        let formers = Vec::from_iter(origins.filter_map(|it| former_place(&manifest, it)));
+        if !exchange.is_settled()
+            && !formers.is_empty()
+            && let Ok(there) = ask(&exchange.manifest, &formers).await
+        {
+            exchange.manifest = there.manifest;
+        }
+        Ok(exchange)
     }
 }
 
