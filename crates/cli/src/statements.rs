@@ -199,13 +199,18 @@ impl StatementArgs {
         Ok((amended_in(&folder, &manifest)?, publisher))
     }
 
-    /// A withdrawal builds on no earlier statement, so one that is damaged or unreadable is moved out of its way, or passed over.
+    /// A withdrawal builds on no earlier statement, so one that is damaged is moved out of its way.
+    /// One that cannot be read may be sound, and another release's, so it is only passed over.
     fn open_at_any_cost(&self) -> Result<(Manifest, Identity), Failure> {
+        let is_statement =
+            |path: &Path| is_url(path) || path.extension().is_some_and(|it| it == "statement");
         loop {
             match self.open() {
-                Err(Failure::Runtime(Error::Statement { path, .. } | Error::File { path, .. }))
-                    if is_url(&path) || path.extension().is_some_and(|it| it == "statement") =>
-                {
+                Err(Failure::Runtime(Error::File { path, .. })) if is_statement(&path) => {
+                    print(format_args!("unreadable {}", path.display()));
+                    return self.open_past_damage();
+                }
+                Err(Failure::Runtime(Error::Statement { path, .. })) if is_statement(&path) => {
                     let aside = files::with_suffix(&path, ".damaged");
                     if is_url(&path) || std::fs::rename(&path, &aside).is_err() {
                         print(format_args!("damaged    {}", path.display()));
@@ -269,6 +274,9 @@ impl StatementArgs {
         let path = self.statement_path(manifest);
         let write = |manifest: &Manifest| write_statements(&path, manifest);
         let mut written = write(manifest);
+        if let Err(Error::Withdrawn(reason)) = written {
+            return Err(Error::Withdrawn(reason).into());
+        }
         match &written {
             Ok(()) => print(format_args!("public     {}", path.display())),
             Err(error) => print(format_args!("unwritten  {error}")),
@@ -317,8 +325,13 @@ impl StatementArgs {
     }
 }
 
-/// The file at `path` gets only the one that outranks, which every launcher can read.
+/// The file at `path` gets only the one that outranks, which every launcher can read. A withdrawal
+/// waits only so long for its turn, so one may have been written there meanwhile, and that stays.
 fn write_statements(path: &Path, manifest: &Manifest) -> Result<(), Error> {
+    let present = manifest.amended_by_any(&read_with_servers(path.into()).unwrap_or_default());
+    if let (None, Some(reason)) = (manifest.withdrawal(), present.withdrawal()) {
+        return Err(Error::Withdrawn(reason.into()));
+    }
     let write = |path: &Path, statement| {
         files::write_durably(path, &Statement::to_file(statement), Readers::Everyone)
     };

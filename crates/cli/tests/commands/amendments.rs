@@ -197,3 +197,24 @@ fn a_damaged_amendment_is_not_passed_over_in_silence() {
     let said = String::from_utf8(amend.output().unwrap().stderr).unwrap();
     assert!(said.contains("ignoring a statement"), "{said}");
 }
+
+#[test]
+fn one_that_is_slow_does_not_overwrite_a_withdrawal_that_was_written_meanwhile() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = distant_origin(&launch, 0, launch.port);
+    let mut slow = launch.command(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1"));
+    let held_once = r#"int fsync(int file) {
+        if (access("held", F_OK)) for (creat("held", 0600); access("go", F_OK);) usleep(10000);
+        return 0;
+    }"#;
+    launch.preload(&mut slow, held_once);
+    let mut slow = Process::spawn(slow);
+    while !launch.has("held") {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    let withdrawal = crate::withdrawals::withdrawal(&launch);
+    launch.write("pub/patch.manifest.statement", &withdrawal);
+    launch.write("go", "");
+    slow.expect_failure(11, "crashes");
+    assert_eq!(launch.read("pub/patch.manifest.statement"), withdrawal);
+}

@@ -296,3 +296,23 @@ fn an_origin_that_was_down_learns_of_it_though_all_who_knew_have_exited() {
     let code = launch.get("late", "").end().0;
     assert_eq!(code, Some(11), "known issue: nobody is left to tell the origin");
 }
+
+#[test]
+fn a_running_player_that_reaches_nobody_finds_it_beside_a_manifest_that_is_a_file() {
+    let launch = Launch::new(MIB, "--open");
+    let mut player = launch.get("out", "");
+    player.expect("started");
+    launch.write(STATEMENT, withdrawal(&launch));
+    player.expect_failure(11, "crashes");
+}
+
+/// A link to itself stops root too.
+#[test]
+fn withdraw_leaves_a_statement_that_it_cannot_read_where_it_is() {
+    let launch = Launch::new(MIB, "--open");
+    let _origin = launch.origin();
+    fs::copy(launch.path("pub/patch.manifest"), launch.path("other.manifest")).unwrap();
+    symlink("patch.manifest.statement", launch.path(STATEMENT)).unwrap();
+    launch.succeed("withdraw other.manifest --publisher-key pub/publisher.key");
+    assert!(launch.path(STATEMENT).is_symlink());
+}

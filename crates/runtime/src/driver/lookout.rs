@@ -1,4 +1,4 @@
-//! A server watches for a statement that is put beside its manifest. If it was down or cut off when
+//! A peer watches for a statement that is put beside its manifest. If it was down or cut off when
 //! that was made, or its only origin has moved, nobody else may be left to tell it.
 
 use std::mem::replace;
@@ -21,6 +21,8 @@ pub(super) struct Lookout {
     manifest: Manifest,
     client: LazyClient,
     spots: Vec<Spot>,
+    /// A player stops only for what the publisher has signed.
+    stops_for_damage: bool,
 }
 
 /// A place of the manifest, and what the last look found beside it.
@@ -33,13 +35,19 @@ struct Spot {
 }
 
 impl Lookout {
-    /// Seeders are too many to keep asking a web server, so they do that only while they are cut off.
+    /// Seeders and players are too many to keep asking a web server, so they do that only while they are cut off.
     pub(super) fn new(options: &Options) -> Self {
         let places =
             options.location.iter().chain(&options.found_at).chain(&options.also_at).cloned();
         let places = places.filter(|place| !is_url(place) || options.part.role() == Role::Origin);
         let spots = places.map(|place| Spot { place, ..Spot::default() }).collect();
-        Self { manifest: options.manifest.clone(), client: LazyClient::default(), spots }
+        let stops_for_damage = options.part.role() != Role::Player;
+        Self {
+            manifest: options.manifest.clone(),
+            client: LazyClient::default(),
+            spots,
+            stops_for_damage,
+        }
     }
 
     /// Looks once a key interval, and ends when it has found something new.
@@ -49,7 +57,8 @@ impl Lookout {
             for spot in &mut self.spots {
                 let amended = match spot.look(&self.manifest, &self.client).await {
                     Ok(statements) => self.manifest.amended_by_any(&statements),
-                    Err(error) => return (self, Err(error)),
+                    Err(error) if self.stops_for_damage => return (self, Err(error)),
+                    Err(_) => continue,
                 };
                 if !amended.statements().eq(self.manifest.statements()) {
                     let news = amended.statements().cloned().collect();

@@ -163,9 +163,7 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
-        if role != Role::Player {
-            driver.audience.lookout.spawn(lookout::Lookout::new(options).watch());
-        }
+        driver.audience.lookout.spawn(lookout::Lookout::new(options).watch());
         if is_resumed {
             driver.ask_before_saving(options);
         }

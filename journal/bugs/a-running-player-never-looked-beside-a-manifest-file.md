@@ -1,0 +1,16 @@
+# A running player never looked beside a manifest that was a file
+
+Found as new. Severity S1. Mended.
+
+**Found by.** An independent tester of the operator's tools.
+
+**How it showed.** The origin was down, and the withdrawal was put beside the manifest of a running `get`. It saved the patch from a mirror, and
+exited with 0.
+
+**Cause.** A running player asked beside its manifest only if that was a URL. Only servers watched a file.
+
+**Fix.** Players watch it too, once a key interval. They stop only for a statement that is signed.
+
+**Test.** `a_running_player_that_reaches_nobody_finds_it_beside_a_manifest_that_is_a_file`.
+
+**Cost.** One look at a file in each key interval.
