@@ -187,3 +187,19 @@ fn a_far_sender_on_a_narrow_line_has_more_than_one_block_on_its_way() {
     });
     assert!(received(&rig) > 30, "{} blocks came", received(&rig));
 }
+
+/// See journal/bugs/teasers-starve-a-limited-player.md.
+#[test]
+#[should_panic(expected = "known issue: a teaser holds a limited player's only turn")]
+fn a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either() {
+    let mut rig = player_with_block_cost(8, true, 16 << 10);
+    rig.give(Input::DownlinkLimit(Some(90_000)));
+    let mut teaser = Holder::link(&mut rig, ATTACKER, seconds(1000), millis(20));
+    let mut honest = Holder::link(&mut rig, HONEST, seconds(2), millis(20));
+    run(&mut rig, seconds(45), |rig| {
+        rig.give(Input::DownlinkFull);
+        teaser.step(rig);
+        honest.step(rig);
+    });
+    assert!(received(&rig) > 0, "known issue: a teaser holds a limited player's only turn");
+}
