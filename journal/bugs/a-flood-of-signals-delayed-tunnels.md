@@ -15,6 +15,6 @@ That quarter is shared by the addresses from which the source's own relay sees i
 Keys cost nothing, so an address is all that tells a newcomer from a flood. One that shares the flood's address shares its answers too, and so does everybody if it comes from over 256 real addresses.
 
 **Test.** `a_flood_by_udp_from_many_addresses_delays_no_tunnel` in `crates/net/src/nat/shares.rs`. It was run without the fix, and failed.
-`a_flood_through_a_relay_delays_no_tunnel` beside it was an expected failure. Its newcomers now have addresses of their own.
+`a_flood_through_a_relay_delays_no_tunnel` beside it was an expected failure. Its newcomers now have addresses of their own, and it fails if those count as one. No such flood was run against real processes.
 
 **Cost.** In a flood, askers by UDP may lose a quarter of the answers. The total is the same.

@@ -1,6 +1,6 @@
 # A player with a low `--down-mbit` got no block once it had a dozen neighbours
 
-Found as new. Severity S2. Mended.
+Found as new. Severity S2. Partly mended.
 
 **Found by.** An independent tester of the swarm's promises.
 
@@ -15,16 +15,22 @@ block must take at that limit does not count as starving.
 
 With no limit it does the same by what its line has been seen to carry. A line counts as slow once it has been full for 6 s with under 0.5 Mbit/s, and until it carries 0.75 Mbit/s, or has had room for 30 s.
 That goes by the bytes that came, so a line that carries much is never narrowed, however full it is made to seem. Housemates are not held to it. At first only a queue counted as full, and a line of 0.15 Mbit/s
-still got nothing, since links that open behind a queue take it for their path's delay. So heavy loss counts too.
+still got nothing, since links that open behind a queue take it for their path's delay. So heavy loss counts too. A limit is also known from the first link now, and not a second later.
 
 **Test.** `a_low_limit_is_not_shared_among_more_senders_than_can_finish_a_block` in `crates/protocol/tests/rules/slow_senders.rs`, which fails without
 the fix. In the tester's script blocks now take 72%, 83% and 79% of limits of 0.05, 0.15 and 0.3 Mbit/s, where they took none.
 
 With no limit: `nor_is_a_line_that_is_as_slow_with_no_limit_set` beside it, which was an expected failure and is now told the line's speed, and the tests in `crates/pacing/src/downlink/slowness.rs`.
-On real lines of 0.15, 0.2, 0.25 and 0.5 Mbit/s beside 25 players, blocks took 70%, 73%, 84% and 95% of the second 50 s, in one run each. At 0.25 they took 2% before. At 0.3 Mbit/s with blocks of 256 KiB they took 79%.
+It was run without the fix, and failed. On real lines of 0.15 and 0.25 Mbit/s beside 25 players, blocks took 84% and 83% of the second 50 s, in one run each. At 0.25 they took 2% before.
+At 0.3 Mbit/s with blocks of 256 KiB, 4.0 MB came in 160 s.
 
-**Cost.** At 0.5 Mbit/s with blocks of 256 KiB they took 63% in one run, and before 29% and 81% in two. A slow line with no limit first asks everybody, and at 0.15 Mbit/s took 45 s to get over that.
+**Cost.** At 0.5 Mbit/s with blocks of 256 KiB they took 63% in one run, and before 29% and 81% in two. A slow line with no limit first asks everybody, and at 0.15 Mbit/s took 45 s to get over that. With blocks of 256 KiB it took up to two minutes.
 
 **Independent check.** An independent tester reran the first case, in which blocks now took 69 to 83% of the limit, and 37 to 61% beside five kinds of
 attacker. But on a real line of 0.25 Mbit/s with no `--down-mbit` they took 2 to 3% (2 of 2), and four teasers left a player with a limit of up to 0.5
 Mbit/s at most 4%, as before the fix.
+
+A second tester found that [the first form of the turns](teasers-starve-a-limited-player.md) kept a fast line slow after a dip, which was mended.
+
+**Still open.** A player with the least `--down-mbit`, 0.032, gets no block beside 25 other players (none in the last 80 s of 160, also before these changes), and at 0.05 may need a minute for its first. It keeps and changes as many links
+as any player, and their messages seem to take the whole limit. No fix has been tried. The expected failure, which shows only the number of links, is `the_least_limit_is_not_spent_on_a_crowd_of_neighbours`.

@@ -29,3 +29,5 @@ An independent tester saw players save where a name had only IPv6, the player ha
 an origin given `--listen [::]:PORT` was no longer reached by IPv4 players (3 of 3), who had saved by TCP before the fix.
 An independent tester ran swarms, seeders and withdrawals on a name with only IPv6, also with no UDP, and on machines with IPv6 turned off or its port
 taken, and all worked. An origin at `--listen [::]:PORT` could no longer be reached over IPv4 (3 of 3), which was mended and checked (3 of 3).
+An independent tester found that a player which had moved to IPv6 stayed there once that died too, if IPv4 then passed only UDP (3 of 3). It now goes back whenever IPv6 does not answer, and that tester's player links in 14 s.
+`a_peer_goes_back_to_ipv4_once_neither_answers` in `crates/net/src/nat/families.rs` fails without that.

@@ -1,6 +1,6 @@
 # Attackers that make a limited line seem full leave the player almost nothing
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -10,12 +10,22 @@ seeder.
 **Cause.** There were two. Each attacker keeps four connections that show no ticket, and that send a frame in small pieces which never ends. Together those came to about 1 Mbit/s, which was taken from the limit,
 and their notes showed a queue. And a line that seemed full let in no other sender, while those that it had could be asked again and again, so an attacker kept the only place.
 
-**Fix.** A link that has brought no whole frame is treated as a handshake is: it is left out of the limit, and has no say in the downlink's queue. And at up to 0.75 Mbit/s, neighbours are asked in turn for one block each.
-Another is let in whenever the line could have carried two blocks since the last, however full it seems.
+**Fix.** A link that has brought no whole frame is treated as a handshake is: it is left out of the limit, and has no say in the downlink's queue. And from 0.1 to 0.75 Mbit/s a new sender is asked for one block, and on a full line keeps its place only by delivering
+promptly. Another is let in whenever the line could have carried three blocks for each sender in a place, however full it seems.
 
-**Test.** `a_sender_that_makes_a_limited_line_seem_full_does_not_keep_others_out`, which was an expected failure, and `the_first_senders_on_a_slow_line_do_not_keep_their_places`, in `crates/protocol/tests/rules/slow_senders.rs`.
-And `a_caller_that_has_brought_no_frame_takes_nothing_from_the_other_links` in `crates/net/src/pacer/incoming.rs`.
-In the tester's script, honest blocks now took 27%, 72% and 84% of limits of 0.19, 0.5 and 2 Mbit/s, in one run each. At 0.19 the attackers' good blocks, which they send as bait, took another 32%.
+Two simpler forms failed. With one block for every sender, eight silent attackers left honest blocks 16% of a limit of 0.5 Mbit/s where they had 61%, and a long path stayed idle for most of each round trip.
+With a silent sender's place given away at once, blocks of 256 KiB piled up on a line of 0.3 Mbit/s, and none came in 120 s.
 
-**Cost.** On such a line each block has a request of its own. What strangers send before their first frame comes on top of the limit, but it came before too: a receiver can drop bytes only after they have crossed its line.
+**Test.** In `crates/protocol/tests/rules/slow_senders.rs`: `a_sender_that_makes_a_limited_line_seem_full_does_not_keep_others_out`, which was an expected failure, `a_prompt_sender_keeps_its_place_on_a_full_line_beside_a_crowd_of_silent_ones`,
+`a_narrow_line_that_has_room_is_filled_though_silent_senders_hold_its_places` and `a_far_sender_on_a_narrow_line_has_more_than_one_block_on_its_way`.
+And `a_caller_that_has_brought_no_frame_takes_nothing_from_the_other_links` in `crates/net/src/pacer/incoming.rs`. Each was run without its part of the fix, and failed.
+In the tester's script, honest blocks now took 39% and 66% of limits of 0.19 and 0.5 Mbit/s, in one run each. At 0.19 the attackers' good blocks, which they send as bait, took another 27%.
+
+**Cost.** A line that has been slow and becomes fast took up to 12 s to fill beside eight silent attackers. What strangers send before their first frame comes on top of the limit, but it came before too: a receiver can drop bytes only after they have crossed its line.
 For the same reason, nothing keeps a flood from filling a line that really is that slow.
+
+**Independent check.** An independent tester found that with one block for every sender, a line of 10 Mbit/s with a round trip of 600 ms stayed at 0.4 Mbit/s for 90 s after a dip, and a limit of 0.7 Mbit/s lost 58% at 300 ms.
+In that tester's script the first is now back within 10 s, and the second loses nothing. The last form has had no independent check.
+
+**Still open.** Under a `--down-mbit` of less than 0.1, a silent attacker that keeps the line looking full holds the player's only turn for a minute. Letting a second sender in there was tried, and at 0.05 Mbit/s no block came at all.
+The expected failure is `a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either`.
