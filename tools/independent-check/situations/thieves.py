@@ -66,6 +66,7 @@ def judge_takers(keys, records):
         for t, is_taker in sorted(arrivals[giver])[len(arrivals[giver]) // 2 :]:  # A taker is a newcomer for its first 32 blocks.
             given, taken = given + (not is_taker) / 3, taken + is_taker / 2
             ahead += (is_taker and any(since < t < end for since, end in waits[giver])) / 2
+    assert given and all(waits[it] for it in keys[:4]), "no giver was waited for"
     counts = f"{taken:.0f} blocks each, {ahead:.0f} of them while another waited, and {given:.0f} for those who give"
     expect("N8", ahead < given / 4 and taken < given, f"players serve them last: {counts}")
 

@@ -122,3 +122,13 @@ fn a_program_that_is_read_only_gets_its_bit_too() {
     }
     assert_eq!(fs::metadata(&game).unwrap().permissions().mode() & 0o777, 0o555);
 }
+
+#[test]
+fn a_repair_that_cannot_give_a_program_its_bit_back_says_so() {
+    if !can_run("strace true") {
+        return;
+    }
+    let (launch, _origin) = with_a_wrong_bit();
+    fs::set_permissions(launch.path("out/bin/game"), Permissions::from_mode(0o644)).unwrap();
+    repair_with(&launch, "error=EPERM", Some("out/bin/game")).expect_failure(5, "game");
+}

@@ -106,6 +106,7 @@ async fn link_a_newcomer(server: &Peer) {
             return;
         }
         assert!(began.elapsed() >= DIAL_TIME && turns < TURNS.1, "{event:?}, in {turns} turns");
+        writeln!(stderr(), "SKIPPED: a newcomer's dial had only {turns} turns; trying again").ok();
     }
     panic!("no dial linked");
 }
@@ -119,6 +120,8 @@ async fn troubled_handshakes_harm_neither_end() {
     server.network.shutdown().await;
     // The machine's stalls and ours together may have used up the dials' time, so ours are left out.
     if !has_linked && (TURNS.0..TURNS.1).contains(&turns) {
+        writeln!(stderr(), "SKIPPED: in {turns} turns nobody linked under stalls; trying without")
+            .ok();
         let server;
         (server, has_linked, turns) = crowd(false).await;
         server.network.shutdown().await;

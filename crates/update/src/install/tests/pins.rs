@@ -20,7 +20,7 @@ pub(super) fn rot(player: &Player, note: &str) {
 }
 
 #[test]
-fn a_pin_outlasts_rot_in_all_but_one_of_its_notes() {
+fn a_pin_outlasts_rot_while_the_record_or_one_of_its_own_notes_is_sound() {
     for rotten in [["installed", "pin"], ["installed", "pin.copy"], ["pin", "pin.copy"]] {
         let (mut player, foreign, older) = pinned();
         rotten.iter().chain(&["installed.copy"]).for_each(|note| rot(&player, note));
