@@ -8,57 +8,64 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | partly mended |
+| S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | partly mended |
+| S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | partly mended |
+| S1 | [A rotten note lets a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | open |
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | partly mended |
 | S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | partly mended |
+| S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | partly mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
+| S1 | [No command said to tell a mirror that had been removed](a-removed-mirror-was-not-told.md) | new | partly mended |
 | S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | partly mended |
+| S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
 | S2 | [A path around a cut, which honest peers could have found, was found late or never](a-path-was-found-late.md) | K14 | partly mended |
 | S2 | [A path whose address is only hearsay is not tried for ever](a-path-known-only-by-hearsay.md) | K14 | no fix is possible |
 | S2 | [A player that is cut off before its line has carried a proof lets that culprit in again](the-word-outruns-the-proofs.md) | K8 | no fix is possible |
-| S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | partly mended |
 | S2 | [A player whose UDP was blocked in a launch heard nothing for three key intervals](a-silent-link-kept-a-player-from-tcp.md) | new | partly mended |
 | S2 | [A player with a low `--down-mbit` got no block once it had a dozen neighbours](a-low-limit-was-shared-among-too-many.md) | new | partly mended |
 | S2 | [A polluter goes free if the only disk that had its bad block loses it](the-only-copy-of-a-bad-block-is-lost.md) | new | no fix is possible |
-| S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | partly mended |
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late](a-new-origins-first-pages-are-late.md) | K19f | open |
+| S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
 | S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | partly mended |
-| S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | open |
+| S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | partly mended |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7 | no fix is possible |
+| S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
-| S2 | [On a disk without modes, every `get --repair` took a sound folder away](a-repair-of-modes-took-a-sound-folder-away.md) | new | partly mended |
+| S2 | [Of two servers on one copy, one ends when the other repairs it](two-servers-cannot-share-a-copy.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
 | S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7 | no fix is possible |
-| S2 | [Some stress launches expel late, for causes that have not been traced](some-stress-launches-expel-late.md) | new | open |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16 | no fix is possible |
-| S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new | open |
+| S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | partly mended |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
-| S3 | [A stranger's flood of signals delayed every tunnel to a source that has `--up-mbit`](a-flood-of-signals-delayed-tunnels.md) | new | partly mended |
+| S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
+| S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new | partly mended |
+| S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | open |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | new | no fix is possible |
 | S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | new | no fix is possible |
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | new | no fix is possible |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
+| S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
-| S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | open |
+| S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | new | no fix is possible |
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | new | no fix is possible |
-| S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | open |
+| S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
+| S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | no fix is possible |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
-| S3 | [`verify` and `update` aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | partly mended |
 
 ## Mended
 
@@ -66,25 +73,32 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | --- | --- | --- | --- |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
+| S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
 | S1 | [A link planted in a state folder made a peer overwrite any file](links-in-a-state-folder-were-written-through.md) | O1 | mended |
 | S1 | [A link that became an empty folder stayed a link, and the game was called ready](link-stayed-where-a-release-has-an-empty-folder.md) | F5 | mended |
 | S1 | [A link that had closed excused a withdrawal whose upload was cut short](a-closed-link-excused-a-cut-upload.md) | new | mended |
+| S1 | [A machine that was left running answered for an origin that had been moved](an-old-machine-answered-for-a-moved-origin.md) | new | mended |
 | S1 | [A name that changed only its spelling was deleted, on disks that fold names](update-deleted-a-respelled-name.md) | F6 | mended |
+| S1 | [A neighbour that an update had had long ago excused a withdrawal that was cut short](an-old-link-excused-a-cut-withdrawal.md) | new | mended |
 | S1 | [A new file that was changed with its times kept was called ready](a-staged-file-was-changed-with-its-times-kept.md) | new | mended |
 | S1 | [A new file that was taken away during the last check was installed as zeros](a-quarantined-file-was-installed-as-zeros.md) | new | mended |
+| S1 | [A peer that had kept an amendment never tried the manifest's own address again](an-origin-that-was-moved-back-was-not-found.md) | new | mended |
 | S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new | mended |
+| S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new | mended |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
 | S1 | [A running origin missed a withdrawal behind a link](a-running-origin-missed-a-withdrawal-behind-a-link.md) | new | mended |
 | S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
+| S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new | mended |
 | S1 | [A seeder that had missed a move could not tell the origin of a withdrawal](a-withdrawal-came-without-the-origins-address.md) | new | mended |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 | mended |
 | S1 | [A server with `--also` served a withdrawn release again, and forgot its culprits](also-forgot-withdrawals-and-culprits.md) | O2 | mended |
+| S1 | [A slow `amend` overwrote a withdrawal's file](a-slow-amendment-overwrote-a-withdrawal.md) | new | mended |
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
@@ -92,14 +106,20 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
 | S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
 | S1 | [A withdrawn release was served again once its folder had been moved](a-moved-release-forgot-its-withdrawal.md) | new | mended |
+| S1 | [A write that kept a new file's times, just before its move, was called ready](a-write-just-before-a-files-move-was-called-ready.md) | new | mended |
 | S1 | [Adding the next release to a server brought a withdrawn one back](the-next-release-brought-a-withdrawn-one-back.md) | new | mended |
 | S1 | [After a failed sync, the next `get` said "saved" of data that never reached the disk](get-said-saved-after-a-failed-sync.md) | F2 | mended |
 | S1 | [After a failed sync, the next `update` said "saved" of data that never reached the disk](update-trusted-the-cache-after-a-failed-sync.md) | F2 | mended |
 | S1 | [After a pause, `update` acted on what it had found before it](update-acted-on-hashes-from-before-a-pause.md) | new | mended |
+| S1 | [After a redirect with a password of its own, a kept manifest missed the withdrawal](a-redirects-password-hid-a-withdrawal.md) | new | mended |
+| S1 | [After an amendment, a launcher of version 1 could not read the withdrawal](an-amendment-hid-a-withdrawal-from-old-launchers.md) | new | mended |
 | S1 | [After an interrupted repair, `get` deleted the player's saved games](get-deleted-saves-after-a-repair.md) | F1, K1, W9 | mended |
+| S1 | [After an upgrade, `get` saved a folder with another patch's unfinished files in it](an-upgrade-saved-another-patchs-unfinished-files.md) | new | mended |
+| S1 | [After an upgrade, a list that mixed IPv4 and IPv6 origins was dropped or refused](an-upgrade-refused-a-mixed-list-of-origins.md) | new | mended |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
+| S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
 | S1 | [An origin with an IPv6 address was out of reach once another had a name or an IPv4 address](an-ipv6-origin-beside-others-was-out-of-reach.md) | new | mended |
 | S1 | [An origin with an empty state folder served a withdrawn patch, beside seeders that knew](a-new-origin-was-not-told-of-a-withdrawal.md) | new | mended |
 | S1 | [An update installed a withdrawn release beside a seeder that knew](the-last-look-asked-no-seeder.md) | new | mended |
@@ -112,7 +132,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new | mended |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new | mended |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new | mended |
-| S1 | [No command said to tell a mirror that had been removed](a-removed-mirror-was-not-told.md) | new | mended |
 | S1 | [On Windows, `get` said "saved" of an output that it had not flushed](windows-said-saved-without-a-flush.md) | W8 | mended |
 | S1 | [On Windows, `get` took a newer build with the same round time for rot](windows-took-a-newer-build-for-rot.md) | W7 | mended |
 | S1 | [On Windows, `update` flushed no folder](windows-update-flushed-no-folder.md) | W6 | mended |
@@ -128,16 +147,21 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Putting back a staged pak overwrote a file that the player had just put there](putting-back-a-pak-overwrote-a-file.md) | F8 | mended |
 | S1 | [Secret keys could end up in what is published](secret-keys-were-published.md) | O9 | mended |
 | S1 | [Strangers' forged statements hid a withdrawal from players](strangers-hid-a-withdrawal.md) | new | mended |
+| S1 | [The last look did not look beside a manifest that is a file](the-last-look-skipped-a-manifests-file.md) | new | mended |
 | S1 | [The record of a download vouched for whatever later took its name](a-stale-record-vouched-for-another-file.md) | new | mended |
 | S1 | [Two `amend`s at once both succeeded, and one was lost](two-amendments-at-once-lost-one.md) | new | mended |
 | S1 | [Two overlapping `publish` or `release` commands overwrote each other's secret keys](overlapping-commands-overwrote-keys.md) | F11 | mended |
 | S1 | [With the manifest as a URL, statements overwrote each other and were never read](statements-for-urls-shared-a-file.md) | new | mended |
 | S1 | [`--repair` changed a backup that was a hard link to the patch](a-repair-changed-a-hard-linked-backup.md) | new | mended |
+| S1 | [`amend` undid an amendment that only a silent origin held](amend-took-one-origins-word-for-all.md) | new | mended |
 | S1 | [`amend` undid an earlier amendment that it had failed to learn of](amend-built-on-a-stale-list.md) | O12 | mended |
 | S1 | [`get --repair` left a wrong executable bit, or set one through a hard link](a-stale-executable-bit-stayed.md) | new | mended |
 | S1 | [`get` and `update` said "saved" of a folder of many files that a FUSE disk had not synced](many-files-were-not-synced-on-fuse.md) | new | mended |
 | S1 | [`get` overwrote a file through a link that took a folder's place during the download](get-followed-a-link-that-came-mid-run.md) | new | mended |
+| S1 | [`get` said `saved`, and a power cut then took an executable bit](an-executable-bit-was-set-after-the-sync.md) | new | mended |
+| S1 | [`installed` called a game ready that an update had found to be gone](a-game-that-was-gone-was-called-ready.md) | new | mended |
 | S1 | [`publish` signed a mix of two versions](publish-signed-a-mix.md) | new | mended |
+| S1 | [`release` overwrote the payloads of an earlier release](release-overwrote-earlier-payloads.md) | new | mended |
 | S1 | [`release` signed a file cut short if it grew meanwhile](release-signed-a-growing-file.md) | F9 | mended |
 | S1 | [`update --linger` forgot a withdrawal that it had just been told of](a-lingering-update-forgot-a-withdrawal.md) | new | mended |
 | S1 | [`update` believed the times of files that it had hashed before the download](update-believed-times-after-the-download.md) | F12, W3 | mended |
@@ -145,6 +169,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [`update` exited with 0 without syncing the files that it had not written](update-did-not-sync-unchanged-files.md) | F3 | mended |
 | S1 | [`update` forgot a withdrawal that it had found beside the manifest](update-forgot-a-withdrawal-from-a-file.md) | new | mended |
 | S1 | [`update` lost a write that came between its check and its rename](update-lost-a-write-before-its-rename.md) | K4, W4 | mended |
+| S1 | [`withdraw` moved another release's withdrawal away](withdraw-moved-another-releases-withdrawal-away.md) | new | mended |
 | S2 | [1,100 tickets could keep an isolated peer from its only way in](guest-queue-shuts-out.md) | K12 | mended |
 | S2 | [A bad sector or a damaged identity ended every run](rot-needed-a-manual-step.md) | F14 | mended |
 | S2 | [A call through an origin's relay ended the player's link by TCP to that origin](a-relayed-call-ended-a-link-by-tcp.md) | new | mended |
@@ -165,6 +190,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A game that was started while its update was paused was updated all the same](a-game-started-during-a-pause-was-not-seen.md) | new | mended |
 | S2 | [A generation was refetched while a mirror's copy of it was being written](refetch-during-an-import.md) | J6, L7 | mended |
 | S2 | [A half updated game could not be finished without the server of its manifest](a-rewrite-needed-its-manifests-server.md) | new | mended |
+| S2 | [A holder's answer came just after a round of inquiries, and cost an interval](a-holders-late-answer-was-ignored.md) | new | mended |
 | S2 | [A hostile relay made a player keep memory without limit](a-relay-filled-its-client.md) | T7 | mended |
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
 | S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
@@ -175,10 +201,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A pak that outgrew the limit on a file left the game unplayable for good](a-pak-that-could-not-grow-was-never-put-back.md) | new | mended |
 | S2 | [A pak was rewritten under a game that had it open through another mount](update-missed-a-game-in-a-sandbox.md) | F17 | mended |
 | S2 | [A panic in any parser of the relay ended the process](a-parsers-panic-ended-the-process.md) | A7 | mended |
+| S2 | [A paused player collected no proofs, and let culprits in again once their holders had gone](a-paused-player-collected-no-proofs.md) | new | mended |
 | S2 | [A paused update said `withdrawn`, and did not end](a-paused-update-outlived-a-withdrawal.md) | new | mended |
 | S2 | [A peer ignored the offer of a proof that it had asked for, and then let the culprit back in](an-offered-proof-was-ignored.md) | J10, K7 | mended |
 | S2 | [A peer said `suspended`, lost power, and then served that culprit](suspended-was-said-before-the-sync.md) | new | mended |
+| S2 | [A peer with eight stranded guests called no further contact](stranded-contacts-beyond-eight-were-never-called.md) | new | mended |
 | S2 | [A player never dialled a seeder's new address](a-moved-seeder-was-never-dialled.md) | new | mended |
+| S2 | [A player tried only one address of an origin's name, and could wait for ever beside a live origin](only-one-address-of-an-origin-was-tried.md) | new | mended |
 | S2 | [A player whose disk was slower than its line expelled a polluter late](a-slow-disk-delayed-verdicts.md) | new | mended |
 | S2 | [A player whose estimate of its downlink had collapsed could stay at a few kB a second](a-downlink-stayed-at-its-floor.md) | new | mended |
 | S2 | [A player whose events were not read ignored `stop` and never exited](unread-events-made-a-player-deaf.md) | O5 | mended |
@@ -187,21 +216,25 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A polluter went free if the player that had its bad block was restarted](a-restart-freed-a-polluter.md) | new | mended |
 | S2 | [A polluter went free if the seeder that had its bad block was restarted](a-fetching-seeder-forgot-its-polluter.md) | new | mended |
 | S2 | [A power cut during a seeder's repair left it needing `--repair`](a-power-cut-emptied-a-repairs-record.md) | new | mended |
+| S2 | [A power cut lost one pak while the next was tried for a mapping](a-power-cut-lost-the-first-of-two-paks.md) | new | mended |
 | S2 | [A proof that came late was fetched by every player, from the same busy origin](one-late-proof-was-fetched-by-everyone.md) | new | mended |
 | S2 | [A public player's refusal kept a caller from a seeder's relay](a-players-refusal-outran-a-seeders-relay.md) | new | mended |
 | S2 | [A redirect lost the login for the proxy](a-redirect-lost-the-proxys-login.md) | new | mended |
 | S2 | [A relay noted every pair of clients that had exchanged a datagram](a-relay-noted-every-pair.md) | new | mended |
 | S2 | [A release under `--also` ran on a closed port](also-went-deaf.md) | new | mended |
 | S2 | [A repair took the game away and then had no room to copy a whole file](a-whole-copy-took-a-repairs-room.md) | new | mended |
+| S2 | [A rewrite in place began without the room to finish](a-rewrite-began-without-room-to-finish.md) | new | mended |
 | S2 | [A rewrite in place of a pak with holes filled the disk](a-pak-with-holes-filled-the-disk.md) | new | mended |
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
+| S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
 | S2 | [A seeder whose file has holes ended over rot on a full disk](a-source-with-holes-ended-on-a-full-disk.md) | new | mended |
 | S2 | [A server would not start without a withdrawn release's payloads](a-withdrawn-release-needed-its-payloads.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
 | S2 | [A socket that was once full ended the signals for good](a-full-socket-ended-the-signals.md) | T5 | mended |
 | S2 | [A source that mended scattered rot was banned by all its neighbours](rot-got-a-source-banned.md) | new | mended |
 | S2 | [A stranger could have any peer probe addresses of its choice](a-stranger-had-us-probe.md) | T9 | mended |
+| S2 | [A stranger that finished handshakes and vanished took all of a slow source's uplink](callers-that-vanished-stopped-a-slow-source.md) | new | mended |
 | S2 | [A stranger that never finished its handshakes could still stop a slow origin from serving](unfinished-handshakes-stopped-a-slow-source.md) | new | mended |
 | S2 | [A stranger's WebSocket pings filled a source](pings-filled-a-relay.md) | A1 | mended |
 | S2 | [A stranger's closed connections were kept for a minute, and not counted](closed-connections-were-kept.md) | T8 | mended |
@@ -211,11 +244,14 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
 | S2 | [A witness threw away every accusation but the last 32](a-witness-dropped-accusations.md) | J2 | mended |
+| S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | mended |
 | S2 | [A wrong origin refused a whole swarm that reached it through one peer](a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | new | mended |
 | S2 | [A wrong origin that only one peer could reach refused the swarm behind it, though it had evidence of its error](a-frozen-origin-with-one-neighbour.md) | new | mended |
 | S2 | [After `amend`, a server with `--also` could not start](also-could-not-restart-after-amend.md) | O3 | mended |
 | S2 | [After a pause a rewrite in place began unchecked, and with its stage gone could never end](a-rewrite-began-on-what-was-seen-before-a-pause.md) | new | mended |
+| S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
+| S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
@@ -223,6 +259,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Any device in the home could hang a player that maps a port](a-device-hung-a-player.md) | A5 | mended |
 | S2 | [Any device in the home could make a player that maps a port take all memory](a-device-filled-a-player.md) | A4 | mended |
 | S2 | [Asking again and again for a short log filled a source's control lane](repeated-requests-for-a-log.md) | K13 | mended |
+| S2 | [Beside three origins that could not hear it, a witness asked no seeder](a-third-origin-kept-audits-from-the-seeders.md) | new | mended |
 | S2 | [Blocks that took over five seconds each were all thrown away, and slower senders were banned](slow-blocks-thrown-away.md) | L5 | mended |
 | S2 | [Callers could push out the honest holder before its turn, again and again](callers-push-out-a-waiting-holder.md) | new | mended |
 | S2 | [Eight colluders can hold the places for calls to stranded peers](colluders-hold-the-places-for-the-stranded.md) | new | mended |
@@ -238,8 +275,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Old and new programs linked as one version, and then cut each other off](old-and-new-peers-cut-each-other-off.md) | new | mended |
 | S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
 | S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
+| S2 | [On a disk without modes, every `get --repair` took a sound folder away](a-repair-of-modes-took-a-sound-folder-away.md) | new | mended |
 | S2 | [On a full disk, the news of one culprit ended origins, seeders and players that had saved](a-full-disk-ended-a-peer.md) | J7, H8 | mended |
 | S2 | [On exFAT through FUSE, `update` missed a game that had a file open in another case](a-game-that-spelled-a-name-otherwise-was-not-seen.md) | new | mended |
+| S2 | [One bad block stopped a peer for as long as its state disk stalled](a-stalled-state-disk-stopped-the-loop.md) | new | mended |
 | S2 | [One caller made a player forget its seeder's address](a-neighbour-erased-the-only-address.md) | new | mended |
 | S2 | [One caller that kept hanging up could stop a slow origin or seeder from serving](a-redialler-stopped-a-slow-source.md) | new | mended |
 | S2 | [One failed `open` spoiled a rewrite in place, which then needed the network](one-error-spoiled-a-rewrite.md) | F15 | mended |
@@ -250,15 +289,20 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [One neighbour's audits could make a player ban an honest holder](audits-got-a-holder-banned.md) | new | mended |
 | S2 | [One read-only file made `get` fail, and after rot the game's folder stayed away](a-read-only-file-stopped-get.md) | W11 | mended |
 | S2 | [One ticket that called again and again filled a source's queue of mixes without limit](calling-again-queues-mixes.md) | L3 | mended |
+| S2 | [One unreadable file in a state folder stopped every start](a-bad-sector-in-a-state-folder-stopped-every-start.md) | new | mended |
+| S2 | [Only a run for the same release found out that an update had changed nothing](only-the-same-release-took-a-record-back.md) | new | mended |
 | S2 | [Players on a site whose border dropped only QUIC never tried a seeder by TCP](a-site-that-drops-quic-never-tried-a-seeder.md) | new | mended |
 | S2 | [Players who could reach each other by UDP, but not the origin, never tried TCP](one-udp-link-kept-a-player-from-tcp.md) | new | mended |
+| S2 | [Playing during the download made a rewrite in place depend on the network](playing-during-the-download-stranded-a-rewrite.md) | new | mended |
 | S2 | [Right clocks were refused for good beside a wrong origin and a crowd that was wrong in another way](a-third-time-was-refused.md) | new | mended |
 | S2 | [Rot at a lingering player stranded everyone behind it for good](rot-at-a-lingering-player.md) | K11 | mended |
+| S2 | [Some stress launches expelled late, for causes that had not been traced](some-stress-launches-expel-late.md) | new | mended |
 | S2 | [Strangers who read slowly filled a source's memory through its relay](slow-readers-filled-a-relay.md) | T6 | mended |
 | S2 | [Strangers' forged statements kept an origin from serving](forged-statements-stopped-an-origin.md) | new | mended |
 | S2 | [Strangers' forged statements made a seeder expel polluters late](strangers-delayed-a-seeders-expulsions.md) | new | mended |
 | S2 | [The pin remembered a release that was never installed](a-pin-kept-a-release-that-was-taken-back.md) | new | mended |
 | S2 | [Two copies of one game closed each other's links, and crawled](copies-of-a-game-closed-each-others-links.md) | new | mended |
+| S2 | [Two failed reads in a row spoiled a rewrite in place](a-passing-read-error-spoiled-a-rewrite.md) | new | mended |
 | S2 | [Two neighbours could keep a player from its last blocks for ever](colluders-hold-the-last-blocks.md) | L2 | mended |
 | S2 | [Two origins with the same wrong clock got every right clock refused](origins-share-a-wrong-time.md) | C1, K5, H1 | mended |
 | S2 | [Two parents could keep every key from a player](parents-kept-keys-back.md) | J4 | mended |
@@ -270,7 +314,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [With every release withdrawn, an origin went back to its old port](all-withdrawn-went-back-to-the-old-port.md) | new | mended |
 | S2 | [With little room, an update of many files was silent and deaf for minutes](many-paks-were-taken-in-silence.md) | new | mended |
 | S2 | [With no keys, two polluters could keep a failed generation to themselves for ever](polluters-take-turns-at-a-refetch.md) | J3, L6 | mended |
+| S2 | [`get --repair` took a game apart for a patch that was withdrawn](a-repair-took-a-game-apart-for-a-withdrawn-patch.md) | new | mended |
 | S2 | [`get` took the player's link for rot, and deleted it](get-took-a-link-for-rot.md) | F18 | mended |
+| S2 | [`withdraw` did not call an origin that had not moved yet](withdraw-missed-an-origin-that-had-not-moved-yet.md) | new | mended |
 | S3 | [A Node worker that was terminated left its job running](a-terminated-worker-kept-its-job.md) | new | mended |
 | S3 | [A cancel while the manifest was still being fetched deleted nothing](cancel-during-the-manifests-fetch.md) | new | mended |
 | S3 | [A connection that drained with no reason given would have aborted the peer](a-drained-connection-might-abort.md) | new | mended |
@@ -283,6 +329,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A few neighbours could take all the room for requests, and sit on it](hogs-take-the-room-for-requests.md) | L9 | mended |
 | S3 | [A file with a plus in its name never came from a bucket](a-plus-in-a-name-missed-a-bucket.md) | new | mended |
 | S3 | [A folder that may be entered but not read left an update half done](an-unreadable-folder-left-an-update-half-done.md) | new | mended |
+| S3 | [A folder that was changed under the name of a download does not get its name back](a-changed-folder-did-not-get-its-name-back.md) | new | mended |
 | S3 | [A folder that was made again after a killed update stayed, or was in the way](a-remade-folder-was-not-surveyed.md) | new | mended |
 | S3 | [A folder's download failed under a low limit on open files](a-folder-took-every-descriptor.md) | new | mended |
 | S3 | [A half updated game could not finish once its URL gave an older release](a-rolled-back-url-left-a-game-half-updated.md) | new | mended |
@@ -311,7 +358,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
 | S3 | [A standard input that did not block was taken for a stop](an-input-that-did-not-block-was-a-stop.md) | new | mended |
+| S3 | [A stash that passed the limit on a file left the game without its paks](a-stash-that-could-not-be-made-kept-the-paks.md) | new | mended |
 | S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 | mended |
+| S3 | [A stranger's flood of signals delayed every tunnel to a source that has `--up-mbit`](a-flood-of-signals-delayed-tunnels.md) | new | mended |
 | S3 | [A test failed if it did not kill an origin in time](a-test-had-to-kill-an-origin-in-time.md) | new | mended |
 | S3 | [A test of fleets could miss its own start](a-fleet-test-missed-its-start.md) | new | mended |
 | S3 | [A thawed origin counted the votes of neighbours that had gone](a-thawed-origin-counts-old-votes.md) | K5 | mended |
@@ -321,6 +370,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A withdrawn first release hid another's end from `/health`](a-withdrawn-release-hid-anothers-end.md) | new | mended |
 | S3 | [A withdrawn origin went on counting neighbours that had gone](a-withdrawn-origins-metrics-froze.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
+| S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
 | S3 | [An edit that blanked a file and kept its time left no trace](an-edit-of-zeros-was-not-set-aside.md) | new | mended |
 | S3 | [An empty `HTTP_PROXY` sent requests past the proxy in `http_proxy`](an-empty-variable-hid-a-proxy.md) | new | mended |
 | S3 | [An event was dropped if its path was not Unicode](events-with-odd-paths-were-dropped.md) | new | mended |
@@ -349,6 +399,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [On Windows, keys were readable by other users, and three smaller things were wrong](small-faults-of-the-runtime-on-windows.md) | W13 | mended |
 | S3 | [On a disk without modes, `verify` called every plain file wrong](verify-failed-on-a-disk-without-modes.md) | F21 | mended |
 | S3 | [On a line that lost packets, acknowledgements to a mirror passed `--up-mbit`](acknowledgements-after-a-loss-passed-the-limit.md) | new | mended |
+| S3 | [On exFAT an update asked twice for room](exfat-asked-twice-for-room.md) | new | mended |
 | S3 | [Once its folder of proofs was moved away, a running peer kept no more](a-moved-evidence-folder-ended-the-keeping-of-proofs.md) | new | mended |
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new | mended |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new | mended |
@@ -365,28 +416,39 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [The Rust example launcher ignored a statement beside its manifest](the-example-launcher-ignored-statements.md) | new | mended |
 | S3 | [The answer to a late command followed the `error`](an-answer-followed-the-error.md) | new | mended |
 | S3 | [The check before a release passed seeders that were empty or had a player's ticket](the-check-before-release-missed-bad-seeders.md) | O16 | mended |
+| S3 | [The check of killed updates failed by chance, when no kill hit the commit](no-kill-hit-the-commit.md) | new | mended |
+| S3 | [The check of those who only take broke by chance](the-check-of-takers-broke-by-chance.md) | new | mended |
 | S3 | [The dashboard did not count an origin that was added](the-dashboard-missed-an-added-origin.md) | new | mended |
+| S3 | [The example launchers said nothing of a file that was set aside](launchers-said-nothing-of-what-was-set-aside.md) | new | mended |
 | S3 | [The fetch of a manifest ignored the limits](a-manifests-fetch-ignored-the-limits.md) | new | mended |
 | S3 | [The fuzz target for text failed on one of its own seeds](the-text-fuzzer-failed-on-a-seed.md) | A8 | mended |
 | S3 | [The heads of a mirror's answers did not count against `--down-mbit`](the-heads-of-answers-were-not-counted.md) | new | mended |
 | S3 | [The help, and errors about a malformed URL, still showed its password](passwords-in-refused-urls-were-printed.md) | new | mended |
 | S3 | [The judge of histories and the lab's checker let too much pass](the-judges-let-too-much-pass.md) | new | mended |
+| S3 | [The judge of histories missed an amendment that a player had kept just before a kill](the-judge-missed-an-amendment-before-a-kill.md) | new | mended |
+| S3 | [The judge of histories took an `update` that had no peer for on line](the-judge-counted-an-update-without-a-peer.md) | new | mended |
 | S3 | [The lab blamed a player for rot that it had put into the finished output](the-lab-blamed-a-player-for-rot-after-its-save.md) | new | mended |
 | S3 | [The lab's commentary said that expulsions took minutes, when the checker said seconds](the-labs-commentary-ignored-suspensions.md) | R4 | mended |
+| S3 | [The programs aborted if the system refused them a thread](a-refused-thread-aborted.md) | new | mended |
 | S3 | [The removal of a mirror could not be run again while the origin was down](a-removal-could-not-be-run-again-with-the-origin-down.md) | new | mended |
 | S3 | [The repeats of unanswered dials passed `--up-mbit`](unanswered-dials-passed-the-limit.md) | new | mended |
 | S3 | [The simulator queued calls in a downlink without limit](the-simulator-queued-calls-without-limit.md) | new | mended |
 | S3 | [The swarm and a mirror together exceeded `--down-mbit`](swarm-and-mirror-passed-the-limit.md) | O15 | mended |
 | S3 | [The systemd units did not suit releases](the-units-did-not-suit-releases.md) | new | mended |
+| S3 | [The test of a rotten proof hung once](the-test-of-a-rotten-proof-hung-once.md) | new | mended |
 | S3 | [The transport counted a shared frame once for each link, and closed honest links](a-shared-frame-counted-for-each-link.md) | K19e | mended |
 | S3 | [The transport's tests hid their skips, and one failed on starved cores](transport-tests-hid-skips.md) | C8 | mended |
 | S3 | [Twenty handshakes a second from a stranger filled a slow uplink](handshakes-filled-a-slow-uplink.md) | K19d | mended |
 | S3 | [Two players behind one router that started together met late, and fetched the same blocks](housemates-meet-late.md) | C8 | mended |
 | S3 | [What a player sent to a mirror did not count against `--up-mbit`](what-is-sent-to-a-mirror-is-not-counted.md) | new | mended |
+| S3 | [What an update fetched ahead did not count against `--max-disk`](fetching-ahead-passed-the-limit-on-disk.md) | new | mended |
 | S3 | [While `update` asked about a withdrawal, it ignored a stop and `--listen`](the-asking-ignored-a-stop-and-its-address.md) | new | mended |
+| S3 | [Whoever served the manifest could have a first pin dropped](a-first-pin-could-be-dropped-by-the-server.md) | new | mended |
+| S3 | [With `--also`, a seeder of open releases could not replace a lost identity](also-could-not-replace-a-lost-identity.md) | new | mended |
 | S3 | [With a long key interval, a player that waited for a key was told that nobody sent blocks](a-far-key-was-blamed-on-the-neighbours.md) | new | mended |
 | S3 | [`--up-mbit 0.01` sent nearly three times that](the-lowest-limits-were-not-kept.md) | O16 | mended |
 | S3 | [`/health` said nothing of a release under `--also` that had ended](an-ended-release-left-health-silent.md) | new | mended |
+| S3 | [`amend` and `withdraw` never printed a warning](amend-and-withdraw-printed-no-warning.md) | new | mended |
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new | mended |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 | mended |
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
@@ -395,6 +457,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
 | S3 | [`publish` could write its keys inside the patch](keys-got-into-the-patch-by-a-missing-folder.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
+| S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |

@@ -16,3 +16,5 @@ Found as new. Severity S1. Mended.
 **Cost.** A player whose last neighbour leaves shortly before the end is stopped by such a file, like one that never had any.
 
 **Independent check.** An independent tester reran the first case, and `get` exited with 3 and saved nothing.
+An independent tester found that for an update the minute never runs out once its download has ended: resumed 70 s after its origin had gone, it
+passed over a cut withdrawal and installed the release.

@@ -15,6 +15,8 @@ Found as new. Severity S1. Partly mended.
 **Cost.** The names behind such a link are read.
 
 **Independent check.** None yet.
+An independent tester reran the first case and tried six linked folders, and nothing behind a link was touched. A link was also set aside when a save
+behind it had the name of a shipped file, and one stayed for a stray `.DS_Store`.
 
 **Still open.** If the player has moved a folder elsewhere and linked it, and it holds both saves and files that a release drops, those files stay. Taking the link away would hide the saves from the game, and
 an update deletes nothing behind a link, where another install may need it. The player's data comes first. The expected failure is `a_dropped_file_leaves_a_linked_folder_that_holds_saves_too`.

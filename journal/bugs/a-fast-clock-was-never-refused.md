@@ -22,6 +22,9 @@ doubts itself. It sees just what a fast one does.
 
 **Independent check.** An independent tester broke the first form, in which servers counted among the several neighbours. Two origins that shared a
 slow clock, or froze twice for 0.4 s, then stranded a right player. `nor_one_that_has_only_servers_for_neighbours` shows that this is mended.
+An independent tester saw clocks that ran 1%, 8% and 15% fast refused, and broke the first form with servers that lost time together (4 cases of 4).
+After the second fix those four refused nobody, the first case was still refused in 3.6 s, and a fast clock with fewer than two players beside it was
+served, as the page says.
 
 **Still open.** A clock that runs fast is served if it has fewer than two players for neighbours, or a neighbour drifts with it. No fix is possible:
 it sees just what it would if the servers ran slow together. No bad block passes for it. The expected failure is

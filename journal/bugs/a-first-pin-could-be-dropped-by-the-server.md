@@ -16,3 +16,4 @@ A run without `--publisher` then installed a stranger's release.
 **Cost.** After a misdirected run the game is pinned to its own signer, so a release under a new key needs `--publisher` once. Until then the old key is trusted, as it was for the install.
 
 **Independent check.** None yet.
+An independent tester reran five stories of misdirected runs and changed keys, and a stranger's release was refused in each.

@@ -18,3 +18,6 @@ Keys cost nothing, so an address is all that tells a newcomer from a flood. One 
 `a_flood_through_a_relay_delays_no_tunnel` beside it was an expected failure. Its newcomers now have addresses of their own, and it fails if those count as one. No such flood was run against real processes.
 
 **Cost.** In a flood, askers by UDP may lose a quarter of the answers. The total is the same.
+
+**Independent check.** An independent tester reran the flood by UDP at limits of 2 and 0.5 Mbit/s, and all eight newcomers linked in 1.4 to 1.5 s. A
+flood through a relay was not tried.

@@ -23,3 +23,5 @@ stayed in the game, through later updates too.
 That was mended afterwards.
 Another tester found that in a game with no record the strays could pass for its version, so that a save in one of them was set aside. They are now left out of that guess:
 `empty_files_do_not_pass_for_the_version_that_a_game_with_no_record_holds`, which failed without that.
+An independent tester withdrew the release after 218 interrupted updates, and it never got into an untouched game. But in a small game with no record
+the strays passed for the old version, and a save at one of their paths was set aside.

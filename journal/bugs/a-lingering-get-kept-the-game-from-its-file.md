@@ -16,5 +16,8 @@ program may have the lock.
 
 **Cost.** None.
 
+**Independent check.** An independent tester took a shared lock during the linger, on a new and on a found output. A second `get`, with or without
+`--repair`, still exited with 6.
+
 **Still open.** On Unix, `get` exits with 6 for a saved file on which a game holds a `flock`, since it cannot tell that from another `get` that
 lingers. Nothing is changed. The expected failure is `a_saved_file_can_be_checked_while_a_game_has_locked_it_for_reading`.

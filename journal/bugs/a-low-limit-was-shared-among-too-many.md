@@ -29,6 +29,9 @@ At 0.3 Mbit/s with blocks of 256 KiB, 4.0 MB came in 160 s.
 **Independent check.** An independent tester reran the first case, in which blocks now took 69 to 83% of the limit, and 37 to 61% beside five kinds of
 attacker. But on a real line of 0.25 Mbit/s with no `--down-mbit` they took 2 to 3% (2 of 2), and four teasers left a player with a limit of up to 0.5
 Mbit/s at most 4%, as before the fix.
+An independent tester saw blocks fill lines of 0.25 and 0.15 Mbit/s beside 25 players (100% and 77%), and lines with 10 to 30% loss carry as much as
+before (at 40%, 70% as much in one run). But with blocks of 16 KiB and few sources, a line of 10 Mbit/s stayed near 0.4 Mbit/s for 35 to over 95 s
+after a dip of 20 s, at round trips of 150 to 600 ms; that was before a prompt sender got its usual credit back, which was not tested.
 
 A second tester found that [the first form of the turns](teasers-starve-a-limited-player.md) kept a fast line slow after a dip, which was mended.
 

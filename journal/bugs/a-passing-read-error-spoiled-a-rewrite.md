@@ -16,3 +16,5 @@ second waited for the network until it was stopped.
 **Cost.** Real bad sectors hold a rewrite up for 10 s in all. A disk that fails reads for longer, and still takes writes, is believed: to stop instead would leave a pak with one bad sector out of the game for ever.
 
 **Independent check.** None yet.
+An independent tester reran the first case, and failed up to 38 reads in a row of the stash and 28 of the pak, also in a rewrite that the earlier
+programs had begun. No pak was spoiled.

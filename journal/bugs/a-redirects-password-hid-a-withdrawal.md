@@ -18,3 +18,5 @@ redirect. A mode of 600 would not have done on exFAT, or for a folder that is co
 **Cost.** The note has one more form, which an earlier program takes for no note. The old forms are still read. If the given URL is public, so is what the mask hides.
 
 **Independent check.** None yet.
+An independent tester tried four URLs with passwords and tokens: none was written down, and each withdrawal was heeded. The earlier programs' notes
+were still read.

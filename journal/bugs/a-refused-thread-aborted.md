@@ -24,3 +24,5 @@ refused, and `update` in its last look for a withdrawal.
 With the last fixes that tester's script shows no abort, but another tester made `update` abort 6 times of 6 on four cores, by refusing the last look's first thread for blocking work.
 An independent tester refused threads in turn, and `get` never aborted. `update` did, 6 times of 6, and `seed`, 3 of 3, when tokio was refused its
 first thread for work that blocks.
+An independent tester ran `get`, `get --repair`, `update` and `seed` under each limit from 1 to 20 threads, with URLs and mirrors too: no abort and no
+hang in 120 runs, where the older program aborted in 5 of 60. Twelve jobs of the C library left no thread behind.

@@ -19,3 +19,5 @@ known to be our own download.
 **Independent check.** An independent tester found that a game which waited at `OUTPUT.partial` for a repair of rot was still cut. That was mended:
 `a_repair_on_request_asks_before_it_touches_an_output_that_waits` was run without it, and failed. A `get` of the old patch without `--repair` then repairs the game, or
 gives its name back if that is withdrawn too.
+An independent tester found the game untouched when only the origin, a seeder or a mirror knew, with tickets, with UDP blocked, and after a stop or a
+cancel during the question. A game that already waits at `OUTPUT.partial` is still cut to the withdrawn patch's lengths (3 of 3).

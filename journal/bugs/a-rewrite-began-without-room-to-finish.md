@@ -15,3 +15,5 @@ Found as new. Severity S2. Mended.
 **Cost.** An update wants room for four lists of both versions' files: about 18 MB for 20,000 files. The room is not reserved, so a disk that is filled during the rewrite itself still stops it until some is freed.
 
 **Independent check.** None yet.
+An independent tester reran the first cases, and gave a game of 4,000 files just the room that was asked for, and up to 0.9 MiB less. Each update
+ended, or was refused with the old game ready.

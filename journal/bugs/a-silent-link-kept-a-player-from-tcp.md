@@ -35,6 +35,8 @@ The idle neighbours of an origin that has stopped dial it 0.3 intervals sooner.
 **Independent check.** A second developer read the fix and undid it, and the test then failed.
 An independent tester reran the firewall's case at intervals of 1, 2 and 5 s, and expulsion took 1.35 to 1.45 intervals in four runs. Where only
 handshakes were dropped, players with 0.1 or 0.5 Mbit/s up reached a new origin in under 2 s instead of 7.
+An independent tester reran the firewall between an injection and its key, and expulsion took 1.07 to 1.17 intervals in five runs, one with an
+interval of 2 s. Neither repeated pauses of an origin with 30 players nor 15% loss with 12 brought it one new link.
 
 A later tester blocked the UDP between an injection and its key, and that player was late in 5 runs of 5 at the default interval (2.14 to 2.21).
 

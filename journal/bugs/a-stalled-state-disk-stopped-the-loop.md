@@ -17,3 +17,10 @@ goes on without it. A proof is handed out from memory until it is written. Nothi
 
 **Cost.** A turn that has a proof or an entry to write waits for another thread. A peer that is killed while its disk stalls loses what was not yet
 written, and fetches it again. A player still reads a proof on the loop when it is asked for one.
+
+**Independent check.** An independent tester froze the state volume of an origin, a seeder and a player: `progress` never paused for over 1.2 s, and
+under a frozen origin every player shut a polluter out within 0.22T of the failed check. With failing syncs, slow renames and kills, every peer kept
+all ten proofs.
+An independent tester froze the state volume of an origin (4 runs) and of a seeder (38 runs), and the loop never stood for over 1.2 s, where it had
+stood for 24. In 8 of the seeder's runs, and 1 of 31 with no freeze, the script showed 2.1 to 2.6 intervals; in the five that were examined it had
+counted from a block that passed its check.

@@ -15,3 +15,4 @@ Found as new. Severity S3. Mended.
 **Cost.** None. That update is refused with 8, and the old game ready, until there is room for copies.
 
 **Independent check.** None yet.
+An independent tester reran the 15 cases, and each was refused with the old game ready.

@@ -19,3 +19,5 @@ The guides now give the name that running servers and players look for.
 **Independent check.** An independent tester found that a withdrawal that was cut short was passed over under those names. A damaged one now stops the start with 3, as under
 the manifest's own name, unless it does not parse and another manifest there has its name. `it_does_not_start_beside_one_that_is_cut_short_under_such_a_name` was run
 without that, and failed.
+An independent tester found a whole withdrawal heeded under the patch's id and under `patch.manifest`, with `--also` too, and another patch's ignored.
+One that was cut short is passed over under those names, and a player saved the patch (2 of 2).

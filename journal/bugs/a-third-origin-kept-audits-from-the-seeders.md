@@ -13,3 +13,5 @@ Found as new. Severity S2. Mended.
 **Test.** `a_third_origin_does_not_keep_an_audit_from_the_other_holders` in `crates/protocol/tests/rules/deaf_origins.rs`. It was run without the fix, and failed. The tester's case now takes 1.5 to 1.6 intervals (3 runs).
 
 **Cost.** Beside three busy origins a witness now sends as many audits as it does beside two.
+
+**Independent check.** An independent tester reran the case with three deaf origins (1.3 intervals, twice) and with four (1.6).

@@ -23,3 +23,6 @@ They replace an expected failure whose scripted origin went on claiming the patc
 Each time that an origin steps aside it sends every neighbour its ranks, about 15 KB for 40 GB, and is sent theirs. No format changed, and older peers understand it.
 
 **Independent check.** An independent tester found the one-way cut in time in 4 runs of 4. With the origin's reads hung, and only the wait cut, expulsion still took 2.4 to 4.1 intervals in 5 of 5; the wait alone does not explain that.
+An independent tester reran the hung reads, and every peer expelled the polluter within 0.4 to 1.15 intervals (4 runs); disks that were slow, or
+stalled again and again, served about as fast as before. But one hung read at an origin with no other work made it serve nobody until that read ended,
+34 to 144 s, where it had served at once (4 of 4 in the set case).

@@ -16,3 +16,4 @@ Found as new. Severity S1. Mended.
 in the system's cache. `committing` reports those bytes, and a deadline leaves time for them. A write during the last syncs is like any to the installed game.
 
 **Independent check.** None yet.
+An independent tester held up each of a commit's renames and wrote to a new file meanwhile, with its times kept. The game came out right in 8 of 8.

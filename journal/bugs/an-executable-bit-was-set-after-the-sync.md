@@ -17,3 +17,5 @@ After a power cut the program could not be run.
 
 **Independent check.** An independent tester found that the new sync opened the file for writing, so that `get` exited with 1 for a read-only program. It no longer
 does: `a_program_that_is_read_only_gets_its_bit_too` was run without that, and failed.
+An independent tester saw the bit survive a power cut. But the new sync opens the file for writing, so for an ordinary user a plain `get` of a sound
+output whose programs are read-only exits with 1, once for each program, where it had exited with 0 (4 of 4).

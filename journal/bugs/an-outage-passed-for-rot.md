@@ -43,6 +43,9 @@ seven runs, and bad stretches of up to 3 MiB were mended. In 36 launches with re
 online.
 That left a source that never read again once a neighbour had claimed the generation for a moment, which the last fix mends: with that tester's script all
 players then finished in 12 runs of 12, and nothing was overwritten.
+An independent tester reran the outage beside a seeder, beside a withholder and alone: all players finished and nothing was overwritten (4 runs).
+Three sources that had each rotted in two thirds of their generations mended each other as fast as before, also across a restart and beside attackers
+(4 runs).
 
 **Still open.** If part of a source's volume takes writes but cannot be read for over 10 s, and a neighbour that claims to have that part sends some blocks of it and no
 more, or false ones, those lie over the sound bytes, of which only what could be read is set aside. With no other copy the launch stops. Blocks are written

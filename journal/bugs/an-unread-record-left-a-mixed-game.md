@@ -18,6 +18,8 @@ Found as new. Severity S1. Partly mended.
 **Independent check.** An independent tester found that a copy which an earlier program had left behind was believed, and that making one could take a disk's last room, or keep a half updated game from finishing.
 Now the copy must agree with the hash or the body of a damaged record, unless that is wiped or unreadable. A check makes one only with 16 MiB to spare, and an update on a full disk goes without.
 The tests are in `crates/update/src/install/tests/record_copy.rs`, and those three failed without the change.
+An independent tester reran the first cases, which held. But a copy that an earlier program has left stale is believed once the record rots, a deleted
+record is not made good from its copy, and a copy that does not fit leaves its draft in the disk's last room.
 
 **Still open.** If an install's record is deleted, or both its copies rot, files of the old version that the next release does not know stay in the game. A copy beside no record is not believed, since an earlier program
 may have left it there. The expected failure is `the_old_versions_files_go_though_the_record_is_lost`.

@@ -13,3 +13,6 @@ Found as new. Severity S1. Mended.
 **Test.** `so_is_what_a_program_of_version_one_had_downloaded_of_another_patch` in `crates/runtime/src/patch/tests/repairs.rs`. It was run without the fix, and failed.
 
 **Cost.** If version 1 was in fact repairing, and the next run gets another patch, the player's own files go to `OUTPUT.set-aside` too. Nothing is deleted, and the player is told.
+
+**Independent check.** An independent tester also tried `--repair`, a kill, a resumed first patch and a lost state folder, and each output was exactly
+the new patch. A save in a folder that version 1 was repairing went to `OUTPUT.set-aside`, as the cost says.

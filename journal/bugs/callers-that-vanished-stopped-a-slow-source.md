@@ -16,3 +16,6 @@ The greeting, its repeats and the goodbye were charged to nobody.
 tester's script the player now keeps 6.4 blocks a second.
 
 **Cost.** While a source has blocks to send, honest callers whose links die at once use up the callers' share three times as fast.
+
+**Independent check.** An independent tester reran the case, and four variants in which callers ping before they vanish. The player kept 6.3 to 10.2
+of its 10.7 blocks a second, and 30 honest newcomers with 15% loss linked and finished about as soon as before.

@@ -15,3 +15,4 @@ Found as new. Severity S3. Mended.
 **Cost.** On other disks the message asks for 128 KiB too much.
 
 **Independent check.** None yet.
+An independent tester reran the case on exFAT, and the room that was asked for was enough in 2 of 2.

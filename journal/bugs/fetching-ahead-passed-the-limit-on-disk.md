@@ -15,3 +15,4 @@ Found as new. Severity S3. Mended.
 **Cost.** None.
 
 **Independent check.** None yet.
+An independent tester reran the first case, and the update took 34.0 MB under a limit of 36.

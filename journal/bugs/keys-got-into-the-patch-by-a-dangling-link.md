@@ -17,3 +17,5 @@ Found as new. Severity S3. Mended.
 
 **Independent check.** An independent tester tried relative, absolute and looping links, and each was refused. A chain of ten links still put the keys
 inside the patch, since the ninth was taken for a folder. The refusal was added for that.
+An independent tester tried chains of 1 to 60 links and two loops, and no key got into the patch. A chain of 20 links to a folder that exists is still
+accepted.

@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_file_that_is_set_aside_has_words_for_the_player`.
 
 **Cost.** None. The event's kind is as it was.
+
+**Independent check.** An independent tester built the launcher in C, and it named the file that was set aside.

@@ -31,3 +31,5 @@ An independent tester ran swarms, seeders and withdrawals on a name with only IP
 taken, and all worked. An origin at `--listen [::]:PORT` could no longer be reached over IPv4 (3 of 3), which was mended and checked (3 of 3).
 An independent tester found that a player which had moved to IPv6 stayed there once that died too, if IPv4 then passed only UDP (3 of 3). It now goes back whenever IPv6 does not answer, and that tester's player links in 14 s.
 `a_peer_goes_back_to_ipv4_once_neither_answers` in `crates/net/src/nat/families.rs` fails without that.
+An independent tester saw a player move to IPv6 beside a dead IPv4 route and back again, and link at once after an origin's restart. One whose IPv6
+then died, and whose IPv4 passed only UDP, never came back (3 of 3); the later fix for that was not tested.

@@ -21,3 +21,5 @@ and failed. `but_it_is_once_the_newer_one_has_changed_the_game` shows that no ro
 Where the record stays, a player's file at a path that only the dropped release lists is still set aside, as after any interrupted commit.
 
 **Independent check.** None yet.
+An independent tester ran 396 random stories of three releases with kills and failed renames and syncs, some begun by the earlier programs. No mixed
+game was called ready, the player's file stayed, and each story ended in the right version.

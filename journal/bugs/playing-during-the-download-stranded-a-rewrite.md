@@ -15,3 +15,5 @@ Found as new. Severity S2. Mended.
 **Cost.** An update that rewrites in place reads its other new files once more. A file that is changed during the rewrite itself, when the game must not run, still needs a download.
 
 **Independent check.** None yet.
+An independent tester reran the first case, changed a shipped file during other downloads, and rewrote respelled paks on exFAT. Each update ended
+right, and the delta was not fetched twice.

@@ -15,3 +15,4 @@ Found as new. Severity S2. Mended.
 **Cost.** While the file stays unreadable, the record names the newer release, as not ready. The release before it is admitted meanwhile, though the game may be half updated.
 
 **Independent check.** None yet.
+An independent tester reran the first cases, and the game was finished with its URL down or rolled back.

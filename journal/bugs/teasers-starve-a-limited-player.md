@@ -26,6 +26,9 @@ For the same reason, nothing keeps a flood from filling a line that really is th
 
 **Independent check.** An independent tester found that with one block for every sender, a line of 10 Mbit/s with a round trip of 600 ms stayed at 0.4 Mbit/s for 90 s after a dip, and a limit of 0.7 Mbit/s lost 58% at 300 ms.
 In that tester's script the first is now back within 10 s, and the second loses nothing. The last form has had no independent check.
+An independent tester saw honest blocks take 53 and 54% of a limit of 0.3 Mbit/s beside four teasers. But beside four withholders they took 16% where
+they had taken 51 to 63% (4 runs and 3), and a lone origin 300 ms away filled 39% of a limit of 0.7 Mbit/s instead of 93%; both were before a prompt
+sender got its usual credit back, which was not tested.
 
 **Still open.** Under a `--down-mbit` of less than 0.1, a silent attacker that keeps the line looking full holds the player's only turn for a minute. Letting a second sender in there was tried, and at 0.05 Mbit/s no block came at all.
 The expected failure is `a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either`.
