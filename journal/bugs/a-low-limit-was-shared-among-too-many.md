@@ -23,6 +23,8 @@ the fix. In the tester's script blocks now take 72%, 83% and 79% of limits of 0.
 With no limit: `nor_is_a_line_that_is_as_slow_with_no_limit_set` beside it, which was an expected failure and is now told the line's speed, and the tests in `crates/pacing/src/downlink/slowness.rs`.
 It was run without the fix, and failed. On real lines of 0.15 and 0.25 Mbit/s beside 25 players, blocks took 84% and 83% of the second 50 s, in one run each. At 0.25 they took 2% before.
 At 0.3 Mbit/s with blocks of 256 KiB, 4.0 MB came in 160 s.
+`a_line_of_a_quarter_of_a_megabit_is_found_to_be_slow_and_one_of_two_is_not` in `crates/pacing/src/downlink/tests.rs` measures a model line. Only those real runs show that the driver passes the speed on:
+a simulated launch does not have the bug, and its player took 36 s for 1 MiB at 0.25 Mbit/s with the fix and without.
 
 **Cost.** At 0.5 Mbit/s with blocks of 256 KiB they took 63% in one run, and before 29% and 81% in two. A slow line with no limit first asks everybody, and at 0.15 Mbit/s took 45 s to get over that. With blocks of 256 KiB it took up to two minutes.
 

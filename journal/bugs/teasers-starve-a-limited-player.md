@@ -31,4 +31,5 @@ they had taken 51 to 63% (4 runs and 3), and a lone origin 300 ms away filled 39
 sender got its usual credit back, which was not tested.
 
 **Still open.** Under a `--down-mbit` of less than 0.1, a silent attacker that keeps the line looking full holds the player's only turn for a minute. Letting a second sender in there was tried, and at 0.05 Mbit/s no block came at all.
-The expected failure is `a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either`.
+And on a narrow line that is full, a sender whose good blocks come at half of its part or more keeps its place, so a quicker one waits until the line could have carried three blocks. Strict turns mended that, but cost more, as told above.
+The expected failures are `a_silent_sender_keeps_nobody_out_under_the_lowest_limits_either` and `the_first_senders_on_a_slow_line_do_not_keep_their_places`.

@@ -269,3 +269,14 @@ fn a_speed_that_has_fallen_to_the_floor_recovers_among_links_that_only_chatter()
         model.assert_settled();
     }
 }
+
+#[test]
+fn a_line_of_a_quarter_of_a_megabit_is_found_to_be_slow_and_one_of_two_is_not() {
+    let found = |mbit| {
+        let mut model = Model::new(mbit, &[(100.0, 0.05); 12]);
+        model.run(20.0);
+        model.downlink.slow_speed(20.0).map(|speed| speed / MBIT)
+    };
+    assert!(found(0.25).is_some_and(|mbit| (0.2..0.3).contains(&mbit)), "{:?}", found(0.25));
+    assert_eq!(found(2.0), None);
+}

@@ -216,3 +216,19 @@ fn the_least_limit_is_not_spent_on_a_crowd_of_neighbours() {
     let linked = names.filter(|&name| rig.link_to(name).is_some()).count();
     assert!(linked < 20, "known issue: the least limit has as many neighbours as any");
 }
+
+/// See journal/bugs/teasers-starve-a-limited-player.md.
+#[test]
+#[should_panic(expected = "known issue: a sender that delivers just enough keeps its place")]
+fn the_first_senders_on_a_slow_line_do_not_keep_their_places() {
+    let mut rig = player(8, true);
+    rig.give(Input::SlowDownlink(Some(190_000)));
+    let mut first = Holder::link(&mut rig, ATTACKER, seconds(4), millis(20));
+    let mut second = Holder::link(&mut rig, HONEST, millis(100), millis(20));
+    run(&mut rig, seconds(10), |rig| {
+        rig.give(Input::DownlinkFull);
+        first.step(rig);
+        second.step(rig);
+    });
+    assert!(received(&rig) > 2, "known issue: a sender that delivers just enough keeps its place");
+}
