@@ -18,3 +18,4 @@ Found as new. Severity S1. Mended.
 **Independent check.** An independent tester reran the first case, and `get` exited with 3 and saved nothing.
 An independent tester found that for an update the minute never runs out once its download has ended: resumed 70 s after its origin had gone, it
 passed over a cut withdrawal and installed the release.
+What broke there has since been mended.

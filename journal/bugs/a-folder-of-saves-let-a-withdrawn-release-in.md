@@ -25,3 +25,4 @@ Another tester found that in a game with no record the strays could pass for its
 `empty_files_do_not_pass_for_the_version_that_a_game_with_no_record_holds`, which failed without that.
 An independent tester withdrew the release after 218 interrupted updates, and it never got into an untouched game. But in a small game with no record
 the strays passed for the old version, and a save at one of their paths was set aside.
+What broke there has since been mended.

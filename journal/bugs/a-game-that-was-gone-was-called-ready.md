@@ -21,3 +21,4 @@ release comes may be a film, so neither takes the game away from the player.
 `installed` now looks whether a file is still absent, and no note is left if a version that the release lists is whole: `nor_is_the_player_kept_from_it_because_it_has_fewer_files`, which failed without that.
 An independent tester reran the first cases, which held. But once the release is withdrawn the note is never cleared, so a game whose file is back, or
 whose older version was put back by hand, stays not ready.
+What broke there has since been mended.

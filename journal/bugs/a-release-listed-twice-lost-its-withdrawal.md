@@ -13,3 +13,6 @@ Found as new. Severity S1. Mended.
 **Test.** `a_withdrawal_counts_in_a_folder_whose_release_is_also_the_first` in `crates/cli/tests/commands/several_releases.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** The first script passes, and a running origin took a withdrawal from the second folder. One that lies there under the name that
+it was written with is not found at a start (2 of 2).

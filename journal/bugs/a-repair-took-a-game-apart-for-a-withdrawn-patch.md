@@ -21,3 +21,4 @@ known to be our own download.
 gives its name back if that is withdrawn too.
 An independent tester found the game untouched when only the origin, a seeder or a mirror knew, with tickets, with UDP blocked, and after a stop or a
 cancel during the question. A game that already waits at `OUTPUT.partial` is still cut to the withdrawn patch's lengths (3 of 3).
+What broke there has since been mended.

@@ -15,3 +15,6 @@ which had no copy, never got the patch.
 
 **Cost.** An origin that reads the very file that `amend` writes may take it before the command calls, if that takes over a key interval. The command then cannot say
 that it has replaced another. Three tests whose server must miss an amendment now give it its own copy of the manifest.
+
+**Independent check.** The first scripts pass. A running origin and seeder outlived 33 files that were put beside their manifests in random order
+(old, cut and zeroed amendments, and another patch's withdrawal), and then took a withdrawal.

@@ -21,3 +21,6 @@ the manifest's own name, unless it does not parse and another manifest there has
 without that, and failed.
 An independent tester found a whole withdrawal heeded under the patch's id and under `patch.manifest`, with `--also` too, and another patch's ignored.
 One that was cut short is passed over under those names, and a player saved the patch (2 of 2).
+The first scripts pass. An origin started and served without a warning beside a cut withdrawal under such a name (2 of 2); a later change for that was
+not run.
+What broke there has since been mended.

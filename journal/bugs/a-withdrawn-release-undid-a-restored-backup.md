@@ -17,6 +17,7 @@ Found as new. Severity S1. Partly mended.
 **Independent check.** None yet.
 An independent tester reran the first case and a delta that only copies, and both ended with 11; with no origin a repair waited 6.6 s and a check not
 at all. If the withdrawn version has a file that the restored one lacks, the game is now called not ready.
+What broke there has since been mended.
 
 **Still open.** After a player has copied another version over the game, `installed` still names the one on record as ready, even once a repair has seen that and stopped. `verify` tells. There is no record of that other version
 to put back, and "not ready" would keep the player from the one version that works. The expected failure is `a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record`.

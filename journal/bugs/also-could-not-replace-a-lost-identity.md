@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_seeder_of_open_releases_that_has_lost_its_identity_becomes_a_new_peer` in `crates/cli/tests/commands/several_releases.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** The script that first showed it passes. Nothing else was run.

@@ -14,3 +14,5 @@ could not be written, was lost too.
 **Test.** `a_damaged_amendment_is_not_passed_over_in_silence` in `crates/cli/tests/commands/amendments.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** The first script passes, and the warning for an unreadable note was printed too.

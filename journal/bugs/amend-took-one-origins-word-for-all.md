@@ -16,3 +16,6 @@ with 0, dropped an origin and a mirror, and handed out one origin's key twice.
 
 **Cost.** That option is now needed whenever an origin is dead, or was added and has not started, even if a seeder answers. Two tests that amend beside such an origin
 now give it.
+
+**Independent check.** The first script passes, and so did a drill that added an origin, moved one, and added and removed a mirror by the guide, with
+no need for `--origins-down`.

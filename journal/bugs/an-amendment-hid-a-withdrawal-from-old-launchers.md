@@ -16,3 +16,6 @@ a disk. A file that holds both is still read.
 
 **Cost.** A moved or added origin that starts after the withdrawal with an empty state folder needs both files, and its manifest on a disk, to find its address.
 So does a seeder that is to tell such an origin, and the commands name both. A second `withdraw` by URL, with another copy of the key, must be given that origin by `--peer`.
+
+**Independent check.** The first script passes in its four forms. But a seeder that is started with only the file that `withdraw` names no longer
+finds a moved origin, nor does a second `withdraw` by URL with another copy of the key, and that origin serves on (2 of 2 each).

@@ -15,3 +15,8 @@ had been withdrawn, though the origin was up at the address in its own manifest 
 **Test.** Those in `crates/cli/tests/commands/moved_back.rs`. The first four were run without the fix, and failed.
 
 **Cost.** While an origin that has been moved is down, a last look takes about 15 s and not 7, and whoever has its old address is sent handshakes that it cannot answer.
+
+**Independent check.** The first scripts pass, and so did a published name, a stranger's origin at the old address and two origins that swap
+addresses. But an old machine that runs again answers for the new one once a single dial has failed: `withdraw` exits with 0 and names the new address
+as told, which serves on (5 of 5), and an update installs a withdrawn release (6 of 6); the programs before the fix did neither.
+[That has since been mended](an-old-machine-answered-for-a-moved-origin.md).

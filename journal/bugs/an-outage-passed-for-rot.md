@@ -46,6 +46,9 @@ players then finished in 12 runs of 12, and nothing was overwritten.
 An independent tester reran the outage beside a seeder, beside a withholder and alone: all players finished and nothing was overwritten (4 runs).
 Three sources that had each rotted in two thirds of their generations mended each other as fast as before, also across a restart and beside attackers
 (4 runs).
+The script that showed the last fault passes in four forms, with nothing overwritten. In 49 launches with real rot (crossed, total, at a start, with a
+late holder or a mirror, and with kills) and 16 with outages or bad sectors all players finished; where compared, repairs took about as long as before
+the fix.
 
 **Still open.** If part of a source's volume takes writes but cannot be read for over 10 s, and a neighbour that claims to have that part sends some blocks of it and no
 more, or false ones, those lie over the sound bytes, of which only what could be read is set aside. With no other copy the launch stops. Blocks are written

@@ -13,3 +13,7 @@ Found as new. Severity S2. Mended.
 **Test.** `an_earlier_statement_that_cannot_be_read_stops_no_withdrawal` in `crates/cli/tests/commands/uploads.rs`. It was run without the fix, and failed.
 
 **Cost.** Origins that only that file named must be given by `--peer`.
+
+**Independent check.** The first script passes. But if the unreadable file is the sound withdrawal of another release in the key's folder, that is
+renamed too, and an origin that was down then serves that release (2 of 2).
+[That has since been mended](withdraw-moved-another-releases-withdrawal-away.md).

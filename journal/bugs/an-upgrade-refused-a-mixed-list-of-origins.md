@@ -14,3 +14,6 @@ itself, the servers exited with 3, and so did `withdraw`.
 **Test.** `one_that_an_older_program_signed_holds_though_it_would_not_be_signed_now` in `crates/cli/tests/commands/amendments.rs`. It was run without the fix, and failed.
 
 **Cost.** In such a launch the IPv6 origins are out of reach, as they were before the upgrade.
+
+**Independent check.** The two first scripts pass, and such a launch could be withdrawn in either order of its origins. It can be amended only by
+moving every origin to the family of the first.

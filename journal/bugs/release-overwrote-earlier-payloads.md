@@ -14,3 +14,6 @@ to them.
 **Test.** `the_payloads_of_an_earlier_release_are_not_overwritten` in `crates/cli/tests/commands/releasing_again.rs`. It was run without the fix, and failed.
 
 **Cost.** A kill leaves `release.payloads.new`, which the next run deletes.
+
+**Independent check.** The first script passes. Of two releases into one folder at once, the second was refused and the first installed correctly.
+After kills at nine points it could be run again, once the files that it named were deleted.

@@ -18,3 +18,4 @@ Found as new. Severity S1. Mended.
 `a_manifests_folder_that_hangs_does_not_hold_up_the_last_look_for_ever`, beside the other test, hung without that.
 An independent tester put the withdrawal beside the file, its link and a link's earlier target, and each was heeded. But a share that hangs now hangs
 the update, which then heeds no stop, and a statement that is cut short is passed over long after the last neighbour has gone.
+What broke there has since been mended.

@@ -14,3 +14,8 @@ the one in the manifest. If only that is told, `withdraw` [still exits with 7](a
 **Test.** `an_origin_that_has_not_moved_yet_is_told_where_it_still_is` in `crates/cli/tests/commands/amendments.rs`. It was run without the fix, and failed.
 
 **Cost.** Each round of calls takes 7 s more while an origin that has moved is down, and 14 s more if it has moved twice.
+
+**Independent check.** The first script passes, but after a mistyped and corrected second move `withdraw` misses the origin and exits with 7 (2 of 2).
+An `amend` beside a dead origin that has moved twice now outlasts the 30 s wait for a turn, and a second one that was waiting overwrote the file of a
+withdrawal (2 of 2).
+[The second has since been mended](a-slow-amendment-overwrote-a-withdrawal.md).
