@@ -26,3 +26,5 @@ Each time that an origin steps aside it sends every neighbour its ranks, about 1
 An independent tester reran the hung reads, and every peer expelled the polluter within 0.4 to 1.15 intervals (4 runs); disks that were slow, or
 stalled again and again, served about as fast as before. But one hung read at an origin with no other work made it serve nobody until that read ended,
 34 to 144 s, where it had served at once (4 of 4 in the set case).
+That origin claimed nothing, so nobody gave it another job. One that steps aside now reads a generation of its own accord at once, and up to two others if that hangs too, unless its readers are all taken.
+`an_origin_whose_last_read_hangs_finds_out_that_others_do_not` shows it. The tester's newcomers then had their first blocks after 0.2 s, in 2 runs of 2.

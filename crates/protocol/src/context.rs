@@ -95,9 +95,7 @@ impl Context {
 
     pub(crate) fn work(&mut self, task: Task) {
         let job = Job(Box::new(task));
-        if !job.writes() {
-            self.watchdog.began();
-        }
+        self.watchdog.began(job.writes());
         self.outputs.push_back(Output::Work(job));
     }
 

@@ -50,6 +50,7 @@ impl Node {
             Done::Inspected { generation, intact, leftovers } => {
                 self.on_inspected(generation, intact, leftovers)
             }
+            Done::Probed => {}
             Done::Carried { generation } => {
                 self.carrier.has_room_for(generation, inventory);
                 self.download.fed_at = cx.now;

@@ -42,6 +42,8 @@ pub(crate) enum Task {
     Shelve { place: u32, block: Option<(SignedHeader, Bytes)> },
     /// Hash a generation that an earlier run may have left, or else look for its coded blocks.
     Inspect { generation: u32 },
+    /// Read a generation, only to see whether the read ends.
+    Probe { generation: u32 },
     /// Make room in memory for a generation that has rotted in a saved patch.
     Carry { generation: u32, given_up: Option<u32> },
     /// Keep the sound blocks of a generation that has rotted.
@@ -105,6 +107,7 @@ pub(crate) enum Done {
         intact: bool,
         leftovers: Vec<Leftover>,
     },
+    Probed,
     Carried {
         generation: u32,
     },
@@ -166,7 +169,10 @@ impl Job {
             | Task::Salvage { .. } => 1,
             Task::Tag { .. } | Task::Mix(_) | Task::Verify { .. } => 2,
             Task::Solve { .. } | Task::Recall { .. } | Task::Import { .. } => 3,
-            Task::Resume { .. } | Task::Inspect { .. } | Task::Carry { .. } => 4,
+            Task::Resume { .. }
+            | Task::Inspect { .. }
+            | Task::Probe { .. }
+            | Task::Carry { .. } => 4,
         }
     }
 
@@ -215,6 +221,10 @@ impl Store {
                 let leftovers =
                     if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
                 Done::Inspected { generation, intact, leftovers }
+            }
+            Task::Probe { generation } => {
+                self.load(generation, scratch).ok();
+                Done::Probed
             }
             Task::Resume { places } => self.resume(places, scratch),
             Task::Shelve { place, block } => Done::Shelved(self.shelve(place, block)),

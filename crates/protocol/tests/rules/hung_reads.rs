@@ -60,6 +60,17 @@ fn neither_a_pause_nor_one_read_that_never_ends_passes_for_a_hung_disk() {
     assert_eq!(claims(&mut rig, TAKER), []);
 }
 
+/// Nobody asks it for anything more.
+#[test]
+fn an_origin_whose_last_read_hangs_finds_out_that_others_do_not() {
+    let mut rig = reading(&launch());
+    rig.wait(LONG * 10);
+    assert_eq!((claims(&mut rig, TAKER), rig.jobs.len()), (vec![0], 4));
+    rig.finish_job(3);
+    rig.wait(LONG * 10);
+    assert_eq!((claims(&mut rig, TAKER).pop(), rig.jobs.len()), (Some(32), 3));
+}
+
 #[test]
 fn an_origin_whose_reads_hang_passes_audits_on_and_expels_by_the_proof() {
     let launch = launch();
