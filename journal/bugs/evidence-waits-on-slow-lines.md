@@ -106,5 +106,7 @@ A third attempt took 15 of these launches, cut short, under two new seeds each. 
 
 Of the 35 launches in the first table, 22 broke a promise before what we kept, and 20 after. Forwarders [cannot narrow an audit themselves](evidence-is-late-to-reach-a-holder.md).
 
+[Seeds 33003554 and 92000599](some-stress-launches-expel-late.md) are of this kind too. Their expected failure is `so_do_those_whose_attackers_return_under_dozens_of_keys`.
+
 **Still open.** If attackers are a large part of a small swarm and turn together, with keys every second or so and lines of a few Mbit/s, expulsion can take over two intervals.
 Three attempts have not changed that by more than chance. Expected failure: `evidence_against_a_crowd_crosses_a_slow_line_in_time` in `lab/sim/tests/late_expulsions.rs`.

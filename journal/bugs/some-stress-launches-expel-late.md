@@ -6,7 +6,7 @@ Found as new. Severity S2. Mended.
 
 **How it showed.** `patchswarm-lab sim --random 1 --seed N` broke 4a, 4c or 5e for the seeds below. None broke promises 1 to 3.
 
-**Cause.** One was a bug of its own. The others belong to pages that are still open, and stay so.
+**Cause.** One was a bug of its own. Five belong to pages that are still open, and stay so. Two were never explained.
 
 | seed | promise | what happened | page |
 | --- | --- | --- | --- |
@@ -20,6 +20,7 @@ Found as new. Severity S2. Mended.
 
 **Fix.** See those pages.
 
-**Test.** Theirs. This page had an expected failure that ran six of the seeds, and passed while any was late. What is still late has the expected failures of the open pages.
+**Test.** Theirs. This page had an expected failure that ran six of the seeds, and passed while any was late. In `lab/sim/tests/late_expulsions.rs`, `stress_launches_that_were_once_late_expel_in_time` now runs the four that hold, of
+which three hold only because they were reshuffled. 33003554 and 92000599 are still late, as the expected failure `so_do_those_whose_attackers_return_under_dozens_of_keys`.
 
 **Cost.** None.

@@ -168,3 +168,16 @@ fn somebody_finishes_though_most_peers_are_attackers_who_return() {
         "known issue: a returning crowd stopped the only origin's blocks"
     );
 }
+
+/// See journal/bugs/some-stress-launches-expel-late.md.
+#[test]
+fn stress_launches_that_were_once_late_expel_in_time() {
+    assert!(!any_is_late(&[92_000_117, 92_000_028, 33_000_108, 33_000_608]));
+}
+
+/// The other two of that page.
+#[test]
+#[should_panic(expected = "known issue: evidence waited on a slow line")]
+fn so_do_those_whose_attackers_return_under_dozens_of_keys() {
+    assert!(!any_is_late(&[33_003_554, 92_000_599]), "known issue: evidence waited on a slow line");
+}

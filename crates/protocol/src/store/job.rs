@@ -222,10 +222,7 @@ impl Store {
                     if intact { Vec::new() } else { self.leftovers(generation, scratch)? };
                 Done::Inspected { generation, intact, leftovers }
             }
-            Task::Probe { generation } => {
-                self.load(generation, scratch).ok();
-                Done::Probed
-            }
+            Task::Probe { generation } => self.probe(generation, scratch),
             Task::Resume { places } => self.resume(places, scratch),
             Task::Shelve { place, block } => Done::Shelved(self.shelve(place, block)),
             Task::Carry { generation, given_up } => {
@@ -264,6 +261,12 @@ impl Store {
             }
         };
         Ok(Outcome(Box::new(done)))
+    }
+
+    /// An error is an answer too.
+    fn probe(&self, generation: u32, scratch: &mut Scratch) -> Done {
+        self.load(generation, scratch).ok();
+        Done::Probed
     }
 
     fn resume(&self, places: u32, scratch: &mut Scratch) -> Done {

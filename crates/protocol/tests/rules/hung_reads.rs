@@ -81,7 +81,7 @@ fn an_origin_whose_reads_hang_passes_audits_on_and_expels_by_the_proof() {
     let mut witness = victim(&launch);
     assert!(witness.link(HONEST));
     let mut row = [witness, origin, holder(&launch, INJECTOR..INJECTOR + 1)];
-    assert!(tenths_to_expel(&mut row, |_| {}).is_some());
+    assert!(tenths_to_expel(&mut row, |_| {}).is_some_and(|it| it < 10));
     let proof = row[0].proofs[&id(INJECTOR)].clone();
     row[1].say(TAKER, Message::Proof(Box::new(proof)));
     assert!(row[1].has_expelled(INJECTOR));
