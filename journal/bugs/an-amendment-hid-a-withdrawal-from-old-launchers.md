@@ -9,13 +9,13 @@ Found as new. Severity S1. Mended.
 **Cause.** [The file held the withdrawal and then the list of servers](a-withdrawal-erased-the-addresses.md). Version 1 refuses such a file, and on the web takes it for none.
 It can link with no peer of version 2, so nothing else could tell it.
 
-**Fix.** The file holds the withdrawal alone. The list goes into a second file, whose name ends in `.statement.servers`, and is read with a withdrawal that lies on
-a disk. A file that holds both is still read.
+**Fix.** The file holds the withdrawal alone. The list goes into a second file, whose name ends in `.statement.servers`, and is read with the withdrawal,
+[on the web too](a-withdrawal-on-the-web-lost-the-addresses.md). A file that holds both is still read.
 
 **Test.** `a_withdrawal_lies_alone_in_its_file_after_an_amendment_too` in `crates/cli/tests/commands/uploads.rs`. It was run without the fix, and failed.
 
-**Cost.** A moved or added origin that starts after the withdrawal with an empty state folder needs both files, and its manifest on a disk, to find its address.
-So does a seeder that is to tell such an origin, and the commands name both. A second `withdraw` by URL, with another copy of the key, must be given that origin by `--peer`.
+**Cost.** A moved or added origin that starts after the withdrawal with an empty state folder needs both files to find its address.
+So does a seeder that is to tell such an origin, and the commands name both.
 
-**Independent check.** The first script passes in its four forms. But a seeder that is started with only the file that `withdraw` names no longer
-finds a moved origin, nor does a second `withdraw` by URL with another copy of the key, and that origin serves on (2 of 2 each).
+**Independent check.** The first script passes in its four forms. But [a seeder that was started as advised](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) no longer
+found a moved origin, nor did [a second `withdraw` by URL](a-withdrawal-on-the-web-lost-the-addresses.md) with another copy of the key (2 of 2 each). Both were mended afterwards.

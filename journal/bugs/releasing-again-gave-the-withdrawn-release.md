@@ -1,6 +1,6 @@
 # `release` made the withdrawn release again
 
-Found as new. Severity S3. Mended.
+Found as new. Severity S3. Partly mended.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -14,5 +14,8 @@ Found as new. Severity S3. Mended.
 
 **Cost.** None.
 
-**Independent check.** The first script passes, but a withdrawn release is still made again if `--keys` names an earlier release's folder. A cut
-amendment in that folder now fails `release` with 3, after all its work (2 of 2 each).
+**Independent check.** An independent tester made every release with the first one's `--keys`, withdrew the second, and made it again (2 of 2). Nothing in the folder of the
+keys says where the other releases lie. `withdraw` could leave a copy there, which was not tried. The tester also found that [a damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md).
+
+**Still open.** `release --keys` and `publish --keys` look for a withdrawal only in that folder. If it lies in another, the same build with the same `--number` and options gives the withdrawn
+release again, with exit code 0. Leave `--number` out, or raise it. The expected failure is `nor_is_one_made_again_that_was_withdrawn_in_another_folder_than_the_keys`.

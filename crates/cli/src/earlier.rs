@@ -13,23 +13,32 @@ use crate::failure::Failure;
 pub(crate) struct Earlier {
     path: PathBuf,
     lines: Vec<String>,
+    /// What could not be read is not replaced.
+    is_unread: bool,
 }
 
 impl Earlier {
     /// It only adds to what is tried and printed, so a file that cannot be read stops nothing.
     pub(crate) fn read(publisher_key: &Path, manifest: &Manifest) -> Self {
         let path = publisher_key.with_file_name(format!("{:.16}.servers-so-far", manifest.id()));
-        let bytes = files::read_own(path.as_path()).unwrap_or_else(|error| {
+        let read = files::read_own(path.as_path());
+        let is_unread = read.is_err();
+        let bytes = read.unwrap_or_else(|error| {
             tracing::warn!(%error, path = %path.display(), "removed mirrors may go unnamed");
             None
         });
         let text = String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned();
-        Self { path, lines: text.lines().map(String::from).collect() }
+        Self { path, lines: text.lines().map(String::from).collect(), is_unread }
     }
 
-    pub(crate) fn note(&mut self, manifests: [&Manifest; 2]) {
-        for terms in manifests.map(Manifest::terms) {
-            let origins = terms.origins.iter().map(|it| format!("{} {}", it.key, it.address));
+    /// Where an `unmoved` origin has answered counts as later than an address at which it never did.
+    pub(crate) fn note(&mut self, old: &Manifest, unmoved: &[Origin], new: &Manifest) {
+        if self.is_unread {
+            return;
+        }
+        for (terms, found) in [(old.terms(), unmoved), (new.terms(), &[])] {
+            let origins =
+                terms.origins.iter().chain(found).map(|it| format!("{} {}", it.key, it.address));
             let mirrors = terms.mirrors.iter().map(|it| format!("mirror {}", without_password(it)));
             for line in origins.chain(mirrors) {
                 self.lines.retain(|it| *it != line);

@@ -9,11 +9,12 @@ use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
+use patchswarm_runtime::read_statements;
 use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, Terms};
 
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
-use crate::statements::amended_in;
+use crate::statements::statements_in;
 
 #[derive(Debug, Args)]
 pub(crate) struct PublishArgs {
@@ -96,12 +97,19 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
 impl LaunchArgs {
     /// A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
     pub(crate) fn refuse_if_withdrawn(&self, manifest: &Manifest) -> Result<(), Failure> {
-        match &self.keys {
-            Some(earlier) if amended_in(earlier, manifest)?.withdrawal().is_some() => {
-                Err(Failure::SameAsWithdrawn)
+        for path in self.keys.iter().flat_map(|keys| statements_in(keys, manifest)) {
+            let owner = path.with_extension("");
+            let is_anothers =
+                || files::read_manifest(&owner).is_ok_and(|it| it.id() != manifest.id());
+            let statements = match read_statements(path) {
+                Err(_) if is_anothers() => continue,
+                read => read?,
+            };
+            if manifest.amended_by_any(&statements).withdrawal().is_some() {
+                return Err(Failure::SameAsWithdrawn);
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
     pub(crate) fn block_len(&self) -> Option<usize> {

@@ -105,7 +105,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     if let Some(silent) = silent.filter(|_| !args.origins_down) {
         return Err(Failure::NotAsked(silent.address.clone()));
     }
-    earlier.note([old, &new]);
+    earlier.note(old, &unmoved, &new);
 
     let (old, origins) = (&old.terms().origins, &new.terms().origins);
     for index in old.len()..origins.len() {
@@ -312,6 +312,15 @@ impl StatementArgs {
         if latest.statements().nth(1).is_some() {
             print(format_args!("to servers {} too", servers_location(&path).display()));
         }
+        if is_url(&self.manifest) && latest.statements().nth(1).is_some() {
+            let url = without_password(&self.manifest.to_string_lossy());
+            let copy = servers_location(&statement_location(url.as_ref()));
+            print(format_args!(
+                "to upload  {} as {}",
+                servers_location(&path).display(),
+                copy.display()
+            ));
+        }
         for url in &self.urls(old, &latest, &earlier) {
             let copy = statement_location(Path::new(url));
             print(format_args!("to upload  {} as {}", path.display(), copy.display()));
@@ -345,7 +354,7 @@ fn write_statements(path: &Path, manifest: &Manifest) -> Result<(), Error> {
 
 /// The manifest under any statement that a command has left in this folder of keys, whether it was
 /// given the manifest's path or its URL.
-pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
+fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
     let mut manifest = manifest.clone();
     for path in statements_in(keys, &manifest) {
         manifest = manifest.amended_by_any(&read_with_servers(path)?);
@@ -353,7 +362,7 @@ pub(crate) fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, F
     Ok(manifest)
 }
 
-fn statements_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
+pub(crate) fn statements_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
     let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
     let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
     names.into_iter().chain(release).map(|name| statement_location(&keys.join(name))).collect()

@@ -60,7 +60,7 @@ pub fn load_manifest_unless_stopped(
     for place in std::iter::once(location).chain(found_at.as_deref()) {
         statements.extend(match as_url(&statement_location(place)) {
             Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-                fetch_statements(url, &manifest, client, throttle).await
+                fetch_with_servers(url, &manifest, client, throttle).await
             })?,
             None => read_beside(place, &manifest)?,
         });
@@ -189,7 +189,11 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
 /// file. A program of version 1 takes a file that holds both for none.
 pub fn servers_location(statement: &Path) -> PathBuf {
-    files::with_suffix(statement, ".servers")
+    let Some(url) = as_url(statement) else {
+        return files::with_suffix(statement, ".servers");
+    };
+    let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
+    format!("{path}.servers{query}").into()
 }
 
 /// The same as [`read_statements`] and, if there is a withdrawal, the [list](servers_location) beside it
@@ -198,6 +202,24 @@ pub fn read_with_servers(path: PathBuf) -> Result<Vec<Statement>, Error> {
     let (servers, mut statements) = (servers_location(&path), read_statements(path)?);
     if statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. })) {
         statements.extend(read_statements(servers).unwrap_or_default());
+    }
+    Ok(statements)
+}
+
+/// The same from the web, where the list gets [`ASKING_MAX`] to arrive.
+async fn fetch_with_servers(
+    url: &str,
+    manifest: &Manifest,
+    client: &Client,
+    throttle: &Throttle,
+) -> Result<Vec<Statement>, Error> {
+    let mut statements = fetch_statements(url, manifest, client, throttle).await?;
+    if manifest.amended_by_any(&statements).withdrawal().is_some() {
+        let url = servers_location(url.as_ref()).to_string_lossy().into_owned();
+        let fetch = client.get_small(&url, Statement::LEN_MAX, throttle);
+        if let Ok(Ok(file)) = timeout(ASKING_MAX, fetch).await {
+            statements.extend(Statement::from_file(&file.bytes).unwrap_or_default());
+        }
     }
     Ok(statements)
 }

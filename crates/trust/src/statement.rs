@@ -11,6 +11,9 @@ const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
 /// The byte after the label, if a [`Change::Withdrawal`] comes first.
 const WITHDRAWAL_TAG: u8 = 1;
 
+/// The same for [`Change::Servers`].
+const SERVERS_TAG: u8 = 0;
+
 /// Room for a sentence or two.
 const REASON_LEN_MAX: usize = 500;
 
@@ -98,7 +101,11 @@ impl Statement {
 
     /// Whether these bytes begin as the file of a withdrawal does, and no amendment's. It proves nothing.
     pub fn begins_as_withdrawal(bytes: &[u8]) -> bool {
-        bytes.strip_prefix(FILE_LABEL).and_then(<[u8]>::first) == Some(&WITHDRAWAL_TAG)
+        let Some([WITHDRAWAL_TAG, rest @ ..]) = bytes.strip_prefix(FILE_LABEL) else {
+            return false;
+        };
+        // The tags are one bit apart.
+        Self::from_file(&[FILE_LABEL, &[SERVERS_TAG], rest].concat()).is_err()
     }
 
     /// Reads such a file, without checking what it says.

@@ -170,7 +170,7 @@ fn a_running_server_takes_an_amendment_that_is_put_beside_its_manifest_and_goes_
     seeder.expect("withdrawn");
 }
 
-fn moved_to(launch: &Launch, address: &str) -> Vec<u8> {
+pub(crate) fn moved_to(launch: &Launch, address: &str) -> Vec<u8> {
     let manifest = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap();
     let publisher = files::read_key(&launch.path("pub/publisher.key")).unwrap();
     let change = Change::Servers { serial: 1, origins: vec![address.into()], mirrors: Vec::new() };

@@ -38,3 +38,26 @@ fn the_withdrawn_release_is_not_made_again_by_mistake() {
     launch.write("build/game", "another game");
     launch.succeed(&line);
 }
+
+#[test]
+fn a_damaged_statement_beside_the_keys_stops_only_the_release_that_it_may_withdraw() {
+    let launch = released();
+    launch.write("one/public/release.manifest.statement", "patchswarm statement 1\n");
+    let line = format!("{RELEASE} --keys one --out two");
+    launch.fail(&line, 3, "not a whole patchswarm statement");
+    launch.write("build/game", "another game");
+    launch.succeed(&line);
+}
+
+/// See journal/bugs/releasing-again-gave-the-withdrawn-release.md.
+#[test]
+#[should_panic(expected = "known issue: a withdrawn release is made again")]
+fn nor_is_one_made_again_that_was_withdrawn_in_another_folder_than_the_keys() {
+    let launch = released();
+    launch.write("build/game", "another game");
+    launch.succeed(&format!("{RELEASE} --keys one --out two"));
+    let manifest = "two/public/release.manifest";
+    launch.fail(&format!("withdraw {manifest} --publisher-key one/publisher.key"), 7, "no peer");
+    let again = launch.command(&format!("{RELEASE} --keys one --out three")).output().unwrap();
+    assert!(!again.status.success(), "known issue: a withdrawn release is made again");
+}

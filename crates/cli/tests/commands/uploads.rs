@@ -11,7 +11,7 @@ use crate::statements::{AS_PUBLISHER, STATEMENT};
 use crate::web::{reply, scripted};
 
 /// Serves the launch's folder.
-fn site(launch: &Launch) -> String {
+pub(crate) fn site(launch: &Launch) -> String {
     let root = launch.path("");
     scripted(move |path, caller| match fs::read(root.join(&path[1..])) {
         Ok(bytes) => reply(caller, 200, &bytes),

@@ -52,6 +52,17 @@ fn a_running_origin_does_not_go_on_beside_one_that_was_cut_short() {
     }
 }
 
+/// A running server judges by the same rule, but gives no sign once it has let a file pass.
+#[test]
+fn an_amendment_is_not_taken_for_a_cut_withdrawal_because_of_one_flipped_bit() {
+    let launch = Launch::new(1, "--open");
+    let mut amendment = crate::amendments::moved_to(&launch, "localhost:1");
+    amendment[23] ^= 1;
+    launch.write("ours", launch.read("pub/patch.manifest"));
+    launch.write("patch.manifest.statement", amendment);
+    launch.start("seed ours patch").expect("started");
+}
+
 /// See journal/bugs/a-running-origin-passed-over-a-damaged-withdrawal.md.
 #[test]
 #[should_panic(expected = "known issue: a running origin serves beside a cut withdrawal")]

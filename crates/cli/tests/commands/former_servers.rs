@@ -1,0 +1,86 @@
+//! A withdrawal still finds the servers that amendments have named.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use patchswarm_runtime::files;
+
+use crate::amendments::{distant_origin, moved_to};
+use crate::harness::{Launch, Process, free_port};
+use crate::statements::{AS_PUBLISHER, STATEMENT};
+use crate::uploads::site;
+
+/// Returns what it printed, whoever has heard.
+fn run(launch: &Launch, line: &str) -> String {
+    String::from_utf8(launch.command(line).output().unwrap().stdout).unwrap()
+}
+
+/// The origin was moved to `port`, and was down for a withdrawal by URL, whose uploads were made.
+/// Returns the manifest's URL.
+fn withdrawn_on_the_web(launch: &Launch, port: u16) -> String {
+    let site = site(launch);
+    launch.write("hosted", launch.read("pub/patch.manifest"));
+    launch.write("hosted.statement", moved_to(launch, &format!("localhost:{port}")));
+    let said = run(launch, &format!("withdraw {site}/hosted --publisher-key pub/publisher.key"));
+    for upload in said.lines().filter_map(|line| line.strip_prefix("to upload  ")) {
+        let (file, name) = upload.split_once(&format!(" as {site}/")).unwrap();
+        launch.write(name, launch.read(file));
+    }
+    format!("{site}/hosted")
+}
+
+#[test]
+fn a_second_withdrawal_by_url_finds_a_moved_origin_with_another_copy_of_the_key() {
+    let (launch, port) = (Launch::new(1, "--open"), free_port());
+    let url = withdrawn_on_the_web(&launch, port);
+    let mut origin = distant_origin(&launch, 0, port);
+    launch.write("publisher.key", launch.read("pub/publisher.key"));
+    launch.succeed(&format!("withdraw {url} --publisher-key publisher.key"));
+    origin.expect("withdrawn");
+}
+
+#[test]
+fn an_added_origin_starts_after_a_withdrawal_with_its_manifest_on_the_web() {
+    let (launch, port) = (Launch::new(1, "--open"), free_port());
+    let _origin = launch.origin();
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-origin localhost:{port}"));
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    let pin = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap().publisher();
+    launch.write("copy", &launch.bytes);
+    let manifest = format!("{}/pub/patch.manifest --publisher {pin}", site(&launch));
+    let line = format!("origin {manifest} copy --key pub/origin-1.key --no-http --json");
+    // Without `--listen`, only the list gives it its port.
+    Process::spawn(launch.command(&line)).expect("started");
+}
+
+#[test]
+fn the_list_is_named_among_the_files_for_a_server_that_is_to_tell_a_moved_origin() {
+    let launch = Launch::new(1, "--open");
+    launch.write(STATEMENT, moved_to(&launch, "localhost:1"));
+    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, &format!("{STATEMENT}.servers"));
+}
+
+#[test]
+fn an_origin_is_told_where_it_still_is_after_a_mistyped_move_was_corrected() {
+    let (launch, port) = (Launch::new(1, "--open"), free_port());
+    launch.write(STATEMENT, moved_to(&launch, &format!("localhost:{port}")));
+    let mut origin = distant_origin(&launch, 0, port);
+    for address in ["localhost:1", "localhost:2"] {
+        run(&launch, &format!("amend {AS_PUBLISHER} --origins-down --move-origin 0={address}"));
+    }
+    let said = run(&launch, &format!("withdraw {AS_PUBLISHER}"));
+    assert!(said.contains(&format!("told       localhost:{port}")), "{said}");
+    origin.expect("withdrawn");
+}
+
+/// A link to itself stops root too.
+#[test]
+fn a_note_of_them_that_cannot_be_read_is_not_replaced() {
+    let launch = Launch::new(1, "--open");
+    let _origin = launch.origin();
+    let id = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap().id();
+    let note = launch.path(&format!("pub/{id:.16}.servers-so-far"));
+    symlink(&note, &note).unwrap();
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror http://localhost:1/b"));
+    assert_eq!(fs::read_link(&note).ok(), Some(note));
+}
