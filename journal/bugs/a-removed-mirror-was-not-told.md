@@ -22,6 +22,7 @@ A third found that `withdraw` named no upload once an amendment had added the on
 installed the release (3 of 3). The note was added for that.
 The first script passes, and the commands work with the key in a read-only folder or a pipe. A note that belongs to another user is replaced by the
 next `amend`, with one warning, and `withdraw` then omits the mirror (2 of 2).
+[That has since been mended](an-unreadable-note-of-servers-was-replaced.md).
 
 **Still open.** `withdraw` does not name a mirror that was both added and removed by amendments made with another copy of the publisher's key. No later list has it, and
 no peer keeps an earlier one. Upload there too. The expected failure is `so_is_one_that_was_added_and_removed_with_another_copy_of_the_key`.

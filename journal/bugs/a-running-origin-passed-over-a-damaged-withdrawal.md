@@ -24,6 +24,7 @@ players. That holds even if it is another patch's, which a stump may not show.
 release ended, another patch's file did nothing, and an origin that already knew went on telling players.
 Cut, padded and zeroed amendments stopped no running server. One flipped bit in the 24th byte of an amendment makes it look like a cut withdrawal, and
 ends the origin with 3 (2 of 2).
+[That has since been mended](a-flipped-bit-in-an-amendment-ended-an-origin.md).
 
 **Why no fix is possible for the rest.** The first 23 bytes of a withdrawal's file are those of an amendment's, and a file that cannot be read shows no bytes at
 all. A server that stopped for those would stop for every failed copy of an amendment, against promise 5. And a damaged file on the web is unsigned, so

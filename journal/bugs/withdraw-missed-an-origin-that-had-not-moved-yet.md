@@ -19,3 +19,4 @@ the one in the manifest. If only that is told, `withdraw` [still exits with 7](a
 An `amend` beside a dead origin that has moved twice now outlasts the 30 s wait for a turn, and a second one that was waiting overwrote the file of a
 withdrawal (2 of 2).
 [The second has since been mended](a-slow-amendment-overwrote-a-withdrawal.md).
+[So has the first](a-corrected-typo-hid-where-an-origin-still-was.md).
