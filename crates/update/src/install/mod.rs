@@ -315,7 +315,7 @@ fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<bool, Error> {
     if is_playable {
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
-        for note in [kept_manifest::NAME, untouched::NAME] {
+        for note in [kept_manifest::NAME, untouched::NAME, untouched::COPY] {
             disk.remove(&disk.own(note))?;
         }
     }

@@ -130,8 +130,8 @@ impl Job<'_> {
         Ok(self.wishes.disk_max.saturating_sub(taken))
     }
 
-    /// Both builds are listed in the record, its copy, their draft and the note of what was before.
-    /// A game that is half updated has those already.
+    /// Both builds are listed in the record, its copy, their draft and the note of what was before,
+    /// whose copy lists the old one again. A game that is half updated has those already.
     fn bytes_of_notes(&self) -> u64 {
         if self.has_begun() {
             return 0;
@@ -142,7 +142,7 @@ impl Job<'_> {
             None => index.payloads.iter().map(|payload| listed(&payload.from)).max().unwrap_or(0),
         };
         let kept = self.wishes.fetched_from.as_ref().map(|_| self.release.manifest().to_bytes());
-        4 * (old + listed(&index.build)) + 2 * kept.map_or(0, |bytes| bytes.len() as u64)
+        4 * (old + listed(&index.build)) + old + 2 * kept.map_or(0, |bytes| bytes.len() as u64)
     }
 
     /// Something else may have filled the disk during the download.

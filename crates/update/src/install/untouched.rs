@@ -27,6 +27,8 @@ use crate::Error;
 use crate::format::{Build, Entry, is_listable};
 
 pub(super) const NAME: &str = "before";
+/// It stands in for a note that has rotted, and means nothing once that is gone.
+pub(super) const COPY: &str = "before.copy";
 
 /// Kept until the game is known to have changed, or not to have.
 #[derive(Serialize, Deserialize)]
@@ -85,7 +87,7 @@ impl Job<'_> {
         {
             let paths = before.paths.iter_mut().filter(|it| paks.contains(&&*it.path));
             paths.for_each(|planned| planned.was = Was::Pak);
-            return self.disk.keep(NAME, &before);
+            return self.keep_before(&before);
         }
         if self.has_begun() {
             return Ok(());
@@ -111,7 +113,7 @@ impl Job<'_> {
             shelf: self.unused_shelf()?,
             paths: changes.paths().chain(marked).map(planned).collect(),
         };
-        self.disk.keep(NAME, &before)
+        self.keep_before(&before)
     }
 
     /// To be called before files that were taken out of these paths are cleared away, since they are
@@ -144,14 +146,30 @@ impl Job<'_> {
                 self.disk.sync(&self.disk.listed(folder))?;
             }
         }
-        self.disk.forget(NAME)
+        self.forget_before()
+    }
+
+    fn keep_before(&self, before: &Before) -> Result<(), Error> {
+        [COPY, NAME].iter().try_for_each(|name| self.disk.keep(name, before))
+    }
+
+    fn forget_before(&self) -> Result<(), Error> {
+        self.disk.forget(NAME)?;
+        self.disk.remove(&self.disk.own(COPY))
     }
 
     /// The note of the release that is on record as begun.
     fn recall_before(&self) -> Result<Option<Before>, Error> {
         let begun = self.record.as_ref().map(|it| &it.installed).filter(|it| !it.ready);
         let Some(begun) = begun else { return Ok(None) };
-        Ok(self.disk.recall_vital(NAME)?.filter(|before: &Before| {
+        let disk = self.disk;
+        let before = match disk.recall_vital(NAME)? {
+            None if is_present(&disk.own(NAME))? && disk.may_have_been(NAME, COPY)? => {
+                disk.recall_vital(COPY)?
+            }
+            before => before,
+        };
+        Ok(before.filter(|before: &Before| {
             before.release == begun.release
                 && before.paths.iter().all(|planned| is_listable(&planned.path))
         }))
@@ -227,7 +245,7 @@ impl Job<'_> {
         record.iter_mut().for_each(|old| old.installed.ready &= is_whole);
         self.take_back_pin(before.installed)?;
         self.set_record(record)?;
-        self.disk.forget(NAME).map(|()| judged)
+        self.forget_before().map(|()| judged)
     }
 
     fn is_our_work(

@@ -93,10 +93,9 @@ fn empty_files_do_not_pass_for_the_version_that_a_game_with_no_record_holds() {
 
 /// See journal/bugs/a-rotten-note-lets-a-withdrawn-release-in.md.
 #[test]
-#[should_panic(expected = "known issue: a rotten note let a withdrawn release in")]
 fn a_withdrawn_release_stays_out_though_the_note_of_what_was_before_has_rotted() {
     let (mut player, withdrawn) = killed_before_its_first_change();
     super::pins::rot(&player, "before");
     let is_out = player.update(&withdrawn).is_err();
-    assert!(is_out, "known issue: a rotten note let a withdrawn release in");
+    assert!(is_out);
 }
