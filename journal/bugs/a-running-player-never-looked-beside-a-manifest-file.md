@@ -13,4 +13,4 @@ exited with 0.
 
 **Test.** `a_running_player_that_reaches_nobody_finds_it_beside_a_manifest_that_is_a_file`.
 
-**Cost.** One look at a file in each key interval.
+**Cost.** One look at a file in each key interval. A player that shares the publisher's very file may find the withdrawal and exit before `withdraw` calls it, so the tests in which a statement must travel now give the publisher a copy.

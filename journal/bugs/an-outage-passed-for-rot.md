@@ -52,5 +52,5 @@ the fix.
 
 **Still open.** If part of a source's volume takes writes but cannot be read for over 10 s, and a neighbour that claims to have that part sends some blocks of it and no
 more, or false ones, those lie over the sound bytes, of which only what could be read is set aside. With no other copy the launch stops. Blocks are written
-at once so that [a restart frees no polluter](a-restart-freed-a-polluter.md); gathering them in memory instead was not built. The expected failure is
+at once so that a restart frees no polluter; gathering them in memory instead was not built. The expected failure is
 `and_after_it_has_sent_one_block_and_gone`.

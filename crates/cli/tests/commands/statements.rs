@@ -17,11 +17,16 @@ pub(crate) const STATEMENT: &str = "pub/patch.manifest.statement";
 /// At this rate the patch takes longer than a test waits.
 const CRAWLING: &str = "--down-mbit 1";
 
-/// Takes the statement's file away afterwards, so that peers can only hear of it from each other.
+/// Works beside a copy of the manifest, so that peers can only hear of it from each other. A statement
+/// that lies beside theirs is taken along.
 pub(crate) fn announce(launch: &Launch, command: &str, options: &str) -> Vec<u8> {
-    launch.succeed(&format!("{command} {AS_PUBLISHER} {options}"));
-    let statement = launch.read(STATEMENT);
-    fs::remove_file(launch.path(STATEMENT)).unwrap();
+    launch.write("publishers", launch.read("pub/patch.manifest"));
+    if launch.has(STATEMENT) {
+        fs::rename(launch.path(STATEMENT), launch.path("publishers.statement")).unwrap();
+    }
+    launch.succeed(&format!("{command} publishers --publisher-key pub/publisher.key {options}"));
+    let statement = launch.read("publishers.statement");
+    fs::remove_file(launch.path("publishers.statement")).unwrap();
     statement
 }
 

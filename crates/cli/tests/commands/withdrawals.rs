@@ -74,8 +74,8 @@ fn an_origin_that_has_said_withdrawn_has_it_on_the_disk() {
 #[test]
 fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {
     let launch = Launch::new(MIB, "--open");
-    let mut player =
-        launch.command("get pub/patch.manifest --output out --json --listen 127.0.0.1:0");
+    launch.write("theirs", launch.read("pub/patch.manifest"));
+    let mut player = launch.command("get theirs --output out --json --listen 127.0.0.1:0");
     let slow_once = r#"int fsync(int file) { return unlink("slow") ? 0 : usleep(2130000); }"#;
     launch.preload(&mut player, slow_once);
     let mut player = Process::spawn(player);
@@ -90,7 +90,8 @@ fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {
 #[test]
 fn a_player_that_has_hung_up_on_the_publisher_still_confirms_it() {
     let launch = Launch::new(MIB, "--open");
-    let mut player = launch.get("out", "");
+    launch.write("theirs", launch.read("pub/patch.manifest"));
+    let mut player = launch.start("get theirs --output out");
     launch.succeed(&format!("{WITHDRAW} {}", player.contact()));
     player.expect_failure(11, "crashes");
 }
