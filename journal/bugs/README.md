@@ -10,7 +10,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | --- | --- | --- | --- |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | partly mended |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | partly mended |
-| S1 | [A rotten note lets a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | open |
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | partly mended |
 | S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | partly mended |
 | S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | partly mended |
@@ -66,6 +65,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
 | S3 | [Liars that outvote two origins, one of them wrong, get right clocks refused](liars-back-a-wrong-origin.md) | K5 | no fix is possible |
 | S3 | [`cancel` said that it had deleted a download that it kept, and kept one that it could delete](cancel-said-deleted-of-what-it-kept.md) | new | partly mended |
+| S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | partly mended |
 
 ## Mended
 
@@ -92,6 +92,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
 | S1 | [A resumed `get` whose download was whole saved a withdrawn patch](a-resumed-download-was-saved-unasked.md) | new | mended |
 | S1 | [A resumed download did not ask an origin that it heard had moved](a-resumed-download-did-not-follow-a-moved-origin.md) | new | mended |
+| S1 | [A rotten note let a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A running origin missed a withdrawal behind a link](a-running-origin-missed-a-withdrawal-behind-a-link.md) | new | mended |
 | S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
 | S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new | mended |
@@ -195,6 +196,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A large server that was killed in a repair took its other rot for an edit](unfound-rot-stopped-a-killed-server.md) | new | mended |
 | S2 | [A lawful answer from the router aborted a player that maps a port](a-pcp-option-aborted-a-player.md) | A3 | mended |
 | S2 | [A mirror that was slow on each connection was never given a second](a-slow-mirror-kept-one-connection.md) | new | mended |
+| S2 | [A mistyped move that was corrected hid where the origin still was](a-corrected-typo-hid-where-an-origin-still-was.md) | new | mended |
 | S2 | [A mistyped origin address was signed, and then nothing could start](a-mistyped-address-was-signed.md) | O4 | mended |
 | S2 | [A neighbour that called itself a seeder aborted whoever dialled it](a-false-seeder-aborted-its-players.md) | T2 | mended |
 | S2 | [A newcomer to an open patch got nothing from a seeder while no origin was in reach](a-newcomer-to-an-open-patch-needs-an-origin.md) | new | mended |
@@ -228,6 +230,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A rotten origin took so long to mend itself that polluters went unnoticed](rotten-origin-mends-slowly.md) | C5 | mended |
 | S2 | [A running player never looked beside its manifest again](a-running-player-never-looked-beside-its-manifest.md) | new | mended |
 | S2 | [A running server read the amendment beside its manifest, and threw it away](a-running-server-ignored-an-amendment-beside-it.md) | new | mended |
+| S2 | [A seeder that was started as `withdraw` advised did not tell a moved origin](a-seeder-that-was-started-as-advised-missed-a-moved-origin.md) | new | mended |
 | S2 | [A seeder whose file has holes ended over rot on a full disk](a-source-with-holes-ended-on-a-full-disk.md) | new | mended |
 | S2 | [A server would not start without a withdrawn release's payloads](a-withdrawn-release-needed-its-payloads.md) | new | mended |
 | S2 | [A slow uplink kept its router's queue full, so evidence took seconds to cross it](a-slow-uplink-never-saw-its-queue.md) | H3 | mended |
@@ -243,6 +246,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [A stranger's unfinished messages filled a source](unfinished-messages-filled-a-relay.md) | A2 | mended |
 | S2 | [A suspect with no hops left could be sent again without end](a-suspect-with-no-hops-was-free.md) | J8 | mended |
 | S2 | [A withdrawal erased the amended addresses](a-withdrawal-erased-the-addresses.md) | O6 | mended |
+| S2 | [A withdrawal on the web took the addresses of moved and added origins with it](a-withdrawal-on-the-web-lost-the-addresses.md) | new | mended |
 | S2 | [A witness threw away every accusation but the last 32](a-witness-dropped-accusations.md) | J2 | mended |
 | S2 | [A witness waited two intervals for an origin that could not answer](a-witness-waited-for-a-deaf-origin.md) | new | mended |
 | S2 | [A wrong origin refused a whole swarm that reached it through one peer](a-swarm-behind-one-neighbour-of-a-wrong-origin.md) | new | mended |
@@ -401,8 +405,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [On a line that lost packets, acknowledgements to a mirror passed `--up-mbit`](acknowledgements-after-a-loss-passed-the-limit.md) | new | mended |
 | S3 | [On exFAT an update asked twice for room](exfat-asked-twice-for-room.md) | new | mended |
 | S3 | [Once its folder of proofs was moved away, a running peer kept no more](a-moved-evidence-folder-ended-the-keeping-of-proofs.md) | new | mended |
+| S3 | [One flipped bit in an amendment ended a running origin](a-flipped-bit-in-an-amendment-ended-an-origin.md) | new | mended |
 | S3 | [One neighbour could keep a holder from giving proofs to those who collect them](one-neighbour-takes-the-share-for-collectors.md) | new | mended |
 | S3 | [One of the lab's attackers sent bad blocks while the checker counted it as honest](a-lab-attacker-turned-before-its-time.md) | new | mended |
+| S3 | [One release's damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md) | new | mended |
 | S3 | [Players whose only source was one slow line missed the random launches' deadline](late-behind-a-thin-source.md) | thin-source | mended |
 | S3 | [Publishing the same file with the same keys gave the withdrawn patch again](publishing-again-gave-the-withdrawn-patch.md) | new | mended |
 | S3 | [Redirects led from HTTPS to HTTP](redirects-led-from-https-to-http.md) | new | mended |
@@ -451,13 +457,13 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [`amend` and `withdraw` never printed a warning](amend-and-withdraw-printed-no-warning.md) | new | mended |
 | S3 | [`amend` and `withdraw` printed a mirror's password](statements-printed-a-mirrors-password.md) | new | mended |
 | S3 | [`amend` did not know a release's mirrors](amend-did-not-know-a-releases-mirrors.md) | O13 | mended |
+| S3 | [`amend` replaced a note of servers that it could not read](an-unreadable-note-of-servers-was-replaced.md) | new | mended |
 | S3 | [`cancel` deleted a saved patch that was being repaired](cancel-deleted-a-saved-patch.md) | F19 | mended |
 | S3 | [`cancel` of a half updated game deleted the download that it said was kept](cancel-deleted-what-it-said-was-kept.md) | new | mended |
 | S3 | [`get --repair` took the output away and then found no room](a-repair-without-room-renamed-the-output.md) | new | mended |
 | S3 | [`patchswarm_free` returned while the job still held its folders](a-freed-job-still-held-its-folders.md) | O14 | mended |
 | S3 | [`publish` could write its keys inside the patch](keys-got-into-the-patch-by-a-missing-folder.md) | new | mended |
 | S3 | [`publish` could write its keys inside the patch by way of a link that led nowhere yet](keys-got-into-the-patch-by-a-dangling-link.md) | new | mended |
-| S3 | [`release` made the withdrawn release again](releasing-again-gave-the-withdrawn-release.md) | new | mended |
 | S3 | [`scripts/break-builds` could not pass](a-stale-flaw.md) | C6 | mended |
 | S3 | [`update` exited with 1 after it had said "saved", if its download could not be deleted](update-failed-after-it-had-saved.md) | new | mended |
 | S3 | [`update` failed at its last step if a folder of the game became a link](update-synced-through-a-new-link.md) | new | mended |
