@@ -22,3 +22,5 @@ release comes may be a film, so neither takes the game away from the player.
 An independent tester reran the first cases, which held. But once the release is withdrawn the note is never cleared, so a game whose file is back, or
 whose older version was put back by hand, stays not ready.
 What broke there has since been mended.
+If a release only adds files, and one of those is gone, what is left is the whole earlier version. That is [the same open case](a-withdrawn-release-
+undid-a-restored-backup.md) as one that was put back by hand.

@@ -13,4 +13,5 @@ exited with 0.
 
 **Test.** `a_running_player_that_reaches_nobody_finds_it_beside_a_manifest_that_is_a_file`.
 
-**Cost.** One look at a file in each key interval. A player that shares the publisher's very file may find the withdrawal and exit before `withdraw` calls it, so the tests in which a statement must travel now give the publisher a copy.
+**Cost.** One look at a file in each key interval. If that is on a FUSE share that hangs, the patch is saved, but the system lets the process end only
+once the share answers. A player that shares the publisher's very file may find the withdrawal and exit before `withdraw` calls it, so the tests in which a statement must travel now give the publisher a copy.

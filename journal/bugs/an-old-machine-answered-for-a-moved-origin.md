@@ -19,3 +19,6 @@ run without the fix, and failed.
 **Cost.** `withdraw` exits with 7 after a move that was announced and not yet made, though it has told the origin, and `amend` then needs its option.
 A running peer that cannot reach the new machine
 still links with the old one, which to it is an origin that has missed the news. So after a move, disable the old machine and delete its key.
+
+**Independent check.** An independent tester found that `amend --origins-down` still took the old machine's receipt. It now does so only in an amendment that
+moves that origin. The test is `a_machine_that_an_origin_has_left_does_not_confirm_an_amendment`.

@@ -21,6 +21,8 @@ The tests are in `crates/update/src/install/tests/record_copy.rs`, and those thr
 An independent tester reran the first cases, which held. But a copy that an earlier program has left stale is believed once the record rots, a deleted
 record is not made good from its copy, and a copy that does not fit leaves its draft in the disk's last room.
 All but the deleted record has since been mended.
+Another tester found that a record whose first sector was overwritten then left a sound copy unused.
+`the_copy_stands_in_for_a_record_whose_first_sector_is_overwritten` shows that this is mended.
 
 **Still open.** If an install's record is deleted, or both its copies rot, files of the old version that the next release does not know stay in the game. A copy beside no record is not believed, since an earlier program
 may have left it there. The expected failure is `the_old_versions_files_go_though_the_record_is_lost`.

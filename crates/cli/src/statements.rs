@@ -119,10 +119,14 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
         print(format_args!("secret     {}", path.display()));
     }
     // An origin that is to move may not have done so yet, and one that is added has had no key.
-    let running = origins[..old.len()].iter().map(|new| {
+    // If this amendment does not move it, a machine at a former address cannot confirm for it.
+    let running = origins.iter().zip(old).map(|(new, old)| {
         let answered =
             asked.iter().rfind(|it| it.key == new.key && before.answered.contains(&it.key));
-        answered.or(unmoved.iter().find(|it| it.key == new.key)).unwrap_or(new).clone()
+        answered
+            .or(unmoved.iter().find(|it| it.key == new.key && new != old))
+            .unwrap_or(new)
+            .clone()
     });
     let peers = args.common.peers(&running.collect::<Vec<_>>());
     let replaced = args.common.announce(&before.manifest, &new, peers)?;

@@ -218,3 +218,12 @@ fn one_that_is_slow_does_not_overwrite_a_withdrawal_that_was_written_meanwhile()
     slow.expect_failure(11, "crashes");
     assert_eq!(launch.read("pub/patch.manifest.statement"), withdrawal);
 }
+
+#[test]
+fn a_machine_that_an_origin_has_left_does_not_confirm_an_amendment() {
+    let launch = Launch::new(1000, "--open");
+    let _left_running = distant_origin(&launch, 0, launch.port);
+    launch.write(STATEMENT, moved_to(&launch, "localhost:1"));
+    let line = format!("amend {AS_PUBLISHER} --origins-down --add-mirror http://localhost:1");
+    launch.fail(&line, 7, "from which it has been moved");
+}

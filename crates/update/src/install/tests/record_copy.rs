@@ -69,3 +69,12 @@ fn the_old_versions_files_go_though_the_record_is_lost() {
     player.update(&game(2)).unwrap();
     assert!(!player.path("pak-1").exists(), "known issue: a lost record left an old file");
 }
+
+#[test]
+fn the_copy_stands_in_for_a_record_whose_first_sector_is_overwritten() {
+    let player = player();
+    let mut bytes = fs::read(player.path(RECORD)).unwrap();
+    bytes.iter_mut().take(512).for_each(|byte| *byte = 0xff);
+    fs::write(player.path(RECORD), bytes).unwrap();
+    assert!(installed(player.root()).unwrap().unwrap().ready);
+}
