@@ -15,3 +15,4 @@ And an added origin with its manifest on the web and an empty state folder could
 `crates/cli/tests/commands/former_servers.rs`. Both were run without the fix, and failed.
 
 **Cost.** One more upload, and one more request, of at most 3 s, at each start with a withdrawn manifest on the web. If that fails, the withdrawal holds without the list.
+An origin that is already running does not fetch the list.

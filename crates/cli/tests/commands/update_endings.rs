@@ -81,7 +81,7 @@ fn a_withdrawal_ends_a_paused_update() {
     while player.expect("progress")["links"] == 0 {}
     writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
     player.expect("accepted");
-    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+    updates::withdraw_elsewhere(&launch, "");
     player.expect_failure(11, "withdrawn");
     assert_holds(&launch, "game", "v1");
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::harness::{Launch, PATIENCE, Process};
 use crate::update_faults::{can_run, fetch_everything, held_at, meddled, update};
-use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::updates::{self, MANIFEST, assert_holds, released, withdraw_elsewhere};
 use crate::web::{reply, scripted};
 use crate::withdrawals::withdrawal_of;
 
@@ -37,7 +37,7 @@ fn assert_a_pause_ends_with<T>(code: i32, meanwhile: impl Fn(&Launch) -> T) {
         let (input, mut orders) = std::io::pipe().unwrap();
         // That is when the update asks its mirror about a withdrawal.
         let pausing = Mutex::new(orders.try_clone().ok());
-        let statement = launch.path(&format!("{MANIFEST}.statement"));
+        let statement = launch.path("publishers.statement");
         let url = scripted(move |_, caller| {
             let Some(mut orders) = pausing.lock().unwrap().take() else {
                 return reply(caller, 200, &fs::read(&statement).unwrap_or_default());
@@ -68,7 +68,7 @@ fn a_game_that_is_started_during_a_pause_is_left_whole() {
 fn a_release_that_is_withdrawn_during_a_pause_is_not_installed() {
     assert_a_pause_ends_with(11, |launch| {
         let origin = updates::origin(launch, "--no-http");
-        withdraw(launch);
+        withdraw_elsewhere(launch, "");
         origin
     });
 }
@@ -81,7 +81,7 @@ fn a_release_that_is_withdrawn_after_its_download_is_not_installed() {
     let launch = released("--open");
     let _origin = updates::origin(&launch, "--no-http");
     let mut player = held_before_the_commit(&launch, "");
-    withdraw(&launch);
+    withdraw_elsewhere(&launch, "");
     assert!(player.kill().end().1.contains("withdrawn"));
     assert_holds(&launch, "game", "v1");
 }
@@ -99,8 +99,7 @@ fn a_withdrawal_that_the_peer_cannot_store_is_heeded_all_the_same() {
     let mut player = held_before_the_commit(&launch, "--linger 1h --json");
     // The peer may have left the origin by now, having nothing more to ask of it.
     let contact = player.contact();
-    let withdraw = format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key");
-    launch.succeed(&format!("{withdraw} {contact}"));
+    withdraw_elsewhere(&launch, &contact);
     player.expect("withdrawn");
     drop(origin);
     assert!(player.kill().end().1.contains("withdrawn"));

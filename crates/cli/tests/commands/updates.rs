@@ -222,6 +222,12 @@ fn every_link_that_leads_out_of_a_build_is_named_at_once() {
     launch.fail("release v2 --origin localhost:1 --out refused", 2, advice);
 }
 
+/// Beside a copy of the manifest, so that players can only hear of it from a peer.
+pub(crate) fn withdraw_elsewhere(launch: &Launch, options: &str) {
+    launch.write("publishers", launch.read(MANIFEST));
+    launch.succeed(&format!("withdraw publishers --publisher-key pub2/publisher.key {options}"));
+}
+
 #[test]
 fn a_withdrawn_release_is_not_installed_nor_called_ready_and_an_install_of_it_is_left_alone() {
     let launch = released("--open");
@@ -229,8 +235,9 @@ fn a_withdrawn_release_is_not_installed_nor_called_ready_and_an_install_of_it_is
     received(update(&launch, "early", ""));
     let mut late = update(&launch, "game", "--down-mbit 0.032");
     while late.expect("progress")["links"] == 0 {}
-    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key"));
+    withdraw_elsewhere(&launch, "");
     late.expect_failure(11, "withdrawn");
+    launch.write(&format!("{MANIFEST}.statement"), launch.read("publishers.statement"));
     assert_holds(&launch, "game", "v1");
     update(&launch, "early", "").expect_failure(11, "withdrawn");
     assert_holds(&launch, "early", "v2");

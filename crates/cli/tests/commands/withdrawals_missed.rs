@@ -187,7 +187,7 @@ fn a_damaged_amendment_stops_no_withdrawal() {
     let launch = Launch::new(MIB, "--open");
     let mut origin = launch.origin();
     launch.write(STATEMENT, "patchswarm statement 1\ncut short");
-    announce(&launch, "withdraw", "--reason crashes");
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
     origin.expect("withdrawn");
 }
 
