@@ -22,3 +22,4 @@ one is used. A hint on a bad sector counts as a damaged one.
 An independent tester's five first cases now start, and an unreadable copy beside a zeroed, cut, missing or unreadable twin is still an error. With a
 flipped bit in the twin's withdrawal and a sound amendment beside that, `get` called the withdrawn patch saved (3 of 3), where it had exited with 1.
 What broke there has since been mended.
+An independent tester reran the half sound twin: `get` ended with 1, and with 11 once the other copy could be read.

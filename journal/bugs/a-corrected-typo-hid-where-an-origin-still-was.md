@@ -13,3 +13,6 @@ Found as new. Severity S2. Mended.
 **Test.** `an_origin_is_told_where_it_still_is_after_a_mistyped_move_was_corrected` in `crates/cli/tests/commands/former_servers.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester corrected a typo with `--origins-down`, and the amendment and a later withdrawal both reached the origin
+where it still was.

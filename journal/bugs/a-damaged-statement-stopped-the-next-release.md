@@ -13,3 +13,6 @@ Found as new. Severity S3. Mended.
 **Test.** `a_damaged_statement_beside_the_keys_stops_only_the_release_that_it_may_withdraw` in `crates/cli/tests/commands/releasing_again.rs`. It was run without the fix, and failed.
 
 **Cost.** None.
+
+**Independent check.** An independent tester made a new release beside a cut statement, and saw the withdrawn release itself still refused, beside a
+whole withdrawal and a cut one.

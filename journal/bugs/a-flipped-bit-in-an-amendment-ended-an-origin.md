@@ -14,3 +14,6 @@ Found as new. Severity S3. Mended.
 It tries that rule at a server's start, since a running one gives no sign once it has let a file pass.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case, and the origin went on. A withdrawal that was cut to any length still stopped a
+start.

@@ -26,3 +26,4 @@ Another tester found that in a game with no record the strays could pass for its
 An independent tester withdrew the release after 218 interrupted updates, and it never got into an untouched game. But in a small game with no record
 the strays passed for the old version, and a save at one of their paths was set aside.
 What broke there has since been mended.
+An independent tester reran the case of the strays, and the player's save stayed in the game (4 of 4).

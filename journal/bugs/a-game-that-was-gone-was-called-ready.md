@@ -24,3 +24,5 @@ whose older version was put back by hand, stays not ready.
 What broke there has since been mended.
 If a release only adds files, and one of those is gone, what is left is the whole earlier version. That is [the same open case](a-withdrawn-release-
 undid-a-restored-backup.md) as one that was put back by hand.
+An independent tester saw a withdrawn release's game become ready again once its file, or the older version, was back. But if a release only adds
+files and one of those is gone, a repair that is stopped leaves the game called ready (3 of 3).

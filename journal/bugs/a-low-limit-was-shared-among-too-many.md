@@ -34,6 +34,8 @@ Mbit/s at most 4%, as before the fix.
 An independent tester saw blocks fill lines of 0.25 and 0.15 Mbit/s beside 25 players (100% and 77%), and lines with 10 to 30% loss carry as much as
 before (at 40%, 70% as much in one run). But with blocks of 16 KiB and few sources, a line of 10 Mbit/s stayed near 0.4 Mbit/s for 35 to over 95 s
 after a dip of 20 s, at round trips of 150 to 600 ms; that was before a prompt sender got its usual credit back, which was not tested.
+With the last form an independent tester ran eight limited or slow lines from 0.09 to 2 Mbit/s, and each carried about as much as before. After a dip
+a far line of 10 Mbit/s was full again within 15 to 20 s, about 5 s later than before (one run each).
 
 A second tester found that [the first form of the turns](teasers-starve-a-limited-player.md) kept a fast line slow after a dip, which was mended.
 

@@ -28,3 +28,4 @@ and it is no error if it is not.
 the bytes that wait for a bit, and the unfinished copy, which are named above.
 An independent tester ran 54 cases as an ordinary user and 27 on exFAT, and no refusal for a bit renamed the folder. One bit that cannot be mended now
 also keeps a damaged file beside it from being repaired, and a kill during the copy of a linked file left its draft in the folder.
+An independent tester reran the bit that cannot be mended: the repair still ends with 5, and leaves the damaged pak.

@@ -22,3 +22,5 @@ gives its name back if that is withdrawn too.
 An independent tester found the game untouched when only the origin, a seeder or a mirror knew, with tickets, with UDP blocked, and after a stop or a
 cancel during the question. A game that already waits at `OUTPUT.partial` is still cut to the withdrawn patch's lengths (3 of 3).
 What broke there has since been mended.
+An independent tester tried a waiting file, and a waiting folder in which the next patch swaps files and folders. Nothing in either was changed, and a
+plain `get` then mended both.

@@ -16,3 +16,6 @@ half updated, which is the likelier state, and the update is finished.
 **Test.** `a_withdrawn_release_stays_out_though_the_note_of_what_was_before_has_rotted`, which was the expected failure.
 
 **Cost.** One more note to write and sync before an update's first change, about as large as the old record.
+
+**Independent check.** An independent tester killed an update at 21 points, left the note sound or damaged it or its copy in four ways, and withdrew
+the release. In all 105 runs an untouched game stayed as it was, and a changed one was finished.

@@ -15,3 +15,7 @@ exited with 0.
 
 **Cost.** One look at a file in each key interval. If that is on a FUSE share that hangs, the patch is saved, but the system lets the process end only
 once the share answers. A player that shares the publisher's very file may find the withdrawal and exit before `withdraw` calls it, so the tests in which a statement must travel now give the publisher a copy.
+
+**Independent check.** An independent tester saw `get` and `update` end with 11 for a withdrawal that was put there, and a player go on beside
+rubbish, stumps, a forgery, a pipe and another patch's withdrawal. But if the manifest lies on a FUSE share that hangs, both now save and then cannot
+exit until it answers (3 of 3), which they did before.

@@ -15,3 +15,5 @@ was there by then.
 **Test.** `one_that_is_slow_does_not_overwrite_a_withdrawal_that_was_written_meanwhile`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case: the late amendment ended with 11, and the withdrawal's file stayed.

@@ -24,3 +24,5 @@ One that was cut short is passed over under those names, and a player saved the 
 The first scripts pass. An origin started and served without a warning beside a cut withdrawal under such a name (2 of 2); a later change for that was
 not run.
 What broke there has since been mended.
+An independent tester saw an origin refuse to start beside a withdrawal that was cut to any of 109 lengths, and start beside another patch's whole
+one, or its cut one if that manifest is there too.

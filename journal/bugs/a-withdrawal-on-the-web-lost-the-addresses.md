@@ -16,3 +16,6 @@ And an added origin with its manifest on the web and an empty state folder could
 
 **Cost.** One more upload, and one more request, of at most 3 s, at each start with a withdrawn manifest on the web. If that fails, the withdrawal holds without the list.
 An origin that is already running does not fetch the list.
+
+**Independent check.** An independent tester reran both first cases, and made the list on the web hang, trickle, fail, be missing or be cut. Players
+and origins heeded the withdrawal each time, and a player at most 3 s later.

@@ -28,3 +28,6 @@ stalled again and again, served about as fast as before. But one hung read at an
 34 to 144 s, where it had served at once (4 of 4 in the set case).
 That origin claimed nothing, so nobody gave it another job. One that steps aside now reads a generation of its own accord at once, and up to two others if that hangs too, unless its readers are all taken.
 `an_origin_whose_last_read_hangs_finds_out_that_others_do_not` shows it. The tester's newcomers then had their first blocks after 0.2 s, in 2 runs of 2.
+After the last fix an independent tester saw newcomers served within 0.3 s beside one hung read, and a polluter expelled within 0.55 intervals with
+all reads hung (2 runs each). Disks that took 0.3 or 0.7 s for each read served no less than before; at 1.2 s and more, where either program serves
+almost nothing, fewer blocks came (3 of 3).

@@ -20,3 +20,4 @@ does: `a_program_that_is_read_only_gets_its_bit_too` was run without that, and f
 An independent tester saw the bit survive a power cut. But the new sync opens the file for writing, so for an ordinary user a plain `get` of a sound
 output whose programs are read-only exits with 1, once for each program, where it had exited with 0 (4 of 4).
 What broke there has since been mended.
+An independent tester reran the read-only programs as an ordinary user, and `get` ended with 0 (4 of 4).

@@ -16,3 +16,4 @@ reached nobody, passed over the damaged file, and installed the release.
 **Cost.** An update whose last check takes over a minute, and that then reaches nobody, is now stopped by a damaged statement, [as a later run is](a-mirror-stops-a-later-run-behind-a-nat.md).
 
 **Independent check.** None yet.
+An independent tester reran the first case by file and by URL: the update ended with 3, and with 11 for a whole statement.

@@ -22,3 +22,5 @@ still links with the old one, which to it is an origin that has missed the news.
 
 **Independent check.** An independent tester found that `amend --origins-down` still took the old machine's receipt. It now does so only in an amendment that
 moves that origin. The test is `a_machine_that_an_origin_has_left_does_not_confirm_an_amendment`.
+An independent tester reran the four first cases, which held, and found that `amend --origins-down` still took the old machine's receipt (3 of 3).
+After the fix for that it ends with 7, unless the amendment itself moves that origin.

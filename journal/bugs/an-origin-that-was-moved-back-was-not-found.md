@@ -20,3 +20,5 @@ had been withdrawn, though the origin was up at the address in its own manifest 
 addresses. But an old machine that runs again answers for the new one once a single dial has failed: `withdraw` exits with 0 and names the new address
 as told, which serves on (5 of 5), and an update installs a withdrawn release (6 of 6); the programs before the fix did neither.
 [That has since been mended](an-old-machine-answered-for-a-moved-origin.md).
+After the last change an independent tester saw a player find an origin that had been moved back, and another patch's origin at the old address do no
+harm.

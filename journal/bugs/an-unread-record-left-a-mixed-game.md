@@ -23,6 +23,9 @@ record is not made good from its copy, and a copy that does not fit leaves its d
 All but the deleted record has since been mended.
 Another tester found that a record whose first sector was overwritten then left a sound copy unused.
 `the_copy_stands_in_for_a_record_whose_first_sector_is_overwritten` shows that this is mended.
+An independent tester saw 58 killed updates on a nearly full disk end right, and the copy stand in after a flipped bit, a cut, zeros and, once that
+was mended, an overwritten first sector. A stale copy is refused, unless the two releases have different signers.
 
 **Still open.** If an install's record is deleted, or both its copies rot, files of the old version that the next release does not know stay in the game. A copy beside no record is not believed, since an earlier program
-may have left it there. The expected failure is `the_old_versions_files_go_though_the_record_is_lost`.
+may have left it there. And if such a program has installed a release of another signer, and the record then rots, its stale copy is believed, since that looks like an overwritten
+sector. The expected failures are `the_old_versions_files_go_though_the_record_is_lost` and `a_stale_copy_is_not_believed_though_the_signer_has_changed_since`.

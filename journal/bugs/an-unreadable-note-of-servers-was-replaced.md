@@ -13,3 +13,5 @@ Found as new. Severity S3. Mended.
 **Test.** `a_note_of_them_that_cannot_be_read_is_not_replaced` in `crates/cli/tests/commands/former_servers.rs`. It was run without the fix, and failed.
 
 **Cost.** An amendment that is made meanwhile is not noted.
+
+**Independent check.** An independent tester reran the first case, and `withdraw` named the removed mirror.

@@ -33,3 +33,4 @@ An independent tester found that a player which had moved to IPv6 stayed there o
 `a_peer_goes_back_to_ipv4_once_neither_answers` in `crates/net/src/nat/families.rs` fails without that.
 An independent tester saw a player move to IPv6 beside a dead IPv4 route and back again, and link at once after an origin's restart. One whose IPv6
 then died, and whose IPv4 passed only UDP, never came back (3 of 3); the later fix for that was not tested.
+An independent tester reran the player whose IPv6 died too, which linked in 13 s and saved. One with only IPv6 still saved.

@@ -29,6 +29,8 @@ In that tester's script the first is now back within 10 s, and the second loses 
 An independent tester saw honest blocks take 53 and 54% of a limit of 0.3 Mbit/s beside four teasers. But beside four withholders they took 16% where
 they had taken 51 to 63% (4 runs and 3), and a lone origin 300 ms away filled 39% of a limit of 0.7 Mbit/s instead of 93%; both were before a prompt
 sender got its usual credit back, which was not tested.
+With the last form an independent tester saw honest blocks take 46% of a limit of 0.3 Mbit/s beside four teasers (1% before) and 51% beside four
+withholders (56% before), in one run each. Ten players, most with low limits, all saved the right bytes beside attackers, kills and pauses (4 of 4).
 
 **Still open.** Under a `--down-mbit` of less than 0.1, a silent attacker that keeps the line looking full holds the player's only turn for a minute. Letting a second sender in there was tried, and at 0.05 Mbit/s no block came at all.
 And on a narrow line that is full, a sender whose good blocks come at half of its part or more keeps its place, so a quicker one waits until the line could have carried three blocks. Strict turns mended that, but cost more, as told above.

@@ -19,3 +19,4 @@ Found as new. Severity S1. Mended.
 An independent tester put the withdrawal beside the file, its link and a link's earlier target, and each was heeded. But a share that hangs now hangs
 the update, which then heeds no stop, and a statement that is cut short is passed over long after the last neighbour has gone.
 What broke there has since been mended.
+An independent tester reran the share that hangs: the game became ready, and the process stayed until the share answered, as the cost says.

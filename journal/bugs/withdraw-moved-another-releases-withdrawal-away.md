@@ -14,3 +14,5 @@ file was renamed as damaged. An origin that had been down then served the first 
 **Test.** `withdraw_leaves_a_statement_that_it_cannot_read_where_it_is`.
 
 **Cost.** None.
+
+**Independent check.** An independent tester reran the first case: the file stayed, and an update of that release ended with 11.

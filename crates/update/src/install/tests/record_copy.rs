@@ -78,3 +78,15 @@ fn the_copy_stands_in_for_a_record_whose_first_sector_is_overwritten() {
     fs::write(player.path(RECORD), bytes).unwrap();
     assert!(installed(player.root()).unwrap().unwrap().ready);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a stale copy with another signer was believed")]
+fn a_stale_copy_is_not_believed_though_the_signer_has_changed_since() {
+    let mut player = player();
+    let stale = fs::read(player.path(COPY)).unwrap();
+    player.update(&release_as(&tree([("pak-2", file(2, 9))]), &[], 2, |_| ())).unwrap();
+    fs::write(player.path(COPY), stale).unwrap();
+    rot(&player, "installed");
+    let is_believed = installed(player.root()).unwrap().is_some();
+    assert!(!is_believed, "known issue: a stale copy with another signer was believed");
+}
