@@ -13,9 +13,13 @@ Found as new. Severity S3. No fix is possible.
 
 **Fix.** None can keep both, and the second matters more.
 
-**Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`.
+**Seen since.** In seed 5101553 an origin thawed behind a cut, and read the votes that had waited for it. Those of its three seeders, whose clocks were right, were as old as the freeze and so agreed with
+the time that it had lost. Its clock was put right 0.03 s later, and it began to doubt. No message reached it after that, and [a doubt stands](../../docs/protocol/clocks.md#recounts) while the silent voters all dissent.
+It ended when their links were closed, after 1.28 s, where 1.24 s are allowed. The argument above does not cover those 0.04 s, and no fix was tried for them.
+
+**Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 
 **Cost.** None.
 
-**Still open.** An origin whose clock has been put right reports a doubt until more neighbours agree with the new time than with the old. It refuses no right clock for that.
-The expected failure is `a_repaired_origin_does_not_doubt_its_clock_for_one_neighbour_that_is_still_wrong`.
+**Still open.** An origin whose clock has been put right reports a doubt until more neighbours agree with the new time than with the old, or, if it is cut off, until its silent links are closed. It refuses no right clock for that.
+The expected failures are `a_repaired_origin_does_not_doubt_its_clock_for_one_neighbour_that_is_still_wrong` and `a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval`.

@@ -16,7 +16,7 @@ for `T/3` and its round trip no longer counts. A player had the same fault with 
 **Test.** `a_thawed_origin_doubts_its_clock_within_an_interval_whoever_has_gone` and `a_doubt_ends_soon_after_a_repair_though_those_that_backed_the_old_time_have_gone`
 in `crates/protocol/tests/rules/origin_clocks.rs`, and `a_seeder_that_has_fallen_silent_bears_nobody_out` in `whose_clock.rs` beside it. The three seeds hold, and so does 7503205.
 
-When the known seeds were last run, after changes that reshuffled them, 5101553 broke 5f again: its origin's doubt ended 0.04 s late. That was not traced.
+When the known seeds were last run, after changes that reshuffled them, 5101553 broke 5f again: its origin's doubt ended 0.04 s late. It was cut off from every voter, and that case is [still open](a-repaired-origin-goes-on-doubting.md).
 
 **Cost.** Up to three more `Status` messages each way in an interval on an origin's links, while clocks keep beginning to dissent. The protocol changed:
 a `Status` from an origin with no `your_uptime_ms` is answered at once. No format did.

@@ -13,9 +13,12 @@ Found as new. Severity S3. No fix is possible.
 
 **Fix.** None can keep both. It is served: no check of a block rests on a clock, and refusing it stranded right players on real processes. One right neighbour of the origin ends it. The checker was not changed, and reports these launches.
 
-**Test.** The expected failure below, in `crates/protocol/tests/rules/origin_clocks.rs`.
+**Seen since.** The scenario of seed 236 breaks 5f in 2 of 12 other random streams at `4c31069c`. In the one that we traced, a cut leaves a right origin with two liars for neighbours. They outvote it, it drops one, and
+its doubt lasts for as long as the other stays. [Seven fresh launches](some-late-launches-are-untraced.md) also ended with a doubt beside one wrong neighbour, for up to 11.5 s. In 44015209 that neighbour's `Seconded` began it.
+
+**Test.** The expected failures below, in `crates/protocol/tests/rules/origin_clocks.rs` and `lab/sim/tests/wrong_origins.rs`.
 
 **Cost.** None.
 
-**Still open.** Once wrong clocks or liars have outvoted a right origin, even from behind its only neighbour, it serves wrong clocks until some neighbour agrees with it. No bad block passes for it.
-The expected failure is `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called`.
+**Still open.** Once wrong clocks or liars have outvoted a right origin, even from behind its only neighbour, it serves wrong clocks, and may go on reporting a doubt, until some neighbour agrees with it. No bad block passes for it.
+The expected failures are `a_wrong_clock_is_refused_by_a_right_origin_that_only_wrong_ones_have_called` and `a_right_origin_stops_doubting_once_only_one_liar_is_left`.

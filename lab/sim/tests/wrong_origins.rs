@@ -1,6 +1,7 @@
 //! Right clocks are served, whatever the origins' clocks do.
 
-use patchswarm_checker::Report;
+use patchswarm_checker::{Promise, Report};
+use patchswarm_scenario::Scenario;
 use patchswarm_sim::{Options, random, simulate};
 use rayon::prelude::*;
 
@@ -177,4 +178,23 @@ fn random_launches_with_wrong_origins_keep_every_promise() {
         let report = simulate(&scenario, Options::stressed(seed)).unwrap();
         assert!(report.held(), "seed {seed}: {report}");
     });
+}
+
+/// It thaws behind a cut, reads the votes that waited, and is put right. No newer vote can come.
+#[test]
+#[should_panic(expected = "known issue: a repaired origin doubted its clock on old votes")]
+fn a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval() {
+    let report = simulate(&random::scenario(5_101_553), Options::stressed(5_101_553)).unwrap();
+    let doubts = report.violations.iter().any(|it| it.promise == Promise::RightClockIsServed);
+    assert!(!doubts, "known issue: a repaired origin doubted its clock on old votes");
+}
+
+/// Two liars outvote a right origin that has no other neighbour, and it then drops one of them.
+#[test]
+#[should_panic(expected = "known issue: a doubt outlasted the votes behind it")]
+fn a_right_origin_stops_doubting_once_only_one_liar_is_left() {
+    let scenario = Scenario { seed: 2, ..random::scenario(236) };
+    let report = simulate(&scenario, Options::stressed(2)).unwrap();
+    let doubts = report.violations.iter().any(|it| it.promise == Promise::RightClockIsServed);
+    assert!(!doubts, "known issue: a doubt outlasted the votes behind it");
 }

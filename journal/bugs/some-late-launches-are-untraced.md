@@ -1,0 +1,34 @@
+# Some stress launches miss a deadline, for causes that have not been traced
+
+Found as new. Severity S2. Open.
+
+**Found by.** A developer, in a sweep of 20,000 fresh stress launches from seed 44000000.
+
+**How it showed.** At `4c31069c`, 87 of the first 16,400 or so launches to end broke a promise: 3b, 4a, 4c, 5e or 5f. None broke 1, 2, 3a or 5a. The draw had 19 of the lab's 28 attacks:
+
+    --attacks corrupt,wrong-coefficients,stale-key,rejoin,on-off,tag-pollution,frame,flood,useless,withhold,eclipse,time-lie,mixed,nag,squat,tease,pad,stonewall,bury
+
+**Cause.** We sorted those 87, each by its first breach of a promise. 35 show a known issue, and **52 are untraced**. They may belong to the open pages on expulsion and on clocks, or to a bug that has none.
+
+| what we saw | promise | launches | such as | page |
+| --- | --- | --- | --- | --- |
+| The checker says that no path to an origin could be found, or not for long enough | 5e | 22 | 44015064 | [no fix is possible](wrong-clock-with-no-origin.md) |
+| The peer's trace has no stamp until its time was up | 5e | 3 | 44002125 | [open](a-wrong-clock-finds-an-origin-late.md) |
+| The clock was 1.6 s ahead, with 1 s allowed, and the median of those who agreed with each origin was about 0.6 s ahead | 5e | 1 | 44015044 | [no fix is possible](a-crowd-of-wrong-clocks-passes.md) |
+| A right origin went on doubting beside one wrong neighbour | 5f, and 5e in five | 7 | 44009220 | [no fix is possible](a-wrong-clock-alone-with-a-doubted-origin.md) |
+| The checker says that a suspension had lapsed | 4c | 2 | 44001467 | [open](a-partition-let-a-culprit-back-in.md) |
+| Stamps reached the peer in time, while some origin doubted its own clock | 5e | 13 | 44002685, 44016230 | untraced |
+| Stamps reached the peer in time, and no origin doubted | 5e | 6 | 44001082, 44002946 | untraced |
+| An origin trusted its wrong clock though it was outvoted, for 0.01 and 0.6 s too long | 5e | 2 | 44010839, 44010982 | untraced |
+| An expulsion or a proof was late | 4a or 4c; 3b in two | 31 | 44011744, 44017576, 44008234 | untraced |
+
+We did not check that those stamps answered the peer's own seals.
+
+**Fix.** None was tried.
+
+**Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. Each runs one of the scenarios as it was drawn.
+
+**Cost.** None.
+
+**Still open.** In about one stress launch in 300, an expulsion, a proof or a verdict on a clock comes late, at times by several key intervals, for a cause that was not traced. No bad block passed in them, and every player finished.
+The expected failures are `the_last_player_expels_a_polluter_in_time`, `a_wrong_clock_that_gets_stamps_is_refused_in_time` and `an_outvoted_origin_doubts_its_wrong_clock_in_time`.

@@ -1,0 +1,34 @@
+//! Stress launches that miss a deadline, for a cause that has not been traced.
+//!
+//! See journal/bugs/some-late-launches-are-untraced.md.
+
+use patchswarm_scenario::Scenario;
+use patchswarm_sim::{Options, simulate};
+
+fn breaks(promise: &str, scenario: &str) -> bool {
+    let scenario: Scenario = scenario.parse().unwrap();
+    let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
+    report.violations.iter().any(|it| it.promise.to_string() == promise)
+}
+
+/// The clock is 73 s ahead, and no origin doubts its own.
+#[test]
+#[should_panic(expected = "known issue: a wrong clock was refused late, though stamps came")]
+fn a_wrong_clock_that_gets_stamps_is_refused_in_time() {
+    let is_late = breaks("5e", include_str!("random-44001082.toml"));
+    assert!(!is_late, "known issue: a wrong clock was refused late, though stamps came");
+}
+
+#[test]
+#[should_panic(expected = "known issue: one player expelled a polluter late")]
+fn the_last_player_expels_a_polluter_in_time() {
+    let is_late = breaks("4c", include_str!("random-44011744.toml"));
+    assert!(!is_late, "known issue: one player expelled a polluter late");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outvoted origin began its doubt late")]
+fn an_outvoted_origin_doubts_its_wrong_clock_in_time() {
+    let is_late = breaks("5e", include_str!("random-44010982.toml"));
+    assert!(!is_late, "known issue: an outvoted origin began its doubt late");
+}
