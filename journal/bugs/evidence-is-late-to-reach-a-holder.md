@@ -24,7 +24,7 @@ In the simulator, with [the later limits on suspects and proofs](returning-attac
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | slowest expulsion, in intervals | 1.26 | 1.36 | 1.43 | 1.34 | 1.59 | 1.34 | 1.69 | 1.35 |
 
-`stampede-10k` was started once in the simulator, with `--engine messages`, on a machine whose load was about 150. It was stopped after three minutes, at 2 s of the launch and 4.9 GB, so there is no verdict.
+`stampede-10k` was started once in the simulator, with `--engine messages`, on a machine whose load was about 150. It was stopped after three minutes, at 2 s of the launch and 4.9 GB, so there is no verdict. A second try, on a core of its own, was stopped after 21 minutes, at 17 s and 24 GB.
 
 Among colluders it is not enough. [What else was tried](evidence-waits-on-slow-lines.md) made no difference that we could measure.
 
