@@ -421,3 +421,45 @@ both checkers, at 1.09, 0.97 and 1.10T. The other two launches held, and all 22 
 The tester also found thirteen promises that the documents had made since the list was written. They now [have rows](../docs/promise-list.md#promised-since).
 
 **Not run:** a crowd, `history --tamper`, an attack on the turns for last blocks, any check of 2f, 7a, 7b, K5, C1, C6, C7 or T4 to T7, and anything on commits after `73201a2`.
+
+## The check at `057fd1d`
+
+An independent tester ran ten histories on ten cores, four at a time; the last two ran beside the situations. No history was repeated. Three exited with 1, and seven with 3. In 812,330 blocks that were computed again,
+1,170 checks of a save and 405 injectors, no bad block passed, no output was wrong, and no honest peer was expelled. The verdicts in the list are now those of this check, and of earlier ones for what was not run.
+
+| seed | launch | cores busy | times | broken |
+| --- | --- | --- | --- | --- |
+| 8200001 | folder | 82% | 1.03, 1.03 | none |
+| 8200002 | file | 77% | 1.24, 1.24 | 5f |
+| 8200003 | release | 78% | 1.00, 1.00 | L7 |
+| 8200004 | open folder | 80% | 0.89, 1.35 | none |
+| 8200005 | file | 78% | 0.87, 1.80 | none |
+| 8200006 | release | 77% | 1.06, 1.06 | none |
+| 8200007 | folder | 76% | 1.02, 1.21 | none |
+| 8200008 | open file | 75% | 1.95, 1.95 | none |
+| 8200009 | release | 60% | 0.84, 0.84 | none |
+| 8200010 | folder | 62% | 1.90, 1.90 | 5f |
+
+All ten used excuses. In all an origin served with a wrong clock (5e), and a failed system call ended some players; in 8200002 it also ended an origin. In seven a wrong clock passed with no right origin in reach.
+In eight, 4a was not judged for some injectors, for want of an origin, a holder or a witness in reach. In 8200008 one honest peer was banned for a while as useless, within what 3e allows.
+
+| promise | what happened | a known issue then? |
+| --- | --- | --- |
+| 5f | Five players were refused for up to 0.3 s, within half a second of all three origins thawing together. One had `--correct-clock`, which set it 3 s wrong for 5.9 s. | seen before, as in 918503; [probably this one](bugs/one-wrong-origin-refuses-right-clocks.md) |
+| L7 | An `update` sent 0.66 Mbit/s for 5 s under a limit of 0.5, while it asked cut-off origins about a withdrawal before its commit. Its peer counted only 0.25. The question's dials are paced apart from the running peer's traffic, which is the likely cause. It was seen once, with no control. | no |
+
+**Statements still have to travel.** A running player now watches the file beside its manifest. In a history each peer has a copy of the manifest on its own disk, and the publisher works beside another, so W1 to W3 are no easier there.
+Only the added origin is handed the amendment. Most situations do share the publisher's file, so they say little about spreading; the two that check W2 keep it from their players.
+
+**The situations** held all 231 expectations, at 51 MB/s for 6b. K5 was not checked.
+
+**The scripts that first showed the bugs.** Of 58 that finished, 54 found their bug mended. None of the other four showed lost data:
+
+| script | what happened |
+| --- | --- |
+| a failed write-back | After exit 8, the next `get` ends with 1 though there is room (X5), since the kernel fails a read of the partial. It never says `saved`. That was so in 4 runs of 4, and in 3 of 3 at `73201a2`. Six more runs and a trace of a third `get` were cut short. |
+| saves in a partial | Its control failed in 7 runs of 7, and held in one at `73201a2`, so its cases were not tried. A `--repair` that is stopped after 2 s with no origin has left the folder in place, and a `get` without `--repair` then ends with 5. The saves were kept. The cause was not traced. |
+| a typo in an amendment | `amend` ends with 7 beside an origin that never ran, as W9 asks. With `--origins-down` all of it held. Two shorter tries, one at `73201a2`, were cut short. |
+| a write just before a rename | It again could not be set up. |
+
+**Not run:** `repeat`, a crowd, `history --tamper`, a second checker, the earlier set cases, the scripts for the transport, liveness, the checks and Windows, the simulated seeds, the mutated inputs, and anything on commits after `057fd1d`.
