@@ -446,7 +446,7 @@ In eight, 4a was not judged for some injectors, for want of an origin, a holder 
 | promise | what happened | a known issue then? |
 | --- | --- | --- |
 | 5f | Five players were refused for up to 0.3 s, within half a second of all three origins thawing together. One had `--correct-clock`, which set it 3 s wrong for 5.9 s. | seen before, as in 918503; [probably this one](bugs/one-wrong-origin-refuses-right-clocks.md) |
-| L7 | An `update` sent 0.66 Mbit/s for 5 s under a limit of 0.5, while it asked cut-off origins about a withdrawal before its commit. Its peer counted only 0.25. The question's dials are paced apart from the running peer's traffic, which is the likely cause. It was seen once, with no control. | no |
+| L7 | An `update` sent 0.66 Mbit/s for 5 s under a limit of 0.5, while it asked cut-off origins about a withdrawal before its commit. Its peer counted only 0.25. The question's dials are paced apart from the running peer's traffic, which is the likely cause. It was seen once, with no control. | no; [it is now](bugs/a-last-look-is-sent-on-top-of-the-limit.md) |
 
 **Statements still have to travel.** A running player now watches the file beside its manifest. In a history each peer has a copy of the manifest on its own disk, and the publisher works beside another, so W1 to W3 are no easier there.
 Only the added origin is handed the amendment. Most situations do share the publisher's file, so they say little about spreading; the two that check W2 keep it from their players.
@@ -457,9 +457,25 @@ Only the added origin is handed the amendment. Most situations do share the publ
 
 | script | what happened |
 | --- | --- |
-| a failed write-back | After exit 8, the next `get` ends with 1 though there is room (X5), since the kernel fails a read of the partial. It never says `saved`. That was so in 4 runs of 4, and in 3 of 3 at `73201a2`. Six more runs and a trace of a third `get` were cut short. |
-| saves in a partial | Its control failed in 7 runs of 7, and held in one at `73201a2`, so its cases were not tried. A `--repair` that is stopped after 2 s with no origin has left the folder in place, and a `get` without `--repair` then ends with 5. The saves were kept. The cause was not traced. |
+| a failed write-back | After exit 8, the next `get` ends with 1 though there is room (X5), since [the kernel fails a read of the partial](bugs/a-wholly-unreadable-download-is-not-fetched-again.md). It never says `saved`. That was so in 4 runs of 4, and in 3 of 3 at `73201a2`. Six more runs and a trace of a third `get` were cut short. |
+| saves in a partial | Its control failed in 7 runs of 7, and held in one at `73201a2`, so its cases were not tried. A `--repair` that is stopped after 2 s with no origin has left the folder in place, and a `get` without `--repair` then ends with 5. The saves were kept. A repair now [first asks about a withdrawal](bugs/a-repair-took-a-game-apart-for-a-withdrawn-patch.md), which outlasts those 2 s. |
 | a typo in an amendment | `amend` ends with 7 beside an origin that never ran, as W9 asks. With `--origins-down` all of it held. Two shorter tries, one at `73201a2`, were cut short. |
 | a write just before a rename | It again could not be set up. |
 
 **Not run:** `repeat`, a crowd, `history --tamper`, a second checker, the earlier set cases, the scripts for the transport, liveness, the checks and Windows, the simulated seeds, the mutated inputs, and anything on commits after `057fd1d`.
+
+## The other checks of the last code
+
+The product's code has not changed since `057fd1d`.
+
+| check | build | result |
+| --- | --- | --- |
+| `scripts/remove-rules` | `057fd1d` | All 39 were caught. |
+| `scripts/break-builds` | `057fd1d` | 21 of 23 were caught, twice. The two that overlook a call or a question broke nothing, since players now collect those proofs unasked. With collecting off in those two, both are caught on every seed, and with only that off nothing is broken. |
+| `fuzz/run 60` | `963d1e6` | Nothing was found by any of the 12 targets. The full ten minutes were not run. |
+| `scripts/demo` and `scripts/test` in a fresh clone, on two cores, without root | `73201a2` | Both passed, in 13 and 69 minutes. The tests that need root said that they were skipped. |
+| 20,000 stress launches | `4c31069` | [106 broke a deadline](bugs/some-late-launches-are-untraced.md). Every player saved, no bad block passed, and no honest peer was expelled. |
+| believable launches, from seed 45000000 | `057fd1d` | Stopped after 23 of 200, none of which broke a promise. |
+| the script for saves in a partial, with 14 s for its 2 | `057fd1d` | The saves were kept in all three cases. |
+
+**Not run on it:** the siege, `kestrel-1k`, the slow forwarders, and `stampede-10k` or its twin on real processes.

@@ -44,6 +44,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16 | no fix is possible |
+| S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | open |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | partly mended |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
@@ -61,6 +62,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | new | no fix is possible |
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | new | no fix is possible |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
+| S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | open |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |

@@ -326,3 +326,39 @@ fn an_output_that_has_no_room_to_become_the_patch_stays_in_its_place() {
     let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
     under(&unshare, &launch.command(&GET.replace(" out ", " disk/out "))).expect_success();
 }
+
+/// See journal/bugs/a-wholly-unreadable-download-is-not-fetched-again.md.
+#[test]
+#[should_panic(expected = "known issue: an unreadable download ends the run")]
+fn a_download_of_which_nothing_can_be_read_until_it_is_written_again_is_fetched_again() {
+    const UNREADABLE_UNTIL_WRITTEN: &str = r#"
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        static int is_written;
+        static int is_partial(int file) {
+            char link[32], path[4096] = "";
+            sprintf(link, "/proc/self/fd/%d", file);
+            readlink(link, path, sizeof path - 1);
+            return strstr(path, "out.partial") != 0;
+        }
+        ssize_t pread64(int file, void *to, size_t len, off_t at) {
+            if (!is_written && is_partial(file)) return errno = EIO, -1;
+            return syscall(SYS_pread64, file, to, len, at);
+        }
+        ssize_t pwrite64(int file, const void *from, size_t len, off_t at) {
+            is_written |= is_partial(file);
+            return syscall(SYS_pwrite64, file, from, len, at);
+        }"#;
+    let launch = Launch::new(MIB, "--open");
+    let mut first = launch.get("out", "");
+    first.expect("started");
+    first.terminate().end();
+    launch.write("out.partial", &launch.bytes);
+    let _origin = launch.origin();
+    let mut get = launch.command("get pub/patch.manifest --output out --listen 127.0.0.1:0");
+    launch.preload(&mut get, UNREADABLE_UNTIL_WRITTEN);
+    let (code, errors) = crate::harness::Process::spawn(get).end();
+    assert!(code == Some(0) || errors.contains("Input/output error"), "{errors}");
+    assert!(code == Some(0), "known issue: an unreadable download ends the run");
+}

@@ -237,6 +237,15 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/a-last-look-is-sent-on-top-of-the-limit.md.
+    #[test]
+    #[should_panic(expected = "known issue: a question takes the whole limit")]
+    fn dials_leave_some_of_a_low_limit_to_the_peer_that_serves_meanwhile() {
+        let gap = Patience::players(Duration::ZERO, Some(200_000)).gap;
+        let rate = DEAD_DIAL_BITS * 1000 / gap.as_millis() as u64;
+        assert!(rate < 200_000, "known issue: a question takes the whole limit");
+    }
+
     #[test]
     fn no_address_of_an_origin_waits_behind_a_neighbour() {
         let is_origins = |address: &SocketAddr| *address < SocketAddr::from(([192, 0, 2, 0], 0));
