@@ -3,7 +3,7 @@
 **The problem.** A security review built a product that dropped every bad block and recorded it as `over_quota`. The checker said
 "expelled 0 of 10 … Every promise held", because it believed a peer's own reason for a drop. A second review read the checker against
 the brief and found eight more excuses. Two promises also got new wording: promise 4 counts only paths that can be found, and 3b lets
-a player wait for a proof until it needs one. [docs/record.md](../docs/record.md) has the rules as they now stand.
+a player wait for a proof until it needs one. [docs/record.md](../lab/checker/README.md) has the rules as they now stand.
 
 ## Paths that can be found
 

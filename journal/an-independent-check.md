@@ -27,7 +27,7 @@ The latest round is at the end.
 Not checked: power loss (1c), the odds of a forgery (2f), relayed tags, the full-size launch (7), and the dashboard. The cap of 6b
 is larger than these launches' whole patch, so they could not have broken it. Records are the peers' own, tested only against each other.
 
-Four readings are stricter than [record.md](../docs/record.md): the expulsion clock does not restart when the witness changes, a
+Four readings are stricter than [record.md](../lab/checker/README.md): the expulsion clock does not restart when the witness changes, a
 suspension needs its proof within four intervals, an origin must doubt a wrong clock and excuses nothing by doubting a right one,
 and a bar lasts at most 16 intervals.
 
@@ -275,7 +275,7 @@ and the first 400 stress launches excused no pair by it. The check found three e
 | excuse | outcome |
 | --- | --- |
 | A peer that recorded `verified` was taken to hold the proof, even if it never wrote one. | Mended. `scripts/break-builds keeps-no-proof` is such a build, and is now caught in 3 launches of 3. |
-| Two peers behind NATs count as unlinked once no origin or third peer joins them, though their own link is open. A hand-written launch in which one withheld a proof for 6.5 intervals passed. | Not mended, and as old as the checker. It is now listed in [the record's limits](../docs/record.md#where-the-checker-asks-for-less). |
+| Two peers behind NATs count as unlinked once no origin or third peer joins them, though their own link is open. A hand-written launch in which one withheld a proof for 6.5 intervals passed. | Not mended, and as old as the checker. It is now listed in [the record's limits](../lab/checker/README.md#where-the-checker-asks-for-less). |
 | A requested bad block is excused if rot struck the disk while it waited. | Listed there too. |
 
 **The stress family had changed.** It now skips launches in which a player's only carrier is a player whose disk rots, because promise 1f stops that carrier

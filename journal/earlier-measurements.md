@@ -43,7 +43,7 @@ One more run of that seed, made to identify it, broke none and scored 1.71. That
 `bench/paths/lone_player.py --random 30 --seed 7`, at `d5228c7`, on real processes: once on each path, two paths at a time on 8-core machines.
 The random paths have 2 to 500 Mbit/s, 5 to 700 ms and 0 to 5% loss each way. [Every result](../bench/paths/results.jsonl) is in the chart.
 
-![The share of the line that a lone player gets, beside TCP](../docs/results/lone-player.png)
+![The share of the line that a lone player gets, beside TCP](../bench/results/lone-player.png)
 
 | Mbit/s, ms, loss | TCP with BBR, s | `5455195`, s | now, s | simulated, s |
 | --- | --- | --- | --- | --- |
@@ -218,7 +218,7 @@ The baseline is commit 6719d21. All figures are of `launch-100` with its attacke
 | honest peers expelled; for libtorrent, pairs banned | 0, 0, 0 | 0, 0, 0 | 45, 59, 27 |
 | the machine's busiest second (%) | 89, 80, 73 | 96, 94, 95 | 98, 98, 98 |
 
-![The share of players that have the patch against their wait, for three runs each of patchswarm and libtorrent](../docs/results/measured/launch-100-waits.png)
+![The share of players that have the patch against their wait, for three runs each of patchswarm and libtorrent](../bench/results/measured/launch-100-waits.png)
 
 **Where libtorrent wins.** Its quickest players finish in half the time, and about the first fifth to quarter are ahead in every run.
 On seed 3 four fifths were, the median included. It is steadier from run to run. In [launches of 28 peers](../bench/libtorrent/README.md)
@@ -283,7 +283,7 @@ second packet, to acknowledge them.
 
 ## To reproduce
 
-It needs what [`--net kernel`](../docs/lab.md#networks) needs, 35 GB under `TMPDIR`, and about 25 minutes.
+It needs what [`--net kernel`](../lab/README.md#networks) needs, 35 GB under `TMPDIR`, and about 25 minutes.
 
 ```sh
 bench/libtorrent/run.sh --runs 0                # installs and builds

@@ -3,7 +3,7 @@
 > **Partly replaced.** [A checker that can fail](a-checker-that-can-fail.md) has the present rules for witnesses, paths and suspensions.
 
 **Problem.** One checker must serve thousands of small simulated launches, real runs with hundreds of megabytes of records, and
-10,000 peers on machines that share no disk. It must also be hard to satisfy by accident. [docs/record.md](../docs/record.md) has
+10,000 peers on machines that share no disk. It must also be hard to satisfy by accident. [docs/record.md](../lab/checker/README.md) has
 the readings; this is how they came about. All times are from a machine that was busy with other work.
 
 **Two steps.** Whatever concerns single blocks is decided where the peer ran. Only extremes leave the machine: for each key the

@@ -1,7 +1,7 @@
 # Many machines
 
 One machine cannot lose power, and cannot carry a thousand peers without timing itself. So the lab had to
-[span machines](../docs/lab.md#across-machines). Every report is in [docs/results](../docs/results/README.md).
+[span machines](../lab/README.md#across-machines). Every report is in [docs/results](../bench/results/README.md).
 
 ## How shares agree
 

@@ -4,7 +4,7 @@
 
 Our launches gave attackers 5% of the peers, which in a test is a handful. In the full launch 5% is 12,500 tickets, and one ticket can call any number of
 peers. An independent check found three attacks that need only a *number* of tickets, whatever the size of the swarm. We built an attacker that uses
-thousands from one process ([docs/attacks.md](../docs/attacks.md#attackers-with-many-tickets)), and it reproduced them.
+thousands from one process ([docs/attacks.md](../lab/attack/README.md#attackers-with-many-tickets)), and it reproduced them.
 
 | attack | how we measured it | before | after |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator spends over ten minutes of processor time on `kestrel-1k`. `kestrel` has 250 times the peers and 50 times the
-blocks for each. So a second engine keeps every peer and link, and drops the messages. [docs/model.md](../docs/model.md)
+blocks for each. So a second engine keeps every peer and link, and drops the messages. [docs/model.md](../lab/model/README.md)
 says what is in it.
 
 Two other shapes were set aside unbuilt. Classes of peers sharing one pool of bandwidth would only repeat the bound, and

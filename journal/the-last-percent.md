@@ -79,6 +79,6 @@ With that version `kestrel-200` broke 4a on both seeds. The cause was [the size 
 ## The checker asked for one impossible thing
 
 It counted a path through a peer behind a NAT, with no contacts, to peers that never reach an origin. Nobody can call the first, and it has no address to call.
-[That step now counts](../docs/record.md#how-each-promise-is-read) only once somebody could have introduced them. An independent review agreed, and found that our first version excused too much:
+[That step now counts](../lab/checker/README.md#how-each-promise-is-read) only once somebody could have introduced them. An independent review agreed, and found that our first version excused too much:
 an attacker that has not turned could have made the introduction. Of 300 fresh launches the rule was in force in 26, and changed one verdict.
 **About a sixth of the old failures went this way, and not by any change to the protocol.**

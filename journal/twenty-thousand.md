@@ -1,7 +1,7 @@
 # 20,000 players, and a launch at its real proportions
 
 **The problem.** Our largest run had 10,000 players, and every large run had slow links, small blocks and a small patch. Either limit could
-hide a fault, so we ran one launch of each kind at `efefe89`. The machines were virtual, with 8 cores each. [The reports](../docs/results/README.md) have the rest.
+hide a fault, so we ran one launch of each kind at `efefe89`. The machines were virtual, with 8 cores each. [The reports](../bench/results/README.md) have the rest.
 
 | | `kestrel-20k` | `kestrel-real` |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `3e9d9da`, 67 of 10,000 launches of [the stress family](../docs/simulator.md#the-stress-family) broke a promise, and so did two of 686
+At `3e9d9da`, 67 of 10,000 launches of [the stress family](../lab/sim/README.md#the-stress-family) broke a promise, and so did two of 686
 believable ones. Real launches under load left proofs unfetched, and one real test of NATs failed now and then. Almost none of this
 had been traced.
 

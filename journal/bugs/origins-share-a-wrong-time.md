@@ -32,6 +32,6 @@ In 194 wrong clocks had outvoted two origins. The third restarted, and the playe
 
 The checker is stricter than before about when a doubt is due. Allowing a doubt whenever the origin is wrong excuses no other peer. It is looser about when a right
 origin may doubt, and so excuses more wrong clocks than before. That is less than 5e asks, but those origins hear what wrong ones would, whose players 5f
-protects. [The record's page](../../docs/record.md) now lists it among the gaps.
+protects. [The record's page](../../lab/checker/README.md) now lists it among the gaps.
 
 **Run again.** Of the 10 stress launches that failed on an origin's clock, 5 still do: three break 5e, and 5101553 and 5104631 break 5f by under 50 ms, as before.

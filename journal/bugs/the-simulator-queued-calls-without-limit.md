@@ -8,7 +8,7 @@ Found as new. Severity S3. Mended.
 
 **Cause.** It was the lab's error. Only chunks were held to the downlink's buffer, so the calls' queue grew by nearly five seconds in every second.
 
-**Fix.** A call that does not fit is lost, as [the simulator's page](../../docs/simulator.md) always said, and comes again after a second. The attacker does not pay for that repeat, so the flood is if anything too strong. Everyone in
+**Fix.** A call that does not fit is lost, as [the simulator's page](../../lab/sim/README.md) always said, and comes again after a second. The attacker does not pay for that repeat, so the flood is if anything too strong. Everyone in
 that launch now saves, the last after 206 s.
 
 **Test.** `a_flood_of_calls_is_dropped_by_a_downlink_and_does_not_queue_there_for_ever` in `lab/sim/tests/ceaseless_callers.rs`.

@@ -135,7 +135,7 @@ def check_deadline(launch, world, found, key, victims):
     present = world.alive[launch.owner[key].number] if key in launch.owner else True
     first = min(arrival["t_us"] for arrivals in victims.values() for arrival in arrivals)
     for peer in launch.honest:
-        # Stricter than docs/record.md: every path that the network allows counts, findable or not.
+        # Stricter than lab/checker/README.md: every path that the network allows counts, findable or not.
         waited, until = longest((world.linked[peer.number] & witnesses).any(axis=0) & present & ~shut_out[peer])
         found.expect(waited <= 2 * launch.interval, "4a", peer, world.times[until],
                      f"let {key[:8]} stay {waited / launch.interval:.2f} T")

@@ -1,4 +1,4 @@
-"""A kept run, as docs/record.md lays it out, and the place where findings collect."""
+"""A kept run, as lab/checker/README.md lays it out, and the place where findings collect."""
 
 import json
 from collections import Counter, defaultdict

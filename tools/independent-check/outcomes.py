@@ -47,7 +47,7 @@ def round_trip(launch):
 
 
 def check_origin_clock(launch, world, found, origin):
-    """5e covers origins, though docs/record.md does not: one that most of the swarm contradicts must doubt itself."""
+    """5e covers origins, though lab/checker/README.md does not: one that most of the swarm contradicts must doubt itself."""
     n, trip, error = origin.number, round_trip(launch), np.abs(world.error)
     outvoted = 2 * (world.linked[n] & (error == 0)).sum(axis=0) > world.running.sum(axis=0)
     length, until = longest(outvoted & (error[n] > launch.skew + trip) & ~world.doubted[n])
@@ -60,7 +60,7 @@ def check_clock(launch, world, found, peer):
     grace, error = launch.interval + trip, np.abs(world.error)
     origins = [o.number for o in launch.honest if o.is_origin]
 
-    # Stricter than docs/record.md: a right origin's doubt excuses nothing.
+    # Stricter than lab/checker/README.md: a right origin's doubt excuses nothing.
     due = np.any([world.linked[n, o] & (error[o] <= skew) & (error[n] > skew + trip + error[o])
                   for o in origins], axis=0)
     length, until = longest(due)

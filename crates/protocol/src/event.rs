@@ -19,7 +19,7 @@ pub struct Line {
     pub event: Event,
 }
 
-/// Something that a peer did. docs/record.md describes each field.
+/// Something that a peer did. lab/checker/README.md describes each field.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]

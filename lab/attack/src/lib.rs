@@ -1,4 +1,4 @@
-//! Attackers, written to win. docs/attacks.md describes each of them.
+//! Attackers, written to win. lab/attack/README.md describes each of them.
 //!
 //! An [`Attacker`] wraps an honest node and rewrites what goes in and out of it. It does no I/O
 //! and draws on a seed, so the simulator and real processes run the same code.

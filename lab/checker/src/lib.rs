@@ -8,7 +8,7 @@
 //! 2. [`Report::merge`] judges the promises that concern the whole swarm, from all summaries.
 //!
 //! [`check_folder`] and [`check`] take both steps, and [`ShareSummary`] and [`check_shares`] one each.
-//! `docs/record.md` describes the record, and how
+//! `lab/checker/README.md` describes the record, and how
 //! each promise is read.
 
 mod figures;

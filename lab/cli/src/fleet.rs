@@ -13,7 +13,7 @@ use patchswarm_testbed::{Begin, Programs, Share, run_share};
 #[derive(Args)]
 #[command(next_help_heading = "Across machines")]
 pub(crate) struct FleetArgs {
-    /// Run one share of the launch, on the machines that this file lists; see docs/lab.md
+    /// Run one share of the launch, on the machines that this file lists; see lab/README.md
     #[arg(long, value_name = "FILE", requires_all = ["machine", "keep"])]
     #[arg(conflicts_with = "path")]
     pub(crate) fleet: Option<PathBuf>,

@@ -1,4 +1,4 @@
-//! `patchswarm-lab`: runs, simulates and judges test launches. See `docs/lab.md`.
+//! `patchswarm-lab`: runs, simulates and judges test launches. See `lab/README.md`.
 
 mod fleet;
 

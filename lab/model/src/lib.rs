@@ -2,7 +2,7 @@
 //!
 //! Every peer and every link is there, and the mesh grows by the protocol's rules. Blocks are a
 //! fluid, and there are no messages, keys or signatures. So the model predicts waits and loads,
-//! and is no evidence for a promise of safety. `docs/model.md` says what it leaves out.
+//! and is no evidence for a promise of safety. `lab/model/README.md` says what it leaves out.
 
 mod attack;
 mod book;

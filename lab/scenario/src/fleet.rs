@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::timeline::Machine;
 use crate::{Action, Cut, Link, PeerIndex, Plan, ScenarioError, Step, Stop, micros};
 
-/// A fleet file; `docs/lab.md` explains each key. A machine's number is its place in `hosts`.
+/// A fleet file; `lab/README.md` explains each key. A machine's number is its place in `hosts`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fleet {

@@ -3,7 +3,7 @@
 //! [`run`] sets the stage in a [`WorkFolder`], follows the plan's steps, and
 //! leaves the peers' records and its own timeline there for the checker.
 //! [`run_share`] does the same for one machine of several.
-//! `docs/lab.md` says how each key and fault of a scenario is imposed.
+//! `lab/README.md` says how each key and fault of a scenario is imposed.
 
 mod clock;
 mod disk;

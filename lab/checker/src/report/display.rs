@@ -115,7 +115,7 @@ impl Report {
         writeln!(
             f,
             "  disk       something waited for it in {waited:.0} s of the run; all peers share it, \
-             so it may have set the score (see TMPDIR in docs/lab.md)"
+             so it may have set the score (see TMPDIR in lab/README.md)"
         )
     }
 

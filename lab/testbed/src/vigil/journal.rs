@@ -55,7 +55,7 @@ impl Journal {
         ensure!(
             past.lost_us <= Some(sys::now_us()),
             "the release is yet to come, or the monotonic clock has started again; \
-             docs/lab.md says how to resume after a reboot"
+             lab/README.md says how to resume after a reboot"
         );
         let file = File::options().append(true).open(&path)?;
         file.set_len(whole.len() as u64)?;
