@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{self as runtime, Controls, Ending, Part, Peer, Selected};
 
-use crate::install::{Download, News, POLL, Pace, Supply};
+use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::{Error, Report};
 
 pub(crate) struct Swarm {
@@ -173,7 +173,7 @@ impl Supply for Swarm {
     }
 
     /// Always, since a download proves nothing of the time after it, nor that its senders would tell.
-    fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
+    fn clearance(&mut self) -> Result<Cleared, Error> {
         let had_a_neighbour = self.had_a_neighbour(Instant::now());
         self.options.manifest =
             runtime::ask_for_statements(&self.options, had_a_neighbour, &self.pace.controls)?;
@@ -185,7 +185,7 @@ impl Supply for Swarm {
                 &self.options.manifest,
             );
         }
-        Ok(())
+        self.withdrawal()?.map_or(Ok(Cleared), |it| Err(runtime::Error::Withdrawn(it).into()))
     }
 
     /// Whatever ended this peer will end the next too, if it matters.

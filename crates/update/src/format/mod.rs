@@ -6,6 +6,7 @@
 
 mod build;
 mod index;
+mod kinship;
 pub mod segment;
 
 pub use build::{Build, Entry, Kind, Piece};

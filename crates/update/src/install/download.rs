@@ -46,14 +46,15 @@ pub(crate) trait Supply {
     /// The publisher's reason, if the release is known to have been withdrawn.
     fn withdrawal(&self) -> Result<Option<String>, Error>;
 
-    /// Makes sure that a withdrawal up to this moment would be known.
-    fn ask_about_withdrawal(&mut self) -> Result<(), Error> {
-        Ok(())
-    }
+    /// Waits for a yes: that the release is not withdrawn at this moment. Fails if it is.
+    fn clearance(&mut self) -> Result<Cleared, Error>;
 
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);
 }
+
+/// A yes: the release is not withdrawn.
+pub(crate) struct Cleared;
 
 #[derive(Default)]
 pub(crate) struct News {

@@ -38,7 +38,7 @@ mod verify;
 use std::collections::BTreeSet;
 
 pub(crate) use disk::Disk;
-pub(crate) use download::{Download, News, Supply};
+pub(crate) use download::{Cleared, Download, News, Supply};
 pub(crate) use kept_manifest::{WebPlace, kept_manifest};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
@@ -213,7 +213,7 @@ impl<'a> Job<'a> {
         let installed = self.record.as_ref().map(|record| record.installed.release);
         let is_new = installed != Some(self.release.manifest().id());
         if !self.must_finish() && (is_new || self.is_in_doubt || changes.paths().next().is_some()) {
-            supply.ask_about_withdrawal()?;
+            supply.clearance()?;
         }
         self.heed_withdrawal(supply)
     }

@@ -284,10 +284,12 @@ impl Job<'_> {
             return Rewrite::abandon(self.disk);
         }
         if rewrite.is_undone(self.disk)? {
-            let is_unwanted = !self.has_begun() || self.wishes.only_to_finish || {
-                supply.ask_about_withdrawal()?;
-                supply.withdrawal()?.is_some()
-            };
+            let is_unwanted = !self.has_begun()
+                || self.wishes.only_to_finish
+                || match supply.clearance() {
+                    Err(error) if error.code() == patchswarm_runtime::Code::Withdrawn => true,
+                    cleared => cleared.map(|_| false)?,
+                };
             if is_unwanted && rewrite.give_up(self.disk)? {
                 return Ok(());
             }
