@@ -11,7 +11,7 @@ use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_trust::{
-    Change, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PeerId, Proof, Standing,
+    Change, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, PeerId, Proof, Standing,
     Statement, Survey, Ticket,
 };
 
@@ -104,7 +104,7 @@ fn folder_manifest() -> Vec<u8> {
         Listing::new(entries.map(|(path, kind)| Entry { path: path.into(), kind }).into());
     let (layout, terms) = (Layout::new(9, 64).unwrap(), LAUNCH.manifest.terms().clone());
     let (listing, publisher) = (listing.unwrap(), identity(PUBLISHER));
-    Manifest::publish_listed(&[7; 9][..], Some(&listing), layout, terms, &publisher)
+    Manifest::sign(&[7; 9][..], PatchKind::Folder(&listing), [0; 16], layout, terms, &publisher)
         .unwrap()
         .to_bytes()
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, PatchKind};
 use patchswarm_update::format::Index;
 use patchswarm_update::format::segment::{self, Cover};
 use patchswarm_update::{Error, Options, Recipe, Release, Updater, verify};
@@ -36,7 +36,8 @@ fn index(unpacked: &[u8]) {
     let Ok(index) = Index::from_bytes(&packed, layout) else { return };
     assert!(Index::from_bytes(&index.to_bytes(), layout).unwrap() == index);
     let (terms, publisher) = (LAUNCH.manifest.terms().clone(), identity(PUBLISHER));
-    let manifest = Manifest::publish_release(&LAUNCH.bytes[..], &packed, layout, terms, &publisher);
+    let kind = PatchKind::Release(&packed);
+    let manifest = Manifest::sign(&LAUNCH.bytes[..], kind, [0; 16], layout, terms, &publisher);
     update(manifest.unwrap());
 }
 
@@ -83,13 +84,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     std::os::unix::fs::symlink("data/pak", path("relinked/another")).unwrap();
     let index_of = |build: &str| {
         let recipe = Recipe {
-            build: path(build),
             from: vec![path("old")],
-            product: String::new(),
             version: build.into(),
             number: 1,
             level: 1,
             block_len: Some(BLOCK_LEN),
+            ..Recipe::new(path(build))
         };
         let (terms, publisher) = (LAUNCH.manifest.terms().clone(), identity(PUBLISHER));
         let release = recipe.make(&path("payloads"), terms, &publisher, &|_, _, _| ()).unwrap();

@@ -10,7 +10,7 @@ Found as new. Severity S3. Mended.
 
 **Fix.** It passes over such a file if the manifest beside it is another patch's. `publish` does the same.
 
-**Test.** `a_damaged_statement_beside_the_keys_stops_only_the_release_that_it_may_withdraw` in `crates/cli/tests/commands/releasing_again.rs`. It was run without the fix, and failed.
+**Test.** None is left: [a salt](releasing-again-gave-the-withdrawn-release.md) has since replaced the check, and `release` reads no statement.
 
 **Cost.** None.
 

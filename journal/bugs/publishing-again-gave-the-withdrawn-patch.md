@@ -10,7 +10,7 @@ Found as new. Severity S3. Mended.
 
 **Fix.** It is refused, with exit code 5, if that patch's withdrawal lies beside the keys.
 
-**Test.** `the_withdrawn_patch_is_not_published_again_by_mistake` in `crates/cli/tests/commands/withdrawals_missed.rs`.
+**Test.** `the_same_patch_published_again_has_another_id` in `crates/cli/tests/commands/releasing_again.rs`. [A salt](releasing-again-gave-the-withdrawn-release.md) has since replaced that check.
 
 **Cost.** None.
 

@@ -1,21 +1,18 @@
 # `release` made the withdrawn release again
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the operator's tools.
 
 **How it showed.** With `--keys`, the same `--number` and the same build, it gave the withdrawn release's id, and exited with 0.
 
-**Cause.** Only `publish` had [the check](publishing-again-gave-the-withdrawn-patch.md).
+**Cause.** A manifest held no time and no chance, so the same inputs gave the same id.
 
-**Fix.** Both have it.
+**What did not hold.** `publish` and `release` first [looked for a withdrawal](publishing-again-gave-the-withdrawn-patch.md) in the folder of `--keys`. An independent tester made every
+release with the first one's keys, withdrew the second, and made it again (2 of 2). The check also let [a damaged statement stop the next release](a-damaged-statement-stopped-the-next-release.md).
 
-**Test.** `the_withdrawn_release_is_not_made_again_by_mistake` in `crates/cli/tests/commands/releasing_again.rs`. It was run without the fix, and failed.
+**Fix.** Each manifest has a random salt. The check is gone.
 
-**Cost.** None.
+**Test.** `the_same_build_released_again_is_not_the_one_that_was_withdrawn` in `crates/cli/tests/commands/releasing_again.rs`.
 
-**Independent check.** An independent tester made every release with the first one's `--keys`, withdrew the second, and made it again (2 of 2). Nothing in the folder of the
-keys says where the other releases lie. `withdraw` could leave a copy there, which was not tried. The tester also found that [a damaged statement stopped the next release](a-damaged-statement-stopped-the-next-release.md).
-
-**Still open.** `release --keys` and `publish --keys` look for a withdrawal only in that folder. If it lies in another, the same build with the same `--number` and options gives the withdrawn
-release again, with exit code 0. Leave `--number` out, or raise it. The expected failure is `nor_is_one_made_again_that_was_withdrawn_in_another_folder_than_the_keys`.
+**Cost.** 16 bytes. A manifest that is lost cannot be made again from the build and the keys.

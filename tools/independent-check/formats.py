@@ -61,13 +61,15 @@ class Reader:
 
 class Manifest:
     def __init__(self, data):
-        r = Reader(data, b"patchswarm manifest\n\x01")
+        r = Reader(data, b"patchswarm manifest\n\x04")
         publisher, self.size, self.block_len, self.file_hash = r.take(32), r.var(), r.var(), r.take(32)
         self.origins = [(r.take(32), r.take(r.var()))[0] for _ in range(r.var())]
         self.mirrors = [r.take(r.var()) for _ in range(r.var())]
         self.admission, self.open = r.take(32), r.take(1) == b"\1"
         self.interval_us, self.skew_us = (r.var() * 10**6 + r.var() // 1000 for _ in range(2))
         self.origins += [r.take(32) for _ in range(r.var())]
+        r.take(16)
+        require(r.take(3) == b"\0\1\0", "it has additions, or is not of one file")
         signed = data[: r.at]
         require(signed_by(publisher, signed, r.take(64)), "the publisher did not sign it")
         self.patch = derive("patch id", signed)

@@ -89,8 +89,6 @@ pub(crate) enum Failure {
          one again, and start no origin with a key that it wrote"
     )]
     ReplacedAnother,
-    #[error("this is the very patch that was withdrawn; change it, or leave out --keys")]
-    SameAsWithdrawn,
 }
 
 impl Failure {
@@ -116,10 +114,7 @@ impl Failure {
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
-            Self::OriginKeyTaken(_)
-            | Self::Outranked
-            | Self::ReplacedAnother
-            | Self::SameAsWithdrawn => Code::Conflict,
+            Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
             Self::NobodyTold(_) | Self::NobodySaved | Self::OnlyFormerTold | Self::NotAsked(_) => {
                 Code::Network
             }

@@ -9,12 +9,10 @@ use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
-use patchswarm_runtime::read_statements;
-use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, Terms};
+use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, PatchKind, Salt, Terms};
 
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
-use crate::statements::statements_in;
 
 #[derive(Debug, Args)]
 pub(crate) struct PublishArgs {
@@ -83,7 +81,6 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
     let launch = Launch::prepare(&args.launch, manifest_path, &[&args.path])?;
     let (block_len, terms) = (args.launch.block_len(), launch.terms.clone());
     let manifest = hash_and_sign(&args.path, block_len, terms, &launch.publisher)?;
-    args.launch.refuse_if_withdrawn(&manifest)?;
     launch.write(&manifest)?;
     answer(format_args!(
         "patch      {} ({})",
@@ -95,23 +92,6 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
 }
 
 impl LaunchArgs {
-    /// A manifest holds no time and no chance, so the same bytes and keys make the same patch again.
-    pub(crate) fn refuse_if_withdrawn(&self, manifest: &Manifest) -> Result<(), Failure> {
-        for path in self.keys.iter().flat_map(|keys| statements_in(keys, manifest)) {
-            let owner = path.with_extension("");
-            let is_anothers =
-                || files::read_manifest(&owner).is_ok_and(|it| it.id() != manifest.id());
-            let statements = match read_statements(path) {
-                Err(_) if is_anothers() => continue,
-                read => read?,
-            };
-            if manifest.amended_by_any(&statements).withdrawal().is_some() {
-                return Err(Failure::SameAsWithdrawn);
-            }
-        }
-        Ok(())
-    }
-
     pub(crate) fn block_len(&self) -> Option<usize> {
         self.block_size.map(|bytes| bytes.try_into().unwrap_or(usize::MAX))
     }
@@ -252,8 +232,9 @@ fn hash_and_sign(
     terms: Terms,
     publisher: &Identity,
 ) -> Result<Manifest, Failure> {
-    let first = sign_as_read(path, block_len, terms.clone(), publisher)?;
-    match sign_as_read(path, block_len, terms, publisher)?.id() == first.id() {
+    let salt = rand::random();
+    let first = sign_as_read(path, block_len, salt, terms.clone(), publisher)?;
+    match sign_as_read(path, block_len, salt, terms, publisher)?.id() == first.id() {
         true => Ok(first),
         false => Err(Failure::PatchChanged(path.into())),
     }
@@ -262,6 +243,7 @@ fn hash_and_sign(
 fn sign_as_read(
     path: &Path,
     block_len: Option<usize>,
+    salt: Salt,
     terms: Terms,
     publisher: &Identity,
 ) -> Result<Manifest, Failure> {
@@ -279,5 +261,6 @@ fn sign_as_read(
     let layout = Layout::new(size, block_len).map_err(|error| failed(error.into()))?;
     let bar = ProgressBar::new(layout.size()).with_style(bar_style()).with_message("hashing");
     let patch = bar.with_finish(ProgressFinish::AndClear).wrap_read(bytes);
-    Manifest::publish_listed(patch, listing.as_ref(), layout, terms, publisher).map_err(failed)
+    let kind = listing.as_ref().map_or(PatchKind::File, PatchKind::Folder);
+    Manifest::sign(patch, kind, salt, layout, terms, publisher).map_err(failed)
 }

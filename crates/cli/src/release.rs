@@ -50,13 +50,13 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     launch.terms.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let recipe = Recipe {
-        build: args.build.clone(),
         from: args.from.clone(),
         product: args.product.clone(),
         version: args.name.clone().unwrap_or_else(|| name_of(&args.build)),
         number: args.number.unwrap_or(now.as_millis() as u64),
         level: args.level,
         block_len: args.launch.block_len(),
+        ..Recipe::new(args.build.clone())
     };
 
     files::create_folder(&public)?;
@@ -67,7 +67,6 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         let bar = Bar::new();
         let watcher = |task: &str, done, total| bar.show(task, done, total);
         let release = recipe.make(&draft, launch.terms.clone(), &launch.publisher, &watcher)?;
-        args.launch.refuse_if_withdrawn(release.manifest())?;
         draft.move_to(&payloads.as_path().into()).to("rename", &draft)?;
         Ok::<_, Failure>(release)
     };

@@ -60,7 +60,7 @@ pub use layout::{Layout, LayoutError};
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
 pub use log::{LOG_PAGE_LEN, LogId, LogPart};
 pub use mac::{MacKey, PrivateMac, Tagger};
-pub use manifest::{Manifest, ManifestError};
+pub use manifest::{Additions, Manifest, ManifestError, PatchKind, Salt};
 pub use nonce::{NONCE_STEPS_MAX, NonceBatch, NoncePath, NonceStep};
 pub use page::{Page, PageId, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};

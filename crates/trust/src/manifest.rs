@@ -1,31 +1,19 @@
 //! The publisher's signed description of a patch, from which all other trust follows.
 
 mod amending;
+mod body;
 
 use std::io::{self, Read};
 use std::{fmt, ops::Range, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-
-use crate::domain::{Derive, MANIFEST_LABEL, Message};
-use crate::listing::ENTRIES_MAX;
+pub use self::body::{Additions, Salt};
+use self::body::{Body, FILE, FOLDER, RELEASE, Signed, VERSION, take_entries};
+use crate::domain::Derive;
 use crate::tree::Subtree;
 use crate::{
     Digest, Identity, Layout, LayoutError, Listing, ListingError, ORIGINS_MAX, PatchId, PeerId,
-    Signature, Statement, Terms, TermsError, VerifyError,
+    Statement, Terms, TermsError, VerifyError,
 };
-
-/// The first byte of the signed body. A change to any format or derivation needs a new one.
-const VERSION: u8 = 1;
-
-/// The same, with a listing after the body.
-const FOLDER_VERSION: u8 = 2;
-
-/// The same, with a release's index after the body.
-const RELEASE_VERSION: u8 = 3;
-
-/// Twice what the longest lists of origins and mirrors take.
-const BODY_LEN_MAX: usize = 48 << 10;
 
 /// A manifest whose signature, ranges and generation values have been checked. Cheap to clone.
 ///
@@ -47,6 +35,7 @@ struct Checked {
     id: PatchId,
     layout: Layout,
     body: Body,
+    is_of_first_release: bool,
     listing: Option<Arc<Listing>>,
     /// Where a release's index lies in `head`.
     index: Option<Range<usize>>,
@@ -56,16 +45,15 @@ struct Checked {
     values: Vec<Digest>,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Body {
-    version: u8,
-    publisher: PeerId,
-    size: u64,
-    block_len: usize,
-    file_hash: Digest,
-    terms: Terms,
-    /// The keys of the origins that a statement may add.
-    spare_origins: Vec<PeerId>,
+/// What a patch's bytes are.
+#[derive(Clone, Copy, Debug)]
+pub enum PatchKind<'a> {
+    /// One file.
+    File,
+    /// The listed files, end to end.
+    Folder(&'a Listing),
+    /// The payloads that this index describes.
+    Release(&'a [u8]),
 }
 
 /// Why a manifest could not be made or read.
@@ -76,9 +64,12 @@ pub enum ManifestError {
     NotAManifest,
     /// The manifest is in a format that this program does not know.
     #[error(
-        "the manifest has format {0} and this program reads up to {RELEASE_VERSION}; update patchswarm"
+        "the manifest has format {0} and this program reads up to {VERSION}; update patchswarm"
     )]
     Version(u8),
+    /// The publisher has signed a kind of patch, or an addition, that this program does not know.
+    #[error("the manifest uses a feature that this program lacks; update patchswarm")]
+    Newer,
     /// The manifest is cut short, too long or garbled.
     #[error("the manifest is incomplete or damaged; download it again")]
     Malformed,
@@ -106,44 +97,23 @@ pub enum ManifestError {
 }
 
 impl Manifest {
-    /// Hashes `patch`, holding one generation at a time, and signs the result.
+    /// For tests and simulations: [signs](Self::sign) one file with a salt of zeros, so that the
+    /// same arguments always give the same id.
     pub fn publish(
         patch: impl Read,
         layout: Layout,
         terms: Terms,
         publisher: &Identity,
     ) -> Result<Self, ManifestError> {
-        Self::publish_listed(patch, None, layout, terms, publisher)
+        Self::sign(patch, PatchKind::File, Salt::default(), layout, terms, publisher)
     }
 
-    /// Like [`publish`](Self::publish). Given a listing, `patch` is its files' bytes, end to end.
-    pub fn publish_listed(
+    /// Hashes `patch`, holding one generation at a time, and signs the result. Draw the `salt` at
+    /// random, or publishing a withdrawn patch again would give the id that was withdrawn.
+    pub fn sign(
         patch: impl Read,
-        listing: Option<&Listing>,
-        layout: Layout,
-        terms: Terms,
-        publisher: &Identity,
-    ) -> Result<Self, ManifestError> {
-        let Some(listing) = listing else {
-            return Self::sign(patch, (VERSION, ()), layout, terms, publisher);
-        };
-        Self::sign(patch, (FOLDER_VERSION, listing.entries()), layout, terms, publisher)
-    }
-
-    /// Like [`publish`](Self::publish), and also signs an `index` of the payloads in `patch`.
-    pub fn publish_release(
-        patch: impl Read,
-        index: &[u8],
-        layout: Layout,
-        terms: Terms,
-        publisher: &Identity,
-    ) -> Result<Self, ManifestError> {
-        Self::sign(patch, (RELEASE_VERSION, index), layout, terms, publisher)
-    }
-
-    fn sign(
-        patch: impl Read,
-        (version, after_body): (u8, impl Serialize),
+        kind: PatchKind,
+        salt: Salt,
         layout: Layout,
         terms: Terms,
         publisher: &Identity,
@@ -156,7 +126,7 @@ impl Manifest {
         let spare = |index| amending::spare_key(publisher, terms.admission, file_hash, index).id();
         let spare_origins = (terms.origins.len() as u8..ORIGINS_MAX as u8).map(spare).collect();
         let body = Body {
-            version,
+            version: VERSION,
             publisher: publisher.id(),
             size: layout.size(),
             block_len: layout.block_len(),
@@ -164,43 +134,32 @@ impl Manifest {
             terms,
             spare_origins,
         };
-        let signed = postcard::to_stdvec(&(body, after_body));
-        let message = Message::manifest(&signed.expect("a body is plain data"));
+        let message = match kind {
+            PatchKind::File => body.message(salt, FILE, &[]),
+            PatchKind::Folder(listing) => {
+                let entries = postcard::to_stdvec(listing.entries()).expect("plain data");
+                body.message(salt, FOLDER, &entries)
+            }
+            PatchKind::Release(index) => body.message(salt, RELEASE, index),
+        };
         let head = [message.as_bytes(), &publisher.sign(&message).0].concat();
         Self::from_bytes(&file_bytes(&head, &values))
     }
 
     /// Reads and checks a manifest file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ManifestError> {
-        let rest = bytes.strip_prefix(MANIFEST_LABEL).ok_or(ManifestError::NotAManifest)?;
-        if let Some(&version) = rest.first().filter(|v| !(VERSION..=RELEASE_VERSION).contains(v)) {
-            return Err(ManifestError::Version(version));
-        }
-        // Nobody has vouched for these bytes yet, and each of them can stand for a whole `String`.
-        let head = &rest[..rest.len().min(BODY_LEN_MAX)];
-        let (body, unread) = take::<Body>(head)?;
-        let tail = &rest[head.len() - unread.len()..];
-        let (entries, tail) = match body.version {
-            FOLDER_VERSION if take::<usize>(tail)?.0 > ENTRIES_MAX => {
-                return Err(ManifestError::Malformed);
-            }
-            FOLDER_VERSION => take(tail).map(|(entries, tail)| (Some(entries), tail))?,
-            _ => (None, tail),
+        let Signed { body, is_of_first_release, kind, contents } = Signed::read(bytes)?;
+        let (head, tail) = bytes.split_at(contents.end + size_of::<crate::Signature>());
+        let id = PatchId(Derive::PatchId.hash(&[&bytes[..contents.end]]));
+        let (entries, index) = match (kind, &bytes[contents.clone()]) {
+            (FILE, []) => (None, None),
+            (FOLDER, listed) => match take_entries(listed)? {
+                (entries, []) => (Some(entries), None),
+                _ => return Err(ManifestError::Malformed),
+            },
+            (RELEASE, _) => (None, Some(contents)),
+            _ => return Err(ManifestError::Malformed),
         };
-        let (index, tail) = match body.version {
-            RELEASE_VERSION => {
-                let (index, tail) = take::<&[u8]>(tail)?;
-                let end = bytes.len() - tail.len();
-                (Some(end - index.len()..end), tail)
-            }
-            _ => (None, tail),
-        };
-        let message = Message::manifest(&rest[..rest.len() - tail.len()]);
-        let (&signature, tail) = tail.split_first_chunk().ok_or(ManifestError::Malformed)?;
-        body.publisher
-            .verify(&message, &Signature(signature))
-            .map_err(|_| ManifestError::Signature)?;
-
         let layout = Layout::new(body.size, body.block_len)?;
         body.terms.check()?;
         let origins = body.terms.origins.len() + body.spare_origins.len();
@@ -219,9 +178,10 @@ impl Manifest {
         if Subtree::whole(body.size).value_of_generations(&values) != body.file_hash {
             return Err(ManifestError::Values);
         }
-        let id = PatchId(Derive::PatchId.hash(&[message.as_bytes()]));
-        let head = [message.as_bytes(), &signature].concat();
-        Ok(Self(Arc::new(Checked { id, layout, body, listing, index, head, values }), None))
+        let head = head.to_vec();
+        let checked =
+            Checked { id, layout, body, is_of_first_release, listing, index, head, values };
+        Ok(Self(Arc::new(checked), None))
     }
 
     /// The manifest as a file.
@@ -232,6 +192,17 @@ impl Manifest {
     /// The hash of the signed body, which covers the file, the terms and the publisher.
     pub fn id(&self) -> PatchId {
         self.0.id
+    }
+
+    /// Whether its publisher signs that it is current. Formats 1 to 3 have no such statement, so
+    /// only for them does a missing file of statements mean that there is no withdrawal.
+    pub fn has_current_statement(&self) -> bool {
+        self.0.body.version == VERSION
+    }
+
+    /// Whether the first release of patchswarm made it, whose peers signed each block by itself.
+    pub(crate) fn is_of_first_release(&self) -> bool {
+        self.0.is_of_first_release
     }
 
     /// How the patch is cut up.
@@ -315,10 +286,6 @@ impl fmt::Debug for Manifest {
             .field("body", &self.0.body)
             .finish_non_exhaustive()
     }
-}
-
-fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), ManifestError> {
-    postcard::take_from_bytes(bytes).map_err(|_| ManifestError::Malformed)
 }
 
 fn generation_values(mut patch: impl Read, layout: Layout) -> Result<Vec<Digest>, ManifestError> {

@@ -4,6 +4,7 @@
 //! of the file and on nothing else. A proof opens that chunk against the manifest, opens the
 //! column against the uploader's signature, and lets the verifier redo the mix.
 
+mod first_release;
 mod quote;
 
 use blake3::CHUNK_LEN;
@@ -144,7 +145,9 @@ impl Proof {
         let leaf = Leaf::new(self.generation, &self.coefficients, payload_hash);
         let verified =
             self.signature.verify(manifest, &self.signer, leaf, &VerifiedBatches::default());
-        verified.map_err(|_| ProofError::Signature)?;
+        if verified.is_err() && !self.is_signed_as_in_first_release(manifest, payload_hash) {
+            return Err(ProofError::Signature);
+        }
         if !self.ticket.makes_answerable(manifest, &self.signer) {
             return Err(ProofError::Ticket);
         }
@@ -163,9 +166,10 @@ impl Proof {
 
     /// Reads an evidence file, without verifying it.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ProofError> {
-        match bytes.strip_prefix(FILE_LABEL).map(postcard::take_from_bytes) {
-            Some(Ok((proof, []))) => Ok(proof),
-            _ => Err(ProofError::Malformed),
+        let wire = bytes.strip_prefix(FILE_LABEL).ok_or(ProofError::Malformed)?;
+        match postcard::take_from_bytes(wire) {
+            Ok((proof, [])) => Ok(proof),
+            _ => Self::from_first_release(wire).ok_or(ProofError::Malformed),
         }
     }
 }

@@ -72,7 +72,7 @@ fn manifest_file() {
         SigningKey::from_bytes(&seed).verifying_key().to_bytes()
     };
     let signed = [
-        &b"patchswarm manifest\n\x01"[..],
+        &b"patchswarm manifest\n\x04"[..],
         &key,
         &[0x80, 0x20, 64],
         blake3::hash(&patch()).as_bytes(),
@@ -84,6 +84,8 @@ fn manifest_file() {
         &[1, 5, 0, 0, 0x80, 0xca, 0xb5, 0xee, 0x01],
         &[15],
         (1..16).map(spare).collect::<Vec<_>>().as_flattened(),
+        &[0; 16],
+        &[0, 1, 0],
     ]
     .concat();
     let values = [subtree_value(0, 2048), subtree_value(2048, 2048)];

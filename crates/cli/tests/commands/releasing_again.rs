@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use patchswarm_runtime::files::read_manifest;
+use patchswarm_runtime::read_statements;
+
 use crate::harness::Launch;
 use crate::withdrawals::withdrawal_of;
 
@@ -28,36 +31,30 @@ fn the_payloads_of_an_earlier_release_are_not_overwritten() {
 }
 
 #[test]
-fn the_withdrawn_release_is_not_made_again_by_mistake() {
+fn the_same_build_released_again_is_not_the_one_that_was_withdrawn() {
     let launch = released();
-    let manifest = "one/public/release.manifest";
-    let withdrawal = withdrawal_of(&launch, manifest, "one/publisher.key");
-    launch.write(&format!("{manifest}.statement"), withdrawal);
-    let line = format!("{RELEASE} --keys one --out two");
-    launch.fail(&line, 5, "was withdrawn");
-    launch.write("build/game", "another game");
-    launch.succeed(&line);
-}
-
-#[test]
-fn a_damaged_statement_beside_the_keys_stops_only_the_release_that_it_may_withdraw() {
-    let launch = released();
-    launch.write("one/public/release.manifest.statement", "patchswarm statement 1\n");
-    let line = format!("{RELEASE} --keys one --out two");
-    launch.fail(&line, 3, "not a whole patchswarm statement");
-    launch.write("build/game", "another game");
-    launch.succeed(&line);
-}
-
-/// See journal/bugs/releasing-again-gave-the-withdrawn-release.md.
-#[test]
-#[should_panic(expected = "known issue: a withdrawn release is made again")]
-fn nor_is_one_made_again_that_was_withdrawn_in_another_folder_than_the_keys() {
-    let launch = released();
-    launch.write("build/game", "another game");
     launch.succeed(&format!("{RELEASE} --keys one --out two"));
-    let manifest = "two/public/release.manifest";
-    launch.fail(&format!("withdraw {manifest} --publisher-key one/publisher.key"), 7, "no peer");
-    let again = launch.command(&format!("{RELEASE} --keys one --out three")).output().unwrap();
-    assert!(!again.status.success(), "known issue: a withdrawn release is made again");
+    let withdrawal = withdrawal_of(&launch, "two/public/release.manifest", "one/publisher.key");
+    launch.write("two/public/release.manifest.statement", &withdrawal);
+    let statements = read_statements(launch.path("two/public/release.manifest.statement")).unwrap();
+    let is_withdrawn = |out: &str| {
+        let manifest = read_manifest(&launch.path(&format!("{out}/public/release.manifest")));
+        manifest.unwrap().amended_by_any(&statements).withdrawal().is_some()
+    };
+    assert!(is_withdrawn("two"));
+    for (keys, out) in [("one", "three"), ("two", "four")] {
+        launch.succeed(&format!("{RELEASE} --keys {keys} --out {out}"));
+        assert!(!is_withdrawn(out));
+    }
+}
+
+#[test]
+fn the_same_patch_published_again_has_another_id() {
+    let launch = released();
+    let [first, second] = ["two", "three"].map(|out| {
+        launch.succeed(&format!("publish build --origin localhost:1 --keys one --out {out}"));
+        read_manifest(&launch.path(&format!("{out}/patch.manifest"))).unwrap()
+    });
+    assert_eq!(first.file_hash(), second.file_hash());
+    assert_ne!(first.id(), second.id());
 }

@@ -248,15 +248,6 @@ fn a_last_look_follows_the_mirrors_that_it_hears_of() {
 }
 
 #[test]
-fn the_withdrawn_patch_is_not_published_again_by_mistake() {
-    let launch = Launch::new(MIB, "--open");
-    launch.write(STATEMENT, withdrawal(&launch));
-    let origin = format!("--origin localhost:{} --key-interval 500ms --open", launch.port);
-    launch.fail(&format!("publish patch {origin} --keys pub --out again"), 5, "was withdrawn");
-    launch.publish("patch", "again", "--open");
-}
-
-#[test]
 fn a_withdrawn_origin_counts_no_neighbours() {
     let launch = Launch::new(MIB, "--open");
     let mut origin = launch.origin();

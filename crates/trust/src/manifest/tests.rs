@@ -1,4 +1,6 @@
+use super::body::{BODY_LEN_MAX, take};
 use super::*;
+use crate::domain::{MANIFEST_LABEL, Message};
 use crate::fixture::{KIB, PUBLISHER, Patch, SHAPES, flipped, identity, terms};
 use crate::{Entry, EntryKind};
 
@@ -77,7 +79,7 @@ fn a_good_signature_does_not_excuse_a_body_out_of_range() {
             terms,
             spare_origins: Vec::new(),
         };
-        let message = Message::manifest(&postcard::to_stdvec(&body).unwrap());
+        let message = body.message(Salt::default(), FILE, &[]);
         Manifest::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
     };
     assert!(read(0, 64, terms()).is_ok());
@@ -105,7 +107,7 @@ fn folder_manifest(paths: &[&str], len: u64) -> Vec<u8> {
         None => Entry { path: (*path).into(), kind: EntryKind::File { len, executable: true } },
     };
     let (signer, file_hash) = (identity(PUBLISHER), Digest::of(&[]));
-    let (version, publisher) = (FOLDER_VERSION, signer.id());
+    let (version, publisher) = (VERSION, signer.id());
     let body = Body {
         version,
         publisher,
@@ -116,7 +118,7 @@ fn folder_manifest(paths: &[&str], len: u64) -> Vec<u8> {
         spare_origins: Vec::new(),
     };
     let entries: Vec<_> = paths.iter().map(entry).collect();
-    let message = Message::manifest(&postcard::to_stdvec(&(body, entries)).unwrap());
+    let message = body.message(Salt::default(), FOLDER, &postcard::to_stdvec(&entries).unwrap());
     [message.as_bytes(), &signer.sign(&message).0].concat()
 }
 
@@ -190,4 +192,46 @@ fn a_body_longer_than_any_true_one_is_not_decoded() {
     let bytes = postcard::to_extend(&(body, [[0u8; 32]; 2]), bytes).unwrap();
     // Had it been decoded, its signature would have been found wrong.
     assert!(matches!(Manifest::from_bytes(&bytes), Err(ManifestError::Malformed)));
+}
+
+#[test]
+fn another_salt_gives_another_id() {
+    let id = |salt| {
+        let (layout, publisher) = (Layout::new(1, 64).unwrap(), identity(PUBLISHER));
+        Manifest::sign(&[0][..], PatchKind::File, salt, layout, terms(), &publisher).unwrap().id()
+    };
+    assert_eq!(id([1; 16]), id([1; 16]));
+    assert_ne!(id([1; 16]), id([2; 16]));
+}
+
+/// Reads the manifest of an empty patch, validly signed with this version and these last fields.
+fn read_with(version: u8, after_body: impl serde::Serialize) -> Result<Manifest, ManifestError> {
+    let bytes = Patch::new(0, 64).manifest.to_bytes();
+    let body = Body { version, ..take(&bytes[MANIFEST_LABEL.len()..]).unwrap().0 };
+    let message = Message::manifest(&postcard::to_stdvec(&(body, after_body)).unwrap());
+    Manifest::from_bytes(&[message.as_bytes(), &identity(PUBLISHER).sign(&message).0].concat())
+}
+
+#[test]
+fn an_unknown_addition_or_kind_asks_for_a_newer_program() {
+    let read = |additions: Additions, kind: u8, contents: &[u8]| {
+        read_with(VERSION, (Salt::default(), additions, kind, contents))
+    };
+    assert!(read(vec![], FILE, b"").is_ok());
+    assert!(matches!(read(vec![(1, b"new")], FILE, b""), Err(ManifestError::Newer)));
+    assert!(matches!(read(vec![], RELEASE + 1, b"new"), Err(ManifestError::Newer)));
+    assert!(matches!(read(vec![], FILE, b"excess"), Err(ManifestError::Malformed)));
+    assert!(matches!(read(vec![], FOLDER, b"\0excess"), Err(ManifestError::Malformed)));
+}
+
+#[test]
+fn formats_1_to_3_open_and_have_no_current_statement() {
+    let folders = vec![Entry { path: "a".into(), kind: EntryKind::Folder }];
+    let old = [read_with(1, ()), read_with(2, &folders), read_with(3, &b"index"[..])];
+    let [file, folder, release] = old.map(Result::unwrap);
+    assert!(file.listing().is_none() && file.index().is_none());
+    assert_eq!(folder.listing().unwrap().entries(), folders);
+    assert_eq!(release.index(), Some(&b"index"[..]));
+    assert!(![file, folder, release].iter().any(Manifest::has_current_statement));
+    assert!(Patch::typical().manifest.has_current_statement());
 }

@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use std::ops::Range;
 use std::sync::Arc;
 
-use patchswarm_trust::{ENTRIES_MAX, Layout};
+use patchswarm_trust::{Additions, ENTRIES_MAX, Layout};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -16,11 +16,16 @@ use super::{Build, Entry, FormatError, Piece, ensure};
 /// The most older builds in one release.
 pub const DELTAS_MAX: usize = 16;
 
-/// The first byte of an index, once it is decompressed.
-const VERSION: u8 = 1;
+/// The most lists of dropped files: one for each release, weekly for twenty years.
+pub(crate) const DROPPED_MAX: usize = 1024;
+
+/// The first byte of an index, once it is decompressed. Format 1 lacks [`PackedHistory`].
+const VERSION: u8 = 2;
 
 /// Room for the longest listing, and for terabytes of hashes.
 const UNPACKED_MAX: u64 = 64 << 20;
+
+const NEWER: &str = "its index is for a newer patchswarm";
 
 /// A release, checked against the layout of its patch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +40,11 @@ pub struct Index {
     pub build: Build,
     /// The whole build first, and then the deltas.
     pub payloads: Vec<Payload>,
+    /// What earlier releases had at paths that `build` lacks, newest first, each with the folders
+    /// that lead to it. By these an install that has lost its record tells the game's old files.
+    pub dropped: Vec<Build>,
+    /// The studio's word that this may replace an installed game of which it keeps little.
+    pub replaces: bool,
 }
 
 /// What makes the pieces of the new build that `from` lacks.
@@ -75,6 +85,21 @@ struct Packed {
     deltas: Vec<PackedDelta>,
 }
 
+/// Follows [`Packed`].
+#[derive(Default, Serialize, Deserialize)]
+struct PackedHistory<'a> {
+    /// For each build of dropped files, the length of its pieces and how many entries it has.
+    #[serde(deserialize_with = "at_most::<DROPPED_MAX, _, _>")]
+    builds: Vec<(u32, usize)>,
+    /// Those builds' entries, end to end, so that one limit holds for all.
+    #[serde(deserialize_with = "at_most::<ENTRIES_MAX, _, _>")]
+    entries: Vec<Arc<Entry>>,
+    replaces: bool,
+    /// One may give a value for each of the new build's entries, such as its part.
+    #[serde(borrow, deserialize_with = "at_most::<{ u8::MAX as usize }, _, _>")]
+    additions: Additions<'a>,
+}
+
 /// An old build is told by how it differs from the new one.
 #[derive(Serialize, Deserialize)]
 struct PackedDelta {
@@ -94,14 +119,20 @@ impl Index {
         let mut unpacked = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| garbled())?;
         decoder.take(UNPACKED_MAX).read_to_end(&mut unpacked).map_err(|_| garbled())?;
-        ensure(unpacked.first() == Some(&VERSION), "its index is for a newer patchswarm")?;
-        let Ok((packed, [])) = postcard::take_from_bytes::<Packed>(&unpacked) else {
-            return Err(garbled());
+        ensure(matches!(unpacked.first(), Some(1..=VERSION)), NEWER)?;
+        let (packed, rest) =
+            postcard::take_from_bytes::<Packed>(&unpacked).map_err(|_| garbled())?;
+        let history = match packed.version_of_format {
+            1 => Ok((PackedHistory::default(), rest)),
+            _ => postcard::take_from_bytes(rest),
         };
+        let Ok((history, [])) = history else { return Err(garbled()) };
+        ensure(history.additions.is_empty(), NEWER)?;
+        let (replaces, dropped) = (history.replaces, history.into_builds()?);
         drop(unpacked);
 
         let Packed { product, version, number, piece_len, entries, whole, deltas, .. } = packed;
-        ensure((1024..=MADE_MAX).contains(&(piece_len as usize)), "its pieces have a bad length")?;
+        check_piece_len(piece_len)?;
         let (build, nothing) = (Build::new(entries, piece_len)?, Build::new(vec![], piece_len)?);
         let mut payloads =
             vec![Payload { name: String::new(), from: nothing, offset: 0, segments: whole }];
@@ -111,7 +142,7 @@ impl Index {
             others.sort_by(|a, b| a.path.cmp(&b.path));
             payloads.push(Payload { name, from: Build::new(others, piece_len)?, offset, segments });
         }
-        let index = Self { product, version, number, build, payloads };
+        let index = Self { product, version, number, build, payloads, dropped, replaces };
         let names = index.payloads.iter().map(|payload| &payload.name);
         let is_short_text = |text: &String| text.len() <= 255 && !text.contains(char::is_control);
         let are_short_texts = names.chain([&index.product, &index.version]).all(is_short_text);
@@ -143,7 +174,13 @@ impl Index {
             whole: self.payloads.iter().take(1).flat_map(|it| it.segments.clone()).collect(),
             deltas: self.payloads.iter().skip(1).map(pack).collect(),
         };
-        let unpacked = postcard::to_stdvec(&packed).expect("an index is plain data");
+        let history = PackedHistory {
+            builds: self.dropped.iter().map(|it| (it.piece_len(), it.entries().len())).collect(),
+            entries: self.dropped.iter().flat_map(Build::entries).cloned().collect(),
+            replaces: self.replaces,
+            additions: Additions::new(),
+        };
+        let unpacked = postcard::to_stdvec(&(packed, history)).expect("an index is plain data");
         zstd::bulk::compress(&unpacked, 19).expect("compressing in memory does not fail")
     }
 
@@ -173,6 +210,23 @@ impl Index {
         let end = payload.offset.checked_add(payload.size());
         ensure(end.is_some_and(|end| end <= layout.size()), "a payload lies outside the patch")
     }
+}
+
+impl PackedHistory<'_> {
+    fn into_builds(self) -> Result<Vec<Build>, FormatError> {
+        let (mut rest, miscounted) = (&self.entries[..], "its dropped files are miscounted");
+        let build = |&(piece_len, count): &(u32, usize)| {
+            check_piece_len(piece_len)?;
+            let entries = rest.split_off(..count).ok_or(FormatError::Malformed(miscounted))?;
+            Build::new(entries.to_vec(), piece_len)
+        };
+        let builds = self.builds.iter().map(build).collect::<Result<_, _>>()?;
+        ensure(rest.is_empty(), miscounted).map(|()| builds)
+    }
+}
+
+fn check_piece_len(piece_len: u32) -> Result<(), FormatError> {
+    ensure((1024..=MADE_MAX).contains(&(piece_len as usize)), "its pieces have a bad length")
 }
 
 impl Payload {

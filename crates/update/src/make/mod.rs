@@ -9,9 +9,10 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use patchswarm_runtime::files::FileContext;
-use patchswarm_trust::{Identity, Layout, Manifest, Terms};
+use patchswarm_trust::{Identity, Layout, Manifest, PatchKind, Salt, Terms};
 
 use crate::format::segment::MADE_MAX;
 use crate::format::{Build, DELTAS_MAX, Index, Payload, Piece};
@@ -43,6 +44,8 @@ pub struct Recipe {
     pub level: i32,
     /// The swarm's block length. By default it suits an update of an eighth of the build.
     pub block_len: Option<usize>,
+    /// See [`Manifest::sign`].
+    pub salt: Salt,
 }
 
 /// Told the present task, and how many of its bytes are done, out of how many.
@@ -68,6 +71,20 @@ struct Maker<'a> {
 impl Recipe {
     /// zstd's level for the whole build, unless the studio has time for a higher one.
     pub const LEVEL: i32 = 12;
+
+    /// Names the release after its folder, numbers it by the time, and draws a salt.
+    pub fn new(build: PathBuf) -> Self {
+        Self {
+            from: Vec::new(),
+            product: String::new(),
+            version: name_of(&build),
+            number: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            level: Self::LEVEL,
+            block_len: None,
+            salt: rand::random(),
+            build,
+        }
+    }
 
     /// Writes the payloads to the file `output`, syncs it, and signs the manifest.
     pub fn make(
@@ -104,10 +121,20 @@ impl Recipe {
         maker.new.check_unchanged(&Progress::new("checking the build".into(), total, watcher))?;
 
         let Self { product, version, number, .. } = self.clone();
-        let index = Index { product, version, number, build: maker.new.build, payloads }.to_bytes();
+        let index = Index {
+            product,
+            version,
+            number,
+            build: maker.new.build,
+            payloads,
+            dropped: Vec::new(),
+            replaces: false,
+        }
+        .to_bytes();
         let progress = Progress::new("signing".into(), size, watcher);
         let patch = Counted(File::open(output).to("read", output)?, &progress);
-        Release::new(Manifest::publish_release(patch, &index, layout(size)?, terms, publisher)?)
+        let kind = PatchKind::Release(&index);
+        Release::new(Manifest::sign(patch, kind, self.salt, layout(size)?, terms, publisher)?)
     }
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::Stored;
 use patchswarm_protocol::store::Disk;
-use patchswarm_trust::{Entry, EntryKind, Identity, Layout, Listing, Manifest, Terms};
+use patchswarm_trust::{Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, Terms};
 use tempfile::TempDir;
 
 use super::scan::GiveUp;
@@ -72,8 +72,14 @@ impl Published {
     fn new(listing: Option<Listing>, bytes: Vec<u8>, files: BTreeMap<PathBuf, Vec<u8>>) -> Self {
         let terms = Terms { open: true, ..Terms::example(identity().id()) };
         let layout = Layout::new(bytes.len() as u64, 64).unwrap();
-        let manifest =
-            Manifest::publish_listed(&bytes[..], listing.as_ref(), layout, terms, &identity());
+        let manifest = Manifest::sign(
+            &bytes[..],
+            listing.as_ref().map_or(PatchKind::File, PatchKind::Folder),
+            [0; 16],
+            layout,
+            terms,
+            &identity(),
+        );
         Self { manifest: manifest.unwrap(), bytes, files }
     }
 

@@ -8,9 +8,10 @@ fn spoiled(made: &Made, spoil: impl FnOnce(&Index, &mut [u8])) -> Made {
     let (manifest, mut payloads) = (made.release.manifest(), made.payloads.to_vec());
     spoil(made.release.index(), &mut payloads);
     let (index, terms) = (manifest.index().unwrap(), manifest.terms().clone());
-    let manifest = patchswarm_trust::Manifest::publish_release(
+    let manifest = patchswarm_trust::Manifest::sign(
         &payloads[..],
-        index,
+        patchswarm_trust::PatchKind::Release(index),
+        [0; 16],
         manifest.layout(),
         terms,
         &identity(1),
@@ -188,13 +189,12 @@ fn a_build_that_is_still_being_copied_is_not_released() {
             (scratch(), Player::with(&tree([("pak", Node::File(vec![0; 2 * PIECE]))])));
         let (build, product, version) = (studio.root().into(), "game".into(), "new".into());
         let recipe = Recipe {
-            build,
-            from: Vec::new(),
             product,
             version,
             number: 1,
             level: 3,
             block_len: Some(64),
+            ..Recipe::new(build)
         };
         let watcher = |task: &str, done, _| {
             if task.starts_with("compressing") && done == 0 {

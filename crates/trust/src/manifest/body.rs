@@ -1,0 +1,133 @@
+//! The signed part of a manifest, in every format that has been released.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::ManifestError;
+use crate::domain::{MANIFEST_LABEL, Message};
+use crate::listing::ENTRIES_MAX;
+use crate::{Digest, Entry, Origin, PeerId, Signature, Terms};
+
+/// The first byte of the signed body. What fits a new kind or an addition needs no new one.
+pub(super) const VERSION: u8 = 4;
+
+/// The kinds of patch. Formats 1 to 3 had no field for the kind: their version was this number.
+pub(super) const FILE: u8 = 1;
+pub(super) const FOLDER: u8 = 2;
+pub(super) const RELEASE: u8 = 3;
+
+/// Twice what the longest lists of origins and mirrors take.
+pub(super) const BODY_LEN_MAX: usize = 48 << 10;
+
+/// Makes a patch's id differ from that of the same bytes, published earlier with the same keys.
+pub type Salt = [u8; 16];
+
+/// Tagged fields that later programs may add to a format. A reader refuses a tag that it does not
+/// know, since it may change what the rest means. No tag is defined yet.
+pub type Additions<'a> = Vec<(u32, &'a [u8])>;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Body {
+    pub(super) version: u8,
+    pub(super) publisher: PeerId,
+    pub(super) size: u64,
+    pub(super) block_len: usize,
+    pub(super) file_hash: Digest,
+    pub(super) terms: Terms,
+    /// The keys of the origins that a statement may add.
+    pub(super) spare_origins: Vec<PeerId>,
+}
+
+/// The body of formats 1 and 2 as the first release wrote it, with no mirrors and no spare origins.
+#[derive(Deserialize)]
+struct FirstBody {
+    version: u8,
+    publisher: PeerId,
+    size: u64,
+    block_len: usize,
+    file_hash: Digest,
+    origins: Vec<Origin>,
+    admission: PeerId,
+    open: bool,
+    key_interval: Duration,
+    max_skew: Duration,
+}
+
+/// What a file's publisher has signed. Nothing in it has been checked for range.
+pub(super) struct Signed {
+    pub(super) body: Body,
+    pub(super) is_of_first_release: bool,
+    pub(super) kind: u8,
+    /// Where the listing or the index lies in the file. The signature follows it.
+    pub(super) contents: Range<usize>,
+}
+
+impl Body {
+    /// What the publisher signs.
+    pub(super) fn message(&self, salt: Salt, kind: u8, contents: &[u8]) -> Message {
+        let signed = postcard::to_stdvec(&(self, salt, Additions::new(), kind, contents));
+        Message::manifest(&signed.expect("a body is plain data"))
+    }
+}
+
+impl From<FirstBody> for Body {
+    fn from(first: FirstBody) -> Self {
+        let FirstBody { version, publisher, size, block_len, file_hash, .. } = first;
+        let FirstBody { origins, admission, open, key_interval, max_skew, .. } = first;
+        let terms = Terms { origins, mirrors: Vec::new(), admission, open, key_interval, max_skew };
+        Self { version, publisher, size, block_len, file_hash, terms, spare_origins: Vec::new() }
+    }
+}
+
+impl Signed {
+    pub(super) fn read(file: &[u8]) -> Result<Self, ManifestError> {
+        let rest = file.strip_prefix(MANIFEST_LABEL).ok_or(ManifestError::NotAManifest)?;
+        match rest.first() {
+            // Two layouts share these numbers. Only the right one leads to the signature.
+            Some(&(FILE | FOLDER)) => Self::read_as::<Body>(file).or_else(|error| {
+                let first = Self::read_as::<FirstBody>(file).map_err(|_| error)?;
+                Ok(Self { is_of_first_release: true, ..first })
+            }),
+            Some(&(RELEASE | VERSION)) | None => Self::read_as::<Body>(file),
+            Some(&version) => Err(ManifestError::Version(version)),
+        }
+    }
+
+    fn read_as<'a, B: Deserialize<'a> + Into<Body>>(file: &'a [u8]) -> Result<Self, ManifestError> {
+        // Nobody has vouched for these bytes yet, and each of them can stand for a whole `String`.
+        let head = &file[..file.len().min(MANIFEST_LABEL.len() + BODY_LEN_MAX)];
+        let (body, unread) = take::<B>(&head[MANIFEST_LABEL.len()..])?;
+        let body: Body = body.into();
+        let ((_, additions, kind), unread) = match body.version {
+            VERSION => take::<(Salt, Additions, u8)>(unread)?,
+            kind => ((Salt::default(), Additions::new(), kind), unread),
+        };
+        let tail = &file[head.len() - unread.len()..];
+        let (len, tail) = match body.version {
+            FILE => (0, tail),
+            FOLDER => take_entries(tail).map(|(_, rest)| (tail.len() - rest.len(), rest))?,
+            _ => take::<&[u8]>(tail).map(|(contents, rest)| (contents.len(), rest))?,
+        };
+        let end = file.len() - tail.len();
+        let signature = Signature(*tail.first_chunk().ok_or(ManifestError::Malformed)?);
+        let message = Message::manifest(&file[MANIFEST_LABEL.len()..end]);
+        body.publisher.verify(&message, &signature).map_err(|_| ManifestError::Signature)?;
+        if !additions.is_empty() || !(FILE..=RELEASE).contains(&kind) {
+            return Err(ManifestError::Newer);
+        }
+        Ok(Self { body, is_of_first_release: false, kind, contents: end - len..end })
+    }
+}
+
+/// Refuses a long listing before it is read.
+pub(super) fn take_entries(bytes: &[u8]) -> Result<(Vec<Entry>, &[u8]), ManifestError> {
+    if take::<usize>(bytes)?.0 > ENTRIES_MAX { Err(ManifestError::Malformed) } else { take(bytes) }
+}
+
+pub(super) fn take<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), ManifestError> {
+    postcard::take_from_bytes(bytes).map_err(|_| ManifestError::Malformed)
+}
