@@ -1,5 +1,8 @@
 //! Every link leads somewhere, and every page of the journal can be found.
 
+use std::io::{Write, stderr};
+use std::process::Command;
+
 use crate::markdown::Page;
 use crate::{assert_none, files, root, short};
 
@@ -69,4 +72,18 @@ fn the_journals_index_lists_every_entry() {
     assert_none(
         &missing.map(|it| format!("journal/README.md lacks {}", short(&it))).collect::<Vec<_>>(),
     );
+}
+
+#[test]
+fn every_link_in_an_archives_documents_leads_into_the_archive() {
+    let archive = tempfile::tempdir().unwrap();
+    let pack = Command::new(root().join("scripts/pack-documents")).arg(archive.path()).status();
+    if pack.as_ref().is_ok_and(|status| status.code() == Some(127)) {
+        return writeln!(stderr(), "SKIPPED: python3 is not installed").unwrap();
+    }
+    assert!(pack.unwrap().success());
+    let packed = files(archive.path().to_str().unwrap(), "md");
+    let packed: Vec<_> = packed.iter().map(|path| Page::read(path)).collect();
+    assert!(packed.iter().any(|page| page.path.ends_with("README.md") && page.links.len() > 10));
+    assert_none(&packed.iter().flat_map(broken_links).collect::<Vec<_>>());
 }
