@@ -3,9 +3,67 @@
 These are the results of earlier builds, mostly newest first, as they were reported at the time. "Now" in a section means the commit that it names.
 [Performance](../docs/performance.md) has today's figures.
 
-The baseline is **`6719d21`**, the first commit on which both `launch-100` and `ten-colluders` were run to the end on real processes.
+The baseline is **`6719d21`**, which has the tag `baseline`. It is the first commit on which both `launch-100` and `ten-colluders` were run to the end on real processes.
 `launch-100` kept every promise on three seeds. `ten-colluders` did on two, and missed the expulsion deadline on the third, with the machine
 saturated. At `40d826f` it passed on that seed too.
+
+## From 892281a to 1607d67b
+
+**What [the bugs' fixes](bugs/README.md) cost.** `67576d8`, which has most of them, ran by turns with `892281a`, three times each on seed 41, with
+`--profile quick`. Every run kept every promise. The slowest 1% wait 1 to 4% longer at the median of the runs, which three runs cannot tell from chance.
+
+| launch | slowest 1%, s | before | CPU-seconds a GB | before |
+| --- | --- | --- | --- | --- |
+| `launch-100` | 41.9, 45.8, 43.0 | 41.4, 42.5, 41.6 | 24.3, 24.2, 23.5 | 31.3, 22.6, 22.8 |
+| `home-networks` | 43.4, 43.7, 44.3 | 43.0, 41.8, 43.1 | 37.5, 38.5, 35.5 | 36.4, 34.9, 34.6 |
+
+Later fixes, among them the signatures that a restart keeps, were measured likewise: `af17205` by turns with `01ae5b3`, each run being both launches. In no run did the checker find
+a breach. They took 144, 147 and 140 s against 141, 141 and 162, and 2,057 to 2,114 CPU-seconds against 2,053 to 2,113, so no cost showed. Waits were not compared.
+
+`bb64d8d` ran `launch-100` by turns with `892281a` too, and every run kept every promise. The slowest 1% waited 47.1, 43.4 and 56.2 s against 53.0, 40.5 and 55.7, which is within
+the noise. It took 16.9 to 17.4 CPU-seconds a GB against 15.8 to 20.1, and a player at most 40 MiB against 37.
+
+With all but the last few fixes, three runs each by turns with `892281a` on seed 1 gave the following. Every player saved, and no run had a violation. On `home-networks` both
+builds dropped 2 to 7 blocks unjudged, which the checker excuses, and the new one cut four times as many links as useless, none of them honest. That was not traced.
+
+| launch | build | slowest 1%, s | CPU-seconds a GB | most MiB of a player |
+| --- | --- | --- | --- | --- |
+| `home-networks` | `892281a` | 44.1, 45.0, 44.8 | 41.9, 35.2, 35.5 | 34 |
+| | `17368a64` | 51.2, 45.6, 44.1 | 40.1, 39.1, 36.6 | 37 |
+| `launch-100` | `892281a` | 41.4, 41.0, 41.0 | 22.9, 15.8, 16.2 | 36 |
+| | `4c31069c` | 41.5, 42.1, 42.2 | 20.1, 17.4, 17.3 | 39 |
+
+**`kestrel-1k` on one machine broke promise 4 on both seeds that we ran** (81 and 82, at `efefe89`), with 41 and 7 violations. Those that we read were of
+newcomers, who took up to 3 key intervals to expel old culprits. The processors were full at those times, but we have not traced them. It scored 1.28, with 76 to 77 CPU-seconds a GB against a target of 35.
+At `e5abd6e` it held on seeds 81, 82 and 7104, with scores of 1.29 to 1.30 and 80 to 82 CPU-seconds a GB. [The cause](bugs/newcomers-start-late-on-a-full-machine.md)
+has since been traced, but not removed.
+
+Random launches in the simulator:
+
+| family | build | launches | broke a promise | how |
+| --- | --- | --- | --- | --- |
+| faults piled up, and as many as 60% attackers | `2b1392a` | 10,000 | **42**, against a target of 10 | An expulsion, a proof or a verdict on a clock came late. |
+| the same | `bf21f1a` | 5,100 | **25** | Likewise, except that in one, five players did not finish. |
+| the same, from seed 43000100 | `73201a2` | 5,000 | **26** | 3b, 4a, 4c, 5e or 5f. Every player saved the patch. |
+| the same, from seed 44000000, with 19 of the 28 attacks | `4c31069c` | 20,000 | **106** | Likewise. All 284,948 players saved the patch. |
+| what a studio could really meet | `2b1392a` | 266 | 0 | |
+
+127 launches were known to break a promise at `892281a`. At `312f98c`, 92 of them still did. On a build from shortly before the last
+fixes, **68** do, and none breaks promise 1, 2 or 3a. One, seed 3005030, also misses the deadline for finishing. Any change
+reshuffles a launch, so not all of the gain is real: about one fresh launch in 200 fails, as before. The table goes by the cause
+that each launch had when it was first traced.
+
+| cause | launches | still break a promise |
+| --- | --- | --- |
+| [a wrong clock with no path to an origin](bugs/wrong-clock-with-no-origin.md) | 36 | 34 |
+| a wrong clock that is refused late | 13 | 3 |
+| [an origin's own clock](bugs/origins-share-a-wrong-time.md) | 10 | 4 |
+| [evidence that queues on a slow line](bugs/evidence-waits-on-slow-lines.md) | 35 | 22 |
+| [a path that is found late](bugs/a-path-was-found-late.md) | 19 | 4 |
+| [a thin source](bugs/late-behind-a-thin-source.md) | 8 | 0 |
+| [a culprit that is let back in](bugs/a-partition-let-a-culprit-back-in.md) | 2 | 1 |
+| [a rotten origin](bugs/rotten-origin-mends-slowly.md) | 3 | 0 |
+| [a rotten carrier](bugs/rot-at-a-lingering-player.md) | 1 | 0 |
 
 ## Home networks
 
