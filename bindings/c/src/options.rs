@@ -187,8 +187,8 @@ fn rate(bits_per_s: u64) -> Option<u64> {
 }
 
 fn mirror(url: &str) -> Result<String, Failure> {
-    let is_url = patchswarm_trust::is_mirror_url(url);
-    is_url.then(|| url.into()).ok_or_else(|| Failure::usage(format!("{url} is no mirror's URL")))
+    let refusal = |why| Failure::usage(format!("{url} is no mirror's URL: {why}"));
+    patchswarm_trust::WebUrl::parse_mirror(url).map(|_| url.into()).map_err(refusal)
 }
 
 unsafe fn parsed<T: FromStr<Err: Display>>(

@@ -295,9 +295,8 @@ pub(crate) fn bits_per_second(mbit: f64) -> Result<u64, &'static str> {
     }
 }
 
-fn parse_mirror(text: &str) -> Result<String, &'static str> {
-    let is_url = patchswarm_trust::is_mirror_url(text);
-    is_url.then(|| text.into()).ok_or("write it as http://HOST/PATH or https://HOST/PATH")
+pub(crate) fn parse_mirror(text: &str) -> Result<String, patchswarm_trust::UrlError> {
+    patchswarm_trust::WebUrl::parse_mirror(text).map(|_| text.into())
 }
 
 pub(crate) fn parse_origin(text: &str) -> Result<String, &'static str> {

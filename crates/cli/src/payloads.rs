@@ -42,6 +42,15 @@ pub(crate) fn mirror_urls(manifest: &Manifest, urls: &[String]) -> Vec<String> {
     urls.iter().map(in_full).collect()
 }
 
+/// The same, as the manifest spells those that it lists or has listed.
+pub(crate) fn listed_mirror_urls(manifest: &Manifest, urls: &[String]) -> Vec<String> {
+    let listed = [&manifest.terms().mirrors, manifest.published_mirrors()].concat();
+    let meant = mirror_urls(manifest, &listed);
+    let spelled =
+        |url: String| meant.iter().position(|it| *it == url).map_or(url, |at| listed[at].clone());
+    mirror_urls(manifest, urls).into_iter().map(spelled).collect()
+}
+
 /// The options of `first`, and then those for serving each of these public folders beside it.
 ///
 /// The others have state folders of their own inside the first's. Any release may have come first in

@@ -31,7 +31,7 @@ pub(crate) struct LaunchArgs {
     origins: Vec<String>,
     /// Where a web server holds the patch, or a release's public folder, for players whom the swarm fails; may be
     /// repeated
-    #[arg(long = "mirror", value_name = "URL")]
+    #[arg(long = "mirror", value_name = "URL", value_parser = crate::args::parse_mirror)]
     mirrors: Vec<String>,
     /// The folder for the manifest and the secret keys
     #[arg(long, value_name = "DIR")]

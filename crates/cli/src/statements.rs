@@ -18,7 +18,7 @@ use crate::args::{parse_contact, parse_origin};
 use crate::earlier::Earlier;
 use crate::failure::Failure;
 use crate::log;
-use crate::payloads::mirror_urls;
+use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
 
 /// Time for two commands that wait in vain for an origin.
@@ -57,7 +57,7 @@ pub(crate) struct AmendArgs {
     #[arg(long, value_name = "N=HOST:PORT", value_parser = parse_move)]
     move_origin: Vec<(usize, String)>,
     /// Add a web mirror
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", value_parser = crate::args::parse_mirror)]
     add_mirror: Vec<String>,
     /// Stop using a web mirror
     #[arg(long, value_name = "URL")]
@@ -146,7 +146,7 @@ impl AmendArgs {
             origins.get_mut(*index).ok_or_else(missing)?.clone_from(address);
         }
         let mut mirrors = old.terms().mirrors.clone();
-        for url in &mirror_urls(old, &self.remove_mirror) {
+        for url in &listed_mirror_urls(old, &self.remove_mirror) {
             let was_listed = old.published_mirrors().contains(url)
                 || noted.mirrors().any(|it| it == without_password(url))
                 || earlier.is_some_and(|it| matches!(&it.change, Change::Servers { mirrors, .. } if mirrors.contains(url)));

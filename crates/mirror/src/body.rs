@@ -1,57 +1,83 @@
-//! One request, its redirects and its answer. Whatever a server sends, they take bounded time.
+//! An answer: what its head says, and its bytes, decoded. Its server must keep sending.
 
-use std::ops::{Deref, Range};
+use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
+use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder, ZlibDecoder, ZstdDecoder};
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream, StreamExt};
 use reqwest::header::{
-    ACCEPT_ENCODING, CONNECTION, CONTENT_RANGE, ETAG, HeaderValue, LAST_MODIFIED, LOCATION, RANGE,
+    CONNECTION, CONTENT_ENCODING, CONTENT_RANGE, ETAG, HeaderMap, HeaderName, HeaderValue,
+    LAST_MODIFIED, TRANSFER_ENCODING,
 };
-use reqwest::{Client, Response, StatusCode, Url, Version};
+use reqwest::{Response, StatusCode, Url, Version};
 use tokio::time::{Instant, timeout};
+use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::FetchError;
 
-/// A server must answer within this long, and then send [`TRICKLE_BYTES`] in each such time.
-const STALL: Duration = Duration::from_secs(10);
-const TRICKLE_BYTES: usize = 16 << 10;
+/// Once a server has sent [`TRICKLE_BYTES`], it must send as many again in each such time.
+pub(crate) const STALL: Duration = Duration::from_secs(10);
+pub(crate) const TRICKLE_BYTES: usize = 16 << 10;
 
 /// About what a server sends to open a connection with TLS, most of it certificates.
 const TLS_HANDSHAKE: usize = 4_500;
 
-/// More are taken for a loop.
-const REDIRECTS_MAX: usize = 10;
+type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
-/// A response whose server must keep sending.
 pub(crate) struct Body {
-    response: Response,
     /// The URL that answered, with its login.
     pub(crate) url: Url,
+    status: StatusCode,
+    version: Version,
+    headers: HeaderMap,
+    /// The length that the head states, before any decoding.
+    stated_len: Option<u64>,
+    encoding: Option<String>,
+    chunks: Chunks,
+    unread: Bytes,
     /// What is left of the time for the next [`TRICKLE_BYTES`], and how many of them have come.
     patience: Duration,
     recent_bytes: usize,
 }
 
 impl Body {
-    pub(crate) async fn get(
-        client: &Client,
-        url: &Url,
-        range: Option<&Range<u64>>,
+    /// The first bytes may take as long as `wait`, since some scanners send the head at once, and
+    /// only a trickle until they are done.
+    pub(crate) fn new(
+        mut response: Response,
+        url: Url,
+        wait: Duration,
     ) -> Result<Self, FetchError> {
-        let answer = timeout(STALL, follow(client, url.clone(), range)).await;
-        let (response, url) = answer.map_err(|_| FetchError::Stalled)??;
-        match response.status() {
-            StatusCode::OK | StatusCode::PARTIAL_CONTENT => {
-                Ok(Self { response, url, patience: STALL, recent_bytes: 0 })
-            }
-            status => Err(FetchError::Status(status)),
-        }
+        let (status, version) = (response.status(), response.version());
+        let stated_len = response.content_length();
+        let headers = std::mem::take(response.headers_mut());
+        let chunks = stream::try_unfold(response, |mut response| async {
+            let chunk = response.chunk().await.map_err(|_| io::ErrorKind::UnexpectedEof)?;
+            Ok(chunk.map(|chunk| (chunk, response)))
+        });
+        let encoding = encoding(&headers);
+        let chunks = decoded(chunks.fuse().boxed(), encoding.as_deref())?;
+        let (unread, patience, recent_bytes) = (Bytes::new(), wait, 0);
+        Ok(Self {
+            url,
+            status,
+            version,
+            headers,
+            stated_len,
+            encoding,
+            chunks,
+            unread,
+            patience,
+            recent_bytes,
+        })
     }
 
     /// About how many bytes came before the body: the lines of the head, and two packets' headers.
     pub(crate) fn head_len(&self) -> usize {
-        let headers = self.response.headers().iter();
-        32 + 2 * 72
-            + headers.map(|(name, value)| name.as_str().len() + value.len() + 4).sum::<usize>()
+        let lines = self.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
+        32 + 2 * 72 + lines.sum::<usize>()
     }
 
     /// The same for another request like it, if that needs a new connection.
@@ -59,97 +85,89 @@ impl Body {
         3 * 72 + if self.url.scheme() == "https" { TLS_HANDSHAKE } else { 0 }
     }
 
-    /// For a range: the whole file's length, and what else the server says of its version.
-    pub(crate) fn version(&self) -> Option<(u64, [Option<HeaderValue>; 2])> {
-        let header = |name| self.response.headers().get(name).cloned();
-        let len = header(CONTENT_RANGE)?.to_str().ok()?.rsplit_once('/')?.1.parse().ok()?;
-        Some((len, [ETAG, LAST_MODIFIED].map(header)))
+    pub(crate) fn is_range(&self) -> bool {
+        self.status == StatusCode::PARTIAL_CONTENT
     }
 
-    pub(crate) fn is_range(&self) -> bool {
-        self.response.status() == StatusCode::PARTIAL_CONTENT
+    pub(crate) fn is_encoded(&self) -> bool {
+        self.encoding.is_some()
+    }
+
+    /// Whether an early end would be an error. It is not if only the connection's close marks the end.
+    pub(crate) fn is_framed(&self) -> bool {
+        self.stated_len.is_some() || self.headers.contains_key(TRANSFER_ENCODING)
+    }
+
+    /// The range that the head says this is, and the whole file's length if it says that too.
+    pub(crate) fn content_range(&self) -> Option<(Range<u64>, Option<u64>)> {
+        let (_unit, rest) = self.header(CONTENT_RANGE)?.split_once([' ', '='])?;
+        let (span, whole) = rest.split_once('/')?;
+        let (first, last) = span.trim().split_once('-')?;
+        let range = first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?;
+        (!range.is_empty()).then(|| (range, whole.parse().ok()))
+    }
+
+    /// The whole file's length, and what else the server says of its version.
+    pub(crate) fn file_version(&self) -> Option<(u64, [Option<HeaderValue>; 2])> {
+        let len = if self.is_range() { self.content_range()?.1 } else { self.stated_len };
+        let marks = [ETAG, LAST_MODIFIED].map(|name| self.headers.get(name).cloned());
+        len.filter(|_| !self.is_encoded()).map(|len| (len, marks))
     }
 
     /// Whether its connection can serve another request once `len` bytes are read.
     pub(crate) fn keeps_connection(&self, len: u64) -> bool {
-        let said = self.response.headers().get(CONNECTION).map(|it| it.as_bytes());
-        self.response.version() == Version::HTTP_11
-            && !said.is_some_and(|said| said.eq_ignore_ascii_case(b"close"))
-            && self.response.content_length().is_none_or(|whole| whole <= len)
+        self.version == Version::HTTP_11
+            && !self.header(CONNECTION).is_some_and(|said| said.eq_ignore_ascii_case("close"))
+            && self.stated_len.is_none_or(|whole| whole <= len)
     }
 
-    /// What comes next. `None` is the end.
-    pub(crate) async fn read(
-        &mut self,
-    ) -> Result<Option<impl Deref<Target = [u8]> + use<>>, FetchError> {
-        let began = Instant::now();
-        let chunk = timeout(self.patience, self.response.chunk()).await;
-        let chunk = chunk.map_err(|_| FetchError::Stalled)?.map_err(|_| FetchError::Truncated)?;
-        let chunk = chunk.filter(|chunk| !chunk.is_empty());
-        self.patience = self.patience.saturating_sub(began.elapsed());
-        self.recent_bytes += chunk.as_ref().map_or(0, |chunk| chunk.len());
-        if self.recent_bytes >= TRICKLE_BYTES {
-            (self.patience, self.recent_bytes) = (STALL, 0);
+    /// What comes next, up to `len_max` bytes of it. `None` is the end. Safe to cancel.
+    pub(crate) async fn read(&mut self, len_max: usize) -> Result<Option<Bytes>, FetchError> {
+        if self.unread.is_empty() {
+            let began = Instant::now();
+            let chunk = timeout(self.patience, self.chunks.next()).await;
+            let Some(chunk) = chunk.map_err(|_| FetchError::Stalled)? else { return Ok(None) };
+            self.unread = chunk.map_err(|error| match (error.kind(), &self.encoding) {
+                (io::ErrorKind::UnexpectedEof, _) | (_, None) => FetchError::Truncated,
+                (_, Some(encoding)) => FetchError::Encoding(encoding.clone()),
+            })?;
+            self.patience = self.patience.saturating_sub(began.elapsed());
+            self.recent_bytes += self.unread.len();
+            if self.recent_bytes >= TRICKLE_BYTES {
+                (self.patience, self.recent_bytes) = (STALL, 0);
+            }
         }
-        Ok(chunk)
+        Ok(Some(self.unread.split_to(len_max.min(self.unread.len()))))
+    }
+
+    fn header(&self, name: HeaderName) -> Option<&str> {
+        self.headers.get(name)?.to_str().ok()
     }
 }
 
-/// The library would follow redirects too, but would log in to a proxy only for the first request.
-async fn follow(
-    client: &Client,
-    mut url: Url,
-    range: Option<&Range<u64>>,
-) -> Result<(Response, Url), FetchError> {
-    for _ in 0..=REDIRECTS_MAX {
-        crate::proxy::check(&url)?;
-        // A range of a compressed copy would be of no use.
-        let mut request = client.get(url.clone()).header(ACCEPT_ENCODING, "identity");
-        if let Some(range) = range {
-            request = request.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-        }
-        let response = request.send().await?;
-        if !matches!(response.status().as_u16(), 301..=303 | 307 | 308) {
-            return Ok((response, url));
-        }
-        let location = response.headers().get(LOCATION).map(|it| it.as_bytes());
-        url = redirected(&url, location.and_then(|it| str::from_utf8(it).ok()))?;
-    }
-    Err(FetchError::Redirect("too many times"))
+/// Amazon S3 may leave `aws-chunked` on a file, which says only how it was uploaded.
+fn encoding(headers: &HeaderMap) -> Option<String> {
+    let values = headers.get_all(CONTENT_ENCODING).iter().filter_map(|it| it.to_str().ok());
+    let names = values.flat_map(|it| it.split(',')).map(|it| it.trim().to_ascii_lowercase());
+    let names: Vec<_> = names
+        .filter(|it| !["", "identity", "none", "utf-8", "aws-chunked"].contains(&&**it))
+        .collect();
+    (!names.is_empty()).then(|| names.join(", "))
 }
 
-fn redirected(from: &Url, location: Option<&str>) -> Result<Url, FetchError> {
-    let to = location.and_then(|location| from.join(location).ok());
-    let mut to = to.ok_or(FetchError::Redirect("to no proper URL"))?;
-    // Whoever is on the path could change a manifest, or hide a withdrawal.
-    if to.scheme() != "https" && to.scheme() != from.scheme() {
-        let name = from.path().rsplit('/').next().unwrap_or_default();
-        return Err(match to.as_str().contains(name) {
-            true => FetchError::Redirect("to a scheme that is not secure"),
-            false => FetchError::SentElsewhere,
-        });
-    }
-    // A login is for one site only. Joining drops it whenever the location names a host.
-    if to.origin() == from.origin() && to.username().is_empty() {
-        to.set_username(from.username()).and(to.set_password(from.password())).ok();
-    }
-    to.set_fragment(from.fragment());
-    Ok(to)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_redirect_keeps_a_login_within_its_site_and_never_leaves_https() {
-        let from = Url::parse("https://me:pw@a/b").unwrap();
-        let to = |location| redirected(&from, Some(location)).ok().map(String::from);
-        for same in ["/c", "//a/c", "https://a:443/c"] {
-            assert_eq!(to(same).unwrap(), "https://me:pw@a/c");
+/// We ask for no encoding, but a bucket sends a file as it was stored.
+fn decoded(chunks: Chunks, encoding: Option<&str>) -> Result<Chunks, FetchError> {
+    let Some(encoding) = encoding else { return Ok(chunks) };
+    let reader = StreamReader::new(chunks);
+    Ok(match encoding {
+        "gzip" | "x-gzip" => {
+            let mut decoder = GzipDecoder::new(reader);
+            decoder.multiple_members(true);
+            ReaderStream::new(decoder).boxed()
         }
-        assert_eq!(to("//other/c").unwrap(), "https://other/c");
-        assert_eq!(to("https://a:1/c").unwrap(), "https://a:1/c");
-        assert_eq!([to("http://a/c"), to("http:c"), to("file:///c")], [None, None, None]);
-    }
+        "deflate" => ReaderStream::new(ZlibDecoder::new(reader)).boxed(),
+        "br" => ReaderStream::new(BrotliDecoder::new(reader)).boxed(),
+        "zstd" => ReaderStream::new(ZstdDecoder::new(reader)).boxed(),
+        _ => return Err(FetchError::Encoding(encoding.into())),
+    })
 }

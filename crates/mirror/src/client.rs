@@ -8,17 +8,18 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use patchswarm_trust::{Generation, Manifest};
-use reqwest::Url;
+use patchswarm_trust::{Generation, Manifest, WebUrl};
 use reqwest::redirect::Policy;
 use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::sync::{OnceCell, RwLock};
 use tokio::time::{Instant, sleep};
 
-pub use self::small::SmallFile;
-use crate::body::Body;
+pub use self::small::{SmallFile, Wanted};
+use crate::body::{Body, STALL};
 use crate::ranges::{self, Piece};
+use crate::request::Request;
+use crate::retry::BusySites;
 use crate::throttle::Prepaid;
 use crate::{FetchError, Throttle};
 
@@ -33,7 +34,10 @@ const RETRY_FOR: Duration = Duration::from_secs(5);
 /// Fetches from web servers. It uses the system's certificates, and the proxy that the system or
 /// `HTTP_PROXY`, `HTTPS_PROXY`, `ALL_PROXY` and `NO_PROXY` name. Clones share their connections.
 #[derive(Clone, Debug)]
-pub struct Client(reqwest::Client);
+pub struct Client {
+    pub(crate) http: reqwest::Client,
+    pub(crate) busy: Arc<BusySites>,
+}
 
 /// A [`Client`] that is made at its first use, since most players never need one. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -59,10 +63,22 @@ struct Fortunes {
 impl Client {
     /// Reads the system's certificates, so it may block for a moment.
     pub fn new() -> Result<Self, FetchError> {
+        Self::from_builder(reqwest::Client::builder())
+    }
+
+    /// The same, but it uses no proxy, whatever the environment says.
+    pub fn direct() -> Result<Self, FetchError> {
+        Self::from_builder(reqwest::Client::builder().no_proxy())
+    }
+
+    fn from_builder(builder: reqwest::ClientBuilder) -> Result<Self, FetchError> {
         let agent = concat!("patchswarm/", env!("CARGO_PKG_VERSION"));
-        let builder = reqwest::Client::builder().user_agent(agent).redirect(Policy::none());
+        let builder = builder.user_agent(agent).redirect(Policy::none());
         // HTTP/2 would put every range on one TCP connection, which a lossy path slows more.
-        Ok(Self(builder.tls_backend_preconfigured(tls()).http1_only().build()?))
+        Ok(Self {
+            http: builder.tls_backend_preconfigured(tls()).http1_only().build()?,
+            busy: Arc::default(),
+        })
     }
 
     /// Fetches a generation from the mirror at `url`, and checks it against the manifest.
@@ -77,7 +93,7 @@ impl Client {
         let mut bytes = Vec::with_capacity(layout.padded_len(generation));
         bytes.resize(layout.file_len(generation), 0);
         let (mut rest, mut fetches) = (&mut bytes[..], Vec::new());
-        for piece in ranges::pieces(manifest, &parse(url)?, generation) {
+        for piece in ranges::pieces(manifest, &WebUrl::parse(url)?, generation) {
             let place = rest.split_off_mut(..(piece.range.end - piece.range.start) as usize);
             fetches.push((piece, place.expect("the pieces make up the generation")));
         }
@@ -144,7 +160,9 @@ impl Client {
     ) -> Result<(), FetchError> {
         let mut url = own.clone();
         while *done < place.len() {
-            let asked = self.ask(&url, range.start + *done as u64..range.end, throttle).await;
+            let rest = Some(range.start + *done as u64..range.end);
+            let request = Request { url: url.clone(), range: rest, is_fresh: false, wait: STALL };
+            let asked = self.ask(&request, throttle).await;
             // The link that we were redirected to may have expired, and some hosts say so with a page.
             let is_refused = match &asked {
                 Ok((body, _)) => !body.is_range(),
@@ -164,7 +182,7 @@ impl Client {
             *done = span.start;
             let mut slice = &mut place[span.clone()];
             while !slice.is_empty() {
-                let chunk = body.read().await?.ok_or(FetchError::Truncated)?;
+                let chunk = body.read(slice.len()).await?.ok_or(FetchError::Truncated)?;
                 let (filled, rest) = slice.split_at_mut(chunk.len().min(slice.len()));
                 filled.copy_from_slice(&chunk[..filled.len()]);
                 slice = rest;
@@ -178,13 +196,15 @@ impl Client {
     /// Asks for as much of the start of a range as the limit allows at once.
     async fn ask(
         &self,
-        url: &Url,
-        Range { start, end }: Range<u64>,
+        request: &Request,
         throttle: &Throttle,
     ) -> Result<(Body, Prepaid), FetchError> {
+        let (url, Range { start, end }) = (&request.url, request.range.clone().unwrap_or_default());
+        self.busy.check(url)?;
         throttle.uplink.request(url.as_str()).await;
         let prepaid = throttle.prepay(end - start).await;
-        let body = Body::get(&self.0, url, Some(&(start..start + prepaid.bytes))).await;
+        let range = request.range.as_ref().map(|_| start..start + prepaid.bytes);
+        let body = self.send(&Request { range, ..request.clone() }).await;
         let answered_at = body.as_ref().map_or(url, |body| &body.url);
         if answered_at != url {
             throttle.uplink.request(answered_at.as_str()).await;
@@ -208,10 +228,6 @@ impl LazyClient {
         };
         self.0.get_or_try_init(make).await
     }
-}
-
-fn parse(url: &str) -> Result<Url, FetchError> {
-    Url::parse(url).map_err(|error| FetchError::Unreachable(error.to_string()))
 }
 
 #[allow(deprecated, reason = "the transport uses ring too, and nothing that is fetched is secret")]

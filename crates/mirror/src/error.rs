@@ -1,15 +1,18 @@
 //! How a request can fail.
 
 use std::error::Error as _;
+use std::time::Duration;
 
 use reqwest::StatusCode;
 
 /// Why a fetch failed. Each message completes a sentence about the server.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message is its documentation")]
 pub enum FetchError {
     #[error("cannot be reached: {0}")]
     Unreachable(String),
+    #[error("is not a proper URL: {0}")]
+    Url(#[from] patchswarm_trust::UrlError),
     #[error(
         "cannot be reached: the proxy in ALL_PROXY, HTTP_PROXY or HTTPS_PROXY must be a URL that \
          begins with http://, https://, socks4://, socks4a://, socks5:// or socks5h://"
@@ -17,10 +20,19 @@ pub enum FetchError {
     UnusableProxy,
     #[error("answered {0}")]
     Status(StatusCode),
+    #[error("answered {status}, and asks to be left alone for {:.0} s", wait.as_secs_f64())]
+    Busy { status: StatusCode, wait: Duration },
     #[error("redirects {0}")]
     Redirect(&'static str),
     #[error("redirects to another page, by a scheme that is not secure")]
     SentElsewhere,
+    #[error(
+        "sent something else in place of the file, as a network does that wants you to sign in \
+         with a browser first"
+    )]
+    Page,
+    #[error("sent the file in an encoding that is unknown or damaged: {0:?}")]
+    Encoding(String),
     #[error("ignores requests for a range of bytes")]
     IgnoresRanges,
     #[error("stopped sending")]
@@ -33,26 +45,67 @@ pub enum FetchError {
     Wrong,
 }
 
+/// What a failed fetch shows about the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Miss {
+    /// The server says that it has no such file: 404 or 410.
+    Absent,
+    /// It will not say, or give it. Buckets answer so for a missing file, and so do firewalls and
+    /// signed links for one that exists.
+    Refused,
+    /// Something came that is not the whole file: a portal's or the site's own page, or a cut body.
+    Garbled,
+    /// The server was not reached, or is not able to answer now.
+    NoAnswer,
+}
+
 impl FetchError {
-    /// Whether the server has said that it has no such file. Storage buckets say 403 for that, and
-    /// some sites send a long page, or redirect to one by plain
-    /// HTTP. A proxy that wants a login has not even asked the server.
-    pub fn means_absent(&self) -> bool {
+    /// What this shows about the file.
+    pub fn miss(&self) -> Miss {
         match self {
-            Self::Status(
-                StatusCode::REQUEST_TIMEOUT
-                | StatusCode::TOO_MANY_REQUESTS
-                | StatusCode::PROXY_AUTHENTICATION_REQUIRED,
-            ) => false,
-            Self::Status(status) => !status.is_server_error(),
-            other => matches!(other, Self::TooLong | Self::SentElsewhere),
+            Self::Status(status) => match status.as_u16() {
+                404 | 410 => Miss::Absent,
+                // A proxy that wants a login has not even asked the server.
+                407 | 408 | 425 | 429 => Miss::NoAnswer,
+                400..500 => Miss::Refused,
+                511 | ..400 => Miss::Garbled,
+                _ => Miss::NoAnswer,
+            },
+            Self::SentElsewhere
+            | Self::Page
+            | Self::Encoding(_)
+            | Self::IgnoresRanges
+            | Self::Truncated
+            | Self::TooLong
+            | Self::Wrong => Miss::Garbled,
+            Self::Unreachable(_)
+            | Self::Url(_)
+            | Self::UnusableProxy
+            | Self::Busy { .. }
+            | Self::Redirect(_)
+            | Self::Stalled => Miss::NoAnswer,
         }
+    }
+
+    /// Whether the server has said that it has no such file. Storage buckets say 403 for that, and
+    /// some sites send a long page, or redirect to one by plain HTTP.
+    pub fn means_absent(&self) -> bool {
+        matches!(self.miss(), Miss::Absent | Miss::Refused)
+            || matches!(self, Self::TooLong | Self::SentElsewhere)
+            || matches!(self, Self::Status(status) if status.as_u16() < 400)
     }
 
     /// Whether the same request may well succeed in a moment.
     pub(crate) fn may_pass(&self) -> bool {
-        !self.means_absent()
-            && !matches!(self, Self::Redirect(_) | Self::IgnoresRanges | Self::UnusableProxy)
+        let is_lasting = matches!(
+            self,
+            Self::Url(_)
+                | Self::UnusableProxy
+                | Self::Redirect(_)
+                | Self::IgnoresRanges
+                | Self::TooLong
+        );
+        !is_lasting && matches!(self.miss(), Miss::Garbled | Miss::NoAnswer)
     }
 }
 

@@ -18,11 +18,13 @@ mod passwords;
 mod planner;
 mod proxy;
 mod ranges;
+mod request;
+mod retry;
 mod throttle;
 mod uplink;
 
-pub use client::{Client, Delivery, LazyClient, SmallFile};
-pub use error::FetchError;
+pub use client::{Client, Delivery, LazyClient, SmallFile, Wanted};
+pub use error::{FetchError, Miss};
 pub use need::{Goal, Reason};
 pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, WebUrl};
 use reqwest::Url;
 
 /// A range of one file on a mirror.
@@ -14,12 +14,12 @@ pub(crate) struct Piece {
 
 /// The pieces that make up a generation, in order. `mirror` is the patch's own URL, so a folder's
 /// files lie under it, and a studio uploads the folder as it is.
-pub(crate) fn pieces(manifest: &Manifest, mirror: &Url, generation: u32) -> Vec<Piece> {
+pub(crate) fn pieces(manifest: &Manifest, mirror: &WebUrl, generation: u32) -> Vec<Piece> {
     let layout = manifest.layout();
     let from = layout.offset(generation);
     let to = from + layout.file_len(generation) as u64;
     let Some(listing) = manifest.listing() else {
-        return vec![Piece { url: mirror.clone(), range: from..to }];
+        return vec![Piece { url: mirror.clone().into(), range: from..to }];
     };
     let spans = listing.entries().iter().scan(0, |end, entry| {
         *end += entry.size();
@@ -27,13 +27,7 @@ pub(crate) fn pieces(manifest: &Manifest, mirror: &Url, generation: u32) -> Vec<
     });
     let touched = spans.filter(|&(_, start, end)| start.max(from) < end.min(to));
     let piece = |(entry, start, end): (&patchswarm_trust::Entry, u64, u64)| {
-        let mut url = mirror.clone();
-        if let Ok(mut path) = url.path_segments_mut() {
-            path.pop_if_empty().extend(entry.path.split('/'));
-        }
-        // Amazon S3 would read a plus as a space.
-        let (base, own) = url.path().split_at(mirror.path().trim_end_matches('/').len());
-        url.set_path(&format!("{base}{}", own.replace('+', "%2B")));
+        let url = mirror.inside(&entry.path).into();
         Piece { url, range: start.max(from) - start..end.min(to) - start }
     };
     touched.map(piece).collect()

@@ -66,7 +66,7 @@ fn no_mutated_answer_to_a_fetch_causes_a_panic() {
     let (publisher, layout) = (Identity::from_bytes(&[1; 32]), Layout::new(64, 64).unwrap());
     let manifest =
         Manifest::publish(&PATCH[..], layout, Terms::example(publisher.id()), &publisher);
-    let (manifest, client) = (manifest.unwrap(), Client::new().unwrap());
+    let (manifest, client) = (manifest.unwrap(), Client::direct().unwrap());
     let (url, throttle) = (format!("http://{site}/patch"), Throttle::default());
     let fetch = async {
         let mut whole = [0; 2];

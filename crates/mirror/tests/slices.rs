@@ -57,7 +57,7 @@ fn serve_unless(
 fn limited() -> (Client, Throttle) {
     let throttle = Throttle::default();
     throttle.set_limit(Some(LIMIT.0));
-    (Client::new().unwrap(), throttle)
+    (Client::direct().unwrap(), throttle)
 }
 
 fn manifest() -> Manifest {

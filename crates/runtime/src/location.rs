@@ -4,8 +4,8 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, without_password};
-use patchswarm_trust::{Change, Manifest, PeerId, Statement, StatementError};
+use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, Wanted, without_password};
+use patchswarm_trust::{Change, Manifest, PeerId, Statement, StatementError, WebUrl};
 use tokio::time::{sleep, timeout};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
@@ -20,6 +20,16 @@ pub(crate) const ENQUIRY_MAX: Duration = Duration::from_secs(10);
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+
+/// Five tries span up to 4 s, so a player that is offline soon hears so. A server that asks for
+/// more time gets up to a minute and a half.
+const MANIFEST: Wanted = Wanted {
+    len_max: SMALL_FILE_MAX as usize,
+    begins_right: Manifest::looks_like_file,
+    is_whole: |bytes| Manifest::from_bytes(bytes).is_ok(),
+    tries: 5,
+    within: Duration::from_secs(90),
+};
 
 const FETCHING_EVERY: Duration = Duration::from_secs(1);
 
@@ -102,14 +112,16 @@ pub fn is_url(location: &Path) -> bool {
 
 /// Where the publisher's statement belongs: beside a manifest, or beside the patch on a mirror.
 pub fn statement_location(beside: &Path) -> PathBuf {
-    let Some(url) = as_url(beside) else {
-        return files::with_suffix(beside, ".statement");
-    };
-    let url = url.split_once('#').map_or(url, |(url, _fragment)| url);
-    let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
-    let path = path.trim_end_matches('/');
-    let is_host_only = path.matches('/').count() == 2;
-    format!("{path}{}.statement{query}", if is_host_only { "/patch" } else { "" }).into()
+    with_suffix(beside, ".statement")
+}
+
+/// A URL that cannot be parsed is left as it is, and fails when it is fetched.
+fn with_suffix(location: &Path, suffix: &str) -> PathBuf {
+    match as_url(location).map(WebUrl::parse) {
+        Some(Ok(url)) => url.with_suffix(suffix).to_string().into(),
+        Some(Err(_)) => location.into(),
+        None => files::with_suffix(location, suffix),
+    }
 }
 
 /// A mirror's statements, unchecked. An error does not say that there are none.
@@ -189,11 +201,7 @@ pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
 /// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
 /// file. A program of version 1 takes a file that holds both for none.
 pub fn servers_location(statement: &Path) -> PathBuf {
-    let Some(url) = as_url(statement) else {
-        return files::with_suffix(statement, ".servers");
-    };
-    let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
-    format!("{path}.servers{query}").into()
+    with_suffix(statement, ".servers")
 }
 
 /// The same as [`read_statements`] and, if there is a withdrawal, the [list](servers_location) beside it
@@ -270,8 +278,7 @@ pub(crate) fn unless_damaged(
 
 /// A URL that is like this statement's, and at which nobody uploads anything.
 fn absent_twin(url: &str) -> String {
-    let (path, query) = url.split_at(url.find('?').unwrap_or(url.len()));
-    format!("{path}.absent.statement{query}")
+    with_suffix(url.as_ref(), ".absent.statement").to_string_lossy().into_owned()
 }
 
 fn failure_at(url: &str) -> impl FnOnce(FetchError) -> Error {
@@ -289,7 +296,7 @@ fn fetch_manifest(
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
     let file = on_the_web(url, controls, tell, async |client, throttle| {
-        client.get_small(url, SMALL_FILE_MAX as usize, throttle).await.map_err(failure_at(url))
+        client.get_fresh(url, &MANIFEST, throttle).await.map_err(failure_at(url))
     })?;
     let manifest = Manifest::from_bytes(&file.bytes)
         .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })?;

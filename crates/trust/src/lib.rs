@@ -44,6 +44,7 @@ mod terms;
 mod ticket;
 mod time;
 mod tree;
+mod web_url;
 
 pub use audit::{Audit, AuditId, Blend, CHUNK_COLUMNS, Review, Scope, first_difference};
 pub use batch::{BatchSignature, VerifiedBatches};
@@ -69,7 +70,8 @@ pub use stamp::{Fresh, Stamp};
 pub use stand_in::take_signature_counts;
 pub use statement::{Change, Statement, StatementError};
 pub use survey::{Answer, Standing, Survey};
-pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError, is_mirror_url};
+pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
 pub use ticket::Ticket;
 pub use time::{OriginTimes, TimeBounds};
 pub use tree::Opening;
+pub use web_url::{UrlError, WebUrl};

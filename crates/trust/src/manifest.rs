@@ -121,6 +121,7 @@ impl Manifest {
         // Before hashing, which takes a while.
         terms.check()?;
         terms.check_family(&terms.origins[0])?;
+        terms.check_mirrors()?;
         let values = generation_values(patch, layout)?;
         let file_hash = Subtree::whole(layout.size()).value_of_generations(&values);
         let spare = |index| amending::spare_key(publisher, terms.admission, file_hash, index).id();
@@ -144,6 +145,11 @@ impl Manifest {
         };
         let head = [message.as_bytes(), &publisher.sign(&message).0].concat();
         Self::from_bytes(&file_bytes(&head, &values))
+    }
+
+    /// Whether these bytes begin as a manifest's file does, and so are not a web server's own page.
+    pub fn looks_like_file(bytes: &[u8]) -> bool {
+        bytes.starts_with(crate::domain::MANIFEST_LABEL)
     }
 
     /// Reads and checks a manifest file.

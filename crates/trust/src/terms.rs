@@ -5,16 +5,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::PeerId;
+use crate::web_url::check_printable;
+use crate::{PeerId, UrlError, WebUrl};
 
 /// A peer may follow a key chain for each origin, so their number is bounded.
 pub const ORIGINS_MAX: usize = 16;
 
 /// A player may have a generation in memory for each mirror.
 pub const MIRRORS_MAX: usize = 8;
-
-/// What web servers and proxies commonly accept.
-const URL_LEN_MAX: usize = 2000;
 
 /// The longest DNS name, a colon and a port.
 const ADDRESS_LEN_MAX: usize = 253 + 1 + 5;
@@ -82,8 +80,8 @@ pub enum TermsError {
     #[error("a patch cannot have {0} mirrors; give at most {MIRRORS_MAX}")]
     MirrorCount(usize),
     /// A mirror's URL is malformed.
-    #[error("{0:?} is not a mirror's URL; write it as http://HOST/PATH or https://HOST/PATH")]
-    Mirror(String),
+    #[error("{0:?} is not a mirror's URL: {1}")]
+    Mirror(String, UrlError),
     /// The key interval is out of range.
     #[error("the key interval cannot be {0:?}; choose from 1 ms to 24 hours")]
     KeyInterval(Duration),
@@ -117,9 +115,7 @@ impl Terms {
         if self.mirrors.len() > MIRRORS_MAX {
             return Err(TermsError::MirrorCount(self.mirrors.len()));
         }
-        if let Some(url) = self.mirrors.iter().find(|url| !is_mirror_url(url)) {
-            return Err(TermsError::Mirror(url.clone()));
-        }
+        self.check_each_mirror(check_printable)?;
         if !(KEY_INTERVAL_MIN..=DURATION_MAX).contains(&self.key_interval) {
             return Err(TermsError::KeyInterval(self.key_interval));
         }
@@ -129,20 +125,23 @@ impl Terms {
         Ok(())
     }
 
+    /// Whether every mirror can work. It is a rule for signing only, so that a launch that was signed
+    /// with such a mirror can still be served, amended and withdrawn.
+    pub(crate) fn check_mirrors(&self) -> Result<(), TermsError> {
+        self.check_each_mirror(|url| WebUrl::parse_mirror(url).map(drop))
+    }
+
+    fn check_each_mirror(&self, check: fn(&str) -> Result<(), UrlError>) -> Result<(), TermsError> {
+        let mut urls = self.mirrors.iter();
+        urls.try_for_each(|url| check(url).map_err(|why| TermsError::Mirror(url.clone(), why)))
+    }
+
     /// Whether a peer that can dial `origin` can dial all of these. It is a rule for signing only:
     /// programs of version 1 signed such lists, and those launches must still be served and withdrawn.
     pub(crate) fn check_family(&self, origin: &Origin) -> Result<(), TermsError> {
         let other = self.origins.iter().find(|it| it.is_ipv6() != origin.is_ipv6());
         other.map_or(Ok(()), |it| Err(TermsError::OtherFamily(it.address.clone())))
     }
-}
-
-/// Whether this could be a mirror's URL, and is safe to print.
-pub fn is_mirror_url(url: &str) -> bool {
-    let rest = url.strip_prefix("http://").or_else(|| url.strip_prefix("https://"));
-    url.len() <= URL_LEN_MAX
-        && url.bytes().all(|byte| byte.is_ascii_graphic())
-        && rest.is_some_and(|rest| !rest.is_empty() && !rest.starts_with('/'))
 }
 
 /// Whether every peer could dial this, and make a relay's URL of it. It is then also safe to print.
@@ -228,6 +227,15 @@ mod tests {
         {
             assert!(!accepts(bad, 1), "{bad:?}");
         }
+    }
+
+    #[test]
+    fn a_mirror_that_can_never_work_is_not_signed_but_is_still_read() {
+        let terms = Terms { mirrors: vec!["http://cdn:99999/a".into()], ..terms() };
+        assert_eq!(terms.check(), Ok(()));
+        let (layout, key) = (crate::Layout::new(0, 64), crate::Identity::from_bytes(&[1; 32]));
+        let refusal = crate::Manifest::publish(&[][..], layout.unwrap(), terms, &key).unwrap_err();
+        assert!(refusal.to_string().contains("invalid port"), "{refusal}");
     }
 
     #[test]

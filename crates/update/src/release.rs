@@ -27,11 +27,12 @@ impl Release {
         Ok(Self { manifest, index })
     }
 
-    /// The URL of the payloads on a mirror, which may be given as that of the public folder.
+    /// The URL of the payloads on a mirror, which may be given as that of the public folder. One
+    /// that cannot be parsed is left as it is, for whoever uses it to refuse.
     pub fn payloads_url(mirror: &str) -> String {
-        match mirror.ends_with(Self::PAYLOADS) || mirror.contains('?') {
-            true => mirror.into(),
-            false => format!("{}/{}", mirror.trim_end_matches('/'), Self::PAYLOADS),
+        match patchswarm_trust::WebUrl::parse(mirror) {
+            Ok(url) if url.file_name() != Self::PAYLOADS => url.inside(Self::PAYLOADS).to_string(),
+            _ => mirror.into(),
         }
     }
 

@@ -22,7 +22,7 @@ fn a_rewrite_ends_though_its_manifest_is_no_longer_on_the_web() {
 
 #[test]
 fn a_rewrite_ends_though_its_manifests_url_gives_a_web_page() {
-    assert_a_rewrite_ends_despite(200, |_| b"<html>".into(), (3, "manifest"));
+    assert_a_rewrite_ends_despite(200, |_| b"<html>".into(), (7, "sign in"));
 }
 
 #[test]

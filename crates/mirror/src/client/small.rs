@@ -1,99 +1,203 @@
-//! Files that are fetched whole: manifests and statements.
+//! Small files that may change, and are fetched whole: manifests and statements.
+
+use std::time::Duration;
 
 use reqwest::Url;
+use reqwest::header::HeaderValue;
+use tokio::time::{Instant, sleep};
 
-use super::{Client, parse};
-use crate::body::Body;
+use super::Client;
+use crate::body::{Body, STALL};
+use crate::request::Request;
+use crate::retry::Backoff;
 use crate::throttle::Prepaid;
 use crate::{FetchError, Throttle};
 
-/// What [`Client::get_small`] brings.
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+
+/// So much is enough to tell a file by its start.
+const START_LEN: usize = 64;
+
+/// How to know a file, and how long to try for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Wanted {
+    /// The most that such a file holds.
+    pub len_max: usize,
+    /// Whether its first 64 bytes, or all if it has fewer, are those of such a file. If they are not,
+    /// the answer is somebody's page.
+    pub begins_right: fn(&[u8]) -> bool,
+    /// Whether nothing is missing at its end. Asked only if the server has not marked the end.
+    pub is_whole: fn(&[u8]) -> bool,
+    /// A failure that may pass is followed by another try, up to this many in all. One that has
+    /// brought a part of the file, which the next can go on from, does not count.
+    pub tries: u32,
+    /// No try that counts begins later than this after the first.
+    pub within: Duration,
+}
+
+/// What [`Client::get_fresh`] brings.
 #[derive(Debug)]
 pub struct SmallFile {
-    /// The whole file.
+    /// The whole file, decoded.
     pub bytes: Vec<u8>,
     /// Where it lies, if the server redirected us.
     pub moved_to: Option<String>,
 }
 
+/// A file as far as it has come.
+struct Download<'a> {
+    wanted: &'a Wanted,
+    throttle: &'a Throttle,
+    /// Its URL is the one that answered last.
+    request: Request,
+    bytes: Vec<u8>,
+    /// That of the file from which those came.
+    version: Option<(u64, [Option<HeaderValue>; 2])>,
+}
+
 impl Client {
-    /// Fetches a whole file of at most `len_max` bytes.
+    /// Fetches a file as its server has it now, past any cache that heeds the request.
+    /// [`FetchError::miss`] says what a failure shows.
+    pub async fn get_fresh(
+        &self,
+        url: &str,
+        wanted: &Wanted,
+        throttle: &Throttle,
+    ) -> Result<SmallFile, FetchError> {
+        let url = Url::from(patchswarm_trust::WebUrl::parse(url)?);
+        let request = Request { url: url.clone(), range: None, is_fresh: true, wait: STALL };
+        let mut file = Download { wanted, throttle, request, bytes: Vec::new(), version: None };
+        let (mut began, mut backoff) = (Instant::now(), Backoff(FIRST_PAUSE));
+        let (mut tries, mut most) = (0, 0);
+        while let Err(error) = file.complete(self, &url).await {
+            if !file.can_go_on() {
+                file.bytes.clear();
+            }
+            if file.bytes.len() >= most + crate::body::TRICKLE_BYTES {
+                (most, began, backoff) = (file.bytes.len(), Instant::now(), Backoff(FIRST_PAUSE));
+            } else {
+                tries += 1;
+            }
+            let pause = backoff.after(&error);
+            if !error.may_pass() || tries >= wanted.tries || began.elapsed() + pause > wanted.within
+            {
+                return Err(error);
+            }
+            if matches!(error, FetchError::Stalled) {
+                file.request.wait = wanted.within.clamp(STALL, file.request.wait * 2);
+            }
+            sleep(pause).await;
+            file.request.url = url.clone();
+        }
+        let answered = file.request.url;
+        Ok(SmallFile { bytes: file.bytes, moved_to: (answered != url).then(|| answered.into()) })
+    }
+
+    /// Asks once for whatever lies at a URL.
     pub async fn get_small(
         &self,
         url: &str,
         len_max: usize,
         throttle: &Throttle,
     ) -> Result<SmallFile, FetchError> {
-        let url = parse(url)?;
-        if throttle.has_limit()
-            && let Some(file) = self.get_in_slices(&url, len_max, throttle).await?
-        {
-            return Ok(file);
+        let (any, within) = (|_: &[u8]| true, Duration::ZERO);
+        let wanted = Wanted { len_max, begins_right: any, is_whole: any, tries: 1, within };
+        self.get_fresh(url, &wanted, throttle).await
+    }
+}
+
+impl Download<'_> {
+    async fn complete(&mut self, client: &Client, url: &Url) -> Result<(), FetchError> {
+        let is_sliced = self.throttle.has_limit() || !self.bytes.is_empty();
+        if !(is_sliced && self.complete_by_ranges(client).await?) {
+            (self.request.url, self.request.range) = (url.clone(), None);
+            let body = client.send(&self.request).await?;
+            self.take_whole(body, Prepaid::default()).await?;
         }
-        let (mut body, mut bytes) = (Body::get(&self.0, &url, None).await?, Vec::new());
-        append(&mut bytes, &mut body, len_max, throttle, Prepaid::default()).await?;
-        Ok(SmallFile::new(bytes, &url, body.url))
+        match (self.wanted.begins_right)(&self.bytes[..self.bytes.len().min(START_LEN)]) {
+            true => Ok(()),
+            false if self.bytes.is_empty() => Err(FetchError::Truncated),
+            false => Err(self.reject()),
+        }
     }
 
-    /// `None` if the server's ranges are not plainly those of one file, as when it is replaced meanwhile,
-    /// or if a slice after the first fails.
-    async fn get_in_slices(
-        &self,
-        url: &Url,
-        len_max: usize,
-        throttle: &Throttle,
-    ) -> Result<Option<SmallFile>, FetchError> {
-        let (mut bytes, mut from, mut first) = (Vec::new(), url.clone(), None);
-        let mut end = len_max as u64;
-        while (bytes.len() as u64) < end {
-            let start = bytes.len() as u64;
-            let (mut body, prepaid) = match self.ask(&from, start..end, throttle).await {
-                Err(_) if start > 0 => return Ok(None),
+    /// `false` if the server's ranges are not plainly those of one file, as when it is replaced
+    /// meanwhile, or if a later one fails and we cannot go on from there.
+    async fn complete_by_ranges(&mut self, client: &Client) -> Result<bool, FetchError> {
+        loop {
+            let start = self.bytes.len() as u64;
+            let known = self.version.as_ref().filter(|_| start > 0);
+            let end = known.map_or(self.wanted.len_max as u64, |it| it.0);
+            if start >= end {
+                return Ok(true);
+            }
+            self.request.range = Some(start..end);
+            match self.take_range(client).await {
+                Ok(None) => {}
+                Ok(Some(is_complete)) => return Ok(is_complete),
                 // An empty file has no range.
-                Err(FetchError::Status(status)) if status == 416 => return Ok(None),
-                asked => asked?,
-            };
-            if !body.is_range() {
-                bytes.clear();
-                append(&mut bytes, &mut body, len_max, throttle, prepaid).await?;
-                return Ok(Some(SmallFile::new(bytes, url, body.url)));
+                Err(FetchError::Status(status)) if status == 416 => return Ok(false),
+                Err(error) if start > 0 && self.wanted.tries <= 1 && error.may_pass() => {
+                    return Ok(false);
+                }
+                Err(error) if start > 0 && !error.may_pass() => return Ok(false),
+                Err(error) => return Err(error),
             }
-            let version = body.version().filter(|it| it == first.get_or_insert_with(|| it.clone()));
-            let Some((len, _)) = version else { return Ok(None) };
-            end = (len <= len_max as u64).then_some(len).ok_or(FetchError::TooLong)?;
-            let expected = end.min(start + prepaid.bytes);
-            match append(&mut bytes, &mut body, len_max, throttle, prepaid).await {
-                Err(_) if start > 0 => return Ok(None),
-                appended => appended?,
-            }
-            if bytes.len() as u64 != expected {
-                return Ok(None);
-            }
-            from = body.url;
         }
-        Ok(Some(SmallFile::new(bytes, url, from)))
     }
-}
 
-impl SmallFile {
-    fn new(bytes: Vec<u8>, asked: &Url, answered: Url) -> Self {
-        Self { bytes, moved_to: (answered != *asked).then(|| answered.into()) }
-    }
-}
-
-async fn append(
-    bytes: &mut Vec<u8>,
-    body: &mut Body,
-    len_max: usize,
-    throttle: &Throttle,
-    mut prepaid: Prepaid,
-) -> Result<(), FetchError> {
-    while let Some(chunk) = body.read().await? {
-        if bytes.len() + chunk.len() > len_max {
+    /// `None` if it has added to the file. Otherwise, whether it has brought the whole in its place.
+    async fn take_range(&mut self, client: &Client) -> Result<Option<bool>, FetchError> {
+        let start = self.bytes.len() as u64;
+        let (mut body, prepaid) = client.ask(&self.request, self.throttle).await?;
+        if !body.is_range() {
+            return self.take_whole(body, prepaid).await.map(|()| Some(true));
+        }
+        if start == 0 {
+            self.version = body.file_version();
+        }
+        let is_same = self.version.is_some() && self.version == body.file_version();
+        let range = body.content_range().filter(|(range, _)| is_same && range.start == start);
+        let Some((range, Some(len))) = range else { return Ok(Some(false)) };
+        if len > self.wanted.len_max as u64 {
             return Err(FetchError::TooLong);
         }
-        bytes.extend_from_slice(&chunk);
-        throttle.pass(chunk.len(), &mut prepaid).await;
+        self.append(&mut body, prepaid).await?;
+        self.request.url = body.url;
+        Ok((self.bytes.len() as u64 != range.end || range.end > len).then_some(false))
     }
-    Ok(())
+
+    async fn take_whole(&mut self, mut body: Body, prepaid: Prepaid) -> Result<(), FetchError> {
+        (self.bytes, self.version) = (Vec::new(), body.file_version());
+        self.append(&mut body, prepaid).await?;
+        let may_be_cut = !body.is_framed() && (self.wanted.begins_right)(&self.bytes);
+        if may_be_cut && !(self.wanted.is_whole)(&self.bytes) {
+            return Err(FetchError::Truncated);
+        }
+        self.request.url = body.url;
+        Ok(())
+    }
+
+    async fn append(&mut self, body: &mut Body, mut prepaid: Prepaid) -> Result<(), FetchError> {
+        while let Some(chunk) = body.read(usize::MAX).await? {
+            self.bytes.extend_from_slice(&chunk);
+            if self.bytes.get(..START_LEN).is_some_and(|start| !(self.wanted.begins_right)(start)) {
+                return Err(self.reject());
+            } else if self.bytes.len() > self.wanted.len_max {
+                return Err(FetchError::TooLong);
+            }
+            self.throttle.pass(chunk.len(), &mut prepaid).await;
+        }
+        Ok(())
+    }
+
+    fn reject(&mut self) -> FetchError {
+        self.bytes.clear();
+        FetchError::Page
+    }
+
+    /// Only if the server marks the file's version can a later range be known to be of the same file.
+    fn can_go_on(&self) -> bool {
+        self.version.as_ref().is_some_and(|(_, marks)| marks.iter().any(Option::is_some))
+    }
 }

@@ -1,0 +1,99 @@
+//! One request and its redirects. Whatever a server sends, they take bounded time.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, LOCATION, PRAGMA, RANGE};
+use reqwest::{Response, StatusCode, Url};
+use tokio::time::timeout;
+
+use crate::body::Body;
+use crate::{Client, FetchError};
+
+/// More are taken for a loop.
+const REDIRECTS_MAX: usize = 10;
+
+/// What to ask a server for.
+#[derive(Clone)]
+pub(crate) struct Request {
+    pub(crate) url: Url,
+    pub(crate) range: Option<Range<u64>>,
+    /// The file may change, so a cache must ask the server.
+    pub(crate) is_fresh: bool,
+    /// How long the answer may take to begin.
+    pub(crate) wait: Duration,
+}
+
+impl Client {
+    pub(crate) async fn send(&self, request: &Request) -> Result<Body, FetchError> {
+        let answer = timeout(request.wait, self.follow(request)).await;
+        let (response, url) = answer.map_err(|_| FetchError::Stalled)??;
+        match response.status() {
+            // A proxy that has changed the headers may say 203 for 200.
+            StatusCode::OK
+            | StatusCode::NON_AUTHORITATIVE_INFORMATION
+            | StatusCode::PARTIAL_CONTENT => Body::new(response, url, request.wait),
+            status => Err(self.busy.note(&url, status, response.headers())),
+        }
+    }
+
+    /// The library would follow redirects too, but would log in to a proxy only for the first request.
+    async fn follow(&self, request: &Request) -> Result<(Response, Url), FetchError> {
+        let mut url = request.url.clone();
+        for _ in 0..=REDIRECTS_MAX {
+            crate::proxy::check(&url)?;
+            self.busy.check(&url)?;
+            // A range of a compressed copy would be of no use.
+            let mut get = self.http.get(url.clone()).header(ACCEPT_ENCODING, "identity");
+            if let Some(range) = &request.range {
+                get = get.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+            }
+            if request.is_fresh {
+                get = get.header(CACHE_CONTROL, "no-cache").header(PRAGMA, "no-cache");
+            }
+            let response = get.send().await?;
+            if !matches!(response.status().as_u16(), 301..=303 | 307 | 308) {
+                return Ok((response, url));
+            }
+            let location = response.headers().get(LOCATION).map(|it| it.as_bytes());
+            url = redirected(&url, location.and_then(|it| str::from_utf8(it).ok()))?;
+        }
+        Err(FetchError::Redirect("too many times"))
+    }
+}
+
+fn redirected(from: &Url, location: Option<&str>) -> Result<Url, FetchError> {
+    let to = location.and_then(|location| from.join(location).ok());
+    let mut to = to.ok_or(FetchError::Redirect("to no proper URL"))?;
+    // Whoever is on the path could change a manifest, or hide a withdrawal.
+    if to.scheme() != "https" && to.scheme() != from.scheme() {
+        let name = from.path().rsplit('/').next().unwrap_or_default();
+        return Err(match to.as_str().contains(name) {
+            true => FetchError::Redirect("to a scheme that is not secure"),
+            false => FetchError::SentElsewhere,
+        });
+    }
+    // A login is for one site only. Joining drops it whenever the location names a host.
+    if to.origin() == from.origin() && to.username().is_empty() {
+        to.set_username(from.username()).and(to.set_password(from.password())).ok();
+    }
+    to.set_fragment(from.fragment());
+    Ok(to)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_redirect_keeps_a_login_within_its_site_and_never_leaves_https() {
+        let from = Url::parse("https://me:pw@a/b").unwrap();
+        let to = |location| redirected(&from, Some(location)).ok().map(String::from);
+        for same in ["/c", "//a/c", "https://a:443/c"] {
+            assert_eq!(to(same).unwrap(), "https://me:pw@a/c");
+        }
+        assert_eq!(to("//other/c").unwrap(), "https://other/c");
+        assert_eq!(to("https://a:1/c").unwrap(), "https://a:1/c");
+        assert_eq!([to("http://a/c"), to("http:c"), to("file:///c")], [None, None, None]);
+    }
+}

@@ -1,0 +1,107 @@
+//! A small file that may change is fetched afresh, and each way of failing is told from the others.
+
+mod web;
+
+use std::time::Duration;
+
+use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted};
+
+use self::web::{Server, answer, cut, encoded, part};
+
+const ONCE: Wanted = Wanted {
+    len_max: 200_000,
+    begins_right: |bytes| bytes.starts_with(b"file"),
+    is_whole: |bytes| bytes.ends_with(b"end"),
+    tries: 1,
+    within: Duration::from_secs(100),
+};
+const THRICE: Wanted = Wanted { tries: 3, ..ONCE };
+
+fn file(version: u8) -> Vec<u8> {
+    let middle = (0..100_000).map(|at| (at % 251) as u8 ^ version);
+    b"file".iter().copied().chain(middle).chain(*b"end").collect()
+}
+
+async fn fetch(server: &Server, wanted: &Wanted) -> Result<Vec<u8>, FetchError> {
+    let (client, throttle) = (Client::direct().unwrap(), Throttle::default());
+    client.get_fresh(&server.url, wanted, &throttle).await.map(|it| it.bytes)
+}
+
+#[tokio::test]
+async fn caches_are_told_to_ask_the_server_also_after_a_redirect() {
+    let server = Server::start(|asked| match asked.number {
+        0 => answer("302 \r\nLocation: /elsewhere", b""),
+        _ => answer("200 ", &file(0)),
+    });
+    assert!(fetch(&server, &ONCE).await.unwrap() == file(0));
+    let requests = server.requests();
+    let is_fresh = requests.iter().map(|it| it.lines.contains(&"cache-control: no-cache".into()));
+    assert_eq!(Vec::from_iter(is_fresh), [true, true]);
+}
+
+#[tokio::test]
+async fn each_kind_of_failure_is_told_apart_and_only_those_that_may_pass_are_tried_again() {
+    let unframed = [b"HTTP/1.0 200 \r\n\r\n", &file(0)[..]].concat();
+    for (sent, miss, requests) in [
+        (answer("404 ", b""), Miss::Absent, 1),
+        (answer("410 ", b""), Miss::Absent, 1),
+        (answer("401 ", b""), Miss::Refused, 1),
+        (answer("403 \r\nRetry-After: 1", b""), Miss::Refused, 1),
+        (answer("200 ", b"<html>Sign in"), Miss::Garbled, 3),
+        (answer("200 ", &[b'<'; 300_000]), Miss::Garbled, 3),
+        (answer("200 ", b""), Miss::Garbled, 3),
+        (answer("511 ", b"<html>Sign in"), Miss::Garbled, 3),
+        (answer("200 \r\nContent-Encoding: gzip", &file(0)), Miss::Garbled, 3),
+        (cut(answer("200 ", &file(0)), 50_000), Miss::Garbled, 3),
+        (cut(unframed, 50_000), Miss::Garbled, 3),
+        (answer("200 ", &file(0).repeat(2)), Miss::Garbled, 1),
+        (answer("407 ", b""), Miss::NoAnswer, 3),
+        (answer("429 ", b""), Miss::NoAnswer, 3),
+        (answer("503 ", b""), Miss::NoAnswer, 3),
+        (Vec::new(), Miss::NoAnswer, 3),
+    ] {
+        let server = Server::start(move |_| sent.clone());
+        let error = fetch(&server, &THRICE).await.unwrap_err();
+        assert_eq!((error.miss(), server.requests().len()), (miss, requests), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_stored_compressed_is_decoded_within_its_limit() {
+    for encoding in ["gzip", "X-Gzip", "gzip,aws-chunked", "deflate", "br", "zstd"] {
+        let head = format!("200 \r\nContent-Encoding: {encoding}");
+        let whole = answer(&head, &encoded(encoding, &file(0)).await);
+        let server = Server::start(move |_| whole.clone());
+        assert!(fetch(&server, &ONCE).await.unwrap() == file(0), "{encoding}");
+        let short = fetch(&server, &Wanted { len_max: 99_999, ..ONCE }).await;
+        assert!(matches!(short, Err(FetchError::TooLong)));
+    }
+}
+
+#[tokio::test]
+async fn no_request_goes_to_a_site_before_the_time_that_it_has_named() {
+    let server = Server::start(|asked| match asked.number {
+        0 => answer("503 \r\nRetry-After: 2", b""),
+        _ => answer("200 ", &file(0)),
+    });
+    let (client, throttle) = (Client::direct().unwrap(), Throttle::default());
+    for _ in 0..3 {
+        let error = client.get_fresh(&server.url, &ONCE, &throttle).await.unwrap_err();
+        assert!(matches!(error, FetchError::Busy { .. }), "{error}");
+    }
+    assert!(client.get_fresh(&server.url, &THRICE, &throttle).await.unwrap().bytes == file(0));
+    let requests = server.requests();
+    assert!(requests.len() == 2 && requests[1].at - requests[0].at >= Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_file_comes_through_connections_that_all_break_and_is_no_mix_of_two_versions() {
+    for replaced_at in [usize::MAX, 2] {
+        let server = Server::start(move |asked| {
+            let version = u8::from(asked.number >= replaced_at);
+            let tag = format!("\r\nETag: \"{version}\"");
+            cut(part(&file(version), asked.range(), &tag), 30_000)
+        });
+        assert!(fetch(&server, &THRICE).await.unwrap() == file(u8::from(replaced_at == 2)));
+    }
+}
