@@ -103,6 +103,21 @@ pub struct Excuses {
     pub no_findable_path: Vec<LatePair>,
 }
 
+impl Excuses {
+    pub(crate) fn add(&mut self, other: Self) {
+        self.dropped_unchecked += other.dropped_unchecked;
+        self.block_rotted += other.block_rotted;
+        self.witness_died += other.witness_died;
+        self.witness_finished += other.witness_finished;
+        self.witness_halted += other.witness_halted;
+        self.no_key += other.no_key;
+        self.holder_rotted += other.holder_rotted;
+        self.injector_left += other.injector_left;
+        self.run_ended += other.run_ended;
+        self.no_findable_path.extend(other.no_findable_path);
+    }
+}
+
 /// An honest peer that left an injector in for more than two key intervals.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct LatePair {
@@ -135,6 +150,23 @@ pub struct Proofs {
     pub lapses: u64,
     /// Suspensions that went on after the harness had erased the last honest copy of their proof.
     pub last_copy_erased: u64,
+}
+
+impl Proofs {
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.calls += other.calls;
+        self.questions += other.questions;
+        self.extensions += other.extensions;
+        self.lapses += other.lapses;
+        self.last_copy_erased += other.last_copy_erased;
+        for (longest, theirs) in [
+            (&mut self.player_wait_max_intervals, other.player_wait_max_intervals),
+            (&mut self.source_wait_max_intervals, other.source_wait_max_intervals),
+            (&mut self.extension_max_intervals, other.extension_max_intervals),
+        ] {
+            *longest = longest.max(theirs);
+        }
+    }
 }
 
 /// Whom honest peers cut off for one kind of fault.

@@ -77,6 +77,8 @@ struct Files<'a> {
 }
 
 impl Source for Files<'_> {
+    const PEERS_AT_ONCE: usize = usize::MAX;
+
     fn replay(&self, peer: PeerIndex, visit: impl FnMut(&Line)) -> Result<(), String> {
         // A peer that was killed as it started has no file. Whether it should have written
         // something is decided as for an empty one.

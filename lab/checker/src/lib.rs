@@ -17,6 +17,7 @@ mod life;
 mod local;
 mod name;
 pub mod page;
+mod parallel;
 mod records;
 pub mod report;
 mod share;
@@ -32,7 +33,7 @@ use patchswarm_scenario::{Bound, Plan, Timeline};
 use patchswarm_trust::Manifest;
 
 pub use folder::{check_folder, summarise_folder};
-pub use records::Record;
+pub use records::{Record, Recorded};
 pub use report::Report;
 pub use share::{ShareSummary, check_shares};
 pub use summary::Summary;
@@ -84,7 +85,7 @@ pub enum CheckError {
 }
 
 /// Judges a launch held in memory. `records` follows [`Plan::peers`].
-pub fn check(run: &Run, patch: &[u8], records: &[Record]) -> Result<Report, CheckError> {
+pub fn check(run: &Run, patch: &[u8], records: &[impl Recorded]) -> Result<Report, CheckError> {
     let Run { plan, bound, timeline, manifest, byte_scale } = *run;
     let source = records::InMemory { patch, records };
     let summary = local::summarise(plan, timeline, manifest, byte_scale, &source)?;

@@ -1,5 +1,6 @@
 //! A short name for a peer.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use patchswarm_trust::PeerId;
@@ -7,12 +8,25 @@ use serde::{Deserialize, Serialize};
 
 /// The first eight bytes of a peer's key: enough to tell a launch's peers apart, in a quarter of
 /// the space. Proofs are matched to expulsions by the whole key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Name([u8; 8]);
 
 impl Name {
     pub(crate) fn of(key: &[u8; 32]) -> Self {
         Self(std::array::from_fn(|at| key[at]))
+    }
+}
+
+/// The order of the bytes, in one comparison.
+impl Ord for Name {
+    fn cmp(&self, other: &Self) -> Ordering {
+        u64::from_be_bytes(self.0).cmp(&u64::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for Name {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -3,9 +3,20 @@
 use patchswarm_protocol::Line;
 use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::Proof;
-use rayon::prelude::*;
 
-/// What one simulated peer leaves behind.
+/// What one peer has left behind, in memory.
+pub trait Recorded: Sync {
+    /// Goes through all its runs, in order.
+    fn replay(&self, visit: impl FnMut(&Line));
+
+    /// The proofs on its disk at the end.
+    fn proofs(&self) -> Vec<Proof>;
+
+    /// Those that were on it before a wipe or a rollback.
+    fn erased_proofs(&self) -> Vec<Proof>;
+}
+
+/// The plainest way to be [`Recorded`].
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     /// All its runs, in order.
@@ -16,6 +27,20 @@ pub struct Record {
     pub erased_proofs: Vec<Proof>,
 }
 
+impl Recorded for Record {
+    fn replay(&self, visit: impl FnMut(&Line)) {
+        self.lines.iter().for_each(visit);
+    }
+
+    fn proofs(&self) -> Vec<Proof> {
+        self.proofs.clone()
+    }
+
+    fn erased_proofs(&self) -> Vec<Proof> {
+        self.erased_proofs.clone()
+    }
+}
+
 /// A peer's evidence, unverified.
 pub(crate) struct Proofs {
     pub(crate) kept: Vec<Proof>,
@@ -24,6 +49,10 @@ pub(crate) struct Proofs {
 
 /// The peers' records and the real patch.
 pub(crate) trait Source: Sync {
+    /// How many peers' blocks are judged together. More take more memory, and fewer more readings
+    /// of the patch.
+    const PEERS_AT_ONCE: usize;
+
     /// Goes through a peer's record, and says what is wrong with it as a file, if anything is.
     fn replay(&self, peer: PeerIndex, visit: impl FnMut(&Line)) -> Result<(), String>;
 
@@ -36,23 +65,25 @@ pub(crate) trait Source: Sync {
     fn map<T: Sync, U: Send>(&self, items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U>;
 }
 
-/// A simulation's results. Simulations that run side by side in a pool each keep to their own thread.
-pub(crate) struct InMemory<'a> {
+/// A simulation's results.
+pub(crate) struct InMemory<'a, R> {
     pub(crate) patch: &'a [u8],
-    pub(crate) records: &'a [Record],
+    pub(crate) records: &'a [R],
 }
 
-impl Source for InMemory<'_> {
+impl<R: Recorded> Source for InMemory<'_, R> {
+    const PEERS_AT_ONCE: usize = 128;
+
     fn replay(&self, peer: PeerIndex, visit: impl FnMut(&Line)) -> Result<(), String> {
-        self.records.get(peer).ok_or("there is no record")?.lines.iter().for_each(visit);
+        self.records.get(peer).ok_or("there is no record")?.replay(visit);
         Ok(())
     }
 
     fn proofs(&self, peer: PeerIndex) -> Proofs {
         let record = self.records.get(peer);
         Proofs {
-            kept: record.map(|record| record.proofs.clone()).unwrap_or_default(),
-            erased: record.map(|record| record.erased_proofs.clone()).unwrap_or_default(),
+            kept: record.map(R::proofs).unwrap_or_default(),
+            erased: record.map(R::erased_proofs).unwrap_or_default(),
         }
     }
 
@@ -63,9 +94,6 @@ impl Source for InMemory<'_> {
     }
 
     fn map<T: Sync, U: Send>(&self, items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
-        match rayon::current_thread_index() {
-            Some(_) => items.iter().map(work).collect(),
-            None => items.par_iter().map(work).collect(),
-        }
+        crate::parallel::map(items, work)
     }
 }

@@ -1,6 +1,7 @@
 //! Sets of instants, in which the promises' conditions are stated.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// Microseconds of true time from release. Origins may start before it.
 pub(crate) type Time = i64;
@@ -21,7 +22,7 @@ pub(crate) fn seconds(time: Time) -> f64 {
 }
 
 /// From one instant up to, but not including, another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub(crate) from: Time,
     pub(crate) until: Time,
@@ -41,9 +42,9 @@ impl Span {
     }
 }
 
-/// Spans in order, none empty and no two touching.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Spans(Vec<Span>);
+/// Spans in order, none empty and no two touching. Most have one, and then allocate nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Spans(SmallVec<[Span; 1]>);
 
 impl Spans {
     pub(crate) fn iter(&self) -> impl Iterator<Item = Span> + '_ {
@@ -67,6 +68,9 @@ impl Spans {
     }
 
     pub(crate) fn minus(&self, other: &Self) -> Self {
+        if self.0.is_empty() {
+            return Self::default();
+        }
         let starts = std::iter::once(DAWN).chain(other.iter().map(|span| span.until));
         let ends = other.iter().map(|span| span.from).chain([NEVER]);
         self.and(&starts.zip(ends).map(|(from, until)| Span::new(from, until)).collect())
@@ -117,7 +121,8 @@ impl From<Span> for Spans {
 /// The union of spans given in any order.
 impl FromIterator<Span> for Spans {
     fn from_iter<I: IntoIterator<Item = Span>>(spans: I) -> Self {
-        let mut spans: Vec<_> = spans.into_iter().filter(|span| span.len() > 0).collect();
+        let mut spans: SmallVec<[Span; 1]> =
+            spans.into_iter().filter(|span| span.len() > 0).collect();
         spans.sort_unstable();
         spans.dedup_by(|next, kept| {
             let touches = next.from <= kept.until;
@@ -126,6 +131,7 @@ impl FromIterator<Span> for Spans {
             }
             touches
         });
+        spans.shrink_to_fit();
         Self(spans)
     }
 }
@@ -170,7 +176,7 @@ mod tests {
     #[test]
     fn set_operations_agree_with_single_instants() {
         let (a, b) = (spans(&[(8, 12), (0, 3), (2, 5), (5, 6), (7, 7)]), spans(&[(1, 2), (4, 9)]));
-        assert_eq!(a.0, list(&[(0, 6), (8, 12)]));
+        assert_eq!(a.0[..], list(&[(0, 6), (8, 12)]));
         let holds = |spans: &Spans, time| spans.iter().any(|span| span.contains(time));
         for time in -1..14 {
             assert_eq!(holds(&a.and(&b), time), holds(&a, time) && holds(&b, time));

@@ -3,7 +3,7 @@
 //! Nothing here grows with the number of blocks: only with generations, neighbours, expulsions and
 //! keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use patchswarm_protocol::Fault;
 use patchswarm_scenario::PeerIndex;
@@ -60,7 +60,7 @@ pub(crate) struct Conduct {
     pub(crate) generations: BTreeMap<u32, Vec<Time>>,
     /// The blocks that it, an origin, sent more than a key interval into a doubt of its clock.
     pub(crate) sent_in_doubt: u64,
-    pub(crate) expulsions: BTreeMap<Name, Expulsion>,
+    pub(crate) expulsions: Expulsions,
     /// Those against whom it ever had a proof that the checker could verify.
     pub(crate) proofs: Vec<Name>,
 }
@@ -97,8 +97,16 @@ pub(crate) struct Injection {
     pub(crate) generations: BTreeMap<u32, Time>,
 }
 
-/// How a peer shut out one key.
+/// How a peer shut out each key. It hears of culprits in batches, so many are alike.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Expulsions {
+    /// In order, each with its place in `distinct`.
+    names: Vec<(Name, u32)>,
+    distinct: Vec<Expulsion>,
+}
+
+/// How a peer shut out one key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Expulsion {
     /// See [`Expulsion::first`].
     pub(crate) first: Option<Time>,
@@ -153,6 +161,30 @@ impl Injection {
             let known = self.generations.entry(generation).or_insert(time);
             *known = time.min(*known);
         }
+    }
+}
+
+impl Expulsions {
+    pub(crate) fn new(all: BTreeMap<Name, Expulsion>) -> Self {
+        let (mut places, mut distinct) = (HashMap::new(), Vec::new());
+        let mut place = |expulsion| {
+            *places.entry(expulsion).or_insert_with_key(|new: &Expulsion| {
+                distinct.push(new.clone());
+                distinct.len() as u32 - 1
+            })
+        };
+        let names = all.into_iter().map(|(name, expulsion)| (name, place(expulsion))).collect();
+        distinct.shrink_to_fit();
+        Self { names, distinct }
+    }
+
+    pub(crate) fn get(&self, name: Name) -> Option<&Expulsion> {
+        let at = self.names.binary_search_by_key(&name, |&(name, _)| name).ok()?;
+        Some(&self.distinct[self.names[at].1 as usize])
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (Name, &Expulsion)> {
+        self.names.iter().map(|&(name, place)| (name, &self.distinct[place as usize]))
     }
 }
 

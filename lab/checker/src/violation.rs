@@ -120,7 +120,7 @@ impl fmt::Display for Violation {
 /// Collects breaches. Only the first of each peer and promise is spelled out, so that a bug that
 /// strikes every block still leaves a small summary.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Breaches(Vec<Breach>);
+pub(crate) struct Breaches(BTreeMap<(PeerIndex, Promise), Breach>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Breach {
@@ -140,12 +140,12 @@ impl Breaches {
     }
 
     pub(crate) fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|breach| self.insert(breach.clone()));
+        other.0.values().for_each(|breach| self.insert(breach.clone()));
     }
 
     /// In order of time, since the first breach often explains the rest.
     pub(crate) fn into_violations(self, name: impl Fn(PeerIndex) -> String) -> Vec<Violation> {
-        let by_time: BTreeMap<_, _> = self.0.into_iter().map(|b| ((b.time, b.key), b)).collect();
+        let by_time: BTreeMap<_, _> = self.0.into_values().map(|b| ((b.time, b.key), b)).collect();
         let violation = |Breach { key: (peer, promise), time, what, count }| Violation {
             promise,
             peer: name(peer),
@@ -157,10 +157,9 @@ impl Breaches {
     }
 
     fn insert(&mut self, new: Breach) {
-        match self.0.binary_search_by_key(&new.key, |breach| breach.key) {
-            Err(place) => self.0.insert(place, new),
-            Ok(place) => {
-                let known = &mut self.0[place];
+        match self.0.get_mut(&new.key) {
+            None => _ = self.0.insert(new.key, new),
+            Some(known) => {
                 known.count += new.count;
                 if new.time < known.time {
                     (known.time, known.what) = (new.time, new.what);

@@ -9,7 +9,7 @@ use crate::Promise;
 use crate::life::Life;
 use crate::records::Proofs;
 use crate::spans::{NEVER, Span, Spans, Time};
-use crate::summary::Expulsion;
+use crate::summary::{self, Expulsion};
 
 /// The key intervals in which a proof that a peer says it has verified must be written, for a
 /// stranger to verify.
@@ -103,6 +103,7 @@ impl<'a> Expulsions<'a> {
             verified.map(|conviction| conviction.culprit()).collect()
         };
         let (kept, erased) = (convicted(proofs.kept), convicted(proofs.erased));
+        let mut all = BTreeMap::new();
         for (culprit, file) in self.culprits {
             let mut expulsion = file.into_expulsion();
             for held in expulsion.held.iter() {
@@ -129,8 +130,9 @@ impl<'a> Expulsions<'a> {
                 expulsion.held = expulsion.held.or(&Span::new(last.from, NEVER).into());
             }
             expulsion.suspended = expulsion.suspended.minus(&expulsion.with_proof());
-            out.conduct.expulsions.insert(culprit.into(), expulsion);
+            all.insert(culprit.into(), expulsion);
         }
+        out.conduct.expulsions = summary::Expulsions::new(all);
         out.conduct.proofs = kept.union(&erased).map(|&culprit| culprit.into()).collect();
     }
 }

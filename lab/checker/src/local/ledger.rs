@@ -24,32 +24,34 @@ type Block = (u32, Coefficients, Digest);
 /// Which blocks are bad, and which the honest peers of this machine say that they sent.
 pub(super) struct Ledger {
     bad: BTreeSet<Block>,
-    senders: BTreeSet<Name>,
-    /// The first time of each transfer, by its fingerprint.
-    sent_us: HashMap<u64, u64>,
+    /// For each sender: the fingerprint and time of each transfer, in the fingerprints' order.
+    sends: HashMap<Name, Vec<(u64, u64)>>,
 }
 
 impl Ledger {
-    pub(super) fn new(
+    pub(super) fn new<S: Source>(
         manifest: &Manifest,
         honest: &[(PeerIndex, Name)],
-        source: &impl Source,
+        source: &S,
     ) -> Result<Self, CheckError> {
-        let (mut blocks, mut sent_us) = (Vec::new(), HashMap::new());
-        for (seen, sends) in source.map(honest, |&(peer, name)| gather(source, peer, name)) {
-            blocks.extend(seen);
-            sent_us.extend(sends.into_iter().rev());
-        }
-        blocks.sort_unstable();
-        blocks.dedup();
+        let (mut bad, mut sends) = (BTreeSet::new(), HashMap::new());
+        for peers in honest.chunks(S::PEERS_AT_ONCE) {
+            let mut blocks = Vec::new();
+            let gathered = source.map(peers, |&(peer, name)| gather(source, peer, name));
+            for (&(_, name), (seen, sent)) in peers.iter().zip(gathered) {
+                blocks.extend(seen);
+                sends.insert(name, sent);
+            }
+            blocks.sort_unstable();
+            blocks.dedup();
 
-        let generations = blocks.chunk_by(|a, b| a.0 == b.0);
-        let tasks: Vec<_> = generations.flat_map(|blocks| blocks.chunks(TASK_BLOCKS)).collect();
-        let mut bad = BTreeSet::new();
-        for found in source.map(&tasks, |blocks| bad_among(manifest, source, blocks)) {
-            bad.extend(found?);
+            let generations = blocks.chunk_by(|a, b| a.0 == b.0);
+            let tasks: Vec<_> = generations.flat_map(|blocks| blocks.chunks(TASK_BLOCKS)).collect();
+            for found in source.map(&tasks, |blocks| bad_among(manifest, source, blocks)) {
+                bad.extend(found?);
+            }
         }
-        Ok(Self { bad, senders: honest.iter().map(|&(_, name)| name).collect(), sent_us })
+        Ok(Self { bad, sends })
     }
 
     /// Whether the block's payload is the stated combination of the real patch.
@@ -60,8 +62,10 @@ impl Ledger {
     /// Whether `from` is an honest peer of this machine, and its record does not have it sending
     /// this block to `to` by then.
     pub(super) fn denies(&self, from: Name, to: Name, block: &BlockId, by_us: u64) -> bool {
-        let sent_us = || self.sent_us.get(&fingerprint(from, to, block));
-        self.senders.contains(&from) && sent_us().is_none_or(|&sent_us| sent_us > by_us)
+        let Some(sends) = self.sends.get(&from) else { return false };
+        let transfer = fingerprint(from, to, block);
+        let first = sends.get(sends.partition_point(|&(other, _)| other < transfer));
+        first.is_none_or(|&(other, sent_us)| other != transfer || sent_us > by_us)
     }
 }
 
@@ -87,6 +91,9 @@ fn gather(source: &impl Source, peer: PeerIndex, name: Name) -> (Vec<Block>, Vec
         }
         _ => {}
     });
+    // Stable, so that the first of two equal transfers stays first.
+    sends.sort_by_key(|&(transfer, _)| transfer);
+    sends.shrink_to_fit();
     (seen, sends)
 }
 

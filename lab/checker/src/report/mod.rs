@@ -62,6 +62,10 @@ pub struct Report {
     pub players_share: f64,
     /// The share that came from web mirrors, which neither the MAC nor the hash gate sees.
     pub mirror_share: f64,
+    /// The share that came from origins, seeders and mirrors.
+    pub studio_share: f64,
+    /// The share that came from another site than the player's.
+    pub cross_site_share: f64,
     /// The share of scored players that saved by the deadline, counted from release.
     pub saved_in_time_share: f64,
     /// The share whose arrival and bound allowed that.
@@ -173,7 +177,7 @@ impl Report {
         report.worst_expulsions = injectors;
         report.add_waits(swarm, bound);
         report.add_costs(swarm);
-        (report.players_share, report.mirror_share) = tally::supply_shares(swarm);
+        report.add_supply_shares(swarm);
         report
     }
 

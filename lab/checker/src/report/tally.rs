@@ -1,12 +1,12 @@
 //! Sums what honest peers recorded about their neighbours.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_protocol::Fault;
-use patchswarm_scenario::{AttackKind, Role};
+use patchswarm_scenario::{AttackKind, Peer, Role};
 
-use super::{Attack, Bans, Injector, share};
+use super::{Attack, Bans, Injector, Report, share};
 use crate::summary::{Dealings, Name};
 use crate::swarm::Swarm;
 
@@ -51,22 +51,35 @@ pub(super) fn attacks(swarm: &Swarm, injectors: &[Injector]) -> BTreeMap<AttackK
     attacks
 }
 
-/// Of the good blocks that honest players received, the shares from other players and from
-/// mirrors. A generation from a mirror counts as all its blocks.
-pub(super) fn supply_shares(swarm: &Swarm) -> (f64, f64) {
-    let role = |index: usize| swarm.plan.peers[index].role;
-    let sources = swarm.peers.iter().filter(|&(&index, _)| role(index) != Role::Player);
-    let sources: BTreeSet<_> = sources.flat_map(|(_, peer)| &peer.life.names).collect();
-    let players = || swarm.honest().filter(|&(index, _)| role(index) == Role::Player);
-    let imported = players().map(|(_, peer)| peer.conduct.blocks.imported_generations as f64);
-    let from_mirrors = imported.sum::<f64>() * GENERATION_BLOCKS as f64;
-    let (mut from_players, mut all) = (0.0, from_mirrors);
-    for (name, dealings) in players().flat_map(|(_, peer)| &peer.conduct.neighbours) {
-        let good = f64::from(dealings.received - dealings.received_bad);
-        from_players += if sources.contains(name) { 0.0 } else { good };
-        all += good;
+impl Report {
+    /// Says where the good blocks that honest players received came from. A generation from a
+    /// mirror counts as all its blocks.
+    pub(super) fn add_supply_shares(&mut self, swarm: &Swarm) {
+        let plan = swarm.plan;
+        let (mut all, mut from_players, mut from_mirrors, mut from_afar) = (0.0, 0.0, 0.0, 0.0);
+        for (index, peer) in swarm.honest().filter(|&(it, _)| plan.peers[it].role == Role::Player) {
+            let is_afar = |sender: &Peer| sender.site != plan.peers[index].site;
+            let imported =
+                peer.conduct.blocks.imported_generations as f64 * GENERATION_BLOCKS as f64;
+            (all, from_mirrors) = (all + imported, from_mirrors + imported);
+            // No record says which mirror it was, so each counts alike.
+            let mirrors = || plan.mirrors.iter().filter(|mirror| mirror.honest());
+            let far_mirrors = mirrors().filter(|mirror| is_afar(mirror)).count();
+            from_afar += imported * share(far_mirrors as f64, mirrors().count() as f64);
+            for (&name, dealings) in &peer.conduct.neighbours {
+                let (good, sender) =
+                    (f64::from(dealings.received - dealings.received_bad), swarm.owner(name));
+                all += good;
+                from_players +=
+                    if sender.is_none_or(|it| it.role == Role::Player) { good } else { 0.0 };
+                from_afar += if sender.is_some_and(is_afar) { good } else { 0.0 };
+            }
+        }
+        self.players_share = share(from_players, all);
+        self.mirror_share = share(from_mirrors, all);
+        self.studio_share = share(all - from_players, all);
+        self.cross_site_share = share(from_afar, all);
     }
-    (share(from_players, all), share(from_mirrors, all))
 }
 
 fn all_dealings<'a>(swarm: &Swarm<'a>) -> impl Iterator<Item = (&'a Name, &'a Dealings)> {

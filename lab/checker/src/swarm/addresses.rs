@@ -6,32 +6,47 @@
 //! network allows inside a circle counts, and none between two circles does.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use patchswarm_scenario::{PeerIndex, Plan};
 
 use super::network::{Network, Peers, nobody};
 use crate::spans::Time;
 
+/// Most peers know the same, so they share it until one learns more.
+type Known = Rc<Peers>;
+
 pub(super) struct Addresses {
     /// What everyone knows from the manifest.
-    origins: Peers,
+    origins: Known,
     /// A peer that is not talking is in no circle...
     circles: Vec<Circle>,
     /// ...and keeps its knowledge here.
-    resting: Vec<Peers>,
+    resting: Vec<Known>,
     /// What a peer knew when the harness copied its disk.
-    copies: BTreeMap<(PeerIndex, Time), Peers>,
+    copies: BTreeMap<(PeerIndex, Time), Known>,
 }
 
 struct Circle {
     members: Peers,
-    known: Peers,
+    known: Known,
+}
+
+impl Circle {
+    fn learn_from(&mut self, other: &Self) {
+        if self.known.is_subset(&other.known) {
+            self.known = other.known.clone();
+        } else if !other.known.is_subset(&self.known) {
+            Rc::make_mut(&mut self.known).union_with(&other.known);
+        }
+    }
 }
 
 impl Addresses {
     pub(super) fn new(plan: &Plan) -> Self {
         let mut origins = nobody(plan);
         origins.extend(plan.origins());
+        let origins = Rc::new(origins);
         let resting = vec![origins.clone(); plan.peers.len()];
         Self { origins, circles: Vec::new(), resting, copies: BTreeMap::new() }
     }
@@ -43,7 +58,7 @@ impl Addresses {
     pub(super) fn start_talking(&mut self, peer: PeerIndex) {
         let mut members = Peers::with_capacity(self.origins.len());
         members.insert(peer);
-        let known = &self.resting[peer] | &members;
+        let known = Rc::new(&*self.resting[peer] | &members);
         self.circles.push(Circle { members, known });
     }
 
@@ -54,7 +69,8 @@ impl Addresses {
 
     /// Says whether that was news.
     pub(super) fn learn(&mut self, peer: PeerIndex, of: PeerIndex) -> bool {
-        !self.known(peer).put(of)
+        let known = self.known(peer);
+        !known.contains(of) && !Rc::make_mut(known).put(of)
     }
 
     pub(super) fn copy(&mut self, peer: PeerIndex, time: Time) {
@@ -83,14 +99,14 @@ impl Addresses {
             met.extend(self.circles.extract_if(.., is_called));
             for other in &met {
                 circle.members.union_with(&other.members);
-                circle.known.union_with(&other.known);
+                circle.learn_from(other);
             }
             // One that has grown may now call others.
             if met.is_empty() { &mut self.circles } else { &mut open }.push(circle);
         }
     }
 
-    fn known(&mut self, peer: PeerIndex) -> &mut Peers {
+    fn known(&mut self, peer: PeerIndex) -> &mut Known {
         let circle = self.circles.iter_mut().find(|circle| circle.members.contains(peer));
         circle.map_or(&mut self.resting[peer], |circle| &mut circle.known)
     }

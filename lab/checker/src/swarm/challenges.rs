@@ -26,7 +26,7 @@ impl Challenges {
             for challenge in &peer.life.challenges {
                 let (time, target) = (challenge.time, challenge.callee.unwrap_or(index));
                 let conduct = swarm.conduct(target);
-                let Some(expulsion) = conduct.and_then(|it| it.expulsions.get(&challenge.culprit))
+                let Some(expulsion) = conduct.and_then(|it| it.expulsions.get(challenge.culprit))
                 else {
                     continue;
                 };
@@ -65,7 +65,7 @@ impl Challenges {
 fn first_chance(swarm: &Swarm, possible: &dyn Fn(Name) -> bool) -> Option<(PeerIndex, Time)> {
     let mut players = swarm.honest().filter(|&(it, _)| swarm.plan.peers[it].role == Role::Player);
     players.find_map(|(index, peer)| {
-        let expulsions = peer.conduct.expulsions.iter().filter(|&(&name, _)| possible(name));
+        let expulsions = peer.conduct.expulsions.iter().filter(|&(name, _)| possible(name));
         let chances: Spans = (expulsions.map(|(_, it)| it.suspended.and(&peer.life.running)))
             .flat_map(|spans| {
                 Vec::from_iter(spans.after(DUTY_INTERVALS * swarm.key_interval()).iter())

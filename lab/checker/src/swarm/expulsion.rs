@@ -5,14 +5,14 @@
 //! the injector has a process, and the peer has not shut it out. No such stretch may be longer than
 //! two key intervals. That one rule gives 4a, 4c and the restarts of 4f.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use patchswarm_scenario::timeline::Ending;
 use patchswarm_scenario::{PeerIndex, Role};
 
-use super::Swarm;
 use super::islands::{Company, Islands};
+use super::{Swarm, judge_each};
 use crate::Promise;
 use crate::figures::{Excuses, Injector, LatePair};
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
@@ -22,7 +22,7 @@ use crate::violation::Breaches;
 /// Judges every key from which an honest peer received a bad block. The slowest come first.
 pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuses) {
     let judge = Judge::new(swarm, &swarm.findable, Rot::SpoilsAll);
-    let but_for_rot = LazyCell::new(|| Judge::new(swarm, &swarm.findable, Rot::SpoilsNothing));
+    let but_for_rot = LazyLock::new(|| Judge::new(swarm, &swarm.findable, Rot::SpoilsNothing));
     let stricter = (swarm.allowed != swarm.findable)
         .then(|| Judge::new(swarm, &swarm.allowed, Rot::SpoilsAll));
     let mut excuses = Excuses::default();
@@ -30,12 +30,13 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
         excuses.dropped_unchecked += peer.conduct.blocks.dropped_bad;
         excuses.block_rotted += peer.conduct.blocks.rotted_bad;
     }
-    let mut injectors = Vec::new();
-    for (&name, case) in &gather(swarm) {
+    let judged = judge_each(&Vec::from_iter(gather(swarm)), out, |&(name, ref seen), out| {
+        let case = &Case { expulsions: swarm.expulsions_of(name), ..seen.clone() };
+        let mut excuses = Excuses::default();
         let waits = judge.waits(case);
         judge.count_excuses(case, || &but_for_rot, &mut excuses);
         judge.desertions(name, case, out);
-        injectors.push(judge.injector(name, case, &waits, out));
+        let injector = judge.injector(name, case, &waits, out);
         let by_any_path = stricter.iter().flat_map(|stricter| stricter.waits(case));
         for (strict, wait) in by_any_path.zip(&waits) {
             if strict.to_shut_out.len() > judge.limit && wait.to_shut_out.len() <= judge.limit {
@@ -47,13 +48,16 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
                 });
             }
         }
-    }
+        (injector, excuses)
+    });
+    let (mut injectors, excused): (Vec<_>, Vec<_>) = judged.into_iter().unzip();
+    excused.into_iter().for_each(|more| excuses.add(more));
     injectors.sort_by(|a, b| b.worst_intervals.total_cmp(&a.worst_intervals));
     (injectors, excuses)
 }
 
 /// What honest peers saw of one injector.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Case<'a> {
     /// When it had a process.
     connected: Spans,
@@ -61,9 +65,11 @@ struct Case<'a> {
     failed_checks: Vec<Time>,
     /// Its bad blocks that 4e does not excuse, and who received them, in order.
     injections: Vec<(&'a Injection, PeerIndex)>,
-    expulsions: BTreeMap<PeerIndex, &'a Expulsion>,
+    /// In the peers' order.
+    expulsions: Vec<(PeerIndex, &'a Expulsion)>,
 }
 
+/// All but the expulsions.
 fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
     let mut cases = BTreeMap::<Name, Case>::new();
     for (_, peer) in swarm.honest() {
@@ -80,9 +86,6 @@ fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
         for injection in &peer.conduct.injections {
             cases.entry(injection.from).and_modify(|c| c.injections.push((injection, index)));
         }
-        for (&name, expulsion) in &peer.conduct.expulsions {
-            cases.entry(name).and_modify(|case| _ = case.expulsions.insert(index, expulsion));
-        }
     }
     for (name, case) in &mut cases {
         case.injections.sort_unstable_by_key(|&(injection, peer)| (injection.time, peer));
@@ -98,7 +101,12 @@ fn gather<'a>(swarm: &Swarm<'a>) -> BTreeMap<Name, Case<'a>> {
 impl Case<'_> {
     /// When each peer that expelled it first did.
     fn proofs(&self) -> impl Iterator<Item = Time> {
-        self.expulsions.values().map(|it| it.held.start()).filter(|&time| time != NEVER)
+        self.expulsions.iter().map(|(_, it)| it.held.start()).filter(|&time| time != NEVER)
+    }
+
+    fn expulsion_by(&self, peer: PeerIndex) -> Option<&Expulsion> {
+        let at = self.expulsions.binary_search_by_key(&peer, |&(peer, _)| peer).ok()?;
+        Some(self.expulsions[at].1)
     }
 }
 
@@ -187,11 +195,11 @@ impl<'a> Judge<'a> {
     fn waits(&self, case: &Case) -> Vec<Wait> {
         let with_block =
             case.injections.iter().map(|&(it, peer)| (peer, self.witnessing(it, peer)));
-        let shut_out = case.expulsions.iter().map(|(&peer, it)| (peer, it.shut_out()));
+        let shut_out = case.expulsions.iter().map(|&(peer, it)| (peer, it.shut_out()));
         let witnesses = self.islands.company(with_block.chain(shut_out));
         let never = Expulsion::default();
         let wait = |(peer, _)| {
-            let expulsion = case.expulsions.get(&peer).copied().unwrap_or(&never);
+            let expulsion = case.expulsion_by(peer).unwrap_or(&never);
             let due = witnesses.linked(peer).and(&case.connected);
             Wait { peer, to_shut_out: due.minus(&expulsion.shut_out()).longest() }
         };
@@ -206,7 +214,7 @@ impl<'a> Judge<'a> {
             injected_s: seconds(case.bad_blocks.iter().copied().min().unwrap_or(0)),
             first_failed_check_s: case.failed_checks.iter().copied().min().map(seconds),
             first_proof_s: case.proofs().min().map(seconds),
-            last_peer_s: case.expulsions.values().map(|e| e.first()).max().map(seconds),
+            last_peer_s: case.expulsions.iter().map(|(_, it)| it.first()).max().map(seconds),
             peers_expelled: case.proofs().count(),
             ..Injector::default()
         };
@@ -233,8 +241,7 @@ impl<'a> Judge<'a> {
         let (who, from, took) = (&injector.injector, seconds(wait.from), seconds(wait.len()));
         // Promises 3b and 4c conflict here, and the breach is reported all the same.
         let lapsed = case
-            .expulsions
-            .get(&peer)
+            .expulsion_by(peer)
             .is_some_and(|it| it.reprieves.iter().any(|&at| at <= wait.from));
         let why = if lapsed { ", since its suspension had lapsed" } else { "" };
         let what = format!("had not expelled {who} for {took} s from {from} s{why}");
@@ -249,6 +256,13 @@ impl<'a> Judge<'a> {
                 continue;
             };
             let Some(last) = self.witnessing(injection, witness).iter().last() else { continue };
+            let is_known_by = |deadline| {
+                case.expulsions.iter().any(|&(peer, it)| peer != witness && it.first() <= deadline)
+            };
+            // No peer's deadline is earlier than this.
+            if is_known_by(last.from + self.limit) {
+                continue;
+            }
             let company = self.islands.company([(witness, last.into())].into_iter());
             let was_deserted = |peer: PeerIndex| {
                 let due = company.linked(peer).and(&case.connected);
@@ -256,13 +270,10 @@ impl<'a> Judge<'a> {
                     return false;
                 };
                 let deadline = due.from + self.limit;
-                let has_proof = |(&peer, expulsion): (&PeerIndex, &&Expulsion)| {
-                    peer != witness && expulsion.first() <= deadline
-                };
                 left <= deadline
                     && case.connected.lasts_from(due.from) >= deadline
                     && self.swarm.present[peer].lasts_from(due.from) > deadline
-                    && !case.expulsions.iter().any(has_proof)
+                    && !is_known_by(deadline)
             };
             if self.swarm.honest().any(|(peer, _)| was_deserted(peer)) {
                 let what =

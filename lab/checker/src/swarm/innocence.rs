@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_scenario::PeerIndex;
 
-use super::Swarm;
+use super::{Swarm, judge_each};
 use crate::Promise;
 use crate::spans::{Span, Spans, Time, seconds};
 use crate::summary::{Conduct, Name};
@@ -19,13 +19,12 @@ const BANS_WINDOW_INTERVALS: Time = 4 * BAN_INTERVALS_MAX;
 
 /// Returns how many honest peers were expelled.
 pub(crate) fn judge_expulsions(swarm: &Swarm, out: &mut Breaches) -> usize {
-    let conducts = || swarm.honest().map(|(index, peer)| (index, &peer.conduct));
-    let mut wronged = BTreeSet::new();
-    for (peer, conduct) in conducts() {
-        for (&name, expulsion) in &conduct.expulsions {
+    let wronged = judge_each(&swarm.honest, out, |&(peer, summary), out| {
+        let (conduct, mut wronged) = (&summary.conduct, Vec::new());
+        for (name, expulsion) in conduct.expulsions.iter() {
             let time = expulsion.first();
             if is_honest_at(swarm, name, time) {
-                wronged.insert(name);
+                wronged.push(name);
                 let what = format!("shut out {}, who was honest", swarm.label(name));
                 out.add(Promise::HonestStay, peer, time, what);
             }
@@ -35,8 +34,9 @@ pub(crate) fn judge_expulsions(swarm: &Swarm, out: &mut Breaches) -> usize {
             out.add(Promise::NoProofFrames, peer, swarm.end, what);
         }
         judge_bans(swarm, peer, conduct, out);
-    }
-    wronged.len()
+        wronged
+    });
+    BTreeSet::from_iter(wronged.into_iter().flatten()).len()
 }
 
 /// Compares each honest receiver's account with its honest sender's, wherever the two ran.

@@ -12,14 +12,14 @@ mod network;
 pub(crate) mod proofs;
 mod reach;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use patchswarm_scenario::{Attack, PeerIndex, Plan, Role};
+use patchswarm_scenario::{Attack, Peer, PeerIndex, Plan, Role};
 
 use crate::spans::{Spans, Time, seconds};
-use crate::summary::{Conduct, Name, PeerSummary};
+use crate::summary::{Conduct, Expulsion, Name, PeerSummary};
 use crate::violation::Breaches;
-use crate::{Promise, Summary};
+use crate::{Promise, Summary, parallel};
 use islands::Islands;
 use reach::Reach;
 
@@ -29,7 +29,9 @@ pub(crate) struct Swarm<'a> {
     pub(crate) end: Time,
     /// The peers that ever started.
     pub(crate) peers: BTreeMap<PeerIndex, &'a PeerSummary>,
-    owners: BTreeMap<Name, PeerIndex>,
+    /// Those of them that are honest.
+    honest: Vec<(PeerIndex, &'a PeerSummary)>,
+    owners: HashMap<Name, PeerIndex>,
     /// For each peer of the plan, when it was running, honest and unrefused.
     present: Vec<Spans>,
     reach: Reach,
@@ -39,15 +41,30 @@ pub(crate) struct Swarm<'a> {
     findable: Islands,
 }
 
+/// Judges each of `items`, side by side, and adds their breaches to `out` in order.
+fn judge_each<T: Sync, U: Send>(
+    items: &[T],
+    out: &mut Breaches,
+    judge: impl Fn(&T, &mut Breaches) -> U + Sync + Send,
+) -> Vec<U> {
+    let judged = parallel::map(items, |item| {
+        let mut breaches = Breaches::default();
+        (judge(item, &mut breaches), breaches)
+    });
+    judged.iter().for_each(|(_, breaches)| out.merge(breaches));
+    judged.into_iter().map(|(result, _)| result).collect()
+}
+
 impl<'a> Swarm<'a> {
     pub(crate) fn new(plan: &'a Plan, summaries: &'a [Summary]) -> Self {
         let end = summaries.iter().map(|summary| summary.end).max().unwrap_or(0);
         let peers: BTreeMap<_, _> = (summaries.iter().flat_map(|summary| &summary.peers))
             .map(|(&index, peer)| (index, peer))
             .collect();
-        let mut owners = BTreeMap::new();
+        let (mut honest, mut owners) = (Vec::new(), HashMap::new());
         let mut present = vec![Spans::default(); plan.peers.len()];
-        for (&index, peer) in &peers {
+        for (&index, &peer) in &peers {
+            honest.extend(plan.peers[index].honest().then_some((index, peer)));
             owners.extend(peer.life.names.iter().map(|&name| (name, index)));
             present[index] = match &plan.peers[index] {
                 planned if !planned.honest() => Spans::default(),
@@ -57,14 +74,21 @@ impl<'a> Swarm<'a> {
             };
         }
         let (reach, (allowed, findable)) = (Reach::new(plan, &present), Default::default());
-        let mut swarm = Self { plan, end, peers, owners, present, reach, allowed, findable };
+        let mut swarm =
+            Self { plan, end, peers, honest, owners, present, reach, allowed, findable };
         (swarm.allowed, swarm.findable) = Islands::of(&swarm);
         swarm
     }
 
     pub(crate) fn honest(&self) -> impl Iterator<Item = (PeerIndex, &'a PeerSummary)> {
-        let peers = self.peers.iter().map(|(&index, &peer)| (index, peer));
-        peers.filter(|&(index, _)| self.plan.peers[index].honest())
+        self.honest.iter().copied()
+    }
+
+    /// How each honest peer shut out this key. All such pairs together would be too many to keep.
+    fn expulsions_of(&self, name: Name) -> Vec<(PeerIndex, &'a Expulsion)> {
+        let of =
+            |(index, peer): (_, &'a PeerSummary)| Some((index, peer.conduct.expulsions.get(name)?));
+        self.honest().filter_map(of).collect()
     }
 
     pub(crate) fn conduct(&self, peer: PeerIndex) -> Option<&'a Conduct> {
@@ -76,8 +100,12 @@ impl<'a> Swarm<'a> {
         self.owners.get(&name).copied().filter(|&owner| self.plan.peers[owner].honest())
     }
 
+    pub(crate) fn owner(&self, name: Name) -> Option<&'a Peer> {
+        Some(&self.plan.peers[*self.owners.get(&name)?])
+    }
+
     pub(crate) fn attack_of(&self, name: Name) -> Option<Attack> {
-        self.plan.peers[*self.owners.get(&name)?].attack
+        self.owner(name)?.attack
     }
 
     /// A key as people should see it: with its owner's name, if it has one.

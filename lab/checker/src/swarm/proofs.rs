@@ -1,20 +1,20 @@
 //! A suspension rests on an origin's word, so the proof must come when it is needed: the edge of
 //! promise 3b, and the lapses that 4b allows.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use patchswarm_scenario::{PeerIndex, Role};
 
-use super::Swarm;
 use super::challenges::Challenges;
 use super::islands::Company;
 use super::network::{nobody, widest_path};
-use crate::Promise;
+use super::{Swarm, judge_each};
 use crate::figures::Proofs;
 use crate::life::Life;
 use crate::spans::{NEVER, Span, Spans, Time, seconds};
 use crate::summary::{Expulsion, Name};
 use crate::violation::Breaches;
+use crate::{Promise, parallel};
 
 /// The key intervals in which a challenged player must fetch a proof that is in reach.
 const FETCH_INTERVALS: Time = 2;
@@ -26,9 +26,11 @@ const PATIENCE_INTERVALS: Time = 16;
 /// About the size of a real proof. The simulator's are smaller, but it charges for real ones.
 const PROOF_BITS: f64 = 8.0 * 3072.0;
 
+/// Peers whose culprits one thread lists. They are nearly the same for all.
+const PEERS_PER_TASK: usize = 1024;
+
 /// What honest peers did about one culprit.
 struct Culprit<'a> {
-    expulsions: Vec<(PeerIndex, &'a Expulsion)>,
     holders: Company<'a>,
     /// When any honest disk had the proof.
     on_disk: Spans,
@@ -48,54 +50,57 @@ struct Pair<'a> {
 /// When a peer verified a proof that it owed, against whom, and what that adds to its deadlines.
 type Extension = (Time, Name, Time);
 
+/// Judges one peer.
 struct Judge<'a> {
     swarm: &'a Swarm<'a>,
-    culprits: &'a BTreeMap<Name, Culprit<'a>>,
-    challenges: Challenges,
+    challenges: &'a Challenges,
     time_error: Time,
-    /// Those of the last peer that needed any.
-    extensions: Option<(PeerIndex, Vec<Extension>)>,
+    /// Once it has needed any.
+    extensions: Option<Vec<Extension>>,
     report: Proofs,
     out: &'a mut Breaches,
 }
 
 pub(crate) fn judge(swarm: &Swarm, time_error: Time, out: &mut Breaches) -> Proofs {
-    let (culprits, mut report) = (&gather(swarm), Proofs::default());
-    let challenges = Challenges::gather(swarm, &mut report, out);
-    let mut judge =
-        Judge { swarm, culprits, challenges, time_error, extensions: None, report, out };
-    let never = Expulsion::default();
-    for (peer, summary) in swarm.honest() {
-        for (&name, culprit) in culprits.iter().filter(|(_, it)| it.first_suspended != NEVER) {
-            let expulsion = summary.conduct.expulsions.get(&name).unwrap_or(&never);
+    let (culprits, mut report) = (suspended(swarm), Proofs::default());
+    let challenges = &Challenges::gather(swarm, &mut report, out);
+    let reports = judge_each(&swarm.honest, out, |&(peer, summary), out| {
+        let (report, never) = (Proofs::default(), Expulsion::default());
+        let mut judge = Judge { swarm, challenges, time_error, extensions: None, report, out };
+        for &(name, ref culprit) in &culprits {
+            let expulsion = summary.conduct.expulsions.get(name).unwrap_or(&never);
             let pair = Pair { peer, life: &summary.life, name, culprit, expulsion };
             judge.grounds(&pair);
             judge.fetching(&pair);
             judge.lapses(&pair);
         }
-    }
-    judge.report
+        judge.report
+    });
+    reports.iter().for_each(|more| report.add(more));
+    report
 }
 
-fn gather<'a>(swarm: &'a Swarm<'a>) -> BTreeMap<Name, Culprit<'a>> {
-    let mut all = BTreeMap::<Name, Vec<_>>::new();
-    for (index, peer) in swarm.honest() {
-        for (&name, expulsion) in &peer.conduct.expulsions {
-            all.entry(name).or_default().push((index, expulsion));
-        }
-    }
-    let culprit = |expulsions: Vec<(PeerIndex, &'a Expulsion)>| {
+/// The culprits that somebody suspended, in order.
+fn suspended<'a>(swarm: &'a Swarm<'a>) -> Vec<(Name, Culprit<'a>)> {
+    let names = parallel::map(&Vec::from_iter(swarm.honest.chunks(PEERS_PER_TASK)), |peers| {
+        let all = peers.iter().flat_map(|(_, peer)| peer.conduct.expulsions.iter());
+        let mut names = BTreeSet::new();
+        names.extend(all.filter(|(_, it)| it.suspended.start() != NEVER).map(|(name, _)| name));
+        names
+    });
+    let names = BTreeSet::from_iter(names.into_iter().flatten());
+    parallel::map(&Vec::from_iter(names), |&name| {
+        let expulsions = swarm.expulsions_of(name);
         let each = || expulsions.iter();
         let by_origins = each().filter(|&&(peer, _)| swarm.plan.peers[peer].role == Role::Origin);
-        Culprit {
+        let culprit = Culprit {
             holders: swarm.allowed.company(each().map(|&(peer, it)| (peer, it.held.clone()))),
             on_disk: each().flat_map(|(_, it)| it.held.iter()).collect(),
             first_vouched: by_origins.filter_map(|(_, it)| it.vouched).min().unwrap_or(NEVER),
             first_suspended: each().map(|(_, it)| it.suspended.start()).min().unwrap_or(NEVER),
-            expulsions,
-        }
-    };
-    all.into_iter().map(|(name, expulsions)| (name, culprit(expulsions))).collect()
+        };
+        (name, culprit)
+    })
 }
 
 impl Judge<'_> {
@@ -216,11 +221,11 @@ impl Judge<'_> {
         if wait.until <= plain {
             return plain;
         }
-        if self.extensions.as_ref().is_none_or(|&(peer, _)| peer != pair.peer) {
-            self.extensions = Some((pair.peer, self.extensions_of(pair.peer)));
+        if self.extensions.is_none() {
+            self.extensions = Some(self.extensions_of(pair.peer));
         }
         let mut deadline = plain;
-        for &(verified, name, extension) in self.extensions.iter().flat_map(|(_, all)| all) {
+        for &(verified, name, extension) in self.extensions.iter().flatten() {
             if name != pair.name && (since..deadline).contains(&verified) {
                 deadline += extension;
             }
@@ -234,7 +239,7 @@ impl Judge<'_> {
     fn extensions_of(&self, peer: PeerIndex) -> Vec<Extension> {
         let (swarm, plan) = (self.swarm, self.swarm.plan);
         let mut all = Vec::new();
-        for (&name, expulsion) in &swarm.peers[&peer].conduct.expulsions {
+        for (name, expulsion) in swarm.peers[&peer].conduct.expulsions.iter() {
             for time in expulsion.with_proof().iter().map(|span| span.from) {
                 let is_owed = plan.peers[peer].role != Role::Player
                     || self.challenges.of(peer, name).first().is_some_and(|&first| first <= time);
@@ -244,8 +249,8 @@ impl Judge<'_> {
                 let (mut present, mut holders) = (nobody(plan), nobody(plan));
                 present
                     .extend((0..plan.peers.len()).filter(|&it| swarm.present[it].contains(time)));
-                let others = self.culprits[&name].expulsions.iter().filter(|&&(it, _)| it != peer);
-                holders.extend(others.filter(|(_, it)| it.held.contains(time)).map(|&(it, _)| it));
+                let others = swarm.expulsions_of(name).into_iter().filter(|&(it, _)| it != peer);
+                holders.extend(others.filter(|(_, it)| it.held.contains(time)).map(|(it, _)| it));
                 let mbit = widest_path(plan, time, &present, &holders, peer);
                 all.extend(mbit.map(|mbit| (time, name, (2.0 * PROOF_BITS / mbit) as Time)));
             }
