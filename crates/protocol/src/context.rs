@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_trust::{Identity, Manifest, PeerId};
+use patchswarm_trust::{Identity, Manifest, PeerId, Register};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 
@@ -19,6 +19,7 @@ pub(crate) struct Context {
     pub(crate) identity: Identity,
     pub(crate) id: PeerId,
     pub(crate) role: Role,
+    pub(crate) register: Register,
     /// How many generations we want, and which payload they are of: 0 if we want them all.
     pub(crate) wanted: u32,
     pub(crate) payload: u8,
@@ -55,6 +56,7 @@ impl Context {
             identity: settings.identity.clone(),
             id: settings.identity.id(),
             role: settings.role,
+            register: settings.register.clone(),
             interval: settings.manifest.terms().key_interval,
             block_cost: settings.block_cost,
             uplink_speed: None,

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use patchswarm_trust::{Identity, Manifest, PeerId, Ticket};
+use patchswarm_trust::{Identity, Manifest, PeerId, Register, Ticket};
 use serde::{Deserialize, Serialize};
 
 use crate::Memo;
@@ -64,6 +64,8 @@ pub struct Settings {
     pub convicted_late: Vec<PeerId>,
     /// All that earlier runs gave to [`crate::Output::Remember`], oldest first.
     pub memos: Vec<Memo>,
+    /// Where the names of culprits are kept. Nodes that share one save memory, and behave the same.
+    pub register: Register,
     /// Peers to try besides the origins: from an earlier run, or from the launcher.
     pub contacts: Vec<Contact>,
     /// So many at the end of those have answered no dial of ours, and no origin has named them.

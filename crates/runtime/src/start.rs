@@ -134,6 +134,7 @@ fn open(
         convicted_late: evidence.late().culprits_by_age()?,
         memos,
         contacts: [options.contacts.as_slice(), &resume.contacts].concat(),
+        register: Default::default(),
         unproven_contacts: resume.unproven.min(resume.contacts.len()),
         waited,
         linger: options.part.linger(),

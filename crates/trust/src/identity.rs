@@ -73,7 +73,7 @@ impl Identity {
         #[cfg(feature = "stand-in-signatures")]
         if let Some(scheme) = self.stand_in {
             crate::stand_in::count_one_made();
-            return scheme(&self.id(), message.as_bytes());
+            return (scheme.sign)(&self.id(), message.as_bytes());
         }
         self.sign_with_ed25519(message)
     }
@@ -100,14 +100,16 @@ impl PeerId {
         message: &Message,
         signature: &Signature,
     ) -> Result<(), VerifyError> {
+        let holds = || {
+            let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+            VerifyingKey::from_bytes(&self.0)
+                .is_ok_and(|key| key.verify_strict(message.as_bytes(), &signature).is_ok())
+        };
         #[cfg(feature = "stand-in-signatures")]
-        if crate::stand_in::accepts(self, message.as_bytes(), signature) {
-            return Ok(());
+        if let Some(holds) = crate::stand_in::verdict(self, message.as_bytes(), signature, &holds) {
+            return holds.then_some(()).ok_or(VerifyError::Signature);
         }
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(message.as_bytes(), &signature))
-            .map_err(|_| VerifyError::Signature)
+        holds().then_some(()).ok_or(VerifyError::Signature)
     }
 }
 

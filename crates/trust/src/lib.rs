@@ -35,6 +35,7 @@ mod manifest;
 mod nonce;
 mod page;
 mod proof;
+mod register;
 mod stamp;
 #[cfg(feature = "stand-in-signatures")]
 mod stand_in;
@@ -59,15 +60,16 @@ pub use identity::Identity;
 pub use ids::{Digest, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
 pub use listing::{ENTRIES_MAX, Entry, EntryKind, Listing, ListingError, folded};
-pub use log::{LOG_PAGE_LEN, LogId, LogPart};
+pub use log::{LOG_PAGE_LEN, LogId, LogPages, LogPart};
 pub use mac::{MacKey, PrivateMac, Tagger};
 pub use manifest::{Additions, Manifest, ManifestError, PatchKind, Salt};
 pub use nonce::{NONCE_STEPS_MAX, NonceBatch, NoncePath, NonceStep};
 pub use page::{Page, PageId, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};
+pub use register::{PeerSet, Register};
 pub use stamp::{Fresh, Stamp};
 #[cfg(feature = "stand-in-signatures")]
-pub use stand_in::take_signature_counts;
+pub use stand_in::{StandIn, take_signature_counts};
 pub use statement::{Change, Statement, StatementError};
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};

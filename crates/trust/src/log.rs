@@ -3,8 +3,11 @@
 //! A log is cut into pages, and a signature covers one page as far as it had been filled. So a peer
 //! can take each page from another neighbour, and needs to keep only the last signature of each.
 
+mod pages;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::pages::LogPages;
 use crate::domain::{Kind, Message};
 use crate::{Identity, Manifest, PeerId, Signature, VerifyError};
 
@@ -31,6 +34,13 @@ pub struct LogPart {
     pub culprits: Vec<PeerId>,
     /// Covers the page from its start to the last of `culprits`.
     pub signature: Signature,
+}
+
+/// A page as far as it had been filled, and the signature that covers that much.
+#[derive(PartialEq)]
+pub(crate) struct SignedPage {
+    pub(crate) culprits: Box<[PeerId]>,
+    pub(crate) signature: Signature,
 }
 
 impl LogPart {

@@ -8,8 +8,14 @@ use std::sync::OnceLock;
 
 use crate::{PeerId, Signature};
 
-/// Gives the one signature that stands for this key's on this message.
-pub(crate) type StandIn = fn(&PeerId, &[u8]) -> Signature;
+/// What the simulator puts in Ed25519's place.
+#[derive(Clone, Copy)]
+pub struct StandIn {
+    /// Gives the one signature that stands for this key's on this message.
+    pub sign: fn(&PeerId, &[u8]) -> Signature,
+    /// Says whether a signature holds. The last argument is Ed25519's verdict on it.
+    pub verify: fn(&PeerId, &[u8], &Signature, &dyn Fn() -> bool) -> bool,
+}
 
 static STAND_IN: OnceLock<StandIn> = OnceLock::new();
 
@@ -32,7 +38,13 @@ pub(crate) fn adopt(scheme: StandIn) -> StandIn {
     *STAND_IN.get_or_init(|| scheme)
 }
 
-pub(crate) fn accepts(signer: &PeerId, message: &[u8], signature: &Signature) -> bool {
+/// `None` if this process has no stand-in.
+pub(crate) fn verdict(
+    signer: &PeerId,
+    message: &[u8],
+    signature: &Signature,
+    ed25519: &dyn Fn() -> bool,
+) -> Option<bool> {
     COUNTS.with(|counts| counts.update(|(made, checked)| (made, checked + 1)));
-    STAND_IN.get().is_some_and(|scheme| scheme(signer, message) == *signature)
+    STAND_IN.get().map(|scheme| (scheme.verify)(signer, message, signature, ed25519))
 }

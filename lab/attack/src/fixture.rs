@@ -73,6 +73,7 @@ impl Launch {
             memos: Vec::new(),
             contacts: Vec::new(),
             unproven_contacts: 0,
+            register: Default::default(),
             waited: Duration::ZERO,
             linger: Duration::MAX,
             block_cost: self.manifest.layout().block_len(),

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeSet;
 
+use patchswarm_trust::{PeerId, PeerSet, Register};
+
 use crate::timeline::Bytes32;
 use crate::{PeerIndex, Plan, Role};
 
@@ -33,23 +35,24 @@ pub struct Audit {
     pending: Vec<Challenge>,
     delay_us: u64,
     due_us: Option<u64>,
-    suspended: BTreeSet<Bytes32>,
-    proved: BTreeSet<Bytes32>,
+    suspended: PeerSet,
+    proved: PeerSet,
     challenged: BTreeSet<Bytes32>,
     /// Those that it was asked about because no honest disk had their proof.
     orphans: BTreeSet<Bytes32>,
 }
 
 impl Audit {
-    /// For a peer that has not started yet.
-    pub fn new(plan: &Plan, peer: PeerIndex) -> Self {
+    /// For a peer that has not started yet. A launch has one `register`.
+    pub fn new(plan: &Plan, peer: PeerIndex, register: &Register) -> Self {
         let each_run = match plan.peers[peer].role {
             Role::Player if peer.is_multiple_of(2) => vec![Challenge::Call, Challenge::Ask],
             Role::Player => vec![Challenge::Ask, Challenge::Call],
             Role::Seeder | Role::Origin | Role::Mirror => Vec::new(),
         };
         let delay_us = plan.key_interval_us * (1 + peer as u64 / 2 % DELAYS) / DELAYS;
-        let (pending, due_us, suspended, proved, challenged, orphans) = Default::default();
+        let (pending, due_us, challenged, orphans) = Default::default();
+        let (suspended, proved) = (PeerSet::new(register), PeerSet::new(register));
         Self { each_run, pending, delay_us, due_us, suspended, proved, challenged, orphans }
     }
 
@@ -61,7 +64,7 @@ impl Audit {
 
     /// The peer says that it has shut these out on an origin's word.
     pub fn suspended(&mut self, now_us: u64, culprits: impl IntoIterator<Item = Bytes32>) {
-        self.suspended.extend(culprits);
+        culprits.into_iter().for_each(|culprit| _ = self.suspended.insert(PeerId(culprit.0)));
         if !self.pending.is_empty() {
             self.due_us.get_or_insert(now_us + self.delay_us);
         }
@@ -69,24 +72,26 @@ impl Audit {
 
     /// The peer has this culprit's proof on its disk.
     pub fn proved(&mut self, culprit: Bytes32) {
-        self.proved.insert(culprit);
+        self.proved.insert(PeerId(culprit.0));
     }
 
     /// The peer's disk was wiped, or else rolled back, which may leave any of its suspensions.
     pub fn erased(&mut self, wiped: bool) {
-        (self.proved, self.challenged, self.orphans) = Default::default();
+        (self.challenged, self.orphans) = Default::default();
+        self.proved.clear();
         if wiped {
             self.suspended.clear();
         }
     }
 
     /// The culprits whose proofs it surely has.
-    pub fn proofs(&self) -> impl Iterator<Item = Bytes32> + '_ {
-        self.proved.iter().copied()
+    pub fn proofs(&self) -> &PeerSet {
+        &self.proved
     }
 
     /// Whether it may be shutting this key out with no proof.
     pub fn awaits(&self, culprit: &Bytes32) -> bool {
+        let culprit = &PeerId(culprit.0);
         self.suspended.contains(culprit) && !self.proved.contains(culprit)
     }
 
@@ -104,9 +109,9 @@ impl Audit {
         self.due_us = None;
         let (place, culprit) =
             self.pending.iter().enumerate().find_map(|(place, &challenge)| {
-                let awaited = self.suspended.difference(&self.proved);
+                let awaited = self.suspended_but(&self.proved);
                 let fit = awaited.filter(|culprit| challenge == Challenge::Ask || has_key(culprit));
-                Some((place, *fit.min_by_key(|culprit| self.challenged.contains(culprit))?))
+                Some((place, fit.min_by_key(|culprit| self.challenged.contains(culprit))?))
             })?;
         let challenge = self.pending.remove(place);
         self.challenged.insert(culprit);
@@ -115,9 +120,13 @@ impl Audit {
     }
 
     /// The culprits to ask about before the run may end, given those whose proofs some honest disk has.
-    pub fn take_orphans(&mut self, on_disk: &BTreeSet<Bytes32>) -> Vec<Bytes32> {
-        let orphans = self.suspended.difference(on_disk).copied();
+    pub fn take_orphans(&mut self, on_disk: &PeerSet) -> Vec<Bytes32> {
+        let orphans = self.suspended_but(on_disk);
         orphans.filter(|&culprit| self.orphans.insert(culprit)).collect()
+    }
+
+    fn suspended_but(&self, these: &PeerSet) -> impl Iterator<Item = Bytes32> + use<> {
+        self.suspended.difference(these).into_iter().map(|culprit| Bytes32(culprit.0))
     }
 }
 
@@ -130,7 +139,8 @@ mod tests {
     const Y: Bytes32 = Bytes32([2; 32]);
 
     fn player() -> Audit {
-        let mut audit = Audit::new(&Plan::draw(&example("").parse().unwrap()), 2);
+        let plan = Plan::draw(&example("").parse().unwrap());
+        let mut audit = Audit::new(&plan, 2, &Register::default());
         audit.started(0);
         audit
     }
@@ -153,7 +163,9 @@ mod tests {
     fn a_peer_is_asked_once_about_each_proof_that_no_disk_has() {
         let mut audit = player();
         audit.suspended(5, [X, Y]);
-        assert_eq!(audit.take_orphans(&[X].into()), [Y]);
-        assert_eq!(audit.take_orphans(&[X].into()), []);
+        let mut on_disk = audit.proofs().clone();
+        on_disk.insert(PeerId(X.0));
+        assert_eq!(audit.take_orphans(&on_disk), [Y]);
+        assert_eq!(audit.take_orphans(&on_disk), []);
     }
 }

@@ -1,13 +1,13 @@
 //! Leaves a simulated run on disk, in the layout of a real one.
 
-use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
 use std::path::Path;
+use std::{fs, io};
 
-use patchswarm_checker::Record;
+use patchswarm_checker::Recorded;
 use patchswarm_scenario::{RunFolder, Timeline};
 
 use crate::launch::Launch;
+use crate::record::Record;
 
 pub(crate) fn write(
     root: &Path,
@@ -29,12 +29,9 @@ pub(crate) fn write(
                 fs::write(evidence.join(format!("{}.proof", proof.accused())), proof.to_bytes())?;
             }
         }
-        let mut file = BufWriter::new(File::create(folder.record(peer))?);
-        for line in &record.lines {
-            serde_json::to_writer(&mut file, line)?;
-            file.write_all(b"\n")?;
-        }
-        file.flush()?;
+        let mut text = String::new();
+        record.replay(|line| text += &(serde_json::to_string(line).expect("plain data") + "\n"));
+        fs::write(folder.record(peer), text)?;
     }
     Ok(())
 }

@@ -1,13 +1,14 @@
 //! What all hosts of one launch share: the plan, the patch, the keys and the map.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
 use patchswarm_attack::MemoryCoven;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_scenario::{Nat, Patch, PeerIndex, Plan, Role};
-use patchswarm_trust::{Identity, Manifest, Origin, Terms};
+use patchswarm_trust::{Identity, Manifest, Origin, PeerId, Proof, Register, Terms};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -31,9 +32,18 @@ pub(crate) struct Launch {
     pub(crate) admission: Identity,
     /// Each peer's first identity.
     pub(crate) identities: Vec<Identity>,
-    /// What colluders know: the whole patch, and each other's findings.
-    pub(crate) attackers_patch: Arc<File>,
+    /// The patch as a file, for colluders and for those who have left with it.
+    pub(crate) whole_file: Arc<File>,
+    /// What colluders have told each other.
     pub(crate) coven: Arc<MemoryCoven>,
+    /// Every name in a record.
+    pub(crate) names: Register,
+    /// Those that are shut out. They are few, which keeps each set of them small.
+    pub(crate) culprits: Register,
+    /// One copy of each proof that a peer has kept.
+    proofs: Mutex<BTreeMap<PeerId, Vec<Arc<Proof>>>>,
+    /// Whether there is a cut, or a moment at which no origin runs.
+    may_lose_origins: bool,
 }
 
 impl Launch {
@@ -75,9 +85,16 @@ impl Launch {
         for (host, identity) in identities.iter().enumerate() {
             map.register(identity.id(), host);
         }
+        let first = (0..plan.peers.len()).min_by_key(|&host| plan.peers[host].arrive_us);
+        let may_lose_origins =
+            !plan.cuts.is_empty() || first.is_some_and(|host| plan.loses_all_origins(host));
         Ok(Self {
-            attackers_patch: Arc::new(File::new(patch.clone())),
+            whole_file: Arc::new(File::new(patch.clone())),
             coven: Arc::default(),
+            names: Register::default(),
+            culprits: Register::default(),
+            proofs: Mutex::default(),
+            may_lose_origins,
             plan,
             options,
             scale,
@@ -89,10 +106,25 @@ impl Launch {
         })
     }
 
+    pub(crate) fn share(&self, proof: &Proof) -> Arc<Proof> {
+        let mut proofs = self.proofs.lock().expect("a panic ends the simulation");
+        let known = proofs.entry(proof.accused()).or_default();
+        let place = known.iter().position(|copy| **copy == *proof).unwrap_or_else(|| {
+            known.push(Arc::new(proof.clone()));
+            known.len() - 1
+        });
+        known[place].clone()
+    }
+
+    /// As the plan says, which takes it a pass through all steps.
+    pub(crate) fn loses_all_origins(&self, host: PeerIndex) -> bool {
+        self.may_lose_origins && self.plan.loses_all_origins(host)
+    }
+
     /// What a launcher would give a peer besides the manifest.
     pub(crate) fn first_contacts(&self, host: PeerIndex, rng: &mut ChaCha8Rng) -> Vec<Contact> {
         let peers = &self.plan.peers;
-        if !self.plan.loses_all_origins(host) {
+        if !self.loses_all_origins(host) {
             return Vec::new();
         }
         let can_be_dialled = |&other: &PeerIndex| {

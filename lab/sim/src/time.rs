@@ -1,6 +1,6 @@
 //! True time, which no peer can read, and things that wait for it.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 
 /// A span, or the time since release. A small packet crosses a fast link in under a microsecond.
@@ -20,47 +20,66 @@ pub(crate) fn nanos(seconds: f64) -> Nanos {
 }
 
 /// Things to do, earliest first. Ties go in the order of their adding, so that a seed replays.
+/// Items are moved about, so they should be small.
 pub(crate) struct Agenda<T> {
-    /// Time, number and place in `items`. The items stay out of the heap because they are large.
-    order: BinaryHeap<Reverse<(Nanos, u64, usize)>>,
-    items: Vec<Option<T>>,
-    vacant: Vec<usize>,
+    entries: BinaryHeap<Entry<T>>,
     added: u64,
 }
 
+/// Its time and number, and the item.
+struct Entry<T>(Reverse<(Nanos, u64)>, T);
+
 impl<T> Agenda<T> {
     pub(crate) fn new() -> Self {
-        Self { order: BinaryHeap::new(), items: Vec::new(), vacant: Vec::new(), added: 0 }
+        Self { entries: BinaryHeap::new(), added: 0 }
     }
 
     pub(crate) fn add(&mut self, at: Nanos, item: T) {
-        let place = self.vacant.pop().unwrap_or_else(|| {
-            self.items.push(None);
-            self.items.len() - 1
-        });
-        self.items[place] = Some(item);
-        self.order.push(Reverse((at, self.added, place)));
+        self.entries.push(Entry(Reverse((at, self.added)), item));
         self.added += 1;
     }
 
     pub(crate) fn next_at(&self) -> Nanos {
-        self.order.peek().map_or(NEVER, |&Reverse((at, ..))| at)
+        self.entries.peek().map_or(NEVER, |&Entry(Reverse((at, _)), _)| at)
     }
 
     /// The earliest item, and when it was due.
     pub(crate) fn pop(&mut self) -> Option<(Nanos, T)> {
-        let Reverse((at, _, place)) = self.order.pop()?;
-        self.vacant.push(place);
-        Some((at, self.items[place].take()?))
+        self.entries.pop().map(|Entry(Reverse((at, _)), item)| (at, item))
+    }
+
+    /// Gives back the room that a burst took.
+    pub(crate) fn shrink(&mut self) {
+        self.entries.shrink_to(2 * self.entries.len());
     }
 }
+
+impl<T> Ord for Entry<T> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.0.cmp(&other.0)
+    }
+}
+
+impl<T> PartialOrd for Entry<T> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<T> PartialEq for Entry<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl<T> Eq for Entry<T> {}
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn ties_keep_their_order_when_places_are_used_again() {
+    fn ties_keep_their_order() {
         let mut agenda = Agenda::new();
         agenda.add(1, 'a');
         agenda.add(2, 'b');

@@ -8,16 +8,20 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use patchswarm_scenario::{ORPHAN_INTERVALS, PeerIndex, Timeline};
+use patchswarm_trust::PeerSet;
 use rayon::prelude::*;
 
+use crate::colluder;
 use crate::host::{Host, Remains};
 use crate::launch::Launch;
-use crate::net::Packet;
+use crate::net::Packets;
 use crate::progress::Progress;
 use crate::time::{MICROSECOND, NEVER, Nanos, SECOND};
 
 /// With fewer hosts at work in a slice, waking other threads costs more than it saves.
 const PARALLEL_HOSTS_MIN: usize = 24;
+/// Hosts differ widely in their work, so an idle thread must always find some to take over.
+const HOSTS_PER_TASK: usize = 16;
 const SHOW_EVERY: Nanos = SECOND / 4;
 
 struct World {
@@ -27,8 +31,8 @@ struct World {
     /// For each host, whether the launch must go on for its sake.
     waiting: Vec<bool>,
     /// Packets that are changing hands.
-    sent: Vec<Packet>,
-    parallel: bool,
+    sent: Packets,
+    launch: Arc<Launch>,
 }
 
 /// A host, and all that passes between it and the world. Only one thread works between slices, and
@@ -38,7 +42,7 @@ struct Seat {
     index: PeerIndex,
     honest: bool,
     /// Those for it until it runs, and then those from it.
-    packets: Vec<Packet>,
+    packets: Packets,
     next_at: Nanos,
     waiting: bool,
 }
@@ -102,7 +106,7 @@ impl World {
             next_at: vec![0; seats.len()],
             waiting: seats.iter().map(|seat| seat.waiting).collect(),
             sent: Vec::new(),
-            parallel: launch.options.parallel,
+            launch: launch.clone(),
             seats,
         }
     }
@@ -111,13 +115,18 @@ impl World {
     fn run_slice(&mut self, end: Nanos) -> bool {
         let due = self.seats.iter_mut().zip(&self.next_at).filter(|(_, at)| **at < end);
         let mut work: Vec<_> = due.map(|(seat, _)| seat).collect();
-        if self.parallel && work.len() >= PARALLEL_HOSTS_MIN {
-            // Attackers share a memory, so they must keep their order.
-            let (mut honest, mut attackers): (Vec<_>, Vec<_>) =
-                work.iter_mut().partition(|seat| seat.honest);
+        if self.launch.options.parallel && work.len() >= PARALLEL_HOSTS_MIN {
+            let attackers_take_turns = colluder::take_turns(&self.launch.plan);
+            let (mut in_turn, mut others): (Vec<_>, Vec<_>) =
+                work.iter_mut().partition(|seat| attackers_take_turns && !seat.honest);
             rayon::join(
-                || attackers.iter_mut().for_each(|seat| seat.run_until(end)),
-                || honest.par_iter_mut().for_each(|seat| seat.run_until(end)),
+                || in_turn.iter_mut().for_each(|seat| seat.run_until(end)),
+                || {
+                    others
+                        .par_iter_mut()
+                        .with_max_len(HOSTS_PER_TASK)
+                        .for_each(|seat| seat.run_until(end))
+                },
             );
         } else {
             work.iter_mut().for_each(|seat| seat.run_until(end));
@@ -129,6 +138,9 @@ impl World {
             changed |=
                 std::mem::replace(&mut self.waiting[seat.index], seat.waiting) != seat.waiting;
             sent.append(&mut seat.packets);
+            if !seat.honest {
+                seat.host.coven.tell();
+            }
         }
         for packet in sent.drain(..) {
             self.next_at[packet.to] = self.next_at[packet.to].min(packet.arrives);
@@ -140,7 +152,9 @@ impl World {
 
     /// Says whether any peer awaits a proof that no honest disk has, and has now been asked for it.
     fn ask_for_orphans(&mut self, now: Nanos) -> bool {
-        let on_disk = self.seats.iter().flat_map(|seat| seat.host.honest_proofs()).collect();
+        let mut on_disk = PeerSet::new(&self.launch.culprits);
+        let culprits = self.seats.iter().flat_map(|seat| seat.host.honest_proofs());
+        culprits.for_each(|culprit| _ = on_disk.insert(culprit));
         let mut asked = false;
         for seat in &mut self.seats {
             if seat.host.ask_for_orphans(now, &on_disk) {
@@ -159,8 +173,13 @@ impl World {
     }
 
     fn finish(self, end: Nanos) -> (Timeline, Vec<Remains>) {
-        let remains: Vec<_> = self.seats.into_iter().map(|seat| seat.host.finish(end)).collect();
-        let mut entries: Vec<_> = remains.iter().flat_map(|host| &host.entries).copied().collect();
+        let finish = |seat: Seat| seat.host.finish(end);
+        let mut remains: Vec<_> = match self.launch.options.parallel {
+            true => self.seats.into_par_iter().map(finish).collect(),
+            false => self.seats.into_iter().map(finish).collect(),
+        };
+        let entries = remains.iter_mut().flat_map(|host| std::mem::take(&mut host.entries));
+        let mut entries: Vec<_> = entries.collect();
         entries.sort_by_key(|entry| entry.at_us);
         (Timeline { end_us: end / MICROSECOND, entries, ..Timeline::new(0) }, remains)
     }

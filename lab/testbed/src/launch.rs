@@ -110,8 +110,9 @@ impl<'a> Launch<'a> {
         let (plan, release_us) = (stage.plan, timeline.release_us);
         let poll = Poll::new()?;
         let errands = Errands::new(Waker::new(poll.registry(), ERRAND_DONE)?, plan.steps.len())?;
-        let slots =
-            (0..plan.peers.len()).map(|it| Ok(Slot::new(stage.clock(it)?, Audit::new(plan, it))));
+        let register = &Default::default();
+        let slots = (0..plan.peers.len())
+            .map(|it| Ok(Slot::new(stage.clock(it)?, Audit::new(plan, it, register))));
         let slots = slots.collect::<Result<_>>()?;
         let peer_niceness = rustix::process::getpriority_process(None)?;
         Ok(Self {

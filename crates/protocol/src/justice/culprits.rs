@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use patchswarm_trust::{Conviction, LogPart, PeerId, Proof};
+use patchswarm_trust::{Conviction, LogPart, PeerId, PeerSet, Proof};
 use serde::{Deserialize, Serialize};
 
 use super::surplus::Surplus;
@@ -25,10 +25,9 @@ pub enum Memo {
     Reprieved(PeerId),
 }
 
-#[derive(Default)]
 pub(crate) struct Culprits {
-    proven: BTreeSet<PeerId>,
-    listed: BTreeSet<PeerId>,
+    proven: PeerSet,
+    listed: PeerSet,
     /// Those that were proven until the proof rotted. They are suspended like the listed.
     lost: BTreeSet<PeerId>,
     /// Of those that are listed and not proven: when each that has called is let in, and who is.
@@ -42,7 +41,10 @@ pub(crate) struct Culprits {
 impl Culprits {
     /// The driver has verified the proofs in the `settings` again, and we the logs that name `listed`.
     pub(crate) fn restore(cx: &mut Context, settings: &Settings, listed: &[PeerId]) -> Self {
-        let mut culprits = Self::default();
+        let (lost, lapses_at, reprieved, tally, surplus) = Default::default();
+        let none = || PeerSet::new(&cx.register);
+        let mut culprits =
+            Self { proven: none(), listed: none(), lost, lapses_at, reprieved, tally, surplus };
         for &culprit in settings.convicted.iter().take(Surplus::begins_after(&cx.manifest)) {
             culprits.count(culprit);
             culprits.proven.insert(culprit);

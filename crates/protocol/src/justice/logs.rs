@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPart, PeerId, Signature};
+use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId};
 
 use super::Memo;
 use super::fetcher::Fetcher;
@@ -26,9 +26,8 @@ const NEWS_PER_INTERVAL: (u32, u32) = (64, 4);
 /// Logs that one neighbour may tell us of, beyond as many as we have. There is one for each start of an origin.
 const LOGS_MAX: usize = 1024;
 
-#[derive(Default)]
 pub(crate) struct Logs {
-    pages: BTreeMap<(LogId, u32), Page>,
+    pages: LogPages,
     /// How many entries of each log we have, up to the first gap.
     lengths: BTreeMap<LogId, u32>,
     links: BTreeMap<LinkId, BTreeMap<LogId, Position>>,
@@ -37,11 +36,6 @@ pub(crate) struct Logs {
     /// For each kind of neighbour in [`NEWS_PER_INTERVAL`]: whether there is news, and its pace.
     news: [(bool, Allowance); 2],
     pub(crate) grew_at: Option<Time>,
-}
-
-struct Page {
-    culprits: Vec<PeerId>,
-    signature: Signature,
 }
 
 /// How long a neighbour says that its copy of a log is, and how long it knows ours to be.
@@ -56,13 +50,15 @@ struct Position {
 impl Logs {
     /// Also returns all that the logs name.
     pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Vec<PeerId>) {
-        let mut logs = Self::default();
+        let (lengths, links, fetcher, news, grew_at) = Default::default();
+        let pages = LogPages::new(&cx.register);
+        let mut logs = Self { pages, lengths, links, fetcher, news, grew_at };
         for memo in memos {
             if let Memo::Log(part) = memo {
                 logs.add(cx, part);
             }
         }
-        let listed = logs.pages.values().flat_map(|page| &page.culprits).copied().collect();
+        let listed = logs.pages.parts().flat_map(|page| page.culprits).collect();
         (logs, listed)
     }
 
@@ -105,7 +101,7 @@ impl Logs {
     /// A link loses nothing, so a page is sent on it again only if it has grown. Short answers go
     /// ahead of everything, and repeating them would let one neighbour fill our uplink.
     pub(crate) fn serve(&mut self, cx: &mut Context, link: LinkId, log: LogId, from: u32) {
-        let Some(part) = self.part(log, from) else { return };
+        let Some(part) = self.pages.part(log, from) else { return };
         let position = self.links.entry(link).or_default().entry(log).or_default();
         cx.message_cost += size_of_val(&part.culprits[..]);
         if position.served.insert(part.page(), part.end()) != Some(part.end()) {
@@ -143,7 +139,7 @@ impl Logs {
         culprits: &[PeerId],
     ) -> Vec<PeerId> {
         let from = self.lengths.get(&log).copied().unwrap_or(0);
-        let earlier = self.entries(log, from / LOG_PAGE_LEN);
+        let earlier = self.pages.entries(log, from / LOG_PAGE_LEN);
         let fitting = culprits.iter().take(LOG_PAGE_LEN as usize - earlier.len()).copied();
         let part =
             LogPart::issue(&cx.manifest, &cx.identity, (log, from), earlier, fitting.collect());
@@ -187,7 +183,8 @@ impl Logs {
         for (&log, &len) in &self.lengths {
             let position = self.links.entry(link).or_default().entry(log).or_default();
             let from = position.theirs.max(std::mem::replace(&mut position.told, len));
-            let short = (from < len && len - from <= PUSHED_MAX).then(|| self.part(log, from));
+            let short =
+                (from < len && len - from <= PUSHED_MAX).then(|| self.pages.part(log, from));
             match short.flatten().filter(|part| part.end() == len) {
                 Some(part) => cx.send(link, Message::Log(part)),
                 None => lengths.extend((from < len).then_some((log, len))),
@@ -198,7 +195,7 @@ impl Logs {
 
     /// Says whether the part is true. `None` if it adds nothing, or if we lack the entries before it.
     fn add(&mut self, cx: &Context, part: &LogPart) -> Option<bool> {
-        let earlier = self.entries(part.log, part.page()).get(..part.offset())?;
+        let earlier = self.pages.entries(part.log, part.page()).get(..part.offset())?;
         if part.culprits.is_empty() || self.has(part.log, part.end()) {
             return None;
         }
@@ -206,9 +203,8 @@ impl Logs {
     }
 
     fn insert(&mut self, part: &LogPart) {
-        let (log, signature) = (part.log, part.signature);
-        let culprits = [&self.entries(log, part.page())[..part.offset()], &part.culprits].concat();
-        self.pages.insert((log, part.page()), Page { culprits, signature });
+        let log = part.log;
+        self.pages.insert(part);
         let mut len = self.lengths.get(&log).copied().unwrap_or(0);
         while self.end_of_page(log, len / LOG_PAGE_LEN) > len {
             len = self.end_of_page(log, len / LOG_PAGE_LEN);
@@ -223,19 +219,8 @@ impl Logs {
         part.culprits
     }
 
-    /// All that we have of a page, from this position on.
-    fn part(&self, log: LogId, from: u32) -> Option<LogPart> {
-        let page = self.pages.get(&(log, from / LOG_PAGE_LEN))?;
-        let culprits = page.culprits.get((from % LOG_PAGE_LEN) as usize..)?.to_vec();
-        Some(LogPart { log, from, culprits, signature: page.signature })
-    }
-
-    fn entries(&self, log: LogId, page: u32) -> &[PeerId] {
-        self.pages.get(&(log, page)).map_or(&[], |page| &page.culprits)
-    }
-
     /// The position after the last entry that we have of a page.
     fn end_of_page(&self, log: LogId, page: u32) -> u32 {
-        page * LOG_PAGE_LEN + self.entries(log, page).len() as u32
+        page * LOG_PAGE_LEN + self.pages.entries(log, page).len() as u32
     }
 }

@@ -9,6 +9,7 @@ mod collecting;
 mod collectors;
 mod errands;
 mod fetching;
+mod lacked;
 mod share;
 mod spreading;
 mod witnesses;

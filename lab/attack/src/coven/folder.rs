@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, RwLockReadGuard};
 
 use super::{Coven, Lore, MemoryCoven, Note};
 
@@ -58,7 +58,7 @@ impl Coven for FolderCoven {
         }
     }
 
-    fn lore(&self) -> MutexGuard<'_, Lore> {
+    fn lore(&self) -> RwLockReadGuard<'_, Lore> {
         self.known.lore()
     }
 }

@@ -3,7 +3,7 @@
 mod folder;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Mutex, RwLock, RwLockReadGuard};
 
 use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{
@@ -24,7 +24,7 @@ pub trait Coven: Send + Sync {
     fn share(&self, note: Note);
 
     /// All that has been told so far.
-    fn lore(&self) -> MutexGuard<'_, Lore>;
+    fn lore(&self) -> RwLockReadGuard<'_, Lore>;
 }
 
 /// One thing worth telling.
@@ -65,7 +65,7 @@ pub struct Lore {
     pub(crate) keys: Vec<KeyRelease>,
     newest: BTreeMap<ChainId, u32>,
     /// Only forgers need this, so it is brought up to date when they ask.
-    forge: Option<Forge>,
+    forge: Mutex<Option<Forge>>,
 }
 
 struct Forge {
@@ -77,7 +77,7 @@ struct Forge {
 
 impl Lore {
     /// Whether the note says anything new.
-    pub(crate) fn lacks(&self, note: &Note) -> bool {
+    pub fn lacks(&self, note: &Note) -> bool {
         match note {
             Note::Member(peer) => !self.members.contains(peer),
             // Only a first or a better address: peers may be told of differently for ever.
@@ -127,12 +127,13 @@ impl Lore {
 
     /// An error that passes under every disclosed key, or as many of the newest as fit the block.
     pub(crate) fn unseen_error(
-        &mut self,
+        &self,
         manifest: &Manifest,
         block_len: usize,
         rng: &mut impl Rng,
     ) -> Vec<u8> {
-        let forge = self.forge.get_or_insert_with(|| Forge {
+        let mut forge = self.forge.lock().expect("no forger has panicked");
+        let forge = forge.get_or_insert_with(|| Forge {
             space: NullSpace::new(manifest.layout().block_len()),
             taken: 0,
             newest: BTreeMap::new(),
@@ -155,14 +156,14 @@ impl Lore {
 
 /// A coven whose members are in one process.
 #[derive(Default)]
-pub struct MemoryCoven(Mutex<Lore>);
+pub struct MemoryCoven(RwLock<Lore>);
 
 impl Coven for MemoryCoven {
     fn share(&self, note: Note) {
-        self.lore().learn(note);
+        self.0.write().expect("no colluder has panicked").learn(note);
     }
 
-    fn lore(&self) -> MutexGuard<'_, Lore> {
-        self.0.lock().expect("no colluder has panicked")
+    fn lore(&self) -> RwLockReadGuard<'_, Lore> {
+        self.0.read().expect("no colluder has panicked")
     }
 }

@@ -1,11 +1,9 @@
 //! The harness's calls and questions, which make a peer fetch the proofs behind its suspensions.
 
-use std::collections::BTreeSet;
-
 use patchswarm_protocol::{Event, Input, LinkId};
 use patchswarm_scenario::Challenge;
 use patchswarm_scenario::timeline::{self, Bytes32};
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, PeerSet};
 
 use super::Host;
 use super::process::Process;
@@ -66,12 +64,12 @@ impl Host {
         });
     }
 
-    pub(crate) fn honest_proofs(&self) -> impl Iterator<Item = Bytes32> + '_ {
-        self.state.proofs.keys().filter(|_| self.peer().honest()).map(|culprit| Bytes32(culprit.0))
+    pub(crate) fn honest_proofs(&self) -> impl Iterator<Item = PeerId> + '_ {
+        self.state.proofs.keys().filter(|_| self.peer().honest()).copied()
     }
 
     /// Asks for each proof that the peer awaits and no honest disk has. Says whether there was one.
-    pub(crate) fn ask_for_orphans(&mut self, now: Nanos, on_disk: &BTreeSet<Bytes32>) -> bool {
+    pub(crate) fn ask_for_orphans(&mut self, now: Nanos, on_disk: &PeerSet) -> bool {
         let is_running = |process: &Process| process.halt.is_none();
         if !self.process.as_deref().is_some_and(is_running) {
             return false;

@@ -1,23 +1,46 @@
 //! All that a peer keeps across restarts, in memory.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use patchswarm_protocol::Memo;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_trust::{PeerId, Proof, Ticket};
+use patchswarm_trust::{LogPages, PeerId, Proof, Register, Ticket};
 
 use crate::time::Nanos;
 
 /// A peer's state folder, and where its copy of the patch stands.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct State {
     /// When the download was first started.
     pub(super) begun: Option<Nanos>,
     /// Whether the copy is at the output path.
     pub(super) saved: bool,
-    pub(super) proofs: BTreeMap<PeerId, Proof>,
-    pub(super) memos: Vec<Memo>,
+    pub(super) proofs: BTreeMap<PeerId, Arc<Proof>>,
+    logs: LogPages,
+    /// All but the logs.
+    memos: Vec<Memo>,
     pub(super) contacts: Vec<Contact>,
     pub(super) unproven_contacts: usize,
     pub(super) ticket: Option<Ticket>,
+}
+
+impl State {
+    pub(super) fn empty(register: &Register) -> Self {
+        let (begun, saved, proofs, memos, contacts, unproven_contacts, ticket) = Default::default();
+        let logs = LogPages::new(register);
+        Self { begun, saved, proofs, logs, memos, contacts, unproven_contacts, ticket }
+    }
+
+    /// The parts of a log are joined into pages, which peers share.
+    pub(super) fn remember(&mut self, memo: Memo) {
+        match memo {
+            Memo::Log(part) => self.logs.insert(&part),
+            other => self.memos.push(other),
+        }
+    }
+
+    pub(super) fn memos(&self) -> Vec<Memo> {
+        self.logs.parts().map(Memo::Log).chain(self.memos.iter().cloned()).collect()
+    }
 }

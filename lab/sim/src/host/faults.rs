@@ -40,12 +40,12 @@ impl Host {
         self.look_at_output(Moment::Killed);
         if matches!(how, Stop::Wipe | Stop::Rollback(_)) {
             self.audit.erased(how == Stop::Wipe);
-            self.erased_proofs.extend(self.state.proofs.values().cloned());
+            self.record.erased_proofs.extend(self.state.proofs.values().cloned());
         }
         match how {
             Stop::Leave | Stop::Crash => {}
             Stop::Wipe => {
-                self.state = State::default();
+                self.state = State::empty(&self.launch.culprits);
                 // An origin's or a seeder's copy was not downloaded.
                 if self.peer().role == Role::Player {
                     self.file.set_len(0);

@@ -26,7 +26,7 @@ pub(super) struct Workers {
     file: Arc<File>,
     scratch: Scratch,
     /// By priority, then in order of arrival.
-    waiting: BTreeMap<(u8, u64), Job>,
+    waiting: BTreeMap<(u8, u64), Box<Job>>,
     submitted: u64,
     idle: usize,
     agenda: Agenda<Stage>,
@@ -37,7 +37,7 @@ pub(super) struct Workers {
 
 /// A job touches the disk at one instant, some time after it is taken and before it is answered.
 enum Stage {
-    Run(Job),
+    Run(Box<Job>),
     Answer(Outcome),
 }
 
@@ -59,7 +59,7 @@ impl Workers {
 
     pub(super) fn submit(&mut self, job: Job, now: Nanos) {
         self.submitted += 1;
-        self.waiting.insert((job.priority(), self.submitted), job);
+        self.waiting.insert((job.priority(), self.submitted), Box::new(job));
         self.dispatch(now);
     }
 
@@ -73,7 +73,7 @@ impl Workers {
             Stage::Run(job) => {
                 self.file.take_traffic();
                 let (outcome, signatures) =
-                    with_signatures(|| self.store.run(job, &mut self.scratch));
+                    with_signatures(|| self.store.run(*job, &mut self.scratch));
                 let bytes = self.file.take_traffic() as u64;
                 let work = signatures + bytes * self.byte_factor * cost::JOB_KILOBYTE / 1000;
                 processor.busy_workers += 1;

@@ -39,6 +39,11 @@ impl Outgoing {
         self.frames.push_back(frame);
     }
 
+    pub(super) fn shrink(&mut self) {
+        self.frames.shrink_to(2 * self.frames.len());
+        self.lost.shrink_to_fit();
+    }
+
     pub(super) fn push_lost(&mut self, chunk: Chunk) {
         self.lost.push_back(chunk);
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, RwLock};
+use std::sync::Arc;
 
 use patchswarm_scenario::{Action, Nat, PeerIndex, Plan, Role};
 use patchswarm_trust::PeerId;
@@ -34,7 +34,7 @@ pub(crate) struct Map {
     running: Vec<Vec<(Nanos, bool)>>,
     /// Whom the relays know. A key is entered before any packet can name it, so what a host finds
     /// here does not depend on the order in which hosts run.
-    directory: RwLock<BTreeMap<PeerId, PeerIndex>>,
+    directory: papaya::HashMap<PeerId, PeerIndex>,
 }
 
 impl Map {
@@ -57,9 +57,8 @@ impl Map {
         let paths_from = |&a: &PeerIndex| residents.iter().map(|&b| path(a, b)).collect();
         let paths = residents.iter().map(paths_from).collect();
         let origins = plan.origins().collect();
-        let running = (0..plan.peers.len()).map(|host| running_times(&plan, host)).collect();
-        let addresses = (0..plan.peers.len()).map(|host| address(&plan, host)).collect();
-        Self { plan, addresses, sites, paths, origins, running, directory: RwLock::default() }
+        let (running, addresses) = (running_times(&plan), addresses(&plan));
+        Self { plan, addresses, sites, paths, origins, running, directory: Default::default() }
     }
 
     pub(crate) fn address(&self, host: PeerIndex) -> SocketAddr {
@@ -67,12 +66,12 @@ impl Map {
     }
 
     pub(crate) fn register(&self, peer: PeerId, host: PeerIndex) {
-        self.directory.write().expect("no writer panics").insert(peer, host);
+        self.directory.pin().insert(peer, host);
     }
 
     /// The host that has, or once had, this key.
     pub(crate) fn host_of(&self, peer: &PeerId) -> Option<PeerIndex> {
-        self.directory.read().expect("no writer panics").get(peer).copied()
+        self.directory.pin().get(peer).copied()
     }
 
     pub(super) fn path(&self, from: PeerIndex, to: PeerIndex) -> Path {
@@ -105,7 +104,7 @@ impl Map {
         self.plan.peers[host].nat
     }
 
-    pub(super) fn origin_host(&self, origin: u8) -> PeerIndex {
+    pub(crate) fn origin_host(&self, origin: u8) -> PeerIndex {
         self.origins[usize::from(origin)]
     }
 
@@ -153,24 +152,26 @@ impl Map {
 }
 
 /// Hosts that share an address have the first one's, and differ by port.
-fn address(plan: &Plan, host: PeerIndex) -> SocketAddr {
-    let name = &plan.peers[host].address;
-    let shares = |&other: &PeerIndex| name.is_some() && plan.peers[other].address == *name;
-    let first = (0..host).find(shares).unwrap_or(host);
-    let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + first as u32);
-    (ip, PORT.wrapping_add((host - first) as u16)).into()
+fn addresses(plan: &Plan) -> Vec<SocketAddr> {
+    let mut firsts = BTreeMap::new();
+    let address = |host: PeerIndex| {
+        let name = plan.peers[host].address.as_ref();
+        let first = name.map_or(host, |name| *firsts.entry(name).or_insert(host));
+        let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + first as u32);
+        (ip, PORT.wrapping_add((host - first) as u16)).into()
+    };
+    (0..plan.peers.len()).map(address).collect()
 }
 
-fn running_times(plan: &Plan, host: PeerIndex) -> Vec<(Nanos, bool)> {
-    let steps = plan.steps.iter().filter(|step| step.action.peer() == Some(host));
-    steps
-        .filter_map(|step| {
-            let running = match step.action {
-                Action::Start(_) | Action::Resume(_) => true,
-                Action::Stop(..) | Action::Pause(_) | Action::Freeze(_) => false,
-                _ => return None,
-            };
-            Some((step.at_us * MICROSECOND, running))
-        })
-        .collect()
+fn running_times(plan: &Plan) -> Vec<Vec<(Nanos, bool)>> {
+    let mut times = vec![Vec::new(); plan.peers.len()];
+    for step in &plan.steps {
+        let (host, running) = match step.action {
+            Action::Start(host) | Action::Resume(host) => (host, true),
+            Action::Stop(host, _) | Action::Pause(host) | Action::Freeze(host) => (host, false),
+            _ => continue,
+        };
+        times[host].push((step.at_us * MICROSECOND, running));
+    }
+    times
 }

@@ -19,6 +19,9 @@ pub(super) fn with_headers(len: usize) -> usize {
     len + len.div_ceil(PAYLOAD_MAX) * HEADERS_LEN
 }
 
+/// A packet passes through five queues, and is copied into none.
+pub(crate) type Packets = Vec<Box<Packet>>;
+
 /// One packet, or a burst of them sent back to back.
 pub(crate) struct Packet {
     pub(super) from: PeerIndex,
@@ -95,5 +98,5 @@ pub(crate) struct Frame {
     pub(crate) lane: Lane,
     pub(crate) len: usize,
     /// `None` for bytes that the receiver cannot decode.
-    pub(crate) message: Option<Message>,
+    pub(crate) message: Option<Box<Message>>,
 }

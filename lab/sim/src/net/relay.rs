@@ -33,22 +33,22 @@ impl Net {
     }
 
     /// The packets that have left since the last call.
-    pub(crate) fn take_outbox(&mut self) -> impl Iterator<Item = Packet> {
+    pub(crate) fn take_outbox(&mut self) -> impl Iterator<Item = Box<Packet>> {
         let Self { outbox, relaying, map, host, .. } = self;
         outbox.drain(..).map(|packet| match relaying.through.get(&packet.to) {
             Some(&to) if packet.from == *host && !matches!(packet.body, Body::Meeting(_)) => {
-                let Packet { from, sent, queued, wire_len, .. } = packet;
+                let Packet { from, sent, queued, wire_len, .. } = *packet;
                 let left = packet.arrives - map.path(from, packet.to).delay;
                 let arrives = left + map.path(from, to).delay;
-                let body = Body::Relayed(Box::new(packet));
-                Packet { from, to, arrives, sent, queued, wire_len, body }
+                let body = Body::Relayed(packet);
+                Box::new(Packet { from, to, arrives, sent, queued, wire_len, body })
             }
             _ => packet,
         })
     }
 
     /// The relay's connections are TCP, so what is over a client's limit waits and is not lost.
-    pub(super) fn relay(&mut self, packet: Packet, now: Nanos) {
+    pub(super) fn relay(&mut self, packet: Box<Packet>, now: Nanos) {
         let limit = || Line::new(Options::RELAY_LIMIT as f64 / 1e6);
         let line = self.relaying.clients.entry(packet.from).or_insert_with(limit);
         let at = now + line.queue(now);
@@ -56,7 +56,7 @@ impl Net {
         self.agenda.add(at, Due::Admitted(packet));
     }
 
-    pub(super) fn queue_for_uplink(&mut self, packet: Packet, now: Nanos) {
+    pub(super) fn queue_for_uplink(&mut self, packet: Box<Packet>, now: Nanos) {
         let origin = &self.map.plan.peers[self.host];
         let mbit = origin.up_mbit.min(origin.down_mbit) * UPLINK_SHARE;
         let line = self.relaying.share.get_or_insert_with(|| Line::new(mbit));
@@ -66,12 +66,12 @@ impl Net {
     }
 
     /// It takes the origin's line, both ways, from the origin's own traffic.
-    pub(super) fn forward(&mut self, packet: Packet, now: Nanos) {
+    pub(super) fn forward(&mut self, mut packet: Box<Packet>, now: Nanos) {
         if self.map.connects(self.host, packet.to, now) {
             self.downlink.line.take(packet.wire_len, now);
             let left = self.uplink.line.take(packet.wire_len, now);
-            let arrives = left + self.map.path(self.host, packet.to).delay;
-            self.outbox.push(Packet { arrives, ..packet });
+            packet.arrives = left + self.map.path(self.host, packet.to).delay;
+            self.outbox.push(packet);
         }
     }
 }

@@ -88,7 +88,7 @@ impl Bench {
     /// Sends numbered frames from the origin.
     fn send(&mut self, link: LinkId, lane: Lane, len: usize, numbers: std::ops::Range<u32>) {
         for number in numbers {
-            let frame = Frame { lane, len, message: Some(Message::ExpectedWait(number)) };
+            let frame = Frame { lane, len, message: Some(Box::new(Message::ExpectedWait(number))) };
             self.nets[0].send(link, frame, self.now);
         }
     }
@@ -269,7 +269,7 @@ fn symmetric_nats_meet_only_through_a_relay_which_limits_them() {
         let frame = Frame {
             lane: Lane::Bulk,
             len: BLOCK_LEN,
-            message: Some(Message::ExpectedWait(number)),
+            message: Some(Box::new(Message::ExpectedWait(number))),
         };
         bench.nets[1].send(link, frame, start);
     }

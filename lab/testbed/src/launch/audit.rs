@@ -1,6 +1,6 @@
 //! The harness's calls and questions, which make peers fetch the proofs behind their suspensions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 
@@ -78,7 +78,8 @@ impl Launch<'_> {
         if self.vigil.is_some() || !self.timeline.entries.iter().any(is_erasure) {
             return Ok(false);
         }
-        let on_disk: BTreeSet<_> = self.slots.iter().flat_map(|slot| slot.audit.proofs()).collect();
+        let mut on_disk = self.slots[0].audit.proofs().clone();
+        self.slots.iter().for_each(|slot| on_disk.union_with(slot.audit.proofs()));
         let mut orphans = Vec::new();
         for (peer, slot) in self.slots.iter_mut().enumerate().filter(|(_, it)| it.is_running()) {
             orphans.extend(slot.audit.take_orphans(&on_disk).into_iter().map(|it| (peer, it)));

@@ -6,13 +6,12 @@
 //! A few new proofs cannot wait for that, since so few disks hold them. They are collected eagerly.
 //! A request is only a wish: nothing is owed or searched for on its account.
 
-use std::collections::VecDeque;
-
 use patchswarm_trust::PeerId;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 
 use super::Proofs;
+use super::lacked::Lacked;
 use super::share::Share;
 use crate::context::Context;
 use crate::justice::Culprits;
@@ -36,8 +35,7 @@ const EAGER_INTERVALS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Collection {
-    /// Listed culprits whose proofs we may lack, and when we may next ask for each.
-    lacked: VecDeque<(Time, PeerId)>,
+    lacked: Lacked,
     ask_at: Time,
     /// The neighbour that we last asked, and the last proof that we named to it.
     asked: Option<(LinkId, PeerId)>,
@@ -52,11 +50,11 @@ impl Collection {
     /// The newest go first: theirs are the proofs that few disks hold yet.
     pub(super) fn listed(&mut self, cx: &Context, names: &[PeerId]) {
         self.eager_until = cx.now + cx.interval * EAGER_INTERVALS;
-        if self.lacked.is_empty() || self.is_eager(cx) {
+        if self.lacked.len() == 0 || self.is_eager(cx) {
             self.ask_at = cx.now;
         }
         let room = COLLECTED_MAX - self.lacked.len();
-        names.iter().take(room).for_each(|&name| self.lacked.push_front((cx.now, name)));
+        names.iter().take(room).for_each(|&name| self.lacked.push_front(cx, name));
     }
 
     fn is_eager(&self, cx: &Context) -> bool {
@@ -95,12 +93,11 @@ impl Proofs {
         let room = downlink.room(cx).max(usize::from(goes_on || is_eager));
         let mut names = Vec::new();
         while names.len() < room.min(WISHES_MAX)
-            && let Some(&(_, name)) = lacked.front().filter(|(due, _)| *due <= cx.now)
+            && let Some(name) = lacked.pop_due(cx)
         {
-            lacked.pop_front();
             if !culprits.is_proven(&name) {
                 // It may be on its way for an interval, but hardly ever is.
-                lacked.push_back((cx.now + cx.interval / if is_eager { 4 } else { 1 }, name));
+                lacked.push_back(cx, name, cx.now + cx.interval / if is_eager { 4 } else { 1 });
                 names.extend((!self.wanted.contains_key(&name)).then_some(name));
             }
         }

@@ -93,6 +93,7 @@ impl Rig {
             memos: Vec::new(),
             contacts: Vec::new(),
             unproven_contacts: 0,
+            register: Default::default(),
             waited: Duration::ZERO,
             linger: Duration::MAX,
             block_cost,
