@@ -43,6 +43,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [What thousands of tickets can do](many-tickets.md)
 - [Saving the output](saving-the-output.md)
 - [When a peer may overwrite a file](whose-file-is-it.md)
+- [Repairs go through a spool](repairs-in-a-spool.md)
 
 ## Speed
 

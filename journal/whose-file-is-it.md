@@ -1,5 +1,7 @@
 # When a peer may overwrite a file
 
+How a repair is written has since changed: see [Repairs go through a spool](repairs-in-a-spool.md).
+
 ## The problem
 
 A seeder whose disk rots must repair itself with no manual step. A seeder that was given the wrong path must get an

@@ -11,7 +11,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | partly mended |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | partly mended |
 | S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | partly mended |
-| S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | partly mended |
 | S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | partly mended |
 | S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
 | S1 | [No command said to tell a mirror that had been removed](a-removed-mirror-was-not-told.md) | new | partly mended |
@@ -33,7 +32,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7 | no fix is possible |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
-| S2 | [Of two servers on one copy, one ends when the other repairs it](two-servers-cannot-share-a-copy.md) | new | open |
 | S2 | [On a machine with no processor time to spare, a newcomer learns of old culprits late](newcomers-start-late-on-a-full-machine.md) | R1, R2, H5 | no fix is possible |
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
@@ -44,12 +42,10 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
 | S2 | [Without keys, polluters could have their bad blocks dropped to make room](requested-blocks-were-dropped-unjudged.md) | C3, J13, K16 | no fix is possible |
-| S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | open |
 | S3 | [A lingering `get` kept a game from locking its own file](a-lingering-get-kept-the-game-from-its-file.md) | new | partly mended |
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
-| S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new | partly mended |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | open |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | new | no fix is possible |
@@ -105,6 +101,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A slow mirror hid a withdrawal from an update](a-slow-mirror-hid-a-withdrawal.md) | new | mended |
 | S1 | [A source at `--listen [::]:PORT` was no longer reached over IPv4](a-source-at-every-ipv6-address-lost-ipv4.md) | new | mended |
 | S1 | [A umask hid a withdrawal from the web server](a-umask-hid-a-withdrawal.md) | new | mended |
+| S1 | [A volume that dropped out for a moment made an origin overwrite its sound file](an-outage-passed-for-rot.md) | new | mended |
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
 | S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
@@ -278,6 +275,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [Neighbours that made a downlink seem full could sit on its requests for ever](false-full-downlink-stops-timeouts.md) | new | mended |
 | S2 | [Neighbours that passed for slow could have the only honest holder banned before each of its blocks](sitters-got-a-slow-holder-banned.md) | new | mended |
 | S2 | [Neighbours that passed for slow could hold all the room for requests for nine minutes](sitters-passed-for-slow.md) | new | mended |
+| S2 | [Of two servers on one copy, one ends when the other repairs it](two-servers-cannot-share-a-copy.md) | new | mended |
 | S2 | [Old and new programs linked as one version, and then cut each other off](old-and-new-peers-cut-each-other-off.md) | new | mended |
 | S2 | [On Windows, a shell in a dropped folder left the game half updated, and a briefly held file ended the run](windows-held-folder-stopped-the-commit.md) | W12 | mended |
 | S2 | [On Windows, one read-only file left every `update` half done](windows-read-only-file-stopped-the-commit.md) | W10 | mended |
@@ -329,6 +327,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A culprit that had been let in again got two more intervals when it injected again](a-culprit-let-in-again-was-convicted-late.md) | J14 | mended |
 | S3 | [A dial that failed on a lossy path sent hundreds of full packets](a-failed-dial-sent-a-storm.md) | H6 | mended |
 | S3 | [A download by TCP passed `--up-mbit` with its acknowledgements](a-download-by-tcp-passed-the-limit.md) | new | mended |
+| S3 | [A download of which nothing can be read is not fetched again](a-wholly-unreadable-download-is-not-fetched-again.md) | new | mended |
 | S3 | [A download with a relative path failed when its launcher changed directory](a-job-followed-its-launchers-directory.md) | new | mended |
 | S3 | [A false seeder could leave a peer with any number of connections to relays](a-false-seeder-left-connections-behind.md) | new | mended |
 | S3 | [A fault test needed the MAC to win a race](a-fault-test-needed-the-mac-to-win-a-race.md) | new | mended |
@@ -363,6 +362,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A seeder's key lay in the public folder if the manifest did not](a-seeders-key-lay-beside-the-payloads.md) | new | mended |
 | S3 | [A site that sends missing files to a plain-HTTP page stopped every run](an-error-page-by-plain-http-stopped-every-run.md) | new | mended |
 | S3 | [A source that was given any free port could find it taken on TCP](a-free-port-was-taken-on-tcp.md) | new | mended |
+| S3 | [A source whose repair waited for room judged no block](a-full-disk-kept-a-source-from-judging.md) | new | mended |
 | S3 | [A standard input that did not block was taken for a stop](an-input-that-did-not-block-was-a-stop.md) | new | mended |
 | S3 | [A stash that passed the limit on a file left the game without its paks](a-stash-that-could-not-be-made-kept-the-paks.md) | new | mended |
 | S3 | [A stopped peer's lock lived on in a child of the launcher](a-lock-outlived-its-peer.md) | C4 | mended |

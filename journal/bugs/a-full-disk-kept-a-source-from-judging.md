@@ -1,6 +1,6 @@
 # A source whose repair waited for room judged no block
 
-Found as new. Severity S3. Partly mended.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the swarm's promises, from the code. It was shown on one node with its writes held back, and not on real processes.
 
@@ -14,5 +14,5 @@ Found as new. Severity S3. Partly mended.
 
 **Cost.** A player's one reader also verifies the few blocks that add nothing.
 
-**Still open.** A source whose repair waits for room on a full disk judges the blocks that it asked for only once there is room. None is passed on meanwhile, but a polluter that sends to nobody else is expelled late.
-The expected failure is `a_seeder_whose_repair_waits_for_room_judges_the_block_that_it_asked_for`.
+**The last fix.** The blocks that a source had asked for still waited for room. They now go to [a spool](../repairs-in-a-spool.md), in the state folder or else in memory, and no
+write waits for room. The test is `a_seeder_whose_repair_waits_for_room_judges_the_block_that_it_asked_for` in `crates/cli/tests/commands/repairs.rs`.

@@ -1,6 +1,6 @@
 # A download of which nothing can be read is not fetched again
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent check of every promise.
 
@@ -10,11 +10,9 @@ Found as new. Severity S3. Open.
 **Cause.** A sector counts as bad only while others can be read. A file of which none can be read looks like [a volume that has dropped
 out](an-outage-passed-for-rot.md), whose bytes must not be overwritten.
 
-**Fix.** None was tried. A download that is provably ours could be begun again.
+**Fix.** A download that is provably ours is emptied and begun again, if nothing of it can be read for 10 s at the start. A volume that has dropped out refuses that too.
+One that may hold a saved patch is left alone, as before.
 
-**Test.** The expected failure, which fails every read until the file is written to.
+**Test.** `a_download_of_which_nothing_can_be_read_until_it_is_written_again_is_fetched_again` in `crates/cli/tests/commands/get_faults.rs`.
 
-**Cost.** None.
-
-**Still open.** If no part of an unfinished download can be read, as after a failed write-back, `get` ends with 1 each time. Delete `OUTPUT.partial`,
-unless it is a repair's. The expected failure is `a_download_of_which_nothing_can_be_read_until_it_is_written_again_is_fetched_again`.
+**Cost.** A volume that takes writes but gives no reads for those 10 s loses the download's progress.

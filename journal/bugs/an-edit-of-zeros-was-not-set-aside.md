@@ -8,10 +8,11 @@ Found as new. Severity S3. Mended.
 
 **Cause.** Zeros were never copied, since an unfinished download is mostly those.
 
-**Fix.** In a patch that has been whole they are kept too, as a file with a hole. The exception is a server that restarts in a repair, where they may be room that
-`--repair` had not filled yet.
+**Fix.** In a patch that has been whole they are kept too, as a file with a hole. At first a server that restarted in a repair did not keep them.
+It does since [repairs are spooled](../repairs-in-a-spool.md).
 
-**Test.** `an_edit_that_blanks_a_file_and_keeps_its_time_is_set_aside_too` in `crates/runtime/src/patch/tests/repairs.rs`.
+**Test.** `an_edit_that_blanks_a_file_and_keeps_its_time_is_set_aside_too` in `crates/runtime/src/patch/tests/repairs.rs`, and
+`zeros_are_set_aside_though_the_server_restarts_in_its_repair` beside it in `spooling.rs`.
 
 **Cost.** On a file system with no holes, such a copy takes its full length.
 

@@ -34,4 +34,4 @@ model beside it, and [a failed call or a power cut at each step](../each-call.md
 **Cost.** None.
 
 **Still open.** An edit to a saved patch that puts the file's modification time back cannot be told from rot, so `get` or a seeder moves it to the `.set-aside`
-folder and repairs the file unasked. Nothing is lost, but for a part of only zeros at a server that restarts during that repair. The expected failure is `an_edit_that_kept_the_time_stays_in_its_place`.
+folder and repairs the file unasked. Nothing is lost. The expected failure is `an_edit_that_kept_the_time_stays_in_its_place`.

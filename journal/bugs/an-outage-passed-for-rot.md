@@ -1,6 +1,6 @@
 # A volume that dropped out for a moment made an origin overwrite its sound file
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the swarm's promises.
 
@@ -50,7 +50,6 @@ The script that showed the last fault passes in four forms, with nothing overwri
 late holder or a mirror, and with kills) and 16 with outages or bad sectors all players finished; where compared, repairs took about as long as before
 the fix.
 
-**Still open.** If part of a source's volume takes writes but cannot be read for over 10 s, and a neighbour that claims to have that part sends some blocks of it and no
-more, or false ones, those lie over the sound bytes, of which only what could be read is set aside. With no other copy the launch stops. Blocks are written
-at once so that a restart frees no polluter; gathering them in memory instead was not built. The expected failure is
-`and_after_it_has_sent_one_block_and_gone`.
+**The last fix.** Blocks were still written at once, so a neighbour that sent a few and no more cost 131,072 sound bytes of an only copy. A repair is now
+[gathered in the state folder](../repairs-in-a-spool.md), and the copy is read again even after a block has come. The test is
+`an_outage_of_the_only_copy_costs_nothing_though_a_neighbour_has_sent_one_block_and_gone` in `crates/cli/tests/commands/repairs.rs`.

@@ -1,6 +1,6 @@
 # Of two servers on one copy, one ends when the other repairs it
 
-Found as new. Severity S2. Open.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -9,13 +9,9 @@ later one, in 5 runs of 5.
 
 **Cause.** Each state folder has its own fingerprint of the file, so another server's repair looks like an edit. And a source takes no lock on its copy.
 
-**Fix.** None in the program. The guide now gives each unit a copy of its own, with which both stayed up in 5 runs of 5. To share one, the servers would need a common
-record of what is being repaired, since coded blocks lie in the file meanwhile and cannot be told from an edit. That was not built. A second server is not
-refused, since sharing does no harm until there is rot.
+**Fix.** Only verified generations are written, and the servers keep [a common record](../repairs-in-a-spool.md) of the fingerprint beside the copy. Its lock gives them turns.
 
-**Test.** The expected failure below, in `crates/cli/tests/commands/shared_and_old_files.rs`.
+**Test.** `two_servers_on_one_copy_both_outlive_its_rot` and `two_servers_that_run_on_one_copy_mend_it_together` in `crates/cli/tests/commands`, and
+`two_running_servers_mend_one_copy_by_turns_and_still_tell_an_edit` in `crates/runtime/src/patch/tests/spooling.rs`.
 
-**Cost.** Room for a second copy.
-
-**Still open.** If two servers are given the same file or folder and it rots, one takes the other's repair for an edit, and exits with 5. Give each its own copy. The
-expected failure is `two_servers_on_one_copy_both_outlive_its_rot`.
+**Cost.** A small file beside a copy that has been repaired.

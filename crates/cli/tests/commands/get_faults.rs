@@ -327,9 +327,7 @@ fn an_output_that_has_no_room_to_become_the_patch_stays_in_its_place() {
     under(&unshare, &launch.command(&GET.replace(" out ", " disk/out "))).expect_success();
 }
 
-/// See journal/bugs/a-wholly-unreadable-download-is-not-fetched-again.md.
 #[test]
-#[should_panic(expected = "known issue: an unreadable download ends the run")]
 fn a_download_of_which_nothing_can_be_read_until_it_is_written_again_is_fetched_again() {
     const UNREADABLE_UNTIL_WRITTEN: &str = r#"
         #include <errno.h>
@@ -358,7 +356,6 @@ fn a_download_of_which_nothing_can_be_read_until_it_is_written_again_is_fetched_
     let _origin = launch.origin();
     let mut get = launch.command("get pub/patch.manifest --output out --listen 127.0.0.1:0");
     launch.preload(&mut get, UNREADABLE_UNTIL_WRITTEN);
-    let (code, errors) = crate::harness::Process::spawn(get).end();
-    assert!(code == Some(0) || errors.contains("Input/output error"), "{errors}");
-    assert!(code == Some(0), "known issue: an unreadable download ends the run");
+    Process::spawn(get).expect_success();
+    launch.assert_is_the_patch("out");
 }

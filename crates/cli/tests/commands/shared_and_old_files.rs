@@ -4,9 +4,7 @@ use serde_json::Value;
 
 use crate::harness::{Launch, MIB};
 
-/// See journal/bugs/two-servers-cannot-share-a-copy.md.
 #[test]
-#[should_panic(expected = "known issue: another server's repair passes for an edit")]
 fn two_servers_on_one_copy_both_outlive_its_rot() {
     let launch = Launch::new(MIB, "--open");
     let _origin = launch.origin();
@@ -24,7 +22,7 @@ fn two_servers_on_one_copy_both_outlive_its_rot() {
     first.terminate().end();
     launch.rot("copy");
     let started = launch.seed("copy", "--state second").wait_until(|it| it["event"] == "started");
-    assert!(started.is_some(), "known issue: another server's repair passes for an edit");
+    assert!(started.is_some(), "another server's repair passes for an edit");
 }
 
 /// See journal/bugs/an-upgrade-sets-an-unfinished-download-aside.md.

@@ -175,18 +175,6 @@ fn once_a_holder_has_delivered_those_who_have_a_part_are_asked_at_once() {
     assert!(!rig.requests(HONEST).is_empty());
 }
 
-/// See journal/bugs/an-outage-passed-for-rot.md.
-#[test]
-#[should_panic(expected = "known issue: one block was written over the only copy")]
-fn and_after_it_has_sent_one_block_and_gone() {
-    let mut rig = source_in_an_outage(Role::Seeder);
-    rig.wait(INTERVAL / 4);
-    assert_eq!(rig.upload(ATTACKER, 1, Flaw::None), 1);
-    rig.hang_up(ATTACKER);
-    let is_sound = reads_again_after_the_outage(&mut rig);
-    assert!(is_sound, "known issue: one block was written over the only copy");
-}
-
 #[test]
 fn a_suspect_that_waited_for_a_damaged_generation_is_judged_once_that_reads_again() {
     let mut rig = Rig::new(&Launch::of_generations(2), Role::Seeder);

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use patchswarm_protocol::{Role, Stored};
+use patchswarm_protocol::Role;
 
 use crate::paced::{Holder, is_time_for, millis, player, run, seconds};
-use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, Rig, id};
+use crate::rig::{INTERVAL, Launch, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST};
 
 /// 6.5 MB/s, on a line that is ten times as fast.
@@ -48,7 +48,7 @@ fn a_disk_that_has_caught_up_holds_back_no_slow_sender() {
     assert!(took.is_some_and(|took| took < seconds(13)), "{took:?}");
 }
 
-/// On a full disk a source's writes wait for room, and nothing else does.
+/// On a stalled disk the writes wait, and nothing else does.
 fn finish_all_but_writes(rig: &mut Rig) {
     while let Some(place) = rig.jobs.iter().position(|job| !job.writes()) {
         rig.finish_job(place);
@@ -63,28 +63,4 @@ fn a_block_that_is_not_to_be_written_is_judged_while_writes_wait() {
     rig.inject(ATTACKER);
     finish_all_but_writes(&mut rig);
     assert!(rig.node.has_expelled(&id(ATTACKER)));
-}
-
-/// See journal/bugs/a-full-disk-kept-a-source-from-judging.md.
-#[test]
-#[should_panic(expected = "known issue: a block that waits for room is not judged")]
-fn a_seeder_whose_repair_waits_for_room_judges_the_block_that_it_asked_for() {
-    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
-    rig.disk.rot(0);
-    rig.settings.stored = Stored::Unknown;
-    rig.restart();
-    rig.link(ORIGIN);
-    rig.key_round(ORIGIN);
-    rig.link_holder(ATTACKER);
-    rig.holds_jobs = true;
-    assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
-    for _ in 0..3 {
-        rig.key_round(ORIGIN);
-        finish_all_but_writes(&mut rig);
-    }
-    let was_in_time = rig.has_accused(ATTACKER);
-    rig.holds_jobs = false;
-    rig.key_round(ORIGIN);
-    assert!(rig.has_accused(ATTACKER));
-    assert!(was_in_time, "known issue: a block that waits for room is not judged");
 }

@@ -93,6 +93,10 @@ impl Driver {
                 self.news.push(Report::Matched);
                 return Ok(());
             }
+            Finished::Readable(generations) => {
+                self.inputs.extend(generations.into_iter().map(Input::Import));
+                return Ok(());
+            }
             Finished::Damaged(generations) => generations,
         };
         // Ahead of this turn's other inputs, any of which could lead to an `Unsave`.
@@ -135,7 +139,7 @@ impl Driver {
                 None
             }
             Event::Admitted => Some(Report::Admitted),
-            Event::Damaged { generation } => Some(match self.saving.allow_repair(generation)? {
+            Event::Damaged { generation } => Some(match self.saving.allow_repair()? {
                 true => Report::Damaged { generation },
                 false => Report::Changed { generation },
             }),

@@ -5,11 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use patchswarm_protocol::{Node, Stored};
+use patchswarm_trust::Generation;
 use tokio::task::JoinHandle;
 
 use super::joined;
 use crate::Error;
 use crate::patch::{Attempt, Custody, GiveUp, Patch, Verified};
+
+/// So many of the generations that a source lacks are read again each second, in turn. The node
+/// does that itself only until a block has come, and the rest may never come.
+const READ_AGAIN_MAX: usize = 2;
 
 pub(super) struct Saving {
     custody: Custody,
@@ -17,10 +22,12 @@ pub(super) struct Saving {
     found: Option<Verified>,
     save: Option<Background<Attempt>>,
     first_check: Option<Background<bool>>,
-    source_tick: Option<Background<()>>,
+    source_tick: Option<Background<Vec<Generation>>>,
+    /// Where the next tick goes on reading.
+    read_again_from: u32,
     /// Whether the machine waits for an answer.
     asked: bool,
-    /// Whether an origin's or a seeder's file is being written to.
+    /// Whether an origin's or a seeder's file is being repaired.
     repairing: bool,
 }
 
@@ -30,6 +37,8 @@ pub(super) enum Finished {
     Repaired,
     /// Its first check has passed.
     Confirmed,
+    /// Its file has these after all.
+    Readable(Vec<Generation>),
     Damaged(Vec<u32>),
 }
 
@@ -48,7 +57,16 @@ impl Saving {
             _ => None,
         };
         let repairing = matches!(custody, Custody::Source(_)) && stored != Stored::Everything;
-        Self { custody, found, save: None, first_check, source_tick: None, asked: false, repairing }
+        Self {
+            custody,
+            found,
+            save: None,
+            first_check,
+            source_tick: None,
+            read_again_from: 0,
+            asked: false,
+            repairing,
+        }
     }
 
     pub(super) fn patch(&self) -> &Patch {
@@ -70,8 +88,13 @@ impl Saving {
             Custody::Download(download) => return download.ensure_in_place(),
             Custody::Source(source) => source,
         };
-        if self.source_tick.is_none() && source.is_active() {
-            self.source_tick = Some(Background::start(move |_| source.tick()));
+        if self.source_tick.is_none() && self.repairing {
+            let lacking = node.importable().map(|(generation, _)| generation);
+            let (later, earlier): (Vec<_>, Vec<_>) =
+                lacking.partition(|&generation| generation >= self.read_again_from);
+            let next = Vec::from_iter(later.into_iter().chain(earlier).take(READ_AGAIN_MAX));
+            self.read_again_from = next.last().map_or(0, |last| last + 1);
+            self.source_tick = Some(Background::start(move |give_up| source.tick(&next, give_up)));
         }
         if self.repairing && node.progress().verified_bytes == self.patch().layout.size() {
             self.repairing = false;
@@ -90,15 +113,8 @@ impl Saving {
         if let Some(verified) = self.found.take() {
             return Ok(Finished::Saved(verified));
         }
-        let ticking = async {
-            loop {
-                if let Err(error) = Background::result(&mut self.source_tick).await {
-                    return error;
-                }
-            }
-        };
         let finished = tokio::select! {
-            error = ticking => return Err(error),
+            readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
             attempt = Background::result(&mut self.save) => match attempt? {
                 Attempt::Saved(verified) => Some(Finished::Saved(verified)),
                 Attempt::Matched => Some(Finished::Repaired),
@@ -137,13 +153,13 @@ impl Saving {
 
     /// The machine has found damage. Says whether it may write repairs, which it will do next
     /// unless the patch is a player's saved output.
-    pub(super) fn allow_repair(&mut self, generation: u32) -> Result<bool, Error> {
+    pub(super) fn allow_repair(&mut self) -> Result<bool, Error> {
         match self.custody.clone() {
             Custody::Download(download) => return Ok(!download.is_handed_over()),
             Custody::Source(source) => {
                 // The machine sends no `Unsave` for a save that it never asked for.
                 self.unsave()?;
-                source.allow_repair(Some(generation))?;
+                source.allow_repair()?;
             }
         }
         self.repairing = true;
@@ -151,10 +167,7 @@ impl Saving {
     }
 
     pub(super) fn give_up(&mut self) {
-        (self.save, self.first_check) = (None, None);
-        if let Custody::Source(source) = &self.custody {
-            source.stop_waiting();
-        }
+        (self.save, self.first_check, self.source_tick) = (None, None, None);
     }
 
     /// To be called once no job runs any more.
@@ -163,7 +176,10 @@ impl Saving {
             Custody::Download(download) if discard => download.cancel(),
             Custody::Download(download) if is_withdrawn => download.put_back(),
             Custody::Download(_) => Ok(()),
-            Custody::Source(source) => source.close(),
+            Custody::Source(source) => {
+                source.close();
+                Ok(())
+            }
         }
     }
 

@@ -5,7 +5,6 @@
 mod examining;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
@@ -16,6 +15,7 @@ use super::careful::Careful;
 use super::lent::Lent;
 use super::names::{Names, Past, exists};
 use super::scan::GiveUp;
+use super::spool::Spool;
 use super::storage::Version;
 use super::{Attempt, Patch, Selected, open, working_len};
 use crate::Error;
@@ -29,12 +29,9 @@ const BACKDATING: Duration = Duration::from_secs(3);
 pub(crate) struct Download {
     pub(super) patch: Patch,
     pub(super) lent: Arc<Lent>,
-    careful: Arc<Careful>,
     names: Names,
     /// The user has asked for whatever is at the listed paths to be overwritten.
     repair: bool,
-    /// Whether those hold nothing but what we downloaded.
-    is_ours: AtomicBool,
     state: Arc<State>,
     /// Held across every rename and truncation, each of which first asks whether its save is
     /// still wanted.
@@ -111,19 +108,18 @@ impl Download {
             names.drop_note()?;
         }
         let labels = open::labels(&state.labels());
-        let careful = Arc::new(Careful::new(file.clone(), aside.clone(), layout));
-        let lent = Arc::new(Lent::new(careful.clone(), names.clone()));
+        let careful = Careful::new(file.clone(), (!repair).then(|| aside.clone()), layout);
+        let spool = Spool::new(file.clone(), manifest, state.folder());
+        let lent = Arc::new(Lent::new(file.clone(), spool, careful, names.clone()));
         let patch = Patch::new(file, lent.clone(), labels, aside, manifest, identity);
         let download = Self {
             patch: Patch { selected, ..patch },
             lent,
-            careful,
             names,
             repair,
             was_output,
             id: manifest.id(),
             is_folder: manifest.listing().is_some(),
-            is_ours: true.into(),
             state: state.clone(),
             stage: Mutex::new(if in_place { Stage::HandedOver } else { Stage::Partial }),
         };
@@ -133,8 +129,13 @@ impl Download {
             false => Some(download.examine_partial(past)?),
         };
         let Some(found) = found else { return Ok(None) };
+        if in_place || download.lent.holds_only_our_bytes() {
+            download.lent.spool.clear();
+        } else {
+            download.lent.spool.resume();
+        }
         if !matches!(found, Found::Output(_)) && (in_place || !download.was_reshaped()?) {
-            download.careful.keep_tails()?;
+            download.lent.keep_tails()?;
             if let Err(error) = download.patch.file.reserve(working_len(layout)) {
                 if matches!(found, Found::Nothing) {
                     download.discard()?;
@@ -215,7 +216,7 @@ impl Download {
     /// Deletes the download, unless it has become the output or may once have been.
     pub(crate) fn discard(&self) -> Result<(), Error> {
         match *self.stage() {
-            Stage::Partial if self.is_ours.load(Ordering::SeqCst) => {
+            Stage::Partial if self.lent.holds_only_our_bytes() => {
                 self.patch.file.delete(&self.names.partial)
             }
             _ => Ok(()),
@@ -226,7 +227,7 @@ impl Download {
     /// tell: on Windows a deleted name is there for as long as we hold the file.
     pub(crate) fn cancel(&self) -> Result<(), Error> {
         self.discard()?;
-        match *self.stage() == Stage::Partial && !self.is_ours.load(Ordering::SeqCst) {
+        match *self.stage() == Stage::Partial && !self.lent.holds_only_our_bytes() {
             true => Err(Error::CancelledButKept(self.names.partial.to_path_buf())),
             false => Ok(()),
         }
@@ -234,6 +235,7 @@ impl Download {
 
     fn finish_writing(&self) -> Result<Version, Error> {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
+        self.lent.empty_spool()?;
         if self.repair {
             file.mend_modes(&|| Ok(()))?;
         }
@@ -246,7 +248,7 @@ impl Download {
         match finish()? {
             version if version.fits(size) => Ok(version),
             _ => {
-                self.careful.keep_tails()?;
+                self.lent.keep_tails()?;
                 file.trim(size).and_then(|()| finish())
             }
         }
@@ -256,10 +258,7 @@ impl Download {
     fn beware(&self) {
         // What was selected lies in its owner's own folder.
         if self.patch.selected.is_none() {
-            self.is_ours.store(false, Ordering::SeqCst);
-            if !self.repair {
-                self.careful.turn_on();
-            }
+            self.lent.beware();
         }
     }
 

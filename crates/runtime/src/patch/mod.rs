@@ -5,14 +5,16 @@ mod careful;
 mod download;
 mod file;
 mod folder;
-mod guard;
 mod lent;
 mod names;
 mod open;
+mod repair;
 mod scan;
 mod sectors;
 mod selected;
+mod shared_record;
 mod source;
+mod spool;
 mod storage;
 #[cfg(all(test, unix))]
 mod tests;

@@ -133,7 +133,7 @@ impl Storage for Spread {
         Ok(())
     }
 
-    fn copy_tails(&self, _size: u64, _ours_until: u64, _aside: &Aside) -> Result<(), Error> {
+    fn copy_tails(&self, _size: u64, _aside: &Aside) -> Result<(), Error> {
         Ok(())
     }
 
@@ -151,6 +151,10 @@ impl Storage for Spread {
 
     fn delete(&self, path: &Place) -> Result<(), Error> {
         self.file.delete(path)
+    }
+
+    fn empty(&self) -> Result<(), Error> {
+        self.file.empty()
     }
 
     /// An empty file stays empty, since that is how a new download is known.

@@ -2,42 +2,52 @@
 //! so it is written to only if it has rotted since it was seen to be the patch, or if we were told to.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use patchswarm_protocol::Stored;
-use patchswarm_trust::{Identity, Manifest};
+use patchswarm_trust::{Generation, Identity, Manifest};
 
 use super::aside::Aside;
-use super::careful::Careful;
 use super::file::PatchFile;
-use super::guard::{Guard, Refusal, SMALL_MAX};
+use super::repair::Repair;
 use super::scan::GiveUp;
-use super::storage::ranges_of;
+use super::storage::Version;
 use super::{Attempt, Patch, open, working_len};
 use crate::Error;
 use crate::files::{FileContext, Place};
-use crate::state::{Claim, Ownership, State};
+use crate::state::{Ownership, State};
+
+/// A file up to this size is hashed before it is served, in about a second at most. The unit tests'
+/// files are of both kinds.
+pub(super) const SMALL_MAX: u64 = if cfg!(test) { 64 << 10 } else { 256 << 20 };
+
+/// How often a save that waits for the copy to take writes asks whether to give up.
+const PAUSE: Duration = Duration::from_millis(100);
 
 pub(crate) struct Source {
     pub(super) patch: Patch,
     path: PathBuf,
-    repair: bool,
+    /// The user has asked for whatever is there to be overwritten.
+    forced: bool,
+    /// Whether a forced repair has begun.
+    is_writable: AtomicBool,
     state: Arc<State>,
-    pub(super) guard: Arc<Guard>,
-    careful: Arc<Careful>,
-    /// Whether the file is served on trust: this state folder has not seen it match as it is now.
+    pub(super) repair: Arc<Repair>,
+    /// Whether the file is served on trust: no record says that it has matched as it is now.
     unconfirmed: bool,
     /// The generations that were found to have rotted while no peer ran.
     pub(super) rotten_at_start: Vec<u32>,
-    /// Held while a save truncates, which must not cut into a later repair.
-    truncating: Mutex<()>,
+    /// Held while a save closes the spool, which must not cut into a later repair.
+    closing: Mutex<()>,
 }
 
 impl Source {
     /// `None` if it gave up.
     pub(crate) fn open(
         path: &Path,
-        repair: bool,
+        forced: bool,
         manifest: &Manifest,
         identity: &Identity,
         state: &Arc<State>,
@@ -50,99 +60,99 @@ impl Source {
             None => path.canonicalize().to("read", path)?.into(),
         };
         let aside = Arc::new(Aside::beside(&named, Some(state.spare_aside())));
+        aside.keep_zeros();
         // A withdrawn source stays only to say so. It serves no block, and its file may be gone.
         let file = match is_withdrawn {
             true => Arc::new(PatchFile::read_only(state.lock_file(), None)?),
-            false => open::source(path, manifest, repair, &aside)?,
+            false => open::source(path, manifest, forced, &aside)?,
         };
-        let careful = Arc::new(Careful::new(file.clone(), aside.clone(), manifest.layout()));
-        if !repair {
-            careful.turn_on();
-        }
-        let guard =
-            Guard::new(file.clone(), careful.clone(), manifest, path.into(), repair, state.clone());
-        let guard = Arc::new(guard);
-        let labels = open::labels(&state.labels());
+        let keeping = (!forced).then(|| aside.clone());
+        let repair = Repair::new(file.clone(), keeping, manifest, path.into(), state.clone());
+        let (repair, labels) = (Arc::new(repair), open::labels(&state.labels()));
         let mut source = Self {
             path: path.into(),
-            repair,
+            forced,
+            is_writable: false.into(),
             state: state.clone(),
-            unconfirmed: !is_withdrawn && !guard.is_ours()? && manifest.layout().size() > SMALL_MAX,
-            patch: Patch::new(file, guard.clone(), labels, aside, manifest, identity),
-            guard,
-            careful,
+            unconfirmed: false,
+            patch: Patch::new(file, repair.clone(), labels, aside, manifest, identity),
+            repair,
             rotten_at_start: Vec::new(),
-            truncating: Mutex::new(()),
+            closing: Mutex::new(()),
         };
-        let stored =
-            if is_withdrawn { Some(Stored::Everything) } else { source.examine(give_up)? };
-        Ok(stored.map(|stored| (source, stored)))
+        if is_withdrawn {
+            source.repair.spool.clear();
+            return Ok(Some((source, Stored::Everything)));
+        }
+        Ok(source.examine(give_up)?.map(|stored| (source, stored)))
     }
 
     fn examine(&mut self, give_up: GiveUp) -> Result<Option<Stored>, Error> {
-        let (file, path, layout) = (&self.patch.file, &self.path, self.patch.layout);
-        let (found, expected) = (file.version()?, layout.size());
-        // The program that began this repair would have gone on too, and we set aside what we overwrite.
-        if self.state.ownership_of(path) == Some(Ownership::Writing) && !self.repair {
-            self.state.keep_ownership(path, Ownership::Paused(found.fingerprint))?;
-        }
-        let (fits, ownership) = (found.fits(expected), self.state.ownership_of(path));
-        let claim = match &ownership {
-            Some(Ownership::Repairing(claim)) => Some(claim).filter(|it| it.files == found.files),
-            _ => None,
-        };
-        // Only our own repair changes the length, and only by the last generation's slots.
-        let has_our_shape =
-            found.misfit.is_none() && (expected..=working_len(layout)).contains(&found.len);
-        if !(fits || self.repair || self.guard.is_ours()? || (claim.is_some() && has_our_shape)) {
-            let wrong_size = Error::WrongSize { path: path.clone(), actual: found.len, expected };
-            return Err(found.misfit.map_or(wrong_size, Error::Mismatch));
-        }
+        let (file, path, size) = (&self.patch.file, &self.path, self.patch.layout.size());
+        let found = file.version()?;
         // An earlier run has written to it, and its sync may have failed.
-        let is_unfinished =
-            claim.is_some() || ownership == Some(Ownership::Paused(found.fingerprint));
-        if is_unfinished {
+        let is_unfinished = self.take_over_unfinished_repair(&found)?;
+        let (fits, is_ours) = (found.fits(size), self.repair.is_ours()?);
+        if !(fits || self.forced || is_ours) {
+            let wrong = Error::WrongSize { path: path.clone(), actual: found.len, expected: size };
+            return Err(found.misfit.map_or(wrong, Error::Mismatch));
+        }
+        if is_unfinished || (self.forced && !is_ours) {
             file.forget_cached(path)?;
-        } else {
-            self.patch.aside.keep_zeros();
         }
-        if fits && expected > SMALL_MAX && !self.repair && !is_unfinished {
-            return Ok(Some(Stored::Everything));
-        }
-        if expected <= SMALL_MAX || (is_unfinished && !self.repair) {
+        let is_whole = if size <= SMALL_MAX || (is_unfinished && !is_ours && !self.forced) {
             let Some(damaged) = self.patch.scan(give_up, || Ok(()))? else { return Ok(None) };
-            if fits && damaged.is_empty() && !is_unfinished {
-                self.state.note_ownership(path, Ownership::Left(found.fingerprint));
-                return Ok(Some(Stored::Everything));
+            let is_whole = fits && damaged.is_empty();
+            if !(is_whole || is_ours || self.forced) {
+                return Err(Error::Mismatch(path.clone()));
             }
-            let is_unedited = |claim: &Claim| {
-                damaged.iter().all(|it| claim.generations.contains(it))
-                    || claim
-                        .spell
-                        .is_some_and(|it| it.explains(found.fingerprint, found.last_change))
-            };
-            if claim.is_some_and(is_unedited) {
-                self.state.keep_ownership(path, Ownership::Paused(found.fingerprint))?;
+            if is_whole && !is_unfinished {
+                self.state.note_ownership(path, Ownership::Left(found.fingerprint));
             }
             // What a repair has yet to fetch says nothing about the disk.
-            if !self.repair && !is_unfinished {
-                self.rotten_at_start.clone_from(&damaged);
+            if !self.forced && !is_unfinished {
+                self.rotten_at_start = damaged;
             }
-            self.guard.note_damage(damaged);
+            is_whole
+        } else if fits && !is_ours && !self.forced {
+            self.repair.spool.clear();
+            self.unconfirmed = true;
+            true
+        } else {
+            fits && !self.forced
+        };
+        // Even beside a whole copy, its blocks are owed a verdict.
+        let has_spool = self.repair.spool.resume();
+        if is_whole && !is_unfinished && !has_spool {
+            return Ok(Some(Stored::Everything));
         }
-        self.allow_repair(None)?;
-        self.careful.keep_tails()?;
-        match self.guard.change(|| file.reserve(expected)) {
-            // Only its holes lack room, and a write to one of those waits until there is some.
-            Ok(Err(Error::NoSpace { .. } | Error::DiskFull { .. }))
-                if has_our_shape && !self.repair => {}
-            Ok(reserved) => reserved?,
-            // The first write claims it, and waits until it can.
-            Err(Refusal::Unclaimed(_)) => {}
-            Err(Refusal::Other(error)) => return Err(error),
+        if self.forced {
+            self.allow_repair()?;
+            file.reserve(size)?;
+        } else {
+            self.repair.record(Ownership::Paused(found.fingerprint));
         }
-        self.guard.rest()?;
         Ok(Some(Stored::Unknown))
+    }
+
+    /// Says whether there was one.
+    fn take_over_unfinished_repair(&self, found: &Version) -> Result<bool, Error> {
+        let layout = self.patch.layout;
+        let is_still_ours = match self.state.ownership_of(&self.path) {
+            None | Some(Ownership::Left(_) | Ownership::Downloading(_)) => return Ok(false),
+            Some(Ownership::Paused(paused)) => return Ok(paused == found.fingerprint),
+            Some(Ownership::Claimed(_)) => return Ok(true),
+            // The programs that left these two wrote blocks into the copy, and a little past its end.
+            Some(Ownership::Writing) => true,
+            Some(Ownership::Repairing { files }) => {
+                let lens = layout.size()..=working_len(layout);
+                files == found.files && found.misfit.is_none() && lens.contains(&found.len)
+            }
+        };
+        if is_still_ours && !self.forced {
+            self.state.keep_ownership(&self.path, Ownership::Paused(found.fingerprint))?;
+        }
+        Ok(true)
     }
 
     pub(crate) fn is_unconfirmed(&self) -> bool {
@@ -163,63 +173,72 @@ impl Source {
         }
     }
 
-    /// To be called on damage, before any repair is written.
-    pub(crate) fn allow_repair(&self, generation: Option<u32>) -> Result<(), Error> {
-        let is_rot = self.guard.is_ours()?;
-        if !self.repair && !is_rot {
-            return Err(Error::Mismatch(self.path.clone()));
+    /// To be called on damage. It is an error if that may be somebody's edit.
+    pub(crate) fn allow_repair(&self) -> Result<(), Error> {
+        if !self.forced {
+            let mismatch = || Error::Mismatch(self.path.clone());
+            return self.repair.is_ours()?.then_some(()).ok_or_else(mismatch);
         }
-        self.guard.note_damage(generation);
-        let ranges = ranges_of(self.patch.layout, generation.as_slice());
-        self.patch.file.check_writable(&self.path, &ranges, is_rot)?;
-        self.patch.file.allow_writes(&self.path)
+        // Only once, since our own writes then look like an edit.
+        if !self.is_writable.load(Ordering::SeqCst) {
+            self.patch.file.check_writable(&self.path, &[], self.repair.is_ours()?)?;
+            self.patch.file.allow_writes(&self.path)?;
+            self.is_writable.store(true, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
-    /// Whether [`tick`](Self::tick) has anything to do.
-    pub(crate) fn is_active(&self) -> bool {
-        self.guard.is_active()
+    /// To be called about once a second during a repair, off the loop. Writes what is finished, and
+    /// returns those of the `lacking` generations that the copy has after all, as after an outage.
+    pub(crate) fn tick(&self, lacking: &[u32], give_up: GiveUp) -> Result<Vec<Generation>, Error> {
+        self.repair.write_finished(give_up)?;
+        let lacking = lacking.iter().take_while(|_| !give_up());
+        Ok(lacking.filter_map(|&generation| self.repair.read_from_copy(generation)).collect())
     }
 
-    /// To be called about once a second, off the loop.
-    pub(crate) fn tick(&self) -> Result<(), Error> {
-        self.guard.tick()
+    /// Waits until nothing more is written. To be called once all work has been told to give up.
+    pub(crate) fn close(&self) {
+        drop(self.repair.wait_for_batch());
     }
 
-    /// To be called before anything waits for the jobs to end.
-    pub(crate) fn stop_waiting(&self) {
-        self.guard.stop_waiting();
-    }
-
-    /// To be called once no job runs any more.
-    pub(crate) fn close(&self) -> Result<(), Error> {
-        self.guard.rest()
-    }
-
-    /// Ends a repair: trims the file, syncs it and checks it all.
+    /// Ends a repair: writes the rest, trims the file, syncs it and checks it all. It waits for as
+    /// long as the file takes no writes.
     pub(crate) fn save(&self, give_up: GiveUp) -> Result<Attempt, Error> {
         let (file, size) = (&self.patch.file, self.patch.layout.size());
-        let truncating = self.truncating.lock().unwrap_or_else(PoisonError::into_inner);
-        if !give_up() && !file.version()?.fits(size) {
-            let trim = || self.careful.keep_tails().and_then(|()| file.trim(size));
-            self.guard.change_patiently(give_up, trim)?;
+        let closing = self.closing.lock().unwrap_or_else(PoisonError::into_inner);
+        if !give_up() {
+            self.repair.spool.finish_all();
         }
-        drop(truncating);
-        self.guard.rest()?;
-        let paused = self.state.ownership_of(&self.path);
+        drop(closing);
+        // The hash must see the file, and nothing laid over it.
+        let found = loop {
+            if give_up() {
+                return Ok(Attempt::Abandoned);
+            }
+            if self.repair.write_finished(give_up)? {
+                match file.version()? {
+                    found if found.fits(size) => break found,
+                    _ if self.repair.trim()? => break file.version()?,
+                    _ => {}
+                }
+            }
+            std::thread::sleep(PAUSE);
+        };
         Ok(match self.patch.scan(give_up, || file.sync())? {
             None => Attempt::Abandoned,
             Some(damaged) if !damaged.is_empty() => Attempt::Damaged(damaged),
+            Some(_) if give_up() => Attempt::Abandoned,
             Some(_) => {
                 // We may have been repairing a file that has since lost its name.
                 file.ensure_at(&self.path)?;
-                self.guard.finish(paused);
+                self.repair.finish(found.fingerprint)?;
                 Attempt::Matched
             }
         })
     }
 
-    /// After this, a save that has been told to give up changes nothing more.
+    /// After this, a save that has been told to give up touches no block that arrives.
     pub(crate) fn unsave(&self) {
-        drop(self.truncating.lock());
+        drop(self.closing.lock());
     }
 }

@@ -31,7 +31,7 @@ pub(crate) use evidence::{Evidence, Kept};
 pub(crate) use journal::Journal;
 pub use moving::move_records;
 pub(crate) use noting::{Known, known_in};
-pub(crate) use ownership::{Claim, Fingerprint, Ownership, Spell};
+pub(crate) use ownership::{Claim, Fingerprint, Ownership};
 pub(crate) use resume::Resume;
 pub use statements::{amended_manifest, remember_withdrawal};
 
@@ -160,6 +160,11 @@ impl State {
 
     pub(crate) fn keep_ticket(&self, ticket: &Ticket) -> Result<(), Error> {
         self.write(TICKET, format!("{ticket}\n").as_bytes())
+    }
+
+    /// Where a repair gathers its blocks.
+    pub(crate) fn folder(&self) -> Place {
+        self.folder.clone()
     }
 
     /// Where a download notes which block is in each slot.

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use patchswarm_trust::Manifest;
 
 use super::{Download, Found, MayOverwrite, Stage, Verified};
-use crate::Error;
 use crate::files::{self, FileContext, Place};
 use crate::patch::names::{Names, Past, exists};
 use crate::patch::scan::GiveUp;
 use crate::patch::storage::{Version, ensure_room, ranges_of};
 use crate::patch::working_len;
 use crate::state::Ownership;
+use crate::{Error, platform};
 
 impl Download {
     pub(super) fn examine_partial(&self, past: Past) -> Result<Found, Error> {
@@ -28,7 +28,19 @@ impl Download {
             return Ok(Found::Nothing);
         }
         self.patch.file.forget_cached(&self.names.partial)?;
+        if self.lent.holds_only_our_bytes() && self.is_wholly_unreadable() {
+            tracing::warn!("nothing of the unfinished download can be read, so it begins again");
+            self.patch.file.empty()?;
+            return Ok(Found::Nothing);
+        }
         Ok(Found::Leftovers)
+    }
+
+    /// As after a failed write-back. A volume that has dropped out looks so too, but takes no change.
+    fn is_wholly_unreadable(&self) -> bool {
+        let first = self.patch.wanted_generations().first().map(|&it| self.patch.layout.offset(it));
+        let read = first.map_or(Ok(()), |offset| self.patch.file.read(offset, &mut [0]));
+        read.is_err_and(|error| platform::is_unreadable(&error))
     }
 
     /// An output that does not match is taken back if it seems only to have rotted, or if we are to
@@ -143,13 +155,14 @@ impl Download {
         // The room past the end is ours to take off. Any other shape is the player's doing.
         let version = file.version()?;
         if !version.fits(size) && !self.is_folder && version.fits(working_len(self.patch.layout)) {
-            self.careful.keep_tails()?;
+            self.lent.keep_tails()?;
             file.trim(size)?;
         }
         file.rename(&self.names.partial, &self.names.output)?;
         *stage = Stage::HandedOver;
         files::sync_folder_of(&self.names.output)?;
         self.names.unmark();
+        self.lent.spool.clear();
         Ok(())
     }
 

@@ -1,44 +1,47 @@
-//! Servers whose files are too large to be hashed before they are served or repaired.
+//! Servers that are killed while they write to their file, with rot in it that they had not found.
 
 use super::*;
-use crate::patch::guard::SMALL_MAX;
-use crate::state::Ownership;
+use crate::patch::source::SMALL_MAX;
+use crate::state::{Claim, Ownership};
 
-/// It had found the rot in its first generation and not that in its last, and was killed in a write.
-fn killed_with_rot_unfound() -> (Home, Published) {
-    let (home, patch) = (Home::new(), Published::file(noise(SMALL_MAX as usize + 4096)));
+/// A file that is hashed before it is served, and one that is too large for that.
+const LENS: [u64; 2] = [9000, SMALL_MAX + 4096];
+
+/// It was killed half way through writing its first generation.
+fn killed_in_a_write(len: u64) -> (Home, Published) {
+    let (home, patch) = (Home::new(), Published::file(noise(len as usize)));
     fs::write(home.path(GAME), &patch.bytes).unwrap();
-    let state = Arc::new(State::open(home.path("state"), &patch.manifest).unwrap());
-    let opened = Source::open(&home.path(GAME), false, &patch.manifest, &identity(), &state, NEVER);
-    let (source, _) = opened.unwrap().unwrap();
+    let (source, _) = home.serve(&patch, "state", false).unwrap();
     assert!(source.confirm(NEVER).unwrap());
-    home.edit(GAME, 0, b"some rot", true);
-    home.edit(GAME, SMALL_MAX, b"more rot", true);
-    source.allow_repair(Some(0)).unwrap();
-    source.guard.write(0, &[0xcd; 64]).unwrap();
+    home.edit(GAME, 1500, b"some rot", true);
+    home.edit(GAME, len - 100, b"more rot", true);
+    let found = source.patch.file.version().unwrap();
+    source.repair.record(Ownership::Claimed(Claim::from_now(found.files, found.fingerprint)));
+    home.edit(GAME, 0, &patch.bytes[..1024], false);
     (home, patch)
 }
 
 #[test]
 fn rot_that_nobody_had_found_does_not_stop_a_repair_after_a_kill() {
-    let (home, patch) = killed_with_rot_unfound();
-    home.seed(&patch, false, &mut || false).unwrap();
-    assert!(home.holds(&patch) && home.has_anywhere(b"more rot"));
+    for len in LENS {
+        let (home, patch) = killed_in_a_write(len);
+        home.seed(&patch, false, &mut || false).unwrap();
+        assert!(home.holds(&patch) && home.has_anywhere(b"more rot"));
+    }
 }
 
 #[test]
 fn an_edit_after_the_kill_is_left_alone() {
     // The kill was a minute ago, or the clock has been set back since.
-    for shift in [-60, 60] {
-        let (home, patch) = killed_with_rot_unfound();
-        home.edit(GAME, 9000, b"a newer build", false);
+    for (len, shift) in LENS.into_iter().flat_map(|len| [(len, -60), (len, 60)]) {
+        let (home, patch) = killed_in_a_write(len);
+        home.edit(GAME, 5000, b"a newer build", false);
         let state = State::open(home.path("state"), &patch.manifest).unwrap();
-        let Some(Ownership::Repairing(mut claim)) = state.ownership_of(&home.path(GAME)) else {
+        let Some(Ownership::Claimed(mut claim)) = state.ownership_of(&home.path(GAME)) else {
             panic!("no repair is on record");
         };
-        let spell = claim.spell.as_mut().unwrap();
-        spell.start = spell.start.saturating_add_signed(shift);
-        state.keep_ownership(&home.path(GAME), Ownership::Repairing(claim)).unwrap();
+        claim.start = claim.start.saturating_add_signed(shift);
+        state.keep_ownership(&home.path(GAME), Ownership::Claimed(claim)).unwrap();
         drop(state);
 
         let edited = fs::read(home.path(GAME)).unwrap();

@@ -4,6 +4,7 @@ mod intruders;
 mod large;
 mod model;
 mod repairs;
+mod spooling;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -141,16 +142,32 @@ impl Home {
         }
     }
 
+    /// Opens the game as a server does, whose state folder has this name.
+    fn serve(
+        &self,
+        patch: &Published,
+        state: &str,
+        repair: bool,
+    ) -> Result<(Source, Stored), Error> {
+        let state = Arc::new(State::open(self.path(state), &patch.manifest)?);
+        Source::open(&self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER)
+            .map(Option::unwrap)
+    }
+
     fn seed(&self, patch: &Published, repair: bool, fate: Fate) -> Result<Ended, Error> {
-        let state = Arc::new(State::open(self.path("state"), &patch.manifest)?);
-        let opened =
-            Source::open(&self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER);
-        let (source, stored) = opened?.unwrap();
+        let (source, stored) = self.serve(patch, "state", repair)?;
+        // A second passes at every other step. The save meets any error again.
+        let mut has_passed = false;
+        let fate = &mut || {
+            has_passed = !has_passed;
+            has_passed.then(|| source.tick(&[], NEVER));
+            fate()
+        };
         if stored == Stored::Everything {
             return Ok(Ended::Whole);
         }
         loop {
-            if patch.fetch(&source.patch, &*source.guard, fate)? == Ended::Killed {
+            if patch.fetch(&source.patch, &*source.repair, fate)? == Ended::Killed {
                 return Ok(Ended::Killed);
             }
             if let Attempt::Matched = source.save(NEVER)? {
@@ -195,6 +212,16 @@ impl Home {
 
 fn identity() -> Identity {
     Identity::from_bytes(&[1; 32])
+}
+
+/// Root heeds no mode, so this thread gives up that power. Linux keeps it for each thread.
+fn heed_modes() {
+    #[cfg(target_os = "linux")]
+    {
+        let mut powers = rustix::thread::capabilities(None).unwrap();
+        powers.effective -= rustix::thread::CapabilitySet::DAC_OVERRIDE;
+        rustix::thread::set_capabilities(None, powers).unwrap();
+    }
 }
 
 fn noise(len: usize) -> Vec<u8> {

@@ -21,7 +21,8 @@ fn half_repaired(patch: &Published) -> Home {
     let home = saved(patch);
     fs::write(home.path("game/saves/slot"), WORK).unwrap();
     home.edit("game/data/pak", 5000, b"rot", true);
-    assert_eq!(home.get(patch, false, &mut killed_at(2)).unwrap(), Ended::Killed);
+    home.edit("game/data/pak", 7000, b"rot", true);
+    assert_eq!(home.get(patch, false, &mut killed_at(6)).unwrap(), Ended::Killed);
     home
 }
 
@@ -154,13 +155,7 @@ fn an_output_that_cannot_be_repaired_stays_where_it_is() {
     let home = saved(&patch);
     fs::set_permissions(home.path("game/a.ini"), fs::Permissions::from_mode(0o444)).unwrap();
     home.edit("game/data/pak", 0, b"rot", true);
-    // Root heeds no mode, so this thread gives up that power. Linux keeps it for each thread.
-    #[cfg(target_os = "linux")]
-    {
-        let mut powers = rustix::thread::capabilities(None).unwrap();
-        powers.effective -= rustix::thread::CapabilitySet::DAC_OVERRIDE;
-        rustix::thread::set_capabilities(None, powers).unwrap();
-    }
+    heed_modes();
     assert!(matches!(home.get(&patch, false, &mut || false), Err(Error::Unrepairable { .. })));
     assert!(home.path(GAME).exists());
 }
@@ -200,16 +195,23 @@ fn a_killed_seeder_goes_on_with_its_repair_but_not_over_a_newer_build() {
 
 #[test]
 fn a_seeder_keeps_an_edit_that_lands_between_two_of_its_writes() {
-    let patch = Published::file(noise(9000));
-    let (home, mut is_now) = (killed_seeder(&patch), killed_at(2));
-    let mut meddle = || {
-        if is_now() {
-            home.edit(GAME, 500, WORK, false);
+    for keeps_time in [true, false] {
+        let patch = Published::file(noise(9000));
+        let (home, mut is_now) = (killed_seeder(&patch), killed_at(2));
+        let mut meddle = || {
+            if is_now() {
+                home.edit(GAME, 500, WORK, keeps_time);
+            }
+            false
+        };
+        match home.seed(&patch, false, &mut meddle) {
+            Ok(_) => assert!(keeps_time && home.holds(&patch) && home.has_anywhere(WORK)),
+            Err(error) => {
+                assert!(!keeps_time && matches!(error, Error::Mismatch(_)));
+                assert!(fs::read(home.path(GAME)).unwrap()[500..].starts_with(WORK));
+            }
         }
-        false
-    };
-    home.seed(&patch, false, &mut meddle).unwrap();
-    assert!(home.holds(&patch) && home.has_anywhere(WORK));
+    }
 }
 
 #[test]
