@@ -94,6 +94,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [When to turn to a web mirror](web-mirrors.md)
 - [Windows, and folders of many files](windows.md)
 - [Changing a launch after it has begun](statements.md)
+- [Only a yes changes a game](only-a-yes.md)
 - [Playing mode](playing-mode.md)
 - [Saying why a download stands still](stalls.md)
 - [What the dashboard can know](what-the-dashboard-can-know.md)

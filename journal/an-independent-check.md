@@ -314,7 +314,7 @@ An independent check added `tools/independent-check/check --files BIN`, which `r
 | 1g: no torn file, no lost save, and no early "ready" | 96 kills of `update`, staged and in place, with edits and a newer release between them (240 more on `8197a90`) | held |
 | 1f: `update` sets an edited file aside | Edits, replacements and links during an update; a mod in a large archive | **one case broken**, and since mended |
 | [A bad mirror costs only time](../docs/mirrors.md) | Seven kinds of lie, alone and beside a true mirror | held |
-| [A withdrawal stops everyone and deletes nothing](../docs/protocol/links.md#statements) | With the origin down, players paused, killed or late, another patch's statement replayed, and in the middle of a rewrite; also an added origin | held |
+| [A withdrawal stops everyone and deletes nothing](../docs/protocol/statements.md) | With the origin down, players paused, killed or late, another patch's statement replayed, and in the middle of a rewrite; also an added origin | held |
 
 **It found three ways in which `update` lost a player's data.**
 

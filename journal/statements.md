@@ -1,5 +1,7 @@
 # Changing a launch after it has begun
 
+How players ask for a withdrawal has since been replaced: see [Only a yes changes a game](only-a-yes.md).
+
 ## The problem
 
 A studio could not add or move an origin, and could not stop a bad patch: players finished it from each other with every origin stopped.

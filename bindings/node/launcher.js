@@ -18,6 +18,7 @@ function obeyTheKeyboard(job) {
   orders.set("slow", () => job.setLimits(250_000, 500_000));
   orders.set("fast", () => job.setLimits(0, 0));
   orders.set("play", () => job.setPlaying(true));
+  orders.set("anyway", job.goOnUnconfirmed);
   orders.set("idle", () => job.setPlaying(false));
   keyboard.on("line", (line) => (orders.get(line.trim()) ?? (() => console.log(KEYS)))());
 }
@@ -28,6 +29,7 @@ function show({ kind, phase, done_bytes, total_bytes, bytes_per_s, message }) {
   if (kind === "progress") console.log(`fetched ${bytes}, at ${rate} ${message}`);
   if (kind === "phase") console.log(`${phase} files: ${bytes}`);
   if (kind === "stalled") console.log(`stalled: ${message}`);
+  if (kind === "unconfirmed") console.log(`${message}; type anyway to go on`);
   if (kind === "saved") console.log("ready to play");
   if (kind === "other" && message) console.log(message);
 }

@@ -5,7 +5,7 @@ import { fileURLToPath } from "node:url";
 import { isMainThread } from "node:worker_threads";
 import koffi from "koffi";
 
-const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended"];
+const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended", "unconfirmed"];
 const PHASES = [null, "checking", "downloading", "applying", "rewriting", "committing"];
 const POLL_MS = 50;
 
@@ -56,6 +56,7 @@ const c = Object.fromEntries(
     "void patchswarm_set_goal(Job *, uint64_t, uint64_t)",
     "void patchswarm_stop(Job *)",
     "void patchswarm_cancel(Job *)",
+    "void patchswarm_go_on_unconfirmed(Job *)",
   ].map(declare),
 );
 
@@ -157,6 +158,7 @@ class Job {
     c.set_goal(this.#job, count("a deadline", deadlineS), count("a rate", leastBitsPerS));
   stop = () => c.stop(this.#job);
   cancel = () => c.cancel(this.#job);
+  goOnUnconfirmed = () => c.go_on_unconfirmed(this.#job);
 }
 
 export const get = (options) => new Job(c.get, options);

@@ -9,12 +9,9 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
 | S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | partly mended |
+| S1 | [A lone origin with an empty disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | open |
 | S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | partly mended |
-| S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | partly mended |
 | S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | partly mended |
-| S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | no fix is possible |
-| S1 | [No command said to tell a mirror that had been removed](a-removed-mirror-was-not-told.md) | new | partly mended |
-| S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -27,8 +24,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a long pause, an origin on a slow line gets no link for two intervals](a-thawed-origin-is-slow-to-get-links.md) | new | open |
 | S2 | [After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late](a-new-origins-first-pages-are-late.md) | K19f | open |
 | S2 | [After an upgrade, the unfinished parts of a download are set aside and fetched again](an-upgrade-sets-an-unfinished-download-aside.md) | new | no fix is possible |
-| S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | partly mended |
-| S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | partly mended |
 | S2 | [An origin's small clock error came out of its players' allowance](two-small-clock-errors.md) | J12, C7 | no fix is possible |
 | S2 | [At the end of a very long line of players, a polluter stays until a holder is nearer](a-holder-can-be-too-many-hops-away.md) | new | open |
 | S2 | [Liars keep a slow go-between too busy to pass a proof on](liars-keep-a-go-between-from-passing-a-proof.md) | new | open |
@@ -52,13 +47,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A wrong clock passes if it is left alone with an origin that was outvoted](a-wrong-clock-alone-with-a-doubted-origin.md) | new | no fix is possible |
 | S3 | [A wrong clock passes if most of an origin's neighbours lean its way](a-crowd-of-wrong-clocks-passes.md) | new | no fix is possible |
 | S3 | [A wrong clock was not refused while no origin was in reach](wrong-clock-with-no-origin.md) | K17, C7 | no fix is possible |
-| S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | open |
 | S3 | [An edit that keeps its file's time is moved aside unasked, where another edit stops `get`](an-edit-that-keeps-its-time-is-moved-aside.md) | new | no fix is possible |
 | S3 | [An origin named four stranded peers to a newcomer, and left out the one that took calls](an-origin-named-only-the-newest-stranded.md) | new | partly mended |
 | S3 | [An origin whose clock is wrong is not refused](a-wrong-origin-goes-on-serving.md) | new | no fix is possible |
 | S3 | [An origin whose clock was put right doubts it, if its only neighbour is still wrong](a-repaired-origin-goes-on-doubting.md) | new | no fix is possible |
 | S3 | [An update gave no `progress` between two downloads](no-progress-between-an-updates-downloads.md) | new | open |
-| S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | open |
 | S3 | [Attackers that make a limited line seem full leave the player almost nothing](teasers-starve-a-limited-player.md) | new | partly mended |
 | S3 | [Attackers that really download can take much more than their share of the seeders' uplink](attackers-that-download-take-a-third.md) | K19 (j) | partly mended |
 | S3 | [Attackers who keep coming back leave a slow line little room for blocks](returning-attackers-crowd-out-blocks.md) | new | partly mended |
@@ -93,6 +86,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A rotten note let a withdrawn release into an untouched game](a-rotten-note-lets-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A running origin missed a withdrawal behind a link](a-running-origin-missed-a-withdrawal-behind-a-link.md) | new | mended |
 | S1 | [A running origin never saw a withdrawal that was put beside its manifest](a-running-origin-never-looked-beside-its-manifest.md) | new | mended |
+| S1 | [A running origin passed over a damaged withdrawal in silence](a-running-origin-passed-over-a-damaged-withdrawal.md) | new | mended |
 | S1 | [A running player never looked beside a manifest that was a file](a-running-player-never-looked-beside-a-manifest-file.md) | new | mended |
 | S1 | [A seeder that had missed a move could not tell the origin of a withdrawal](a-withdrawal-came-without-the-origins-address.md) | new | mended |
 | S1 | [A seeder that was killed in a repair later overwrote whatever was put at its path](a-killed-seeder-overwrote-a-newer-build.md) | F10, K2 | mended |
@@ -120,6 +114,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |
 | S1 | [An origin served on beside a withdrawal that had not been renamed](a-statement-was-found-only-once-renamed.md) | new | mended |
+| S1 | [An origin that was down does not learn of a withdrawal that only players had](nobody-is-left-to-tell-an-origin.md) | new | mended |
 | S1 | [An origin with an IPv6 address was out of reach once another had a name or an IPv4 address](an-ipv6-origin-beside-others-was-out-of-reach.md) | new | mended |
 | S1 | [An origin with an empty state folder served a withdrawn patch, beside seeders that knew](a-new-origin-was-not-told-of-a-withdrawal.md) | new | mended |
 | S1 | [An update installed a withdrawn release beside a seeder that knew](the-last-look-asked-no-seeder.md) | new | mended |
@@ -132,6 +127,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [Another user's file became the output, and another user's folder was stranded by a repair](another-users-partial-became-the-output.md) | new | mended |
 | S1 | [Failed reads cut off a journal of proofs, or let a rotten key replace its spare](read-errors-spoiled-a-state-folder.md) | new | mended |
 | S1 | [In Node, a `publisher` that was inherited or a getter was silently no pin](node-dropped-an-inherited-pin.md) | new | mended |
+| S1 | [No command said to tell a mirror that had been removed](a-removed-mirror-was-not-told.md) | new | mended |
 | S1 | [On Windows, `get` said "saved" of an output that it had not flushed](windows-said-saved-without-a-flush.md) | W8 | mended |
 | S1 | [On Windows, `get` took a newer build with the same round time for rot](windows-took-a-newer-build-for-rot.md) | W7 | mended |
 | S1 | [On Windows, `update` flushed no folder](windows-update-flushed-no-folder.md) | W6 | mended |
@@ -140,6 +136,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [On Windows, a folder or a download of another user passed for our own](windows-compared-no-owners.md) | new | mended |
 | S1 | [On Windows, a pak was rewritten under a game that had mapped it](windows-update-rewrote-a-mapped-pak.md) | W5 | mended |
 | S1 | [On macOS, `update` never noticed a program that had a file open](macos-update-saw-no-running-game.md) | K19b | mended |
+| S1 | [One dead address in an origin's name hid a withdrawal from an update](a-dead-address-hid-a-withdrawal.md) | new | mended |
 | S1 | [One error from a mirror passed for there being no withdrawal](a-mirrors-error-passed-for-no-withdrawal.md) | new | mended |
 | S1 | [One failed `stat` made `update` overwrite a mod, and exit with 0](update-took-an-error-for-absence.md) | F4 | mended |
 | S1 | [One flipped bit in an origin's state folder undid a withdrawal](rot-undid-a-kept-withdrawal.md) | new | mended |
@@ -255,6 +252,8 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [After a run with read errors, a half updated game could not be finished while its URL was down](read-errors-left-a-mixed-game-without-its-manifest.md) | new | mended |
 | S2 | [After one stall, a busy origin never again made a tag page in time](origin-never-catches-up-with-tags.md) | L1 | mended |
 | S2 | [An earlier statement that could not be read stopped `withdraw`](an-unreadable-statement-stopped-a-withdrawal.md) | new | mended |
+| S2 | [An empty file on a mirror stopped an update whose neighbour was behind a NAT](a-mirror-stopped-an-update-behind-a-nat.md) | new | mended |
+| S2 | [An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT](a-mirror-stops-a-later-run-behind-a-nat.md) | new | mended |
 | S2 | [An origin or a seeder that found rot while its disk was full ended, and could not start again](source-that-found-rot-on-a-full-disk-ended.md) | new | mended |
 | S2 | [An origin with `--also` went back to the port of a withdrawn release](also-listened-on-a-withdrawn-releases-port.md) | new | mended |
 | S2 | [An unsigned manifest or statement made a pinned player take 1.6 GB](unsigned-bytes-filled-memory.md) | O8 | mended |
@@ -376,6 +375,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A withdrawn first release hid another's end from `/health`](a-withdrawn-release-hid-anothers-end.md) | new | mended |
 | S3 | [A withdrawn origin went on counting neighbours that had gone](a-withdrawn-origins-metrics-froze.md) | new | mended |
 | S3 | [After a save on a full disk, later rot needed `--repair`](a-save-on-a-full-disk-was-never-noted.md) | new | mended |
+| S3 | [After a withdrawal, thousands of seeders would keep an origin busy with their calls](seeders-keep-calling-after-a-withdrawal.md) | new | mended |
 | S3 | [An `update` exited without judging a block of another payload](an-update-left-a-spare-unjudged.md) | new | mended |
 | S3 | [An edit that blanked a file and kept its time left no trace](an-edit-of-zeros-was-not-set-aside.md) | new | mended |
 | S3 | [An empty `HTTP_PROXY` sent requests past the proxy in `http_proxy`](an-empty-variable-hid-a-proxy.md) | new | mended |
@@ -389,6 +389,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [An update said `saved` and then failed, and `saved` left bytes out](an-update-failed-after-saved.md) | new | mended |
 | S3 | [An update that was aimed at the wrong folder left its pin there](the-wrong-folder-got-a-pin.md) | new | mended |
 | S3 | [An update that was stopped while it asked about a withdrawal began to rewrite the game](a-stop-while-asking-began-a-rewrite.md) | new | mended |
+| S3 | [An update's last look is sent on top of `--up-mbit`](a-last-look-is-sent-on-top-of-the-limit.md) | new | mended |
 | S3 | [Errors still showed a password with a space, or with a mark that divides a URL](odd-passwords-were-still-printed.md) | new | mended |
 | S3 | [Five sentences about options were false](options-did-not-work-as-documented.md) | O16 | mended |
 | S3 | [Friends that a caller named as stranded passed for our own choice](friends-named-as-stranded-passed-for-our-choice.md) | new | mended |

@@ -1,6 +1,6 @@
 # One dead address in an origin's name hid a withdrawal from an update
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester, who tried to break the fix for a rotating name server.
 
@@ -42,5 +42,4 @@ missed; once those were mended, the tester measured 10 to 12 s, and exit 11 in e
 An independent tester reran the case with eight dead addresses and sixteen dead peers, and the last look took 10 s. It also followed a moved origin,
 and a mirror that only another mirror named.
 
-**Still open.** A player that has the whole download saves it if no origin answers two whole dials, as a crowded one on a very slow line may not, and no peer or mirror that it reaches knows of the withdrawal. No fix is possible: all that it sees is
-just as if the origins were down and nothing withdrawn, and then it must finish. The expected failure is `a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach`.
+**The last fix.** An update takes silence for no yes, and waits. `get` still saves when nobody answers, since the brief promises that a path to honest peers is enough. [The design](../only-a-yes.md) has the reasons. The test is `an_origin_that_is_frozen_or_serves_the_next_release_says_no_yes` in `crates/cli/tests/commands/only_a_yes.rs`.

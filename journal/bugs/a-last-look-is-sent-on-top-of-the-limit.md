@@ -1,6 +1,6 @@
 # An update's last look is sent on top of `--up-mbit`
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent check of every promise.
 
@@ -10,11 +10,8 @@ peer went on serving. It was seen once, with no control.
 **Cause.** Probably that the question has an endpoint of its own. Its dials are paced to the limit, or to 256 kbit/s, but the running peer is not told
 of them.
 
-**Fix.** None was tried. The dials could be counted against the peer's limit.
-
-**Test.** The expected failure shows only the pacing, and not the sum on the wire.
+**At first.** No fix was tried. The dials could be counted against the peer's limit.
 
 **Cost.** None.
 
-**Still open.** While an update that is serving asks silent origins about a withdrawal, it can send up to 256 kbit/s more than `--up-mbit`, for some
-seconds. The expected failure is `dials_leave_some_of_a_low_limit_to_the_peer_that_serves_meanwhile`.
+**The last fix.** The running peer asks, on its own socket and under its own limit. Its dials take at most half of the uplink. [The design](../only-a-yes.md) has the reasons. The tests are `every_address_is_dialled_within_half_of_a_slow_uplink` and `an_update_that_is_serving_asks_from_its_peers_own_port`.

@@ -1,6 +1,6 @@
 # An empty file on a mirror stopped an update whose neighbour was behind a NAT
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -19,5 +19,4 @@ fix, and failed.
 
 **Independent check.** An independent tester reran the first case behind two NATs, and the update finished.
 
-**Still open.** An update that had its download from the swarm is installed if the release is withdrawn after that, no peer can be called, and the withdrawal's upload is damaged. It sees only an unsigned
-file, which any mirror could make up to stop a sound update, so the two promises conflict. The expected failure is `a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before`.
+**The last fix.** An update needs a yes, whatever lies on a mirror. [The design](../only-a-yes.md) has the reasons. The test is `a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before`.

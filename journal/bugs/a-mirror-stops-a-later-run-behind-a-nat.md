@@ -1,6 +1,6 @@
 # An empty file on a mirror stops a later run of an update whose neighbour is behind a NAT
 
-Found as new. Severity S2. Partly mended.
+Found as new. Severity S2. Mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -17,12 +17,10 @@ failed.
 
 **Cost.** While no origin answers, each such neighbour that is silent adds 0.2 s to the last look, or up to 3.6 s under the lowest limit on what is sent.
 
-**Why no fix is possible for the rest.** Any other NAT opens only when an introducer asks: an origin, a seeder or a public player. The last look calls the origins,
+**Why the rest stayed open at first.** Any other NAT opens only when an introducer asks: an origin, a seeder or a public player. The last look calls the origins,
 and the public peers that it remembers first, and an answer from any of them already excuses the file. If none answers, a peer that was started to seek the
 old neighbours would have nobody to introduce it either. The run then sees exactly what it would see if the release had been withdrawn, every peer had left,
 and the upload of the withdrawal had failed: no peer, and a damaged file. Whatever finishes in the one case installs a withdrawn release in the other, and so
 would a note that the download had come from neighbours, days before. That is worse than a run that stops, keeps its download, and names the file.
 
-**Still open.** While no origin answers, nor any of the 16 remembered peers that it calls, an empty or damaged statement on a mirror stops, with 3, an update that has
-its whole download from an earlier run, though it may have neighbours behind NATs that let no stranger in. The expected failure is
-`a_damaged_file_on_a_mirror_stops_no_later_run_of_an_update_that_had_a_neighbour`.
+**The last fix.** A damaged file ends no update. The update keeps asking, and goes on at the first stamp, which any neighbour can carry. [The design](../only-a-yes.md) has the reasons. The test is `a_damaged_file_on_a_mirror_only_makes_a_later_run_wait_for_an_origin`.

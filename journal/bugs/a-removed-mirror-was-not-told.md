@@ -1,6 +1,6 @@
 # No command said to tell a mirror that had been removed
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the operator's tools.
 
@@ -24,5 +24,4 @@ The first script passes, and the commands work with the key in a read-only folde
 next `amend`, with one warning, and `withdraw` then omits the mirror (2 of 2).
 [That has since been mended](an-unreadable-note-of-servers-was-replaced.md).
 
-**Still open.** `withdraw` does not name a mirror that was both added and removed by amendments made with another copy of the publisher's key. No later list has it, and
-no peer keeps an earlier one. Upload there too. The expected failure is `so_is_one_that_was_added_and_removed_with_another_copy_of_the_key`.
+**The last fix.** Such a mirror is still not named, but it no longer says yes. A 404 is none, and the file that `amend` had put there says that the mirror is removed. [The design](../only-a-yes.md) has the reasons. The test is `a_mirror_that_was_removed_with_another_copy_of_the_key_says_no_yes` in `crates/cli/tests/commands/only_a_yes.rs`.

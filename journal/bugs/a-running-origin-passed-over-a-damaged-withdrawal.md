@@ -1,6 +1,6 @@
 # A running origin passed over a damaged withdrawal in silence
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the fixes.
 
@@ -26,10 +26,8 @@ Cut, padded and zeroed amendments stopped no running server. One flipped bit in 
 ends the origin with 3 (2 of 2).
 [That has since been mended](a-flipped-bit-in-an-amendment-ended-an-origin.md).
 
-**Why no fix is possible for the rest.** The first 23 bytes of a withdrawal's file are those of an amendment's, and a file that cannot be read shows no bytes at
+**Why the rest stayed open at first.** The first 23 bytes of a withdrawal's file are those of an amendment's, and a file that cannot be read shows no bytes at
 all. A server that stopped for those would stop for every failed copy of an amendment, against promise 5. And a damaged file on the web is unsigned, so
 whoever runs that web server, or is on the path to it, could make one up and end every origin of a sound launch.
 
-**Still open.** A running server only logs a warning, and goes on serving, if a withdrawal beside its manifest is unreadable, is cut or damaged within its first
-24 bytes, or is damaged and on the web. It cannot tell that from a failed copy of an amendment, or from a forgery, which must not stop a launch. The expected
-failure is `nor_beside_one_that_was_cut_before_it_says_what_it_is`.
+**The last fix.** An origin whose own statement is damaged or unreadable goes on serving, but says no yes, so no game is changed on its word. [The design](../only-a-yes.md) has the reasons. The test is `an_origin_beside_an_empty_statement_says_no_yes_until_that_is_gone` in `crates/cli/tests/commands/only_a_yes.rs`.

@@ -1,6 +1,6 @@
 # After a withdrawal, thousands of seeders would keep an origin busy with their calls
 
-Found as new. Severity S3. Open.
+Found as new. Severity S3. Mended.
 
 **Found by.** An independent tester of the operator's tools, as a lead.
 
@@ -9,12 +9,9 @@ Such an origin may be slow to tell a player who comes later (W5), and an update 
 
 **Cause.** A source with a withdrawal calls every origin once a second, [in case that has lost its state](a-new-origin-was-not-told-of-a-withdrawal.md). It does so however many others do, and however often the origin has answered.
 
-**Fix.** None. With a longer pause, an origin that comes back empty beside a few seeders would serve the withdrawn patch for as much longer, which is worse. A pause that grows with the number of seeders would serve both cases,
+**At first.** No fix. With a longer pause, an origin that comes back empty beside a few seeders would serve the withdrawn patch for as much longer, which is worse. A pause that grows with the number of seeders would serve both cases,
 but a seeder knows only a few of them, and we did not build that. The operator's guide says to stop most seeders after a withdrawal.
-
-**Test.** The expected failure below counts one seeder's calls. It shows the cause, and not an origin under that load.
 
 **Cost.** None.
 
-**Still open.** After a withdrawal every running seeder calls each origin once a second, without end. By arithmetic 8,000 would take nearly all of an origin's processor, and it might then fail to tell latecomers, so stop all but a few hundred.
-The expected failure is `a_seeder_calls_less_often_once_the_origin_has_the_withdrawal`.
+**The last fix.** The pause doubles while the origin has the withdrawal, and the calls end after an hour. An origin that falls silent is called every second again at first. [The design](../only-a-yes.md) has the reasons. The test is `a_seeder_calls_an_origin_that_has_the_withdrawal_ever_less_often_and_then_no_more` in `crates/protocol/tests/rules/withdrawals.rs`.

@@ -30,6 +30,7 @@ static void *obey_the_keyboard(void *unused) {
         else if (!strcmp(word, "play")) patchswarm_set_playing(job, true);
         else if (!strcmp(word, "idle")) patchswarm_set_playing(job, false);
         else if (!strcmp(word, "stop")) patchswarm_stop(job);
+        else if (!strcmp(word, "anyway")) patchswarm_go_on_unconfirmed(job);
         else if (!strcmp(word, "cancel")) patchswarm_cancel(job);
         else puts(KEYS);
         pthread_mutex_unlock(&job_lock);
@@ -48,6 +49,7 @@ static void show(const PatchswarmEvent *event) {
         printf("%s files: %" PRIu64 " of %" PRIu64 " bytes\n", PHASES[event->phase],
                event->done_bytes, event->total_bytes);
         break;
+    case PATCHSWARM_KIND_UNCONFIRMED: printf("%s; type anyway to go on\n", event->message); break;
     case PATCHSWARM_KIND_STALLED: printf("stalled: %s\n", event->message); break;
     case PATCHSWARM_KIND_SAVED: puts("ready to play"); break;
     default: if (*event->message && event->kind == PATCHSWARM_KIND_OTHER) puts(event->message);

@@ -37,6 +37,8 @@ typedef enum PatchswarmCode {
   PATCHSWARM_CODE_WITHDRAWN = 11,
   // A bug in patchswarm. Only the C interface reports this; the program aborts instead.
   PATCHSWARM_CODE_BUG = 12,
+  // An update was given no yes in its time. The download is kept, and the game is unchanged.
+  PATCHSWARM_CODE_UNCONFIRMED = 13,
 } PatchswarmCode;
 
 // The kinds of event.
@@ -53,6 +55,9 @@ typedef enum PatchswarmKind {
   PATCHSWARM_KIND_SAVED = 4,
   // The last event.
   PATCHSWARM_KIND_ENDED = 5,
+  // An update cannot learn whether the release is withdrawn. It leaves the game as it is, and keeps
+  // asking until it is told, or until `patchswarm_go_on_unconfirmed`.
+  PATCHSWARM_KIND_UNCONFIRMED = 6,
 } PatchswarmKind;
 
 // What a job is doing. Only an update has the last three.
@@ -137,7 +142,7 @@ typedef struct PatchswarmEvent {
   uint64_t bytes_per_s;
   // For `PROGRESS`: the time left at that rate, or 0 if nobody can say.
   uint64_t left_s;
-  // Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, for
+  // Words for the player: for `STALLED`, `UNCONFIRMED` and `ENDED` what is wrong and what to do, for
   // `PROGRESS` a few on why nothing moves, for as long as that is so, and for `OTHER` where a
   // file was set aside.
   const char *message;
@@ -242,6 +247,10 @@ void patchswarm_set_upload_budget(const struct PatchswarmJob *job, uint64_t byte
 void patchswarm_set_goal(const struct PatchswarmJob *job,
                          uint64_t deadline_s,
                          uint64_t least_bits_per_s);
+
+// Lets an update change the game with no word that the release still stands. Call it when the player
+// has chosen that risk after `UNCONFIRMED`, or at the start. It cannot be undone.
+void patchswarm_go_on_unconfirmed(const struct PatchswarmJob *job);
 
 // Ends the job, which then sends its last event. The next start resumes.
 void patchswarm_stop(const struct PatchswarmJob *job);

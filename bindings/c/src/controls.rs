@@ -55,6 +55,13 @@ pub extern "C" fn patchswarm_set_goal(job: Option<&Job>, deadline_s: u64, least_
     steer(job, |it| it.set_goal(goal(deadline_s, least_bits_per_s)));
 }
 
+/// Lets an update change the game with no word that the release still stands. Call it when the player
+/// has chosen that risk after `UNCONFIRMED`, or at the start. It cannot be undone.
+#[unsafe(no_mangle)]
+pub extern "C" fn patchswarm_go_on_unconfirmed(job: Option<&Job>) {
+    steer(job, Controls::go_on_unconfirmed);
+}
+
 /// Ends the job, which then sends its last event. The next start resumes.
 #[unsafe(no_mangle)]
 pub extern "C" fn patchswarm_stop(job: Option<&Job>) {

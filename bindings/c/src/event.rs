@@ -28,7 +28,7 @@ pub struct Event {
     pub bytes_per_s: u64,
     /// For `PROGRESS`: the time left at that rate, or 0 if nobody can say.
     pub left_s: u64,
-    /// Words for the player: for `STALLED` and `ENDED` what is wrong and what to do, for
+    /// Words for the player: for `STALLED`, `UNCONFIRMED` and `ENDED` what is wrong and what to do, for
     /// `PROGRESS` a few on why nothing moves, for as long as that is so, and for `OTHER` where a
     /// file was set aside.
     pub message: *const c_char,
@@ -52,6 +52,9 @@ pub enum Kind {
     Saved = 4,
     /// The last event.
     Ended = 5,
+    /// An update cannot learn whether the release is withdrawn. It leaves the game as it is, and keeps
+    /// asking until it is told, or until `patchswarm_go_on_unconfirmed`.
+    Unconfirmed = 6,
 }
 
 /// What a job is doing. Only an update has the last three.
@@ -118,6 +121,9 @@ impl Told {
             }
             runtime::Report::Stalled { message, .. } => {
                 (Event { kind: Kind::Stalled, ..OTHER }, message.as_str())
+            }
+            runtime::Report::Unconfirmed { message, .. } => {
+                (Event { kind: Kind::Unconfirmed, ..OTHER }, message.as_str())
             }
             runtime::Report::Saved { .. } => (Event { kind: Kind::Saved, ..OTHER }, ""),
             runtime::Report::SetAside { to } => {

@@ -251,6 +251,7 @@ impl PeerArgs {
             publisher: self.publisher,
             part,
             selected: None,
+            asker: None,
             state: self.state.clone().unwrap_or(default_state),
             root: None,
             listen: self.listen,

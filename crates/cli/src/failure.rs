@@ -73,6 +73,11 @@ pub(crate) enum Failure {
     )]
     NobodySaved,
     #[error(
+        "not every origin has confirmed the withdrawal, and these may still tell players that the \
+         patch stands: {0}; run this again once they answer, or put {1} beside their manifests"
+    )]
+    NotAllTold(String, PathBuf),
+    #[error(
         "an origin was told only at an address from which it has been moved; if it runs at its new one \
          too, it has not heard, so run this again once that answers"
     )]
@@ -115,9 +120,11 @@ impl Failure {
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,
             Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
-            Self::NobodyTold(_) | Self::NobodySaved | Self::OnlyFormerTold | Self::NotAsked(_) => {
-                Code::Network
-            }
+            Self::NobodyTold(_)
+            | Self::NotAllTold(..)
+            | Self::NobodySaved
+            | Self::OnlyFormerTold
+            | Self::NotAsked(_) => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
             Self::Proof { .. } => Code::BadProof,
         }

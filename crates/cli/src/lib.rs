@@ -18,6 +18,7 @@ mod publish;
 mod release;
 mod screen;
 mod serve;
+mod statement_files;
 mod statements;
 mod update;
 

@@ -72,6 +72,7 @@ pub(crate) fn report(report: &Report) {
             info!(serial, ?origins, ?mirrors, "the publisher has changed the servers");
         }
         Report::Withdrawn { reason } => warn!(reason, "the publisher has withdrawn the patch"),
+        Report::Unconfirmed { reason, message } => warn!(?reason, advice = message, "unconfirmed"),
         Report::BudgetSpent { sent_bytes } => warn!(sent_bytes, "the budget for uploads is spent"),
         Report::Stalled { reason, message } => warn!(?reason, advice = message, "stalled"),
         Report::Census(census) => {

@@ -26,6 +26,7 @@ enum Order {
     SetPlaying { playing: bool },
     SetUploadBudget { bytes: Option<u64> },
     FetchProof { culprit: PeerId },
+    GoOnUnconfirmed,
     Stop,
     Cancel,
 }
@@ -116,6 +117,7 @@ fn obey(line: &[u8], controls: &Controls) -> Result<Value, String> {
         Order::SetPlaying { playing } => controls.set_playing(playing),
         Order::SetUploadBudget { bytes } => controls.set_upload_budget(bytes),
         Order::FetchProof { culprit } => controls.fetch_proof(culprit),
+        Order::GoOnUnconfirmed => controls.go_on_unconfirmed(),
         Order::Stop => controls.stop(),
         Order::Cancel => controls.cancel(),
     }

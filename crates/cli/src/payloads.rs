@@ -64,7 +64,7 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
             // It is served once, but a statement may lie in either place, now or later.
             Some(same) => {
                 let mut known = other.manifest.statements().cloned().collect::<Vec<_>>();
-                for note in withdrawal_notes(&other).into_iter().flatten() {
+                for note in withdrawal_notes(&other) {
                     known.extend(read_with_servers(note).unwrap_or_default());
                 }
                 same.manifest = same.manifest.amended_by_any(&known);
@@ -83,7 +83,7 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
                 options.manifest = amended_manifest(state, &options.manifest)?;
             }
         }
-        for note in withdrawal_notes(options).into_iter().flatten().chain(as_written(options)) {
+        for note in withdrawal_notes(options).into_iter().chain(as_written(options)) {
             options.manifest =
                 options.manifest.amended_by_any(&read_with_servers(note).unwrap_or_default());
         }
@@ -120,22 +120,25 @@ fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
     }
 }
 
-/// Where a server notes that a release is withdrawn: beside its public folder, which may be copied
-/// afresh, and in it, since it may be moved. The default state folder is named after the first release
+/// Where a server notes a withdrawal: beside its patch or public folder, which may be copied afresh, and
+/// in a public folder, since it may be moved. The default state folder is named after the first release
 /// or its key, so the next run may well have another.
-fn withdrawal_notes(options: &Options) -> Option<[PathBuf; 2]> {
+fn withdrawal_notes(options: &Options) -> Vec<PathBuf> {
     let (Part::Origin { path, .. } | Part::Seeder { path, .. }) = &options.part else {
-        return None;
+        return Vec::new();
     };
-    let public = path.ends_with(Release::PAYLOADS).then(|| path.with_file_name("."))?;
     let name = format!("{:.16}.withdrawn", options.manifest.id());
-    let public = public.canonicalize().ok()?;
-    Some([public.with_file_name(&name), public.join(name)])
+    let is_release = path.ends_with(Release::PAYLOADS);
+    let served = if is_release { path.with_file_name(".") } else { path.clone() };
+    let Ok(served) = served.canonicalize() else { return Vec::new() };
+    [served.with_file_name(&name)]
+        .into_iter()
+        .chain(is_release.then(|| served.join(name)))
+        .collect()
 }
 
 /// To be called once the peer has reported a withdrawal, which its state folder then has.
 pub(crate) fn note_withdrawal(options: &Options) {
-    let Some(notes) = withdrawal_notes(options) else { return };
     let write = |note: PathBuf| {
         let manifest = amended_manifest(&options.state, &options.manifest)?;
         if manifest.withdrawal().is_none() {
@@ -143,7 +146,8 @@ pub(crate) fn note_withdrawal(options: &Options) {
         }
         files::write_durably(&note, &Statement::to_file(manifest.statements()), Readers::Anyone)
     };
-    if let [Err(error), Err(_)] = notes.map(write) {
+    let written = Vec::from_iter(withdrawal_notes(options).into_iter().map(write));
+    if let Some(Err(error)) = written.first().filter(|_| written.iter().all(Result::is_err)) {
         tracing::warn!(%error, "only this state folder knows of the withdrawal; keep it with --state");
     }
 }

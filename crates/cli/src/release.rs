@@ -71,6 +71,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         Ok::<_, Failure>(release)
     };
     let release = make().inspect_err(|_| drop(draft.remove_file()))?;
+    crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
     launch.write(release.manifest())?;
 
     let (index, id) = (release.index(), release.manifest().id());

@@ -189,7 +189,9 @@ impl Screen {
             Report::MirrorUsed { reason } => {
                 format!("using a web mirror, because {}", why(*reason))
             }
-            Report::MirrorFailed { message, .. } => message.clone(),
+            Report::MirrorFailed { message, .. } | Report::Unconfirmed { message, .. } => {
+                message.clone()
+            }
             Report::Changed { generation } => format!(
                 "generation {generation} of {path} has changed since it was saved, and is \
                  left as it is; to restore it, run this command again with --repair"

@@ -20,6 +20,7 @@ use crate::failure::Failure;
 use crate::log;
 use crate::payloads::{listed_mirror_urls, mirror_urls};
 use crate::screen::print;
+use crate::statement_files::{amended_in, saying_yes, statements_in, write_statements};
 
 /// Time for two commands that wait in vain for an origin.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -76,7 +77,13 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     let (manifest, publisher) = args.common.open_at_any_cost()?;
     let change = Change::withdrawal(manifest.id(), &args.reason);
     let peers = args.common.peers(&manifest.terms().origins);
-    args.common.announce(&manifest, &sign(&manifest, &publisher, change)?, peers).map(drop)
+    let withdrawn = sign(&manifest, &publisher, change)?;
+    let exchange = args.common.announce((&manifest, &withdrawn), &publisher, peers)?;
+    let silent = Vec::from_iter(exchange.uninformed_origins().map(|it| it.address.as_str()));
+    match silent.is_empty() {
+        true => Ok(()),
+        false => Err(Failure::NotAllTold(silent.join(", "), args.common.statement_path(&manifest))),
+    }
 }
 
 pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
@@ -129,7 +136,7 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
             .clone()
     });
     let peers = args.common.peers(&running.collect::<Vec<_>>());
-    let replaced = args.common.announce(&before.manifest, &new, peers)?;
+    let replaced = args.common.announce((&before.manifest, &new), &publisher, peers)?.replaced;
     match replaced.is_some_and(|it| it.outranks(before.manifest.statement())) {
         true => Err(Failure::ReplacedAnother),
         false => Ok(()),
@@ -256,6 +263,10 @@ impl StatementArgs {
         }
         urls.iter_mut().for_each(|url| *url = without_password(url));
         add_missing(&mut urls, &Vec::from_iter(earlier.mirrors().map(String::from)));
+        // A mirror is usually a copy of the whole public folder, from which players get the manifest too.
+        let manifests = urls.iter().filter_map(|it| it.strip_suffix(Release::PAYLOADS));
+        let manifests = Vec::from_iter(manifests.map(|it| format!("{it}{}", Release::MANIFEST)));
+        add_missing(&mut urls, &manifests);
         urls
     }
 
@@ -268,15 +279,22 @@ impl StatementArgs {
 
     /// The file comes first: with it, the statement takes effect even if nobody answers now. But
     /// the peers are told though it cannot be written.
-    /// Returns the statement that it has replaced.
     fn announce(
         &self,
-        old: &Manifest,
-        manifest: &Manifest,
+        (old, manifest): (&Manifest, &Manifest),
+        publisher: &Identity,
         peers: Vec<Origin>,
-    ) -> Result<Option<Statement>, Failure> {
+    ) -> Result<Exchange, Failure> {
         let path = self.statement_path(manifest);
-        let write = |manifest: &Manifest| write_statements(&path, manifest);
+        let copies = saying_yes(&self.manifest, &self.publisher_key, manifest, &path);
+        let write = |manifest: &Manifest| {
+            for copy in &copies {
+                if let Err(error) = write_statements(copy, manifest, publisher) {
+                    print(format_args!("unwritten  {error}"));
+                }
+            }
+            write_statements(&path, manifest, publisher)
+        };
         let mut written = write(manifest);
         if let Err(Error::Withdrawn(reason)) = written {
             return Err(Error::Withdrawn(reason).into());
@@ -287,10 +305,10 @@ impl StatementArgs {
         }
 
         let earlier = Earlier::read(&self.publisher_key, manifest);
-        let (Exchange { manifest: latest, replaced, answered, informed }, unmoved) =
-            earlier.exchange(manifest, &peers)?;
+        let (exchange, unmoved) = earlier.exchange(manifest, &peers)?;
+        let Exchange { manifest: latest, answered, informed, .. } = &exchange;
         if !latest.statements().eq(manifest.statements()) {
-            written = write(&latest);
+            written = write(latest);
         }
         if latest.statement() != manifest.statement() {
             return Err(Failure::Outranked);
@@ -311,65 +329,39 @@ impl StatementArgs {
                 return Err(error.into());
             }
             tracing::warn!(%error, "the swarm has been told, but there is no file to upload; run this again where it can be written");
-            return Ok(replaced);
+            return Ok(exchange);
         }
-        if latest.statements().nth(1).is_some() {
-            print(format_args!("to servers {} too", servers_location(&path).display()));
-        }
-        if is_url(&self.manifest) && latest.statements().nth(1).is_some() {
-            let url = without_password(&self.manifest.to_string_lossy());
-            let copy = servers_location(&statement_location(url.as_ref()));
-            print(format_args!(
-                "to upload  {} as {}",
-                servers_location(&path).display(),
-                copy.display()
-            ));
-        }
-        for url in &self.urls(old, &latest, &earlier) {
-            let copy = statement_location(Path::new(url));
-            print(format_args!("to upload  {} as {}", path.display(), copy.display()));
-        }
+        self.print_uploads(&path, &self.urls(old, latest, &earlier), latest);
         match (informed.is_empty(), answered.is_empty()) {
-            (false, _) => Ok(replaced),
+            (false, _) => Ok(exchange),
             (true, _) if !unmoved.is_empty() => Err(Failure::OnlyFormerTold),
             (true, false) => Err(Failure::NobodySaved),
             (true, true) => Err(Failure::NobodyTold(path)),
         }
     }
-}
 
-/// The file at `path` gets only the one that outranks, which every launcher can read. A withdrawal
-/// waits only so long for its turn, so one may have been written there meanwhile, and that stays.
-fn write_statements(path: &Path, manifest: &Manifest) -> Result<(), Error> {
-    let present = manifest.amended_by_any(&read_with_servers(path.into()).unwrap_or_default());
-    if let (None, Some(reason)) = (manifest.withdrawal(), present.withdrawal()) {
-        return Err(Error::Withdrawn(reason.into()));
+    fn print_uploads(&self, path: &Path, urls: &[String], latest: &Manifest) {
+        let upload = |file: &Path, copy: PathBuf| {
+            print(format_args!("to upload  {} as {}", file.display(), copy.display()));
+        };
+        if latest.statements().nth(1).is_some() {
+            print(format_args!("to servers {} too", servers_location(path).display()));
+            if is_url(&self.manifest) {
+                let url = without_password(&self.manifest.to_string_lossy());
+                upload(
+                    &servers_location(path),
+                    servers_location(&statement_location(url.as_ref())),
+                );
+            }
+        }
+        urls.iter().for_each(|url| upload(path, statement_location(url.as_ref())));
+        if latest.withdrawal().is_some() && latest.index().is_some() {
+            print(format_args!(
+                "still yes  each of those URLs until then, and any other copy of the public folder on the \
+                 web, to players who reach no origin"
+            ));
+        }
     }
-    let write = |path: &Path, statement| {
-        files::write_durably(path, &Statement::to_file(statement), Readers::Everyone)
-    };
-    if let servers @ Some(_) = manifest.statements().nth(1)
-        && let Err(error) = write(&servers_location(path), servers)
-    {
-        tracing::warn!(%error, "the last list of servers was not kept");
-    }
-    write(path, manifest.statement())
-}
-
-/// The manifest under any statement that a command has left in this folder of keys, whether it was
-/// given the manifest's path or its URL.
-fn amended_in(keys: &Path, manifest: &Manifest) -> Result<Manifest, Failure> {
-    let mut manifest = manifest.clone();
-    for path in statements_in(keys, &manifest) {
-        manifest = manifest.amended_by_any(&read_with_servers(path)?);
-    }
-    Ok(manifest)
-}
-
-pub(crate) fn statements_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
-    let release = keys.join("public").is_dir().then(|| Path::new("public").join(Release::MANIFEST));
-    let names = [format!("{:.16}", manifest.id()).into(), "patch.manifest".into()];
-    names.into_iter().chain(release).map(|name| statement_location(&keys.join(name))).collect()
 }
 
 fn sign(manifest: &Manifest, publisher: &Identity, change: Change) -> Result<Manifest, Failure> {

@@ -18,6 +18,9 @@ use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::screen::{Screen, Voice, answer};
 
+/// Outlasts an origin's restart. A script that nobody watches must end, and can run the command again.
+const ASK_FOR: Duration = Duration::from_secs(90);
+
 #[derive(Debug, Args)]
 pub(crate) struct UpdateArgs {
     #[command(flatten)]
@@ -37,6 +40,16 @@ pub(crate) struct UpdateArgs {
     /// Go back to an older release, which is otherwise refused once the publisher is pinned
     #[arg(long)]
     allow_older: bool,
+    // Gains an update while every origin and mirror is out of reach. Off because the release may have
+    // been withdrawn meanwhile. Turn it on when the player has chosen that risk, or for a machine that
+    // never has a network. See journal/only-a-yes.md.
+    /// Change the game though nobody in reach can confirm that the release has not been withdrawn
+    #[arg(long)]
+    unconfirmed: bool,
+    /// How long to keep asking for that word before exiting with 13 [default: 90s, or for ever with
+    /// --commands]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    ask_for: Option<Duration>,
     /// The most extra disk to use, such as 1GB; large files are rewritten in place to keep to it
     /// [default: all that is free]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
@@ -85,7 +98,9 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let mut screen = Screen::new(&peer, voice);
     let (install, linger, allow_older, disk_max) =
         (install.clone(), *linger, *allow_older, *disk_max);
-    let options = Options { install, linger, allow_older, disk_max, peer };
+    let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
+    let unconfirmed = args.unconfirmed;
+    let options = Options { install, linger, allow_older, unconfirmed, ask_for, disk_max, peer };
     let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));

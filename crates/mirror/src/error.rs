@@ -87,14 +87,6 @@ impl FetchError {
         }
     }
 
-    /// Whether the server has said that it has no such file. Storage buckets say 403 for that, and
-    /// some sites send a long page, or redirect to one by plain HTTP.
-    pub fn means_absent(&self) -> bool {
-        matches!(self.miss(), Miss::Absent | Miss::Refused)
-            || matches!(self, Self::TooLong | Self::SentElsewhere)
-            || matches!(self, Self::Status(status) if status.as_u16() < 400)
-    }
-
     /// Whether the same request may well succeed in a moment.
     pub(crate) fn may_pass(&self) -> bool {
         let is_lasting = matches!(

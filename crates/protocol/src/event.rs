@@ -5,6 +5,7 @@ use patchswarm_trust::{ChainId, Digest, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Role;
+use crate::statements::Act;
 
 /// Numbers the blocks that one run of a peer receives, in order of arrival.
 pub type Arrival = u64;
@@ -81,6 +82,10 @@ pub enum Event {
     Corrected { by_ms: i64 },
     /// Our clock is no longer refused or doubted.
     Admitted,
+    /// We hold the publisher's withdrawal. Nothing is fetched, served or cleared after this.
+    Withdrawn,
+    /// The driver may save or commit. If that `is_confirmed`, it is on a yes.
+    Cleared { act: Act, is_confirmed: bool },
     /// Written by the driver: the output is verified and synced. `received_bytes` counts every
     /// message of this run, above the transport, and all that mirrors sent.
     Saved { received_bytes: u64 },

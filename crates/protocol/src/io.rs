@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use patchswarm_trust::{Conviction, PeerId, Ticket};
 
+use crate::statements::{Heard, Order};
 use crate::store::{Job, Outcome};
 use crate::wire::{Address, Home, Message};
 use crate::{Event, Memo, Now, Time};
@@ -111,8 +112,8 @@ pub enum Input {
     ProofLost(PeerId),
     /// The user wants the proof against a peer that we shut out on an origin's word.
     FetchProof(PeerId),
-    /// The publisher has added or moved origins. The patch is the same.
-    Amended(std::sync::Arc<patchswarm_trust::Manifest>),
+    /// About the publisher's statements.
+    Statements(Heard),
     /// From now on, a refused peer takes its time from the origins. The system's clock is untouched.
     CorrectClock,
     /// An origin is to count the swarm from now on; see [`crate::Node::census`].
@@ -155,12 +156,14 @@ pub enum Output {
     /// Keep this ticket, handed out by an origin of an open patch, across restarts.
     KeepTicket(Ticket),
     /// Every generation is decoded: sync, check it all again with
-    /// [`crate::store::Store::is_intact`], make the output appear, and answer with
+    /// [`crate::store::Store::is_intact`], get [cleared](Heard::Question), make the output appear, and answer with
     /// [`Input::SaveEnded`].
     Save,
     /// The patch has rotted since [`Output::Save`]: abandon the save that is under way, without an
     /// answer. Repairs are written next. This never comes once a player's patch is saved.
     Unsave,
+    /// About the publisher's statements.
+    Statements(Order),
     /// For the user and the record.
     Event(Event),
 }

@@ -13,6 +13,7 @@ mod justice;
 mod mesh;
 mod node;
 mod settings;
+pub mod statements;
 pub mod store;
 mod time;
 mod transfer;

@@ -9,6 +9,7 @@ use patchswarm_trust::{Identity, Manifest, PeerId, Register, Ticket};
 use serde::{Deserialize, Serialize};
 
 use crate::Memo;
+use crate::statements::Place;
 use crate::wire::Contact;
 
 /// A peer's part in the launch.
@@ -70,6 +71,8 @@ pub struct Settings {
     pub contacts: Vec<Contact>,
     /// So many at the end of those have answered no dial of ours, and no origin has named them.
     pub unproven_contacts: usize,
+    /// Where statements may lie, besides on the mirrors that the publisher names.
+    pub places: Vec<Place>,
     /// How long this download has already been waited for, in earlier runs and between them.
     pub waited: Duration,
     /// How long a player goes on serving once it has the patch.

@@ -27,6 +27,7 @@ pub(crate) struct Wishes {
     pub(crate) goal: (Goal, Instant),
     /// How much of the deadline the owner needs for itself, after the download.
     pub(crate) time_after: Duration,
+    pub(crate) unconfirmed: bool,
     pub(crate) stop: bool,
     pub(crate) discard: bool,
 }
@@ -49,6 +50,7 @@ impl Controls {
             manners,
             goal: (goal, Instant::now()),
             time_after: Duration::ZERO,
+            unconfirmed: false,
             stop: false,
             discard: false,
         };
@@ -109,6 +111,12 @@ impl Controls {
         self.0.send_modify(|wishes| wishes.time_after = time);
     }
 
+    /// Lets an update change the game with no word that the release still stands. It hears out whoever it
+    /// can reach all the same. Call it when the player has chosen to take that risk; it cannot be undone.
+    pub fn go_on_unconfirmed(&self) {
+        self.0.send_modify(|wishes| wishes.unconfirmed = true);
+    }
+
     /// Ends the peer. A later start resumes the download.
     pub fn stop(&self) {
         self.0.send_modify(|wishes| wishes.stop = true);
@@ -155,6 +163,7 @@ impl Controls {
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.
             ours.time_after = ours.time_after.max(theirs.time_after);
+            ours.unconfirmed |= theirs.unconfirmed;
             !theirs.stop && std::mem::replace(theirs, ours) != ours
         });
     }
@@ -163,11 +172,6 @@ impl Controls {
     pub fn stop_on_signals(&self) -> std::io::Result<()> {
         let controls = self.clone();
         on_stop_signal(move || controls.stop())
-    }
-
-    /// Waits until [`is_stopped`](Self::is_stopped).
-    pub(crate) async fn stopped(&self) {
-        self.0.subscribe().wait_for(|wishes| wishes.stop).await.ok();
     }
 
     pub(crate) fn wishes(&self) -> Wishes {

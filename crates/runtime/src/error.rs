@@ -45,6 +45,11 @@ pub enum Error {
     )]
     Withdrawn(String),
     #[error(
+        "nobody could confirm that this release has not been withdrawn; the download is kept and \
+         the game is unchanged, so run this again later, or add --unconfirmed to take the risk"
+    )]
+    Unconfirmed,
+    #[error(
         "the manifest gives this origin no address; put the MANIFEST.statement that `amend` \
          wrote beside the manifest, or give --listen"
     )]
@@ -186,6 +191,7 @@ impl Error {
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
             Self::Statement { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,
+            Self::Unconfirmed => Code::Unconfirmed,
             Self::Withdrawn(_) => Code::Withdrawn,
             Self::NoSpace { .. } | Self::DiskFull { .. } => Code::NoSpace,
         }

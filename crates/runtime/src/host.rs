@@ -66,7 +66,7 @@ impl Host {
         let serial = |manifest: &&Manifest| {
             manifest.statements().find_map(|statement| match statement.change {
                 Change::Servers { serial, .. } => Some(serial),
-                Change::Withdrawal { .. } => None,
+                _ => None,
             })
         };
         let latest = || manifests.iter().rev().max_by_key(serial);

@@ -44,7 +44,6 @@
 mod clock;
 mod code;
 mod controls;
-mod courier;
 mod driver;
 mod error;
 pub mod files;
@@ -63,30 +62,34 @@ mod report;
 mod stall;
 mod start;
 mod state;
+mod statements;
 mod totals;
 mod workers;
 
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
-pub use courier::{ask_for_statements, exchange_statements};
 pub use driver::backlog::Backlog;
-pub use driver::{Exchange, WORD_LASTS};
+pub use driver::{ask_without_a_peer, exchange_statements};
 pub use error::Error;
 pub use host::Host;
 pub use location::{
-    Loaded, Tell, is_url, load_manifest, load_manifest_as_published, load_manifest_unless_stopped,
-    read_statements, read_with_servers, servers_location, statement_location,
+    Loaded, load_manifest, load_manifest_as_published, load_manifest_unless_stopped,
 };
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{Selected, cancel_download};
 pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
+pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as UnconfirmedReason};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
+pub use paths::is_url;
 pub use peer::Peer;
-pub use report::{Ending, Report, Status, serialize_path};
+pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use stall::Stall;
 pub use state::{
     amended_manifest, move_records, peer_key, proofs, remember_withdrawal, share_identity,
+};
+pub use statements::{
+    Asker, read_statements, read_with_servers, servers_location, statement_location,
 };
 pub use totals::Totals;
 

@@ -2,21 +2,16 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use patchswarm_mirror::{Client, FetchError, LazyClient, Throttle, Wanted, without_password};
-use patchswarm_trust::{Change, Manifest, PeerId, Statement, StatementError, WebUrl};
-use tokio::time::{sleep, timeout};
+use patchswarm_mirror::{Client, FetchError, Throttle, Wanted, without_password};
+use patchswarm_protocol::statements::{Meaning, Place, Reading};
+use patchswarm_trust::{Manifest, PeerId};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
-use crate::{Controls, Error, Options, Report, workers};
-
-/// How long a player waits for a peer that it has dialled, or repeats a request that a mirror fails.
-/// It may well be offline.
-pub(crate) const ASKING_MAX: Duration = Duration::from_secs(3);
-
-/// Bounds the requests that a mirror can leave hanging, and so how long it can hold up a save.
-pub(crate) const ENQUIRY_MAX: Duration = Duration::from_secs(10);
+use crate::paths::as_url;
+use crate::statements::{FIRST_TRIES, damage_at, fetch, place_of, read_beside};
+use crate::{Controls, Error, Report, Tell, workers};
 
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
@@ -33,20 +28,17 @@ const MANIFEST: Wanted = Wanted {
 
 const FETCHING_EVERY: Duration = Duration::from_secs(1);
 
-/// Takes the reports that come before there is a peer.
-pub type Tell<'a> = &'a (dyn Fn(Report) + Sync);
-
 /// A manifest, and what was seen on the way to it.
 #[derive(Clone, Debug)]
 pub struct Loaded {
     /// Under the statements that lay beside it.
     pub manifest: Manifest,
-    /// Where a redirect or a link led, for [`Options::found_at`].
+    /// Where a redirect or a link led, for [`Options::found_at`](crate::Options::found_at).
     pub found_at: Option<PathBuf>,
 }
 
 /// Reads and checks the manifest at a path or an `http://` or `https://` URL, blocking meanwhile.
-/// If the publisher's [statement](statement_location) lies beside it, or beside the file to which
+/// If the publisher's [statement](crate::statement_location) lies beside it, or beside the file to which
 /// it redirects or links, that is applied.
 ///
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
@@ -64,23 +56,28 @@ pub fn load_manifest_unless_stopped(
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
-    let Loaded { manifest, found_at } = load_alone(location, pinned, controls, tell)?;
+    let Loaded { mut manifest, found_at } = load_alone(location, pinned, controls, tell)?;
     // A name such as `latest.manifest` often leads to the release's own folder.
-    let mut statements = Vec::new();
-    for place in std::iter::once(location).chain(found_at.as_deref()) {
-        statements.extend(match as_url(&statement_location(place)) {
-            Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
-                fetch_with_servers(url, &manifest, client, throttle).await
-            })?,
-            None => read_beside(place, &manifest)?,
-        });
+    for place in std::iter::once(location).chain(found_at.as_deref()).map(place_of) {
+        let answer = match &place {
+            Place::File(path) => read_beside(path)?,
+            Place::Site(url) | Place::Mirror(url) => {
+                on_the_web(url, controls, tell, async |client, throttle| {
+                    fetch(url, client, throttle, FIRST_TRIES).await
+                })?
+            }
+        };
+        let Reading { statements, meaning } = answer.read(&manifest, &place, 0);
+        if meaning.stops_a_start() {
+            return Err(damage_at(&place));
+        } else if meaning == Meaning::Foreign {
+            tracing::warn!(
+                "ignoring a statement beside the manifest: it is damaged, or another patch's"
+            );
+        }
+        manifest = manifest.amended_by_any(&statements);
     }
-    if !statements.iter().all(|statement| manifest.is_signed(statement)) {
-        tracing::warn!(
-            "ignoring a statement beside the manifest: it is damaged, or another patch's"
-        );
-    }
-    Ok(Loaded { manifest: manifest.amended_by_any(&statements), found_at })
+    Ok(Loaded { manifest, found_at })
 }
 
 /// The manifest as it was published, whatever lies beside it. That is enough only to withdraw it.
@@ -104,74 +101,6 @@ fn load_alone(
     }
 }
 
-/// Whether this names something on the web, and not a file.
-pub fn is_url(location: &Path) -> bool {
-    let scheme = location.to_str().and_then(|text| text.split_once("://")).map(|parts| parts.0);
-    scheme.is_some_and(|it| it.eq_ignore_ascii_case("http") || it.eq_ignore_ascii_case("https"))
-}
-
-/// Where the publisher's statement belongs: beside a manifest, or beside the patch on a mirror.
-pub fn statement_location(beside: &Path) -> PathBuf {
-    with_suffix(beside, ".statement")
-}
-
-/// A URL that cannot be parsed is left as it is, and fails when it is fetched.
-fn with_suffix(location: &Path, suffix: &str) -> PathBuf {
-    match as_url(location).map(WebUrl::parse) {
-        Some(Ok(url)) => url.with_suffix(suffix).to_string().into(),
-        Some(Err(_)) => location.into(),
-        None => files::with_suffix(location, suffix),
-    }
-}
-
-/// A mirror's statements, unchecked. An error does not say that there are none.
-pub(crate) async fn enquire(
-    mirror: &str,
-    manifest: &Manifest,
-    client: &LazyClient,
-) -> Result<Vec<Statement>, Error> {
-    let url = statement_location(mirror.as_ref()).to_string_lossy().into_owned();
-    let client = client.get().await.map_err(failure_at(&url))?;
-    fetch_statements(&url, manifest, client, &Throttle::default()).await
-}
-
-/// Asks until the mirror answers, and begins no request after `time`. After that, or [`ENQUIRY_MAX`] in
-/// all, it is taken to have no statement, unless it has sent a damaged one, which is the error.
-pub(crate) async fn insist(
-    mirror: &str,
-    manifest: &Manifest,
-    client: &LazyClient,
-    pause: Duration,
-    time: Duration,
-) -> Result<Vec<Statement>, Error> {
-    let (began, mut so_far) = (Instant::now(), Ok(Vec::new()));
-    let asking = async {
-        while began.elapsed() < time {
-            match enquire(mirror, manifest, client).await {
-                answer @ Ok(_) => {
-                    so_far = answer;
-                    break;
-                }
-                damage @ Err(Error::Statement { .. }) => so_far = damage,
-                Err(_) => {}
-            }
-            sleep(pause).await;
-        }
-    };
-    timeout(ENQUIRY_MAX, asking).await.ok();
-    so_far
-}
-
-/// Beside which a running peer looks for statements, as it does on the mirrors.
-pub(crate) fn manifest_urls(options: &Options) -> Vec<String> {
-    let places = options.location.iter().chain(&options.found_at);
-    places.filter_map(|it| as_url(it)).map(String::from).collect()
-}
-
-fn as_url(location: &Path) -> Option<&str> {
-    location.to_str().filter(|_| is_url(location))
-}
-
 /// Where a link leads, or one on the way, which may be pointed elsewhere while we run. One to a
 /// pipe, such as `/dev/stdin`, leads nowhere.
 fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
@@ -180,105 +109,6 @@ fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
         false if path.ancestors().any(Path::is_symlink) => Ok(path.canonicalize().ok()),
         false => Ok(None),
     }
-}
-
-/// The statements beside a manifest that is a file, unchecked.
-pub(crate) fn read_beside(file: &Path, manifest: &Manifest) -> Result<Vec<Statement>, Error> {
-    let path = statement_location(file);
-    unless_damaged(read_with_servers(path.clone())?, manifest)
-        .map_err(|reason| Error::Statement { path, reason })
-}
-
-/// The statements in a file, unchecked, or none if there is no such file.
-pub fn read_statements(path: PathBuf) -> Result<Vec<Statement>, Error> {
-    if !path.try_exists().to("read", &path)? {
-        return Ok(Vec::new());
-    }
-    Statement::from_file(&files::read_small(&path)?)
-        .map_err(|reason| Error::Statement { path, reason })
-}
-
-/// Where the last list of servers is kept once a withdrawal has taken its place in the `statement`'s
-/// file. A program of version 1 takes a file that holds both for none.
-pub fn servers_location(statement: &Path) -> PathBuf {
-    with_suffix(statement, ".servers")
-}
-
-/// The same as [`read_statements`] and, if there is a withdrawal, the [list](servers_location) beside it
-/// as far as that can be read.
-pub fn read_with_servers(path: PathBuf) -> Result<Vec<Statement>, Error> {
-    let (servers, mut statements) = (servers_location(&path), read_statements(path)?);
-    if statements.iter().any(|it| matches!(it.change, Change::Withdrawal { .. })) {
-        statements.extend(read_statements(servers).unwrap_or_default());
-    }
-    Ok(statements)
-}
-
-/// The same from the web, where the list gets [`ASKING_MAX`] to arrive.
-async fn fetch_with_servers(
-    url: &str,
-    manifest: &Manifest,
-    client: &Client,
-    throttle: &Throttle,
-) -> Result<Vec<Statement>, Error> {
-    let mut statements = fetch_statements(url, manifest, client, throttle).await?;
-    if manifest.amended_by_any(&statements).withdrawal().is_some() {
-        let url = servers_location(url.as_ref()).to_string_lossy().into_owned();
-        let fetch = client.get_small(&url, Statement::LEN_MAX, throttle);
-        if let Ok(Ok(file)) = timeout(ASKING_MAX, fetch).await {
-            statements.extend(Statement::from_file(&file.bytes).unwrap_or_default());
-        }
-    }
-    Ok(statements)
-}
-
-/// Whatever a web server sends for a missing file counts as none. But one that fails to answer may
-/// have a withdrawal, and a file that is there and damaged may have been one.
-async fn fetch_statements(
-    url: &str,
-    manifest: &Manifest,
-    client: &Client,
-    throttle: &Throttle,
-) -> Result<Vec<Statement>, Error> {
-    let bytes = match client.get_small(url, Statement::LEN_MAX, throttle).await {
-        Ok(file) => file.bytes,
-        Err(error) if error.means_absent() => return Ok(Vec::new()),
-        Err(error) => return Err(failure_at(url)(error)),
-    };
-    if !Statement::looks_like_file(&bytes) {
-        // Some sites send a page, or nothing, for any file that they lack. Does this one?
-        let is_usual = match client.get_small(&absent_twin(url), Statement::LEN_MAX, throttle).await
-        {
-            Ok(usual) => usual.bytes.is_empty() || !bytes.is_empty(),
-            Err(FetchError::TooLong | FetchError::SentElsewhere) => !bytes.is_empty(),
-            Err(error) if error.means_absent() => false,
-            Err(error) => return Err(failure_at(url)(error)),
-        };
-        if is_usual {
-            return Ok(Vec::new());
-        }
-    }
-    Statement::from_file(&bytes)
-        .and_then(|statements| unless_damaged(statements, manifest))
-        .map_err(|reason| Error::Statement { path: without_password(url).into(), reason })
-}
-
-/// A statement that is not signed is usually left over from another patch.
-pub(crate) fn unless_damaged(
-    statements: Vec<Statement>,
-    manifest: &Manifest,
-) -> Result<Vec<Statement>, StatementError> {
-    let is_damaged =
-        |it: &Statement| it.seems_to_withdraw(manifest.id()) && !manifest.is_signed(it);
-    match statements.iter().any(is_damaged) {
-        true => Err(StatementError::Malformed),
-        false => Ok(statements),
-    }
-}
-
-/// A URL that is like this statement's, and at which nobody uploads anything.
-fn absent_twin(url: &str) -> String {
-    with_suffix(url.as_ref(), ".absent.statement").to_string_lossy().into_owned()
 }
 
 fn failure_at(url: &str) -> impl FnOnce(FetchError) -> Error {

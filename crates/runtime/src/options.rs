@@ -9,7 +9,7 @@ use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{Identity, Manifest, PeerId, Ticket};
 
 use crate::files::Place;
-use crate::{Host, Selected};
+use crate::{Asker, Host, Selected, statements};
 
 /// How to run a [`Peer`](crate::Peer).
 #[derive(Clone, Debug)]
@@ -30,6 +30,8 @@ pub struct Options {
     pub part: Part,
     /// For a player of a patch that is one file: fetch only these generations.
     pub selected: Option<Selected>,
+    /// For an owner that has questions of its own. The peer then stays until it is stopped.
+    pub asker: Option<Asker>,
     /// The folder for its identity, proofs and progress. One peer at a time may use it.
     pub state: PathBuf,
     /// A folder beneath which no link is followed, if the state folder or a player's output lies there.
@@ -150,6 +152,7 @@ impl Options {
             publisher: None,
             part,
             selected: None,
+            asker: None,
             state,
             root: None,
             listen: None,
@@ -168,6 +171,12 @@ impl Options {
             stop_on_signals: false,
             surveys: false,
         }
+    }
+
+    /// Where statements may lie, besides on the publisher's mirrors.
+    pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
+        let manifests = self.location.iter().chain(&self.found_at).chain(&self.also_at);
+        statements::places(manifests, &self.mirrors)
     }
 
     /// How the state folder or the output is reached.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Census, Progress, Role, Time};
 use patchswarm_trust::PeerId;
 use serde::Serialize;
@@ -23,6 +24,9 @@ const BACKLOG_MAX: usize = 16;
 
 /// The rate forgets the past over about this long, so that the time left does not jump about.
 const RATE_MEMORY: Duration = Duration::from_secs(5);
+
+/// Takes the reports that come while there is no peer.
+pub type Tell<'a> = &'a (dyn Fn(Report) + Sync);
 
 /// Something that the owner of a peer may want to show. As JSON, it is what `--json` prints.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -46,6 +50,9 @@ pub enum Report {
     /// The publisher has withdrawn the patch. No block moves any more, and nothing is deleted. A
     /// player ends in [`Error::Withdrawn`](crate::Error::Withdrawn) once it has told its neighbours.
     Withdrawn { reason: String },
+    /// An update has no yes, and so leaves the game as it is. It keeps asking, unless its owner chooses to
+    /// [go on](crate::Controls::go_on_unconfirmed). This comes again if the reason changes.
+    Unconfirmed { reason: Why, message: String },
     /// The peer has sent all that [its budget](crate::Manners::upload_budget) allows.
     BudgetSpent { sent_bytes: u64 },
     /// What an origin's latest survey found.

@@ -10,15 +10,14 @@ use patchswarm_protocol::{Event, Progress, Settings, Stored};
 use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 
 use crate::clock::Clock;
-use crate::driver::{Driver, joined};
+use crate::driver::Driver;
 use crate::opened::{Build, Opened};
-use crate::patch::{
-    Attempt, Custody, Download, Found, GiveUp, MayOverwrite, Selected, Source, Verified,
-};
+use crate::patch::{Attempt, Clear, Custody, Download, Found, GiveUp, Selected, Source, Verified};
 use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, State};
-use crate::{Controls, Ending, Error, Options, Part, Report, ask_for_statements, platform};
+use crate::workers::joined;
+use crate::{Act, Controls, Ending, Error, Options, Part, Report, ask_without_a_peer, platform};
 
 const CHECKING_EVERY: Duration = Duration::from_secs(1);
 
@@ -110,12 +109,12 @@ fn open(
     let evidence = state.evidence()?;
     let floods = evidence.recover()?;
     let (journal, memos) = state.memos()?;
-    let may_overwrite = || match options.selected {
-        // An update asks for itself.
-        Some(_) => Ok(()),
-        None => ensure_not_withdrawn(&ask_for_statements(options, true, controls)?, &state),
+    let clear = || {
+        let (manifest, cleared) =
+            ask_without_a_peer(options, Act::Save, (controls, &drop, &|| false))?;
+        ensure_not_withdrawn(&manifest, &state).map(|()| cleared)
     };
-    let opened = open_patch(options, &identity, &state, stopped, &may_overwrite)?;
+    let opened = open_patch(options, &identity, &state, stopped, &clear)?;
     let Some((custody, stored, verified)) = opened else { return Ok(None) };
 
     let resume = state.resume();
@@ -136,6 +135,7 @@ fn open(
         contacts: [options.contacts.as_slice(), &resume.contacts].concat(),
         register: Default::default(),
         unproven_contacts: resume.unproven.min(resume.contacts.len()),
+        places: options.places(),
         waited,
         linger: options.part.linger(),
         block_cost: manifest.layout().block_len(),
@@ -160,7 +160,7 @@ fn give_name_back(options: &Options, state: &Arc<State>, stopped: GiveUp) -> Res
     let Part::Player { output, repair: false, .. } = &options.part else { return Ok(()) };
     if Download::awaits_its_name(options.place(output), &options.manifest)?
         && let Some((Custody::Download(download), ..)) =
-            open_patch(options, &state.identity()?, state, stopped, &|| Ok(()))?
+            open_patch(options, &state.identity()?, state, stopped, &|| Ok(None))?
     {
         download.put_back()?;
     }
@@ -197,7 +197,7 @@ fn open_patch(
     identity: &Identity,
     state: &Arc<State>,
     stopped: GiveUp,
-    may_overwrite: MayOverwrite,
+    clear: Clear,
 ) -> Result<Option<(Custody, Stored, Option<Verified>)>, Error> {
     let manifest = &options.manifest;
     let (output, repair) = match &options.part {
@@ -212,7 +212,7 @@ fn open_patch(
     let Some((download, found)) = Download::open(
         options.place(output),
         options.selected.clone(),
-        repair.then_some(may_overwrite),
+        repair.then_some(clear),
         manifest,
         identity,
         state,
@@ -223,7 +223,7 @@ fn open_patch(
     };
     let (stored, verified) = match found {
         Found::Output(verified) => (Stored::Everything, Some(verified)),
-        _ if manifest.layout().size() == 0 => match download.save(stopped)? {
+        _ if manifest.layout().size() == 0 => match download.save(stopped, clear)? {
             Attempt::Saved(verified) => (Stored::Everything, Some(verified)),
             _ => return Ok(None),
         },

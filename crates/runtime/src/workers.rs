@@ -162,6 +162,11 @@ pub(crate) fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// A task's result. Its panic becomes ours, and we never wait for a task that we have aborted.
+pub(crate) fn joined<T>(result: Result<T, tokio::task::JoinError>) -> T {
+    result.unwrap_or_else(|error| panic::resume_unwind(error.into_panic()))
+}
+
 /// A thread's result. Its panic becomes ours.
 pub(crate) fn join<T>(thread: ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| panic::resume_unwind(panic))

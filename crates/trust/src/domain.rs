@@ -78,6 +78,7 @@ pub(crate) enum Derive {
     SpareOrigin,
     BlockLeaf,
     BlockNode,
+    StatementHome,
 }
 
 impl Derive {
@@ -94,6 +95,7 @@ impl Derive {
             Self::SpareOrigin => "patchswarm 1 spare origin",
             Self::BlockLeaf => "patchswarm 1 block leaf",
             Self::BlockNode => "patchswarm 1 block node",
+            Self::StatementHome => "patchswarm 1 statement home",
         }
     }
 

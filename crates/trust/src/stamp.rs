@@ -20,6 +20,9 @@ pub struct Stamp {
     pub earliest_ms: u64,
     /// The end of that span. Clocks are refused by it; freshness does not rest on it.
     pub latest_ms: u64,
+    /// A bit for each origin, by its index, of which the signer says that it knows of no withdrawal.
+    /// Zero from one that cannot say so of itself.
+    pub speaks_for: u16,
     /// By the chain's origin.
     pub signature: Signature,
 }
@@ -32,7 +35,8 @@ pub struct Fresh {
 }
 
 impl Stamp {
-    /// Signs that key `index` of `chain` is undisclosed now that `root` is known.
+    /// Signs that key `index` of `chain` is undisclosed now that `root` is known. The origin speaks
+    /// for itself alone.
     pub fn issue(
         manifest: &Manifest,
         origin: &Identity,
@@ -42,9 +46,15 @@ impl Stamp {
         earliest_ms: u64,
         latest_ms: u64,
     ) -> Self {
-        let blank =
-            Self { chain, index, root, earliest_ms, latest_ms, signature: Signature([0; 64]) };
-        Self { signature: origin.sign(&blank.message(manifest)), ..blank }
+        let speaks_for = 1_u16.checked_shl(chain.origin.into()).unwrap_or(0);
+        let signature = Signature([0; 64]);
+        Self { chain, index, root, earliest_ms, latest_ms, speaks_for, signature }
+            .signed(manifest, origin)
+    }
+
+    /// The same stamp with this origin's signature.
+    pub fn signed(self, manifest: &Manifest, origin: &Identity) -> Self {
+        Self { signature: origin.sign(&self.message(manifest)), ..self }
     }
 
     /// Checks that the origin signed a root which was computed from `nonce`.
@@ -73,6 +83,7 @@ impl Stamp {
             .field(self.root.0)
             .field(self.earliest_ms.to_le_bytes())
             .field(self.latest_ms.to_le_bytes())
+            .field(self.speaks_for.to_le_bytes())
     }
 }
 

@@ -1,9 +1,11 @@
 //! What the publisher may say about a patch after publishing it.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
-use crate::domain::{Kind, Message};
-use crate::{PatchId, PeerId, Signature, TermsError};
+use crate::domain::{Derive, Kind, Message};
+use crate::{Digest, PatchId, PeerId, Signature, TermsError};
 
 /// The first bytes of a statement's file.
 const FILE_LABEL: &[u8] = b"patchswarm statement 1\n";
@@ -13,6 +15,9 @@ const WITHDRAWAL_TAG: u8 = 1;
 
 /// The same for [`Change::Servers`].
 const SERVERS_TAG: u8 = 0;
+
+/// Each costs a reader a signature's check.
+const PER_FILE_MAX: usize = 8;
 
 /// Room for a sentence or two.
 const REASON_LEN_MAX: usize = 500;
@@ -50,6 +55,24 @@ pub enum Change {
         /// For players to read.
         reason: String,
     },
+    /// The patch is not withdrawn. That holds only where a withdrawal would have replaced this, so
+    /// no peer keeps it or passes it on.
+    Current {
+        /// Higher in each new one.
+        serial: u64,
+        /// The Unix time in milliseconds from which it says nothing, if there is one.
+        expires_ms: Option<u64>,
+        /// Names the file that it was written to; see [`Change::home`].
+        home: Digest,
+    },
+    /// A kind that a later program knows, such as a key that unlocks the patch, or one that may sign
+    /// [`Self::Current`] for the publisher. This program passes over it.
+    Other {
+        /// What the body is.
+        kind: u32,
+        /// Its fields.
+        body: Vec<u8>,
+    },
 }
 
 /// Why a statement cannot be made or accepted.
@@ -77,16 +100,17 @@ impl Statement {
     /// a replay never gets as far as its signature.
     pub fn outranks(&self, holds: Option<&Self>) -> bool {
         match (&self.change, holds.map(|held| (&held.change, held.signature))) {
-            (_, Some((Change::Withdrawal { .. }, _))) => false,
-            (Change::Withdrawal { .. }, _) | (_, None) => true,
+            (Change::Current { .. } | Change::Other { .. }, _)
+            | (_, Some((Change::Withdrawal { .. }, _))) => false,
             // Should the publisher use a number twice, everyone still settles on the same one.
             (Change::Servers { serial, .. }, Some((Change::Servers { serial: held, .. }, by))) => {
                 (serial, self.signature.0) > (held, by.0)
             }
+            _ => true,
         }
     }
 
-    /// A file of one statement, or of a withdrawal and then the last list of servers.
+    /// A file of these statements. A withdrawal must come first.
     pub fn to_file<'a>(statements: impl IntoIterator<Item = &'a Self>) -> Vec<u8> {
         let append = |file, statement| {
             postcard::to_extend(statement, file).expect("a statement is plain data")
@@ -112,14 +136,16 @@ impl Statement {
     pub fn from_file(bytes: &[u8]) -> Result<Vec<Self>, StatementError> {
         // Each byte can stand for a whole `String`, so the length bounds what a stranger costs us.
         let body = bytes.strip_prefix(FILE_LABEL).filter(|_| bytes.len() <= Self::LEN_MAX);
-        let take = |bytes| postcard::take_from_bytes(bytes).map_err(|_| StatementError::Malformed);
-        match take(body.ok_or(StatementError::Malformed)?)? {
-            (only, []) => Ok(vec![only]),
-            (first, rest) => match take(rest)? {
-                (second, []) => Ok(vec![first, second]),
-                _ => Err(StatementError::Malformed),
-            },
+        let (mut rest, mut statements) = (body.ok_or(StatementError::Malformed)?, Vec::new());
+        while statements.len() < PER_FILE_MAX {
+            let Ok((statement, after)) = postcard::take_from_bytes(rest) else { break };
+            statements.push(statement);
+            rest = after;
+            if rest.is_empty() {
+                return Ok(statements);
+            }
         }
+        Err(StatementError::Malformed)
     }
 
     /// Whether this is, or was before it was damaged, a [withdrawal](Change::withdrawal) of that patch.
@@ -160,6 +186,11 @@ impl Change {
         let reason =
             tagged.filter(|it| it.len() <= REASON_LEN_MAX).unwrap_or_else(|| reason.into());
         Self::Withdrawal { reason }
+    }
+
+    /// Names a file by its whole path, with every link followed, and does not show the path.
+    pub fn home(patch: PatchId, path: &Path) -> Digest {
+        Digest(Derive::StatementHome.hash(&[&patch.0, path.as_os_str().as_encoded_bytes()]))
     }
 
     pub(crate) fn message(&self, patch: PatchId) -> Message {

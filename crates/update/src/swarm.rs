@@ -3,32 +3,36 @@
 use std::io;
 use std::num::NonZero;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{self as runtime, Controls, Ending, Part, Peer, Selected};
+use patchswarm_runtime::{self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::{Error, Report};
 
 pub(crate) struct Swarm {
     options: runtime::Options,
-    /// Whether the peer stays once it has the download.
+    /// Whether the peer stays once the game is ready.
     lingers: bool,
+    /// See [`crate::Options::ask_for`].
+    pub(crate) ask_for: Duration,
     pace: Pace,
     running: Option<Running>,
     /// What each peer so far has taken from the swarm and from mirrors, by its save or its last report.
     received: Vec<Arc<Mutex<(u64, u64)>>>,
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
-    /// When the latest peer last had a neighbour, unless it has gone on with mirrors alone since.
-    heard_at: Arc<Mutex<Option<Instant>>>,
+    /// Whether the owner has been told that the open question has no yes.
+    is_unconfirmed: Arc<AtomicBool>,
 }
 
 struct Running {
     selected: Selected,
+    asker: Asker,
     controls: Controls,
     /// The peer's reports that are for us and not for our owner.
     reports: Receiver<runtime::Report>,
@@ -37,8 +41,18 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        let (received, mirror_reasons, heard_at) = Default::default();
-        Self { options, lingers, pace, running: None, received, mirror_reasons, heard_at }
+        let (received, mirror_reasons, is_unconfirmed) = Default::default();
+        let ask_for = Duration::MAX;
+        Self {
+            options,
+            lingers,
+            ask_for,
+            pace,
+            running: None,
+            received,
+            mirror_reasons,
+            is_unconfirmed,
+        }
     }
 
     pub(crate) fn received(&self) -> (u64, u64) {
@@ -49,12 +63,6 @@ impl Swarm {
 
     pub(crate) fn is_running(&self) -> bool {
         self.running.as_ref().is_some_and(|running| !running.thread.is_finished())
-    }
-
-    /// Lately, that is. The peer may have ended long ago.
-    fn had_a_neighbour(&self, now: Instant) -> bool {
-        let heard_at = *self.heard_at.lock().unwrap_or_else(PoisonError::into_inner);
-        heard_at.is_some_and(|at| now.saturating_duration_since(at) < runtime::WORD_LASTS)
     }
 
     /// Stops the peer, and says why if it had failed.
@@ -81,17 +89,15 @@ fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
     }
 }
 
-fn has_links(report: &runtime::Report) -> bool {
-    matches!(report, runtime::Report::Progress(it) if it.detail.links > 0)
-}
-
 impl Supply for Swarm {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
         let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
         let selected = Selected::new(payload, download.generations.clone());
         // We stop it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers { Duration::MAX } else { Duration::ZERO };
+        let asker = Asker::default();
         let mut peer = Peer::start(runtime::Options {
+            asker: Some(asker.clone()),
             part: Part::Player { output: output.into(), linger, repair: true },
             selected: Some(selected.clone()),
             stop_on_signals: false,
@@ -100,8 +106,7 @@ impl Supply for Swarm {
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
         let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
         self.received.push(received.clone());
-        let (reasons, last_heard) = (self.mirror_reasons.clone(), self.heard_at.clone());
-        let mut heard_at = None;
+        let (reasons, is_unconfirmed) = (self.mirror_reasons.clone(), self.is_unconfirmed.clone());
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
             let owner = &pace.controls;
@@ -118,14 +123,10 @@ impl Supply for Swarm {
                         pace.withdrawn.get_or_init(|| reason.clone());
                     }
                     if let Some(bytes) = bytes_in(&report) {
-                        let mut received = received.lock().unwrap_or_else(PoisonError::into_inner);
-                        if bytes.0 > received.0 || has_links(&report) {
-                            heard_at = Some(Instant::now());
-                        } else if bytes.1 > received.1 {
-                            heard_at = None;
-                        }
-                        *received = bytes;
-                        *last_heard.lock().unwrap_or_else(PoisonError::into_inner) = heard_at;
+                        *received.lock().unwrap_or_else(PoisonError::into_inner) = bytes;
+                    }
+                    if let runtime::Report::Unconfirmed { .. } = report {
+                        is_unconfirmed.store(true, Ordering::SeqCst);
                     }
                     match report {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
@@ -143,7 +144,7 @@ impl Supply for Swarm {
         };
         let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);
         let thread = thread.map_err(runtime::Error::System)?;
-        self.running = Some(Running { selected, controls, reports, thread });
+        self.running = Some(Running { selected, asker, controls, reports, thread });
         Ok(())
     }
 
@@ -172,20 +173,39 @@ impl Supply for Swarm {
         Ok(manifest.withdrawal().map(String::from).or_else(|| self.pace.withdrawn.get().cloned()))
     }
 
-    /// Always, since a download proves nothing of the time after it, nor that its senders would tell.
+    /// The peer asks if it is running, so that there is one socket, and neighbours carry the answer.
     fn clearance(&mut self) -> Result<Cleared, Error> {
-        let had_a_neighbour = self.had_a_neighbour(Instant::now());
-        self.options.manifest =
-            runtime::ask_for_statements(&self.options, had_a_neighbour, &self.pace.controls)?;
-        if self.options.manifest.withdrawal().is_some() {
-            // A peer that is still serving holds the state folder.
-            self.end();
-            runtime::remember_withdrawal(
-                self.options.place(&self.options.state),
-                &self.options.manifest,
-            );
+        let (since, controls) = (Instant::now(), &self.pace.controls);
+        self.is_unconfirmed.store(false, Ordering::SeqCst);
+        let give_up = || {
+            let is_late =
+                self.is_unconfirmed.load(Ordering::SeqCst) && since.elapsed() >= self.ask_for;
+            is_late || controls.is_stopped()
+        };
+        let peer = self.running.as_ref().map(|it| &it.asker);
+        let mut cleared =
+            peer.and_then(|it| it.ask(Act::Commit, &|| give_up() || !self.is_running()));
+        if cleared.is_none() && !give_up() && self.withdrawal()?.is_none() {
+            let (is_unconfirmed, tell) = (&self.is_unconfirmed, &self.pace.tell);
+            let tell = |report| {
+                is_unconfirmed.store(true, Ordering::SeqCst);
+                tell(Report::Peer(Box::new(report)));
+            };
+            let manifest;
+            (manifest, cleared) = runtime::ask_without_a_peer(
+                &self.options,
+                Act::Commit,
+                (controls, &tell, &give_up),
+            )?;
+            runtime::remember_withdrawal(self.options.place(&self.options.state), &manifest);
+            self.options.manifest = manifest;
         }
-        self.withdrawal()?.map_or(Ok(Cleared), |it| Err(runtime::Error::Withdrawn(it).into()))
+        match (self.withdrawal()?, cleared) {
+            (Some(reason), _) => Err(runtime::Error::Withdrawn(reason).into()),
+            (None, Some(cleared)) => Ok(cleared),
+            (None, None) if self.pace.controls.is_stopped() => Err(Error::Stopped),
+            (None, None) => Err(runtime::Error::Unconfirmed.into()),
+        }
     }
 
     /// Whatever ended this peer will end the next too, if it matters.
@@ -205,15 +225,6 @@ mod tests {
         let terms = Terms { open: true, ..Terms::example(identity.id()) };
         let manifest = Manifest::publish(&[0][..], Layout::new(1, 64).unwrap(), terms, &identity);
         crate::Options::new(manifest.unwrap(), install.into()).peer
-    }
-
-    #[test]
-    fn a_neighbours_word_runs_out_though_no_peer_is_running() {
-        let swarm = Swarm::new(options(Path::new("game")), false, Pace::unwatched());
-        let then = Instant::now();
-        *swarm.heard_at.lock().unwrap() = Some(then);
-        assert!(swarm.had_a_neighbour(then + runtime::WORD_LASTS / 2));
-        assert!(!swarm.had_a_neighbour(then + runtime::WORD_LASTS));
     }
 
     /// A half updated game may need what it has fetched, which only the update knows.

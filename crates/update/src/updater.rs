@@ -33,6 +33,13 @@ pub struct Options {
     // updater's design, but no entry weighs this switch.
     /// Whether to go back to an older release of a pinned publisher.
     pub allow_older: bool,
+    // Gains an update while every origin and mirror is out of reach. Off because the release may have
+    // been withdrawn meanwhile. Turn it on when the player has chosen that risk, or for a machine that
+    // never has a network. See journal/only-a-yes.md.
+    /// Whether to [go on unconfirmed](Controls::go_on_unconfirmed) from the start.
+    pub unconfirmed: bool,
+    /// How long to keep asking for a yes, before ending in [`runtime::Error::Unconfirmed`]. By default, for ever.
+    pub ask_for: Duration,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
@@ -53,7 +60,15 @@ impl Options {
     pub fn new(manifest: Manifest, install: PathBuf) -> Self {
         let part = Part::Player { output: install.clone(), linger: Duration::ZERO, repair: true };
         let peer = runtime::Options::new(manifest, part, Self::default_state(&install));
-        Self { install, linger: Duration::ZERO, allow_older: false, disk_max: None, peer }
+        Self {
+            install,
+            linger: Duration::ZERO,
+            allow_older: false,
+            unconfirmed: false,
+            ask_for: Duration::MAX,
+            disk_max: None,
+            peer,
+        }
     }
 
     /// Where an install's peer keeps its identity and its proofs, unless it is told otherwise.
@@ -68,6 +83,9 @@ impl Updater {
         let controls = Controls::new(options.peer.limits, options.peer.manners, options.peer.goal);
         if options.peer.stop_on_signals {
             controls.stop_on_signals().map_err(runtime::Error::System)?;
+        }
+        if options.unconfirmed {
+            controls.go_on_unconfirmed();
         }
         let (tell, reports) = report_queue();
         let pace = Pace::new(controls.clone(), Arc::new(tell));
@@ -149,7 +167,7 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
 }
 
 fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Error> {
-    let Options { install, linger, allow_older, disk_max, peer } = options;
+    let Options { install, linger, allow_older, disk_max, peer, .. } = options;
     remember_pin(install, peer.publisher)?;
     let signer = peer.manifest.publisher();
     if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
@@ -165,6 +183,7 @@ fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Er
         Wishes { is_pinned, allow_older: *allow_older, disk_max, fetched_from, only_to_finish };
     let mut job = Job::new(&disk, &release, wishes, pace)?;
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
+    swarm.ask_for = options.ask_for;
 
     let updated = job.run(&mut swarm).map_err(Error::told_as_in_use);
     let mut served = Ok(());

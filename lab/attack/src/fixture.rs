@@ -74,6 +74,7 @@ impl Launch {
             contacts: Vec::new(),
             unproven_contacts: 0,
             register: Default::default(),
+            places: Vec::new(),
             waited: Duration::ZERO,
             linger: Duration::MAX,
             block_cost: self.manifest.layout().block_len(),

@@ -7,7 +7,7 @@ use patchswarm_runtime::files;
 
 use crate::amendments::{distant_origin, moved_to};
 use crate::harness::{Launch, Process, free_port};
-use crate::statements::{AS_PUBLISHER, STATEMENT};
+use crate::statements::{AS_PUBLISHER, NOT_ALL_TOLD, STATEMENT};
 use crate::uploads::site;
 
 /// Returns what it printed, whoever has heard.
@@ -44,7 +44,7 @@ fn an_added_origin_starts_after_a_withdrawal_with_its_manifest_on_the_web() {
     let (launch, port) = (Launch::new(1, "--open"), free_port());
     let _origin = launch.origin();
     launch.succeed(&format!("amend {AS_PUBLISHER} --add-origin localhost:{port}"));
-    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    launch.fail(&format!("withdraw {AS_PUBLISHER}"), 7, NOT_ALL_TOLD);
     let pin = files::read_manifest(&launch.path("pub/patch.manifest")).unwrap().publisher();
     launch.write("copy", &launch.bytes);
     let manifest = format!("{}/pub/patch.manifest --publisher {pin}", site(&launch));

@@ -166,8 +166,12 @@ impl Launch {
         self.start(&format!("seed pub/patch.manifest {file} {options}"))
     }
 
-    /// Returns once it listens.
+    /// Returns once it listens. What servers have noted beside the patch is deleted first, so that it
+    /// knows of a withdrawal only by its state folder, or by being told.
     pub(crate) fn origin(&self) -> Process {
+        let files = fs::read_dir(&self.folder).unwrap().map(|it| it.unwrap().path());
+        let notes = files.filter(|it| it.extension().is_some_and(|it| it == "withdrawn"));
+        notes.for_each(|note| fs::remove_file(note).unwrap());
         let line = "origin pub/patch.manifest patch --key pub/origin-0.key --json";
         let listen = format!("--listen 127.0.0.1:{}", self.port);
         let mut origin = Process::spawn(self.command(&format!("{line} {listen}")));

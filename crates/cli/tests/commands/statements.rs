@@ -14,17 +14,33 @@ use crate::web::{Nginx, reply, scripted};
 pub(crate) const AS_PUBLISHER: &str = "pub/patch.manifest --publisher-key pub/publisher.key";
 pub(crate) const STATEMENT: &str = "pub/patch.manifest.statement";
 
+/// What `withdraw` says if some peer has confirmed, and an origin has not.
+pub(crate) const NOT_ALL_TOLD: &str = "not every origin has confirmed";
+
 /// At this rate the patch takes longer than a test waits.
 const CRAWLING: &str = "--down-mbit 1";
 
 /// Works beside a copy of the manifest, so that peers can only hear of it from each other. A statement
 /// that lies beside theirs is taken along.
 pub(crate) fn announce(launch: &Launch, command: &str, options: &str) -> Vec<u8> {
+    from_elsewhere(launch, |publisher| {
+        _ = launch.succeed(&format!("{command} {publisher} {options}"))
+    })
+}
+
+/// The same for a withdrawal that only this peer confirms, while an origin is down.
+pub(crate) fn withdraw_through(launch: &Launch, contact: &str) {
+    from_elsewhere(launch, |publisher| {
+        launch.fail(&format!("withdraw {publisher} --reason crashes {contact}"), 7, NOT_ALL_TOLD);
+    });
+}
+
+fn from_elsewhere(launch: &Launch, run: impl FnOnce(&str)) -> Vec<u8> {
     launch.write("publishers", launch.read("pub/patch.manifest"));
     if launch.has(STATEMENT) {
         fs::rename(launch.path(STATEMENT), launch.path("publishers.statement")).unwrap();
     }
-    launch.succeed(&format!("{command} publishers --publisher-key pub/publisher.key {options}"));
+    run("publishers --publisher-key pub/publisher.key");
     let statement = launch.read("publishers.statement");
     fs::remove_file(launch.path("publishers.statement")).unwrap();
     statement
@@ -87,7 +103,7 @@ fn with_every_origin_dead_it_goes_from_a_seeder_along_a_chain_of_players() {
         contact = player.contact();
         player
     });
-    announce(&launch, "withdraw", &format!("--reason crashes {}", seeder.contact()));
+    withdraw_through(&launch, &seeder.contact());
     players.iter_mut().for_each(expect_withdrawn);
 }
 

@@ -11,6 +11,7 @@ use patchswarm_runtime::files;
 use serde_json::json;
 
 use crate::harness::{Launch, PATIENCE, Process};
+use crate::only_a_yes::origin_apart;
 use crate::update_faults::{can_run, fetch_everything, held_at, meddled, update};
 use crate::updates::{self, MANIFEST, assert_holds, released, withdraw_elsewhere};
 use crate::web::{reply, scripted};
@@ -139,29 +140,27 @@ fn the_asking_comes_from_the_address_given_and_ends_at_a_stop() {
     assert!(mirror.accept().is_err());
 }
 
-/// The last look cannot call this neighbour again, just as if it were behind a NAT.
+/// The file is not signed, so any mirror could make it up.
 #[test]
-fn a_damaged_file_on_a_mirror_stops_no_update_whose_peer_has_had_a_neighbour() {
-    if !can_run("strace true") {
-        return;
-    }
+fn a_damaged_file_on_a_mirror_stops_no_update_that_an_origin_says_yes_to() {
     let launch = released("--open");
-    let url = scripted(|path, caller| match path {
-        "/release.payloads.statement" => reply(caller, 200, b""),
-        _ => reply(caller, 404, b""),
-    });
-    let origin = updates::origin(&launch, "--no-http");
-    let mut player = held_before_the_commit(&launch, &format!("--mirror {url}"));
-    drop(origin);
-    player.kill().end();
+    let _origin = updates::origin(&launch, "--no-http");
+    Process::spawn(update(&launch, &format!("--mirror {}", damaged_mirror()))).expect_success();
     assert_holds(&launch, "game", "v2");
 }
 
-/// To the update this is the last test over again, but for which bytes the mirror sends.
+fn damaged_mirror() -> String {
+    scripted(|path, caller| match path {
+        "/release.payloads.statement" => reply(caller, 200, b""),
+        _ => reply(caller, 404, b""),
+    })
+}
+
 #[test]
-#[should_panic(expected = "known issue: a cut upload is excused by an earlier neighbour")]
 fn a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before() {
-    assert!(can_run("strace true"), "known issue: a cut upload is excused by an earlier neighbour");
+    if !can_run("strace true") {
+        return;
+    }
     let launch = released("--open");
     let file = launch.path("upload");
     let url = scripted(move |path, caller| match fs::read(&file) {
@@ -169,14 +168,12 @@ fn a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before()
         _ => reply(caller, 404, b""),
     });
     let origin = updates::origin(&launch, "--no-http");
-    let mut player = held_before_the_commit(&launch, &format!("--mirror {url}"));
+    let mut player =
+        held_before_the_commit(&launch, &format!("--mirror {url} --ask-for 1s --json"));
     drop(origin);
     launch.write("upload", &withdrawal_of(&launch, MANIFEST, "pub2/publisher.key")[..60]);
-    player.kill().end();
-    assert!(
-        !launch.has("game/added"),
-        "known issue: a cut upload is excused by an earlier neighbour"
-    );
+    assert_eq!(player.kill().expect("error")["code"], 13);
+    assert_holds(&launch, "game", "v1");
 }
 
 /// Its NAT may let strangers in, as through a mapped port.
@@ -202,19 +199,19 @@ fn a_last_look_calls_a_remembered_neighbour_though_that_is_behind_a_nat() {
     neighbour.recv_from(&mut [0; 2048]).expect("it was not called");
 }
 
-/// A neighbour whose NAT lets no stranger in may still be up. The run would see no more than it does here.
 #[test]
-#[should_panic(expected = "known issue: a damaged file stops a later run")]
-fn a_damaged_file_on_a_mirror_stops_no_later_run_of_an_update_that_had_a_neighbour() {
-    assert!(can_run("strace true"), "known issue: a damaged file stops a later run");
+fn a_damaged_file_on_a_mirror_only_makes_a_later_run_wait_for_an_origin() {
+    if !can_run("strace true") {
+        return;
+    }
     let launch = released("--open");
     fetch_everything(&launch, "");
-    let url = scripted(|path, caller| match path {
-        "/release.payloads.statement" => reply(caller, 200, b""),
-        _ => reply(caller, 404, b""),
-    });
-    let code = Process::spawn(update(&launch, &format!("--mirror {url}"))).end().0;
-    assert_eq!(code, Some(0), "known issue: a damaged file stops a later run");
+    let mut player =
+        Process::spawn(update(&launch, &format!("--mirror {} --json", damaged_mirror())));
+    assert_eq!(player.expect("unconfirmed")["reason"], "damaged");
+    let _origin = updates::origin(&launch, "--no-http");
+    player.expect_success();
+    assert_holds(&launch, "game", "v2");
 }
 
 #[test]
@@ -267,6 +264,8 @@ fn a_manifests_folder_that_hangs_does_not_hold_up_the_last_look_for_ever() {
     fetch_everything(&launch, "");
     let mut player = held_before_the_commit(&launch, "--json");
     let pipe = launch.path(&format!("{MANIFEST}.statement"));
+    fs::remove_file(&pipe).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(pipe).status().unwrap().success());
+    let _origin = origin_apart(&launch, 0, launch.port);
     player.kill().expect("saved");
 }

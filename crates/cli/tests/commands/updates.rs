@@ -225,7 +225,8 @@ fn every_link_that_leads_out_of_a_build_is_named_at_once() {
 /// Beside a copy of the manifest, so that players can only hear of it from a peer.
 pub(crate) fn withdraw_elsewhere(launch: &Launch, options: &str) {
     launch.write("publishers", launch.read(MANIFEST));
-    launch.succeed(&format!("withdraw publishers --publisher-key pub2/publisher.key {options}"));
+    launch.write("publishers.key", launch.read("pub2/publisher.key"));
+    launch.succeed(&format!("withdraw publishers --publisher-key publishers.key {options}"));
 }
 
 #[test]

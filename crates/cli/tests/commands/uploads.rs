@@ -40,20 +40,6 @@ fn a_mirror_that_was_removed_is_named_for_each_upload() {
     assert!(["a", "b", "c"].iter().all(|it| said.contains(&format!("/{it}.statement"))), "{said}");
 }
 
-/// See journal/bugs/a-removed-mirror-was-not-told.md.
-#[test]
-#[should_panic(expected = "known issue: a mirror that was removed elsewhere is not named")]
-fn so_is_one_that_was_added_and_removed_with_another_copy_of_the_key() {
-    let launch = Launch::new(1, "--open");
-    let _origin = launch.origin();
-    launch.write("publisher.key", launch.read("pub/publisher.key"));
-    for change in ["add", "remove"] {
-        launch.succeed(&format!("amend {AS_PUBLISHER} --{change}-mirror http://localhost:1/b"));
-    }
-    let said = launch.succeed("withdraw pub/patch.manifest --publisher-key publisher.key");
-    assert!(said.contains("/b."), "known issue: a mirror that was removed elsewhere is not named");
-}
-
 /// A launcher of version 1 takes a file of two statements for none.
 #[test]
 fn a_withdrawal_lies_alone_in_its_file_after_an_amendment_too() {

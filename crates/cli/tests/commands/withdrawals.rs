@@ -8,7 +8,7 @@ use patchswarm_runtime::files;
 use patchswarm_trust::{Change, Statement};
 
 use crate::harness::{GENERATION, Launch, MIB, Process, free_port};
-use crate::statements::{AS_PUBLISHER, STATEMENT, announce};
+use crate::statements::{AS_PUBLISHER, NOT_ALL_TOLD, STATEMENT, announce};
 use crate::update_faults::{can_run, fetch_everything};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
@@ -82,7 +82,7 @@ fn a_player_with_a_slow_disk_confirms_it_before_it_exits() {
     let contact = player.contact();
     player.expect("progress");
     launch.write("slow", "");
-    launch.succeed(&format!("{WITHDRAW} {contact}"));
+    launch.fail(&format!("{WITHDRAW} {contact}"), 7, NOT_ALL_TOLD);
     player.expect_failure(11, "crashes");
 }
 
@@ -92,7 +92,7 @@ fn a_player_that_has_hung_up_on_the_publisher_still_confirms_it() {
     let launch = Launch::new(MIB, "--open");
     launch.write("theirs", launch.read("pub/patch.manifest"));
     let mut player = launch.start("get theirs --output out");
-    launch.succeed(&format!("{WITHDRAW} {}", player.contact()));
+    launch.fail(&format!("{WITHDRAW} {}", player.contact()), 7, NOT_ALL_TOLD);
     player.expect_failure(11, "crashes");
 }
 

@@ -57,19 +57,6 @@ fn a_resumed_download_that_is_whole_waits_a_moment_for_an_origin() {
     assert!(!launch.has("out"));
 }
 
-/// To the player it is an origin that is down, as in the next test.
-#[test]
-#[should_panic(expected = "known issue: an origin that is slow to reach is not heard")]
-fn a_resumed_download_that_is_whole_waits_for_an_origin_that_is_slow_to_reach() {
-    let launch = Launch::new(16 * MIB, "--open");
-    leave_a_whole_download(&launch);
-    let mut origin = launch.origin();
-    announce(&launch, "withdraw", "--reason crashes");
-    origin.signal(rustix::process::Signal::STOP);
-    let code = launch.get("out", "").end().0;
-    assert_ne!(code, Some(0), "known issue: an origin that is slow to reach is not heard");
-}
-
 #[test]
 fn a_resumed_download_that_is_whole_is_saved_though_nobody_answers() {
     let launch = Launch::new(16 * MIB, "--open");

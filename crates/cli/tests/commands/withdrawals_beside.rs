@@ -63,18 +63,6 @@ fn an_amendment_is_not_taken_for_a_cut_withdrawal_because_of_one_flipped_bit() {
     launch.start("seed ours patch").expect("started");
 }
 
-/// See journal/bugs/a-running-origin-passed-over-a-damaged-withdrawal.md.
-#[test]
-#[should_panic(expected = "known issue: a running origin serves beside a cut withdrawal")]
-fn nor_beside_one_that_was_cut_before_it_says_what_it_is() {
-    let launch = Launch::new(MIB, "--open");
-    launch.write("manifest", launch.read("pub/patch.manifest"));
-    let _origin = launch.origin();
-    launch.write(STATEMENT, &withdrawal(&launch)[..23]);
-    let code = launch.start("get manifest --output out").end().0;
-    assert_ne!(code, Some(0), "known issue: a running origin serves beside a cut withdrawal");
-}
-
 #[test]
 fn a_damaged_statement_that_cannot_be_moved_away_stops_no_withdrawal() {
     let launch = Launch::new(MIB, "--open");

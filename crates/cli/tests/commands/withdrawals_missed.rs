@@ -10,7 +10,9 @@ use patchswarm_trust::{Change, Statement};
 
 use crate::harness::{Launch, MIB, free_port};
 use crate::http::Site;
-use crate::statements::{AS_PUBLISHER, STATEMENT, announce, origin_at};
+use crate::statements::{
+    AS_PUBLISHER, NOT_ALL_TOLD, STATEMENT, announce, origin_at, withdraw_through,
+};
 use crate::updates::{self, MANIFEST};
 use crate::web::{reply, scripted};
 use crate::withdrawals::{kept_by_origin, withdrawal, withdrawal_of};
@@ -28,7 +30,8 @@ fn an_update_that_needs_no_download_hears_of_it_from_a_seeder() {
     let seed = format!("seed {MANIFEST} pub2/public --state seeder.state");
     let mut seeder = launch.start(&seed);
     let contact = seeder.contact();
-    launch.succeed(&format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key {contact}"));
+    let withdraw = format!("withdraw {MANIFEST} --publisher-key pub2/publisher.key {contact}");
+    launch.fail(&withdraw, 7, NOT_ALL_TOLD);
     fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
 
     let mut update = launch.start(&format!("update {MANIFEST} --install game {contact}"));
@@ -159,7 +162,7 @@ fn a_last_look_does_not_take_one_that_was_cut_short_for_none() {
     let upload = withdrawal_of(&launch, MANIFEST, "pub2/publisher.key");
     let url = scripted(move |_, caller| reply(caller, 200, &upload[..60]));
     let line = format!("update {MANIFEST} --install v2 --mirror {url}");
-    launch.start(&line).expect_failure(3, "not a whole patchswarm statement");
+    assert_eq!(crate::only_a_yes::waits(launch.start(&format!("{line} --ask-for 1s"))), "damaged");
 }
 
 #[test]
@@ -222,11 +225,13 @@ fn one_that_was_made_by_url_is_not_overwritten_by_an_amendment_by_path() {
 fn a_seeder_that_missed_a_move_tells_the_origin_at_its_new_address() {
     let (launch, port) = (Launch::new(MIB, "--open"), free_port());
     launch.write("manifest", launch.read("pub/patch.manifest"));
-    let mut seeder = launch.start("seed manifest patch");
+    fs::create_dir(launch.path("seeders")).unwrap();
+    launch.write("seeders/patch", &launch.bytes);
+    let mut seeder = launch.start("seed manifest seeders/patch");
     let contact = seeder.contact();
     let moved = format!("--origins-down --move-origin 0=localhost:{port}");
     launch.fail(&format!("amend {AS_PUBLISHER} {moved}"), 7, "has not heard yet");
-    announce(&launch, "withdraw", &format!("--reason crashes {contact}"));
+    withdraw_through(&launch, &contact);
     origin_at(&launch, 0, port).expect("withdrawn");
 }
 
@@ -263,7 +268,7 @@ fn a_withdrawn_origin_counts_no_neighbours() {
 fn a_seeder_tells_each_origin_that_comes_back_with_an_empty_state_folder() {
     let launch = Launch::new(MIB, "--open");
     let mut seeder = launch.seed("patch", "");
-    announce(&launch, "withdraw", &format!("--reason crashes {}", seeder.contact()));
+    withdraw_through(&launch, &seeder.contact());
     for _ in 0..2 {
         let mut origin = launch.origin();
         origin.expect("withdrawn");
@@ -273,19 +278,6 @@ fn a_seeder_tells_each_origin_that_comes_back_with_an_empty_state_folder() {
             fs::remove_dir_all(launch.path(state)).unwrap();
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: nobody is left to tell the origin")]
-fn an_origin_that_was_down_learns_of_it_though_all_who_knew_have_exited() {
-    let launch = Launch::new(MIB, "--open");
-    let mut player = launch.get("early", "");
-    announce(&launch, "withdraw", &format!("--reason crashes {}", player.contact()));
-    player.expect_failure(11, "crashes");
-
-    let _origin = launch.origin();
-    let code = launch.get("late", "").end().0;
-    assert_eq!(code, Some(11), "known issue: nobody is left to tell the origin");
 }
 
 #[test]

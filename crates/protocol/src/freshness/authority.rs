@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use patchswarm_trust::{Chain, ChainId, Digest, KeyRelease, MacKey, PageId, Stamp};
+use patchswarm_trust::{Chain, ChainId, Digest, KeyRelease, MacKey, PageId, Signature, Stamp};
 
 use crate::context::Context;
 use crate::store::Task;
@@ -53,17 +53,17 @@ impl Authority {
     }
 
     /// True by construction: stamping and disclosing happen in turn, in one state machine.
-    pub(super) fn stamp(&self, cx: &Context, root: Digest, span: (u64, u64)) -> Stamp {
-        let (earliest_ms, latest_ms) = span;
-        Stamp::issue(
-            &cx.manifest,
-            &cx.identity,
-            self.chain.id(),
-            self.next,
-            root,
-            earliest_ms,
-            latest_ms,
-        )
+    pub(crate) fn stamp(
+        &self,
+        cx: &Context,
+        root: Digest,
+        span: (u64, u64),
+        speaks_for: u16,
+    ) -> Stamp {
+        let ((earliest_ms, latest_ms), signature) = (span, Signature([0; 64]));
+        let (chain, index) = (self.chain.id(), self.next);
+        Stamp { chain, index, root, earliest_ms, latest_ms, speaks_for, signature }
+            .signed(&cx.manifest, &cx.identity)
     }
 
     /// The next key, if its time has come.

@@ -119,7 +119,7 @@ impl Clock {
     }
 
     /// What an origin states in a stamp. A step must show in the very first one after it.
-    pub(super) fn time_span(&mut self, cx: &Context) -> (u64, u64) {
+    pub(crate) fn time_span(&mut self, cx: &Context) -> (u64, u64) {
         self.notice_origins_step(cx);
         self.poll.time_span(cx)
     }

@@ -199,15 +199,16 @@ impl Seals {
         routes: &mut Routes,
         authority: &Authority,
         clock: &mut Clock,
+        speaks_for: u16,
     ) {
         let batch = self.close_batch(cx);
         if !batch.members.is_empty() {
-            let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx));
+            let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx), speaks_for);
             batch.pass_down(cx, routes, &stamp, &NoncePath::default(), authority.newest());
         }
     }
 
-    /// Says whether the stamp is true and answers a seal of ours.
+    /// If the stamp is true and answers a seal of ours, says when that was drawn.
     pub(crate) fn stamped(
         &mut self,
         cx: &mut Context,
@@ -216,18 +217,18 @@ impl Seals {
         routes: &mut Routes,
         keyring: &mut Keyring,
         clock: &mut Clock,
-    ) -> bool {
+    ) -> Option<Time> {
         let StampReply { seal, path, stamp } = reply;
         let asked =
             |batch: &&mut Batch| batch.tree.root() == *seal && batch.parents.contains(&link);
-        let Some(batch) = self.batches.iter_mut().rev().find(asked) else { return false };
+        let batch = self.batches.iter_mut().rev().find(asked)?;
         if path.steps.len() > PATH_STEPS_MAX || batch.answers.contains(&(link, stamp.chain)) {
-            return false;
+            return None;
         }
         let Ok(cover) = batch.nonce.stamped(&cx.manifest, stamp, &batch.tree.path(0).then(path))
         else {
             cx.blame(link, Fault::Forgery);
-            return false;
+            return None;
         };
 
         routes.supplied(cx, link, stamp.chain);
@@ -254,7 +255,7 @@ impl Seals {
             }
         }
         batch.answers.push((link, stamp.chain));
-        true
+        Some(batch.sent_at)
     }
 
     pub(crate) fn tick(&mut self, cx: &Context, routes: &mut Routes) {

@@ -27,6 +27,7 @@ impl Node {
             match message {
                 Message::Hello(hello) => self.on_hello(link, &hello),
                 Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
+                Message::Seal(seal) => self.on_strangers_seal(link, seal),
                 _ => self.keep_early(link, message),
             }
             return;
@@ -236,9 +237,10 @@ impl Node {
 
     fn on_stamp(&mut self, link: LinkId, reply: &StampReply) {
         let Self { cx, routes, keyring, clock, .. } = self;
-        if !self.seals.stamped(cx, link, reply, routes, keyring, clock) {
+        let Some(drawn_at) = self.seals.stamped(cx, link, reply, routes, keyring, clock) else {
             return;
-        }
+        };
+        self.statements.stamped(&reply.stamp, drawn_at);
         self.mesh.stamped(cx, link);
         self.gate.stirred = true;
         (self.timers.stamped, self.timers.pages) = (cx.now, cx.now);

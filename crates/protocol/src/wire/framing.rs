@@ -168,7 +168,7 @@ impl Message {
                 Change::Servers { origins, mirrors, .. } => {
                     origins.len() <= ORIGINS_MAX && mirrors.len() <= MIRRORS_MAX
                 }
-                Change::Withdrawal { .. } => true,
+                _ => true,
             },
             Self::Inquiry { sketch, .. } => sketch.prints.len() <= PRINTS_MAX,
             Self::Audit { audit, .. } => match &audit.scope {

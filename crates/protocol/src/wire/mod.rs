@@ -130,11 +130,11 @@ pub enum Message {
     /// Answers an inquiry, and asks for the whole block: the sender lacks the generation, or is
     /// reading too many sketches that come to nothing.
     GetSuspect(PeerId),
-    /// The publisher's latest word. Drivers send and check these, even before a hello.
+    /// The publisher's latest word. It counts even before a hello.
     Statement(Box<Statement>),
     /// Ahead of a request: the milliseconds that the whole patch takes on the sender's full downlink.
     SoloWait(u32),
-    /// Answers a statement: the sender has synced that one, or a better one. Also for drivers.
+    /// Answers a statement: the sender has synced that one, or a better one.
     Receipt,
     /// Asks for those of these proofs that the receiver has, and has room to send. Nobody waits for them.
     CollectProofs(Vec<PeerId>),

@@ -3,8 +3,8 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use patchswarm_net::{Address, Network, spare_addresses, usable_addresses};
-use patchswarm_trust::{Manifest, Origin, PeerId};
+use patchswarm_net::{Address, Network};
+use patchswarm_trust::{Origin, PeerId};
 use tokio::time::Instant;
 
 /// An origin that has been moved is also dialled where it was published, once a dial has had the first
@@ -36,23 +36,9 @@ impl Dials {
     }
 }
 
-/// Where this origin was published, if that is elsewhere. It may have been moved back by a statement
-/// that we have missed, or not be moved yet.
-pub(super) fn former_place(manifest: &Manifest, origin: &Origin) -> Option<Origin> {
-    let published = manifest.published_origins().iter().find(|it| it.key == origin.key);
-    published.filter(|it| it.address != origin.address).cloned()
-}
-
 /// Those that this network uses. Looked up at every dial, since the studio may move an origin.
 pub(super) async fn addresses_of(origin: &Origin, network: &Network) -> Vec<SocketAddr> {
     network.choose_addresses(&origin.address, resolve(origin).await)
-}
-
-/// All that a socket at `local` can reach, for calls by which nobody comes to know our address.
-pub(super) async fn all_addresses_of(origin: &Origin, local: SocketAddr) -> Vec<SocketAddr> {
-    let found = resolve(origin).await;
-    let spare = spare_addresses(&found, local);
-    [usable_addresses(found, local), spare].concat()
 }
 
 async fn resolve(origin: &Origin) -> Vec<SocketAddr> {
@@ -88,14 +74,5 @@ mod tests {
     fn every_address_gets_its_turn_though_the_name_server_rotates_them() {
         let [one, other] = [1, 2].map(|it| SocketAddr::from(([192, 0, 2, it], 7400)));
         assert_ne!(in_turn(vec![one, other], 0), in_turn(vec![other, one], 1));
-    }
-
-    /// With no brackets, `::1` is resolved as a name is, and to an IPv6 address alone.
-    #[tokio::test]
-    async fn an_origin_whose_name_has_only_an_ipv6_address_is_in_reach() {
-        let origins = [Origin { key: PeerId([1; 32]), address: "::1:7400".into() }];
-        let found = all_addresses_of(&origins[0], default_listen(None, &origins)).await;
-        let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
-        assert_eq!(found.len(), usize::from(has_ipv6));
     }
 }

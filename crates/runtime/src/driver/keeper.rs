@@ -54,7 +54,7 @@ impl Keeper {
         now: Now,
     ) -> Self {
         Self {
-            statements: KeptStatements::new(state.clone(), &settings.manifest),
+            statements: KeptStatements::new(state.clone()),
             state,
             late_proofs: Proofs::late(evidence.late(), &settings.convicted_late),
             proofs: Proofs::new(evidence, floods, settings.role, &settings.convicted),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_protocol::Time;
+use patchswarm_protocol::statements::Heard;
 use patchswarm_trust::Manifest;
 
 use super::chore::Chore;
@@ -17,20 +18,17 @@ pub(super) struct KeptStatements {
     state: Arc<State>,
     /// Waits until the write before it has ended.
     unwritten: Option<Manifest>,
-    /// Gives the manifest back if it fails.
-    writing: Chore<Result<(), (Manifest, Error)>>,
+    writing: Chore<(Manifest, Result<(), Error>)>,
+    /// How the last write ended, until the machine has been told.
+    news: Option<Heard>,
     retry_at: Time,
     has_warned: bool,
 }
 
 impl KeptStatements {
-    /// The manifest's own statements may have come from a file or a URL that the next run does not find.
-    pub(super) fn new(state: Arc<State>, manifest: &Manifest) -> Self {
-        let unwritten = manifest.statement().map(|_| manifest.clone());
+    pub(super) fn new(state: Arc<State>) -> Self {
         let (writing, retry_at) = (Chore::default(), Time::ZERO);
-        let mut kept = Self { state, unwritten, writing, retry_at, has_warned: false };
-        kept.write();
-        kept
+        Self { state, unwritten: None, writing, news: None, retry_at, has_warned: false }
     }
 
     pub(super) fn keep(&mut self, manifest: Manifest) {
@@ -38,13 +36,8 @@ impl KeptStatements {
         self.write();
     }
 
-    /// Whether all that we have been given would survive a power cut.
-    pub(super) fn are_synced(&self) -> bool {
-        self.unwritten.is_none() && self.writing.is_idle()
-    }
-
-    pub(super) fn is_writing(&self) -> bool {
-        !self.writing.is_idle()
+    pub(super) fn take_news(&mut self) -> Option<Heard> {
+        self.news.take()
     }
 
     pub(super) fn tick(&mut self, now: Time) {
@@ -57,8 +50,12 @@ impl KeptStatements {
     /// Waits for a write to end. Safe to cancel.
     pub(super) async fn finished(&mut self) -> Result<(), Error> {
         match self.writing.finished().await? {
-            Ok(()) => self.write(),
-            Err((manifest, error)) => {
+            (manifest, Ok(())) => {
+                self.news = Some(Heard::Kept(manifest));
+                self.write();
+            }
+            (manifest, Err(error)) => {
+                self.news = Some(Heard::NotKept);
                 if !std::mem::replace(&mut self.has_warned, true) {
                     tracing::warn!(%error, "the publisher's statement is not saved yet");
                 }
@@ -80,8 +77,7 @@ impl KeptStatements {
     fn write(&mut self) {
         if let Some(manifest) = self.unwritten.take_if(|_| self.writing.is_idle()) {
             let state = self.state.clone();
-            self.writing
-                .start(move || Ok(state.keep_statements(&manifest).map_err(|it| (manifest, it))));
+            self.writing.start(move || Ok((manifest.clone(), state.keep_statements(&manifest))));
         }
     }
 }

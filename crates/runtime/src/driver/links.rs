@@ -9,12 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use lru::LruCache;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
+use patchswarm_protocol::statements::former_place;
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
 use patchswarm_protocol::{Event, Input, LinkId, Role, Settings};
 use patchswarm_trust::{Manifest, PeerId};
 use tokio::task::JoinSet;
 
-use super::addresses::{Dials, default_listen, former_place, look_up};
+use super::addresses::{Dials, default_listen, look_up};
 use super::backlog::Backlog;
 use super::seeders::is_seeder;
 use super::{BATCH_MAX, joined};
@@ -98,10 +99,7 @@ impl Links {
                 .map(|banned| relay_service(is_origin, banned, options.relay_limit)),
             ..base_config(&manifest, settings.identity.to_bytes())
         };
-        let (network, events) = match &options.host {
-            Some(host) => host.bind(config).await?,
-            None => Network::bind(config).await?,
-        };
+        let (network, events) = Self::open(config, options.host.as_ref()).await?;
         if settings.role != Role::Player {
             network.assume_uplink(SOURCE_UPLINK);
         }
@@ -111,22 +109,37 @@ impl Links {
         if is_origin {
             network.assume_uplink(settings.contacts.len() as u64 * UPLINK_PER_CONTACT);
         }
-        Ok(Self {
+        let (host, backlog) = (options.host.clone(), is_origin.then(Backlog::default));
+        Ok(Self { host, backlog, banned_from_relay, ..Self::new((network, events), manifest) })
+    }
+
+    pub(super) async fn open(
+        config: Config,
+        host: Option<&Host>,
+    ) -> Result<(Network, Events), Error> {
+        Ok(match host {
+            Some(host) => host.bind(config).await?,
+            None => Network::bind(config).await?,
+        })
+    }
+
+    pub(super) fn new((network, events): (Network, Events), manifest: Manifest) -> Self {
+        Self {
             network,
-            host: options.host.clone(),
+            host: None,
             events,
             manifest,
             actions: Vec::new(),
             lookups: JoinSet::new(),
             origin_dials: BTreeMap::new(),
-            banned_from_relay,
-            backlog: is_origin.then(Backlog::default),
+            banned_from_relay: None,
+            backlog: None,
             log_frames: LruCache::sparse(LOG_FRAMES_MAX),
             sent: 0,
             sent_before: 0,
             received: 0,
             control: [0; 2],
-        })
+        }
     }
 
     pub(super) fn network(&self) -> &Network {
@@ -275,7 +288,7 @@ impl Links {
                     let Some(origin) = origins.get(usize::from(index)) else { continue };
                     let dials = self.origin_dials.entry(origin.key).or_default();
                     let (turn, former_turn) = dials.next(tokio::time::Instant::now());
-                    let former = former_place(&self.manifest, origin).zip(former_turn);
+                    let former = former_place(&self.manifest, origin).cloned().zip(former_turn);
                     for (place, turn) in [(origin.clone(), turn)].into_iter().chain(former) {
                         self.lookups.spawn(look_up(place, self.network.clone(), turn));
                     }
@@ -359,7 +372,7 @@ fn connections_max(role: Role) -> usize {
 }
 
 /// For a player of this patch, with no limits.
-pub(crate) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
+pub(super) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
     let origins = &manifest.terms().origins;
     Config {
         secret,

@@ -8,14 +8,13 @@ use patchswarm_mirror::{
     Action, Delivery, Fetch, FetchError, Goal, LazyClient, Planner, Reason, Throttle, View,
     without_password,
 };
+use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::{Input, Node, Time};
 use patchswarm_trust::Manifest;
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::enquiries::Enquiries;
 use super::joined;
 use super::links::Links;
-use crate::location::manifest_urls;
 use crate::{Options, Report};
 
 /// Each plan looks at every generation, so it is not made at every turn.
@@ -26,15 +25,11 @@ pub(super) struct Mirrors {
     wanted_bytes: u64,
     /// The user's own, which no statement replaces.
     own_urls: Vec<String>,
-    urls: Vec<String>,
-    manifest_urls: Vec<String>,
-    pub(super) enquiries: Enquiries,
-    enquire_at: Time,
     planner: Planner,
     plan_at: Time,
     /// What [`take_goal`](Self::take_goal) was last given.
     goal: Option<((Goal, Instant), Duration)>,
-    client: LazyClient,
+    pub(super) client: LazyClient,
     pub(super) throttle: Arc<Throttle>,
     bytes_seen: u64,
     tasks: JoinSet<Fetched>,
@@ -57,10 +52,6 @@ impl Mirrors {
             manifest: options.manifest.clone(),
             wanted_bytes,
             own_urls: options.mirrors.clone(),
-            urls: Vec::new(),
-            manifest_urls: manifest_urls(options),
-            enquiries: Enquiries::default(),
-            enquire_at: now,
             planner: Planner::new(&options.manifest, now, rand::random()),
             plan_at: now,
             goal: None,
@@ -83,28 +74,7 @@ impl Mirrors {
 
     /// Replaces the mirrors that the publisher names.
     pub(super) fn set_urls(&mut self, urls: &[String]) {
-        self.urls = [urls, &self.own_urls].concat();
-        self.planner.set_mirrors(&self.urls);
-    }
-
-    /// For a peer that no origin's word reaches. It asks each mirror, and the manifest's server,
-    /// about once a key interval.
-    pub(super) fn ask_for_statement(&mut self, now: Time) {
-        if now < self.enquire_at {
-            return;
-        }
-        self.enquire_at = now + self.manifest.terms().key_interval * 3 / 4;
-        for url in self.urls.clone().iter().chain(&self.manifest_urls.clone()) {
-            self.enquire(url);
-        }
-    }
-
-    /// Holds up the save as if each mirror had supplied a part.
-    pub(super) fn await_every_word(&mut self) {
-        for url in &self.urls {
-            self.throttle.uplink.count_request(url);
-            self.enquiries.note_use(url, &self.manifest, &self.client);
-        }
+        self.planner.set_mirrors(&[urls, &self.own_urls].concat());
     }
 
     pub(super) fn stop(&mut self) {
@@ -161,7 +131,6 @@ impl Mirrors {
     pub(super) async fn fetched(&mut self) -> Option<Fetched> {
         loop {
             let ended = tokio::select! {
-                () = self.enquiries.answered() => return None,
                 () = self.throttle.uplink.has_sent() => return None,
                 Some(ended) = self.tasks.join_next_with_id() => ended,
             };
@@ -185,7 +154,7 @@ impl Mirrors {
         self.hurry();
         let failure = match &result {
             Ok(Delivery { setback, .. }) => {
-                self.enquiries.note_use(&fetch.url, &self.manifest, &self.client);
+                self.inputs.push(Input::Statements(Heard::Used(fetch.url.clone())));
                 self.told_failures.remove(&fetch.url);
                 setback.as_ref().filter(|_| self.told_setbacks.insert(fetch.url.clone()))
             }
@@ -199,18 +168,10 @@ impl Mirrors {
         result.ok().map(|delivery| Input::Import(delivery.generation))
     }
 
-    fn enquire(&mut self, url: &str) {
-        self.throttle.uplink.count_request(url);
-        self.enquiries.ask(url, &self.manifest, &self.client);
-    }
-
     fn start(&mut self, fetch: Fetch) {
         if let Some(reason) = self.planner.reason().filter(|it| !self.told_reasons.contains(it)) {
             self.told_reasons.push(reason);
             self.news.push(Report::MirrorUsed { reason });
-        }
-        if !self.enquiries.has_asked(&fetch.url) {
-            self.enquire(&fetch.url);
         }
         let (client, manifest) = (self.client.clone(), self.manifest.clone());
         let (throttle, key) = (self.throttle.clone(), fetch.clone());

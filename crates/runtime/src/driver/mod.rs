@@ -6,34 +6,29 @@
 mod addresses;
 pub(crate) mod backlog;
 mod budget;
-mod calls;
+mod caller;
 mod chore;
-mod enquiries;
-mod exchange;
 mod keeper;
 mod kept_statements;
 mod links;
-mod lookout;
 mod memos;
 mod mirrors;
 mod outputs;
 mod proofs;
-mod question;
 mod saving;
 mod seeders;
 mod stalls;
 mod statements;
+mod turns;
 
 use std::collections::BTreeSet;
-use std::pin::{Pin, pin};
 use std::time::Duration;
 
+use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::store::{Job, Outcome};
 use patchswarm_protocol::{Event, Input, Machine, Role, Stored, Time};
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
-use tokio::task::JoinError;
-use tokio::time::{Instant, Sleep};
 
 use crate::clock::{Clock, Reading};
 use crate::controls::Wishes;
@@ -41,19 +36,18 @@ use crate::files::FileContext;
 use crate::opened::{Build, Opened};
 use crate::record::Record;
 use crate::report::{Reports, Speedometer};
-use crate::workers::Workers;
+use crate::statements::{Asker, Lookups};
+use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 use budget::Budget;
-pub(crate) use calls::Patience;
-pub use exchange::Exchange;
+pub use caller::{ask_without_a_peer, exchange_statements};
 use keeper::Keeper;
 use links::Links;
-pub(crate) use links::base_config;
 use mirrors::Mirrors;
-pub(crate) use question::Question;
 use saving::{Finished, Saving};
 use stalls::{Situation, Stalls};
-pub use statements::WORD_LASTS;
+use statements::Stage;
+use turns::Turns;
 
 /// How often progress is sampled and reported.
 const TICK: Duration = Duration::from_secs(1);
@@ -73,10 +67,11 @@ pub(crate) struct Driver {
     reports: Reports,
     controls: Controls,
     wishes: watch::Receiver<Wishes>,
-    peer: PeerId,
     role: Role,
     budget: Budget,
-    audience: statements::Audience,
+    lookups: Lookups,
+    asker: Asker,
+    stage: Stage,
     stalls: Stalls,
     speedometer: Speedometer,
     totals: Totals,
@@ -88,8 +83,8 @@ pub(crate) struct Driver {
     /// The present turn's time.
     at: Reading,
     next_tick: Time,
-    /// The machine has asked for a save, which may have to wait for word of a withdrawal.
-    wants_save: bool,
+    /// A save or a check that has ended since the last turn.
+    finished: Option<Finished>,
     /// When the output was saved.
     saved_at: Option<Time>,
     /// Origins turn us away at every dial, but the user is told once.
@@ -117,15 +112,18 @@ impl Driver {
         let budget = Budget::new(state.resume().sent_bytes);
         let keeper = Keeper::new(state, kept, custody.patch(), &settings, at.now);
         let (peer, role, listen) = (settings.identity.id(), settings.role, links.local_addr());
-        // An update asks for itself, just before it changes the game.
         let is_resumed = role == Role::Player
             && settings.stored == Stored::Unknown
             && options.selected.is_none();
         let rotten = custody.rotten_at_start().to_vec();
+        let mirrors = Mirrors::new(options, custody.patch().wanted_bytes(), at.now.monotonic);
+        let asker = options.asker.clone().unwrap_or_default();
         let mut driver = Self {
             workers: workers.map_err(Error::System)?,
-            mirrors: Mirrors::new(options, custody.patch().wanted_bytes(), at.now.monotonic),
-            saving: Saving::new(custody, settings.stored, verified),
+            lookups: Lookups::new(mirrors.client.clone()),
+            mirrors,
+            saving: Saving::new(custody, settings.stored, verified, asker.clone()),
+            asker,
             machine: build(settings, at.now, links.network()),
             links,
             keeper,
@@ -134,19 +132,18 @@ impl Driver {
             reports,
             controls: controls.clone(),
             wishes: controls.watch(),
-            peer,
             role,
             budget,
-            audience: statements::Audience::default(),
+            stage: Stage::default(),
             stalls: Stalls::new(at.now.monotonic),
             speedometer: Speedometer::default(),
             totals: Totals::default(),
             is_recounting: is_resumed,
             census_at_ms: 0,
-            linger: options.part.linger(),
+            linger: if options.asker.is_some() { Duration::MAX } else { options.part.linger() },
             at,
             next_tick: at.now.monotonic + TICK,
-            wants_save: false,
+            finished: None,
             saved_at: None,
             turned_away: false,
             untold: BTreeSet::new(),
@@ -163,21 +160,14 @@ impl Driver {
             jobs: Vec::new(),
             news: vec![Report::Started { peer, role, listen }],
         };
-        driver.audience.lookout.spawn(lookout::Lookout::new(options).watch());
-        if is_resumed {
-            driver.ask_before_saving(options);
-        }
         driver.totals.generations_damaged = rotten.len() as u64;
         driver.news.extend(rotten.into_iter().map(|generation| Report::Damaged { generation }));
         Ok(driver)
     }
 
     pub(crate) async fn run(mut self) -> Result<Ending, Error> {
-        let mut served = self.serve().await;
+        let served = self.take_turns().await;
         let withdrawal = self.links.manifest().withdrawal().map(String::from);
-        if let (Ok(()), Some(reason)) = (&served, &withdrawal) {
-            served = self.spread_withdrawal(reason.clone()).await;
-        }
         self.saving.give_up();
         self.at = self.clock.read();
         self.sample();
@@ -203,42 +193,13 @@ impl Driver {
         }
     }
 
-    async fn serve(&mut self) -> Result<(), Error> {
-        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
-        let mut timer_set_for = None;
-        let mut finished = None;
-        loop {
-            self.turn(finished.take())?;
-            if self.wishes.borrow().stop
-                || self.is_withdrawn()
-                || self.lingered().is_some_and(|so_far| so_far >= self.linger())
-            {
-                return Ok(());
-            }
-            self.set_timer(timer.as_mut(), &mut timer_set_for);
-            tokio::select! {
-                input = self.links.next() => self.inputs.push(input),
-                outcome = self.workers.finished() => self.take_outcome(outcome)?,
-                fetched = self.mirrors.fetched() => {
-                    let now = self.at.now.monotonic;
-                    self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
-                }
-                statements = self.audience.answer() => {
-                    statements?.iter().for_each(|statement| _ = self.adopt(statement));
-                }
-                result = self.saving.finished() => finished = Some(result?),
-                result = self.keeper.finished() => result?,
-                Ok(()) = self.wishes.changed() => self.take_wishes(),
-                () = &mut timer => timer_set_for = None,
-            }
-        }
-    }
-
-    fn turn(&mut self, finished: Option<Finished>) -> Result<(), Error> {
+    /// Runs the machine on all that has come.
+    fn feed(&mut self) -> Result<(), Error> {
         if self.role != Role::Player {
             self.inputs.push(Input::ReadyLinks(self.links.network().ready_links()));
         }
         self.links.gather(&mut self.inputs);
+        self.inputs.extend(self.keeper.statements.take_news().map(Input::Statements));
         for _ in 0..BATCH_MAX {
             let Some(outcome) = self.workers.try_finished() else { break };
             self.take_outcome(outcome)?;
@@ -250,34 +211,27 @@ impl Driver {
         // What the machine said when it was made comes first.
         self.carry_out()?;
         self.declare_expulsions();
-        if let Some(finished) = finished {
+        if let Some(finished) = self.finished.take() {
             self.take_finished(finished)?;
         }
         let mut inputs = std::mem::take(&mut self.inputs);
-        while let Some(statement) = self.mirrors.enquiries.take_statement() {
-            self.adopt(&statement).ok();
-        }
         for input in inputs.drain(..) {
-            if let Some(input) = self.screen(input) {
-                self.machine.handle(now, input);
-                self.carry_out()?;
-            }
+            self.machine.handle(now, input);
+            self.carry_out()?;
         }
         self.inputs = inputs;
-        if self.is_withdrawn() {
-            return self.record.flush();
-        }
         if self.machine.wake_at() <= now.monotonic {
             self.machine.handle(now, Input::Woke);
             self.carry_out()?;
         }
-        self.give_receipts();
+        Ok(())
+    }
+
+    /// All that a peer no longer does once the patch is withdrawn.
+    fn work(&mut self) -> Result<(), Error> {
+        let now = self.at.now;
         self.mind_budget();
         self.use_mirrors()?;
-        if self.may_save() && std::mem::take(&mut self.wants_save) {
-            self.check_statements_on_the_web()?;
-            self.saving.ask();
-        }
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
             self.limit_mirrors();
@@ -295,8 +249,11 @@ impl Driver {
             self.keeper.tick(now, || self.machine.node().contacts_to_keep());
             self.inputs.extend(self.keeper.proofs.scrub().map(Input::ProofLost));
         }
-
         self.workers.submit(&mut self.jobs);
+        Ok(())
+    }
+
+    fn flush(&mut self) -> Result<(), Error> {
         self.keeper.proofs.flush();
         self.keeper.late_proofs.flush();
         self.news.extend(self.keeper.memos.flush());
@@ -318,13 +275,19 @@ impl Driver {
     }
 
     fn take_outcome(&mut self, outcome: std::io::Result<Outcome>) -> Result<(), Error> {
+        // Its file may be deleted by now.
+        if self.machine.node().is_withdrawn() {
+            return Ok(());
+        }
         let outcome = outcome.to("read or write", self.saving.patch().file.name())?;
         self.inputs.push(Input::Done(outcome));
         Ok(())
     }
 
     fn take_wishes(&mut self) {
-        let Wishes { limits, manners, goal, time_after, .. } = *self.wishes.borrow_and_update();
+        let Wishes { limits, manners, goal, time_after, unconfirmed, .. } =
+            *self.wishes.borrow_and_update();
+        self.inputs.extend(unconfirmed.then_some(Input::Statements(Heard::GoOnUnconfirmed)));
         self.links.network().set_limits(limits.up, limits.down);
         self.links.network().set_playing(manners.playing);
         self.mirrors.take_goal(self.at.now.monotonic, goal, time_after);
@@ -349,9 +312,6 @@ impl Driver {
             turned_away: self.turned_away,
             terms: self.links.manifest().terms(),
         };
-        if self.role != Role::Origin && situation.is_cut_off() {
-            self.mirrors.ask_for_statement(situation.now);
-        }
         self.news.extend(self.stalls.tick(&situation, self.links.network()));
     }
 
@@ -389,24 +349,51 @@ impl Driver {
     fn lingered(&self) -> Option<Duration> {
         self.saved_at.map(|saved_at| self.at.now.monotonic - saved_at)
     }
-
-    /// The timer runs on the machine's clock and deadlines on the peer's, which a test may shift.
-    /// If it fires early, the turn finds nothing due and it is set again.
-    fn set_timer(&self, timer: Pin<&mut Sleep>, set_for: &mut Option<Time>) {
-        let now = self.at.now.monotonic;
-        let mut deadline = self.machine.wake_at().min(self.next_tick);
-        if let Some(lingered) = self.lingered() {
-            deadline = deadline.min(now + self.linger().saturating_sub(lingered).min(TICK));
-        }
-        // A timer that is too early costs one empty turn, which is less than moving it each time.
-        if set_for.is_none_or(|earlier| deadline < earlier) {
-            timer.reset(Instant::now() + (deadline - now));
-            *set_for = Some(deadline);
-        }
-    }
 }
 
-/// A task's result. Its panic becomes ours, and we never wait for a task that we have aborted.
-pub(crate) fn joined<T>(result: Result<T, JoinError>) -> T {
-    result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+impl Turns for Driver {
+    fn turn(&mut self) -> Result<Option<(Time, Time)>, Error> {
+        self.feed()?;
+        let now = self.at.now.monotonic;
+        if self.machine.node().is_withdrawn() {
+            self.keeper.statements.tick(now);
+            self.next_tick = now + TICK;
+        } else {
+            self.work()?;
+        }
+        self.flush()?;
+
+        let (stop, lingered) = (self.wishes.borrow().stop, self.lingered());
+        let stay = lingered.map(|so_far| self.linger().saturating_sub(so_far));
+        let (has_ended, stay) = match self.stage {
+            Stage::Running | Stage::Asked(_) => (stop || stay == Some(Duration::ZERO), stay),
+            Stage::Withdrawing => (false, None),
+            Stage::Withdrawn => (stop, None),
+            Stage::Leaving => (true, None),
+        };
+        let deadline = self.machine.wake_at().min(self.next_tick);
+        Ok((!has_ended).then(|| (now, deadline.min(now + stay.unwrap_or(TICK).min(TICK)))))
+    }
+
+    async fn wait(&mut self) -> Result<(), Error> {
+        tokio::select! {
+            input = self.links.next() => self.inputs.push(input),
+            outcome = self.workers.finished() => self.take_outcome(outcome)?,
+            fetched = self.mirrors.fetched() => {
+                let now = self.at.now.monotonic;
+                self.inputs.extend(fetched.and_then(|it| self.mirrors.take(now, it)));
+            }
+            heard = self.lookups.next() => {
+                self.lookups.log_trouble(&heard, self.links.manifest());
+                self.inputs.push(Input::Statements(heard));
+            }
+            question = self.asker.question() => self.ask(question),
+            result = self.saving.finished(), if !self.machine.node().is_withdrawn() => {
+                self.finished = Some(result?);
+            }
+            result = self.keeper.finished() => result?,
+            Ok(()) = self.wishes.changed() => self.take_wishes(),
+        }
+        Ok(())
+    }
 }

@@ -27,7 +27,7 @@ impl Driver {
                 }
                 Output::Share(link, share) => self.links.set_share(link, share),
                 Output::Recall(link) => self.links.recall(link),
-                Output::Close(link) => self.hang_up(link),
+                Output::Close(link) => self.links.close(link),
                 Output::Shun(address) => self.links.shun(address),
                 Output::Work(job) => self.jobs.push(job),
                 Output::KeepProof(conviction) => {
@@ -48,11 +48,9 @@ impl Driver {
                 Output::Save if self.saved_at.is_some() => {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }
-                Output::Save => self.wants_save = true,
-                Output::Unsave => {
-                    self.wants_save = false;
-                    self.saving.unsave()?;
-                }
+                Output::Save => self.saving.ask(),
+                Output::Unsave => self.saving.unsave()?,
+                Output::Statements(order) => self.obey(order)?,
                 Output::Event(event) => self.note(event)?,
             }
         }
@@ -136,6 +134,10 @@ impl Driver {
             Event::Corrected { by_ms } => Some(Report::Corrected { by_ms }),
             Event::Imported { .. } => {
                 self.mirrors.hurry();
+                None
+            }
+            Event::Withdrawn => {
+                self.stop_work();
                 None
             }
             Event::Admitted => Some(Report::Admitted),

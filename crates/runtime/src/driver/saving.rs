@@ -4,6 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use patchswarm_protocol::statements::Act;
 use patchswarm_protocol::{Node, Stored};
 use patchswarm_trust::Generation;
 use tokio::task::JoinHandle;
@@ -11,6 +12,7 @@ use tokio::task::JoinHandle;
 use super::joined;
 use crate::Error;
 use crate::patch::{Attempt, Custody, GiveUp, Patch, Verified};
+use crate::statements::Asker;
 
 /// So many of the generations that a source lacks are read again each second, in turn. The node
 /// does that itself only until a block has come, and the rest may never come.
@@ -18,6 +20,7 @@ const READ_AGAIN_MAX: usize = 2;
 
 pub(super) struct Saving {
     custody: Custody,
+    asker: Asker,
     /// An output that was found at the start, and is yet to be announced.
     found: Option<Verified>,
     save: Option<Background<Attempt>>,
@@ -49,7 +52,12 @@ struct Background<T> {
 }
 
 impl Saving {
-    pub(super) fn new(custody: Custody, stored: Stored, found: Option<Verified>) -> Self {
+    pub(super) fn new(
+        custody: Custody,
+        stored: Stored,
+        found: Option<Verified>,
+        asker: Asker,
+    ) -> Self {
         let first_check = match custody.clone() {
             Custody::Source(source) if stored == Stored::Everything && source.is_unconfirmed() => {
                 Some(Background::start(move |give_up| source.confirm(give_up)))
@@ -59,6 +67,7 @@ impl Saving {
         let repairing = matches!(custody, Custody::Source(_)) && stored != Stored::Everything;
         Self {
             custody,
+            asker,
             found,
             save: None,
             first_check,
@@ -184,9 +193,11 @@ impl Saving {
     }
 
     fn start(&mut self) {
-        let custody = self.custody.clone();
+        let (custody, asker) = (self.custody.clone(), self.asker.clone());
         self.save = Some(Background::start(move |give_up| match custody {
-            Custody::Download(download) => download.save(give_up),
+            Custody::Download(download) => {
+                download.save(give_up, &|| Ok(asker.ask(Act::Save, give_up)))
+            }
             Custody::Source(source) => source.save(give_up),
         }));
     }

@@ -54,7 +54,7 @@ pub(super) struct Situation<'a> {
 
 impl Situation<'_> {
     /// Whether no origin's word reaches the peer.
-    pub(super) fn is_cut_off(&self) -> bool {
+    fn is_cut_off(&self) -> bool {
         let overdue_ms = self.terms.key_interval.as_millis() as u64 * 2;
         self.progress.links == 0 || self.progress.key_age_ms.is_none_or(|age| age > overdue_ms)
     }

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
+use patchswarm_protocol::statements::Cleared;
 use patchswarm_trust::{Identity, Manifest, PatchId};
 
 use super::aside::Aside;
@@ -52,8 +53,9 @@ enum Stage {
     HandedOver,
 }
 
-/// Asked before a repair on request takes an output apart, of which nothing is kept.
-pub(crate) type MayOverwrite<'a> = &'a dyn Fn() -> Result<(), Error>;
+/// Asked just before a save, and before a repair on request takes an output apart, of which nothing
+/// is kept. `None` gives the work up.
+pub(crate) type Clear<'a> = &'a dyn Fn() -> Result<Option<Cleared>, Error>;
 
 /// What was on disk at the start.
 #[derive(Debug)]
@@ -73,7 +75,7 @@ impl Download {
     pub(crate) fn open(
         output: impl Into<Place>,
         selected: Option<Selected>,
-        repair: Option<MayOverwrite>,
+        repair: Option<Clear>,
         manifest: &Manifest,
         identity: &Identity,
         state: &Arc<State>,
@@ -97,11 +99,8 @@ impl Download {
             false => open::partial(&names, manifest, past, &aside)?,
         };
         let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
-        if let Some(may_overwrite) = may_overwrite.filter(|_| !in_place && !past.is_ours()) {
-            may_overwrite()?;
-            if give_up() {
-                return Ok(None);
-            }
+        if !in_place && !past.is_ours() && !is_cleared(may_overwrite, selected.as_ref())? {
+            return Ok(None);
         }
         let was_output = in_place || (!repair && names.is_unwritten(manifest.id())?);
         if !was_output {
@@ -148,7 +147,7 @@ impl Download {
 
     /// Verifies and syncs the file, and makes it the output. Whoever makes `give_up` true and then
     /// calls [`unsave`](Self::unsave) knows that this save will touch nothing more.
-    pub(crate) fn save(&self, give_up: GiveUp) -> Result<Attempt, Error> {
+    pub(crate) fn save(&self, give_up: GiveUp, clear: Clear) -> Result<Attempt, Error> {
         let file = &self.patch.file;
         loop {
             let before = {
@@ -164,8 +163,10 @@ impl Download {
                 Some(_) => {}
             }
 
+            // After the hashing, which may have taken minutes, and a sleep.
+            let is_cleared = is_cleared(Some(clear), self.patch.selected.as_ref())?;
             let mut stage = self.stage();
-            if give_up() {
+            if !is_cleared || give_up() {
                 return Ok(Attempt::Abandoned);
             }
             file.ensure_at(&self.names.partial)?;
@@ -289,6 +290,11 @@ impl Download {
     fn stage(&self) -> MutexGuard<'_, Stage> {
         self.stage.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// What is selected is no output yet. Its owner asks before it makes any use of it.
+fn is_cleared(clear: Option<Clear>, selected: Option<&Selected>) -> Result<bool, Error> {
+    clear.filter(|_| selected.is_none()).map_or(Ok(true), |clear| Ok(clear()?.is_some()))
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ use patchswarm_protocol::store::{Disk, Store};
 use patchswarm_trust::{Identity, Layout, Manifest};
 
 pub(crate) use aside::Aside;
-pub(crate) use download::{Download, Found, MayOverwrite, Verified};
+pub(crate) use download::{Clear, Download, Found, Verified};
 pub use names::cancel_download;
 pub(crate) use scan::GiveUp;
 pub use selected::Selected;

@@ -24,6 +24,7 @@ impl Manifest {
         let held = match statement.change {
             Change::Servers { .. } => &mut amendment.servers,
             Change::Withdrawal { .. } => &mut amendment.withdrawal,
+            Change::Current { .. } | Change::Other { .. } => return Ok(self.clone()),
         };
         if !statement.outranks(held.as_ref()) {
             return Ok(self.clone());
@@ -87,7 +88,7 @@ impl Manifest {
             Change::Withdrawal { reason } => {
                 Some(reason.strip_suffix(&crate::statement::tag_of(self.id())).unwrap_or(reason))
             }
-            Change::Servers { .. } => None,
+            _ => None,
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub(crate) use patchswarm_runtime::Cleared;
 use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::{Manifest, PatchId};
 use serde::{Deserialize, Serialize};
@@ -52,9 +53,6 @@ pub(crate) trait Supply {
     /// Stops fetching and serving, and lets go of `output`.
     fn end(&mut self);
 }
-
-/// A yes: the release is not withdrawn.
-pub(crate) struct Cleared;
 
 #[derive(Default)]
 pub(crate) struct News {

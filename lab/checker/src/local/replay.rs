@@ -109,6 +109,7 @@ impl Replay<'_> {
             Event::Corrected { .. } => {
                 self.out.breach(Promise::WrongClockIsRefused, time, "corrected its clock unasked");
             }
+            Event::Withdrawn | Event::Cleared { .. } => {}
             Event::Saved { received_bytes } => self.save(time, received_bytes),
             Event::Control { sent_bytes, received_bytes } => {
                 self.out.conduct.control_sent_bytes += sent_bytes;

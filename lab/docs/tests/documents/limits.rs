@@ -16,7 +16,6 @@ const SPECIFIED: &[&str] = &[
     "crates/trust/src",
     "crates/net/src/wire.rs",
     "crates/net/src/nat/signal.rs",
-    "crates/runtime/src/driver/statements.rs",
 ];
 
 struct Citation {

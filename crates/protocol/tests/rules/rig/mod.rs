@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use patchswarm_pacing::Scheduler;
+use patchswarm_protocol::statements::Order;
 use patchswarm_protocol::store::{Job, Scratch, Store};
 use patchswarm_protocol::wire::{Contact, Message};
 use patchswarm_protocol::{
@@ -41,6 +42,7 @@ pub(crate) struct Rig {
     /// What the node has sent and the script has not taken.
     pub(crate) sent: Vec<(Name, Message)>,
     pub(crate) events: Vec<Event>,
+    pub(crate) orders: Vec<Order>,
     /// How often it has dialled each peer.
     pub(crate) dials: BTreeMap<PeerId, u32>,
     /// The direct address of each of those dials that had one.
@@ -94,6 +96,7 @@ impl Rig {
             contacts: Vec::new(),
             unproven_contacts: 0,
             register: Default::default(),
+            places: Vec::new(),
             waited: Duration::ZERO,
             linger: Duration::MAX,
             block_cost,
@@ -114,6 +117,7 @@ impl Rig {
             now: START,
             sent: Vec::new(),
             events: Vec::new(),
+            orders: Vec::new(),
             dials: BTreeMap::new(),
             dialled_addresses: Vec::new(),
             proofs: BTreeMap::new(),
@@ -249,6 +253,7 @@ impl Rig {
                     self.settings.convicted_late.retain(|&it| it != culprit);
                 }
                 Output::Remember(memo) => self.memos.push(memo),
+                Output::Statements(order) => self.orders.push(order),
                 Output::Save => self.saving = true,
                 Output::Unsave => self.saving = false,
                 Output::Event(event) => {

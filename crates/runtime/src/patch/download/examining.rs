@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_trust::Manifest;
 
-use super::{Download, Found, MayOverwrite, Stage, Verified};
+use super::{Clear, Download, Found, Stage, Verified, is_cleared};
 use crate::files::{self, FileContext, Place};
 use crate::patch::names::{Names, Past, exists};
 use crate::patch::scan::GiveUp;
@@ -48,7 +48,7 @@ impl Download {
     pub(super) fn examine_output(
         &self,
         is_linked: bool,
-        may_overwrite: Option<MayOverwrite>,
+        may_overwrite: Option<Clear>,
         give_up: GiveUp,
     ) -> Result<Option<Found>, Error> {
         let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
@@ -94,9 +94,8 @@ impl Download {
         let opened = self.open_if_changeable(is_linked)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
-        if let Some(may_overwrite) = may_overwrite {
-            may_overwrite()?;
-            if give_up() {
+        if may_overwrite.is_some() {
+            if !is_cleared(may_overwrite, self.patch.selected.as_ref())? || give_up() {
                 return Ok(None);
             }
             let held = match self.is_folder {

@@ -7,6 +7,7 @@ use patchswarm_trust::{Layout, Terms};
 use tempfile::TempDir;
 
 use super::*;
+use crate::patch::tests::CLEAR;
 
 /// Three generations of 2 KiB, the last one partly filled.
 const SIZE: usize = 5000;
@@ -58,7 +59,7 @@ fn a_save_trims_the_file_and_renames_it() {
     let bench = Bench::new();
     let download = bench.downloaded();
     download.patch.file.write(SIZE as u64, b"slots reach past the end").unwrap();
-    assert!(matches!(download.save(NEVER), Ok(Attempt::Saved(_))));
+    assert!(matches!(download.save(NEVER, CLEAR), Ok(Attempt::Saved(_))));
     assert_eq!(fs::read(bench.path("out")).unwrap(), bench.bytes);
     assert!(!bench.path("out.partial").exists());
 }
@@ -69,12 +70,15 @@ fn rot_at_any_step_of_a_save_never_reaches_the_output() {
     for step in 0.. {
         let (bench, steps) = (Bench::new(), AtomicUsize::new(0));
         let download = bench.downloaded();
-        let attempt = download.save(&|| {
-            if steps.fetch_add(1, Ordering::SeqCst) == step {
-                bench.rot("out.partial", 0);
-            }
-            false
-        });
+        let attempt = download.save(
+            &|| {
+                if steps.fetch_add(1, Ordering::SeqCst) == step {
+                    bench.rot("out.partial", 0);
+                }
+                false
+            },
+            CLEAR,
+        );
         if steps.into_inner() <= step {
             return assert!(step > 4 && matches!(attempt, Ok(Attempt::Saved(_))));
         }
@@ -87,7 +91,8 @@ fn rot_at_any_step_of_a_save_never_reaches_the_output() {
 fn a_save_that_is_called_off_at_any_step_leaves_no_output() {
     for step in 0.. {
         let (bench, steps) = (Bench::new(), AtomicUsize::new(0));
-        let attempt = bench.downloaded().save(&|| steps.fetch_add(1, Ordering::SeqCst) >= step);
+        let attempt =
+            bench.downloaded().save(&|| steps.fetch_add(1, Ordering::SeqCst) >= step, CLEAR);
         if steps.into_inner() <= step {
             return assert!(step > 4 && matches!(attempt, Ok(Attempt::Saved(_))));
         }
@@ -100,12 +105,12 @@ fn a_save_that_is_called_off_at_any_step_leaves_no_output() {
 fn rot_just_after_the_rename_is_noticed_before_the_announcement() {
     let bench = Bench::new();
     let download = bench.downloaded();
-    let Ok(Attempt::Saved(verified)) = download.save(NEVER) else { panic!("not saved") };
+    let Ok(Attempt::Saved(verified)) = download.save(NEVER, CLEAR) else { panic!("not saved") };
     bench.rot("out", 3000);
     assert!(!download.hand_over(verified).unwrap());
     download.unsave().unwrap();
     assert!(!bench.path("out").exists());
-    assert!(matches!(download.save(NEVER), Ok(Attempt::Damaged(damaged)) if damaged == [1]));
+    assert!(matches!(download.save(NEVER, CLEAR), Ok(Attempt::Damaged(damaged)) if damaged == [1]));
 }
 
 #[test]
@@ -114,7 +119,7 @@ fn a_file_put_in_the_partials_place_is_not_renamed() {
     let download = bench.downloaded();
     fs::write(bench.path("other"), b"something else").unwrap();
     fs::rename(bench.path("other"), bench.path("out.partial")).unwrap();
-    assert!(matches!(download.save(NEVER), Err(Error::Moved(_))));
+    assert!(matches!(download.save(NEVER, CLEAR), Err(Error::Moved(_))));
     assert!(!bench.path("out").exists());
 }
 
@@ -122,7 +127,7 @@ fn a_file_put_in_the_partials_place_is_not_renamed() {
 fn a_rotten_output_is_taken_back_only_by_the_state_that_saved_it() {
     let bench = Bench::new();
     let download = bench.downloaded();
-    let Ok(Attempt::Saved(verified)) = download.save(NEVER) else { panic!("not saved") };
+    let Ok(Attempt::Saved(verified)) = download.save(NEVER, CLEAR) else { panic!("not saved") };
     assert!(download.hand_over(verified).unwrap());
     assert!(matches!(download.unsave(), Err(Error::OutputChanged(_))));
     drop(download);

@@ -24,6 +24,7 @@ use crate::Error;
 use crate::state::State;
 
 const NEVER: GiveUp = &|| false;
+pub(super) const CLEAR: super::Clear = &|| Ok(Some(crate::Cleared::unasked()));
 
 /// The name of the output, or of the source's copy.
 const GAME: &str = "game";
@@ -115,7 +116,7 @@ impl Home {
 
     fn open(&self, patch: &Published, repair: bool) -> Result<(Download, Found), Error> {
         let state = Arc::new(State::open(self.path("state"), &patch.manifest)?);
-        let repair = repair.then_some(&(|| Ok(())) as &dyn Fn() -> _);
+        let repair = repair.then_some(CLEAR);
         Download::open(self.path(GAME), None, repair, &patch.manifest, &identity(), &state, NEVER)
             .map(Option::unwrap)
     }
@@ -136,7 +137,7 @@ impl Home {
             if patch.fetch(&download.patch, &*download.lent, fate)? == Ended::Killed {
                 return Ok(Ended::Killed);
             }
-            if let Attempt::Saved(saved) = download.save(NEVER)? {
+            if let Attempt::Saved(saved) = download.save(NEVER, CLEAR)? {
                 verified = Some(saved);
             }
         }

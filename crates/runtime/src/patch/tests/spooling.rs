@@ -109,7 +109,7 @@ fn a_generation_that_its_blocks_happen_to_complete_is_written_before_the_save() 
     home.edit(GAME, 5, b"rot", true);
     let (download, _) = home.open(&patch, false).unwrap();
     download.lent.write(0, &[0; 64]).unwrap();
-    assert!(matches!(download.save(NEVER), Ok(Attempt::Saved(_))) && home.holds(&patch));
+    assert!(matches!(download.save(NEVER, CLEAR), Ok(Attempt::Saved(_))) && home.holds(&patch));
 
     let home = saved(&patch);
     home.edit(GAME, 5, b"rot", true);

@@ -1,0 +1,302 @@
+//! Silence is not taken for "not withdrawn". Players here have a copy of the manifest, as real ones do.
+
+use std::fs;
+use std::io::Write;
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::harness::{Launch, MIB, PATIENCE, Process, free_port};
+use crate::statements::{NOT_ALL_TOLD, announce};
+use crate::updates::{self, MANIFEST, assert_holds, released};
+use crate::uploads::site;
+use crate::web::{reply, scripted};
+
+const AS_PUBLISHER: &str = "pub2/public/release.manifest --publisher-key pub2/publisher.key";
+const CURRENT: &str = "pub2/public/release.manifest.statement";
+
+/// It has the manifest and the payloads in a folder of its own, and no statement.
+pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
+    let folder = format!("server-{index}/public");
+    fs::create_dir_all(launch.path(&folder)).unwrap();
+    for name in ["release.manifest", "release.payloads"] {
+        launch.write(&format!("{folder}/{name}"), launch.read(&format!("pub2/public/{name}")));
+    }
+    let line = format!("origin {folder}/release.manifest {folder} --key pub2/origin-{index}.key");
+    let options =
+        format!("--state server-{index}/state --no-http --json --listen 127.0.0.1:{port}");
+    let mut origin = Process::spawn(launch.command(&format!("{line} {options}")));
+    origin.expect("started");
+    origin
+}
+
+/// Expects the update to find no yes, and returns the reason.
+pub(crate) fn waits(mut update: Process) -> String {
+    let reason = update.expect("unconfirmed")["reason"].as_str().unwrap().into();
+    update.expect_failure(13, "the download is kept");
+    reason
+}
+
+/// The launcher has copied the statement along with the manifest.
+fn copy_manifest(launch: &Launch) {
+    launch.write("copy", launch.read(MANIFEST));
+    launch.write("copy.statement", launch.read(CURRENT));
+}
+
+fn update(launch: &Launch, options: &str) -> Process {
+    launch.start(&format!("update copy --install game {options}"))
+}
+
+/// The player has the whole download, and was playing. Returns the origin.
+fn downloaded(launch: &Launch) -> Process {
+    let (origin, _playing) =
+        (origin_apart(launch, 0, launch.port), fs::File::open(launch.path("game/dropped")));
+    copy_manifest(launch);
+    assert_eq!(update(launch, "").end().0, Some(6));
+    origin
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn an_origin_that_is_frozen_or_serves_the_next_release_says_no_yes() {
+    let launch = released("--open");
+    let mut origin = downloaded(&launch);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    origin.signal(Signal::STOP);
+    assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
+
+    drop(origin);
+    updates::release(&launch, "v1", "--keys pub2 --out pub3 --open");
+    let line = "origin pub3/public/release.manifest pub3/public --key pub2/origin-0.key --no-http";
+    let mut next = Process::spawn(
+        launch.command(&format!("{line} --json --listen 127.0.0.1:{}", launch.port)),
+    );
+    next.expect("started");
+    assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn the_download_finishes_from_a_seeder_and_the_game_waits_for_an_origin() {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let mut seeder = launch.start(&format!("seed {MANIFEST} pub2/public --state seeder"));
+    let mut player = update(&launch, &seeder.contact());
+    player.expect("unconfirmed");
+    assert_holds(&launch, "game", "v1");
+    drop(seeder);
+    let _origin = origin_apart(&launch, 0, launch.port);
+    player.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+/// The origin is not where the manifest says, and has called the seeder itself.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_neighbour_carries_the_yes_to_a_later_run_that_cannot_reach_the_origin() {
+    let launch = released("--open");
+    drop(downloaded(&launch));
+    let mut seeder = launch.start("seed copy pub2/public --state seeder");
+    let origin =
+        format!("origin copy pub2/public --key pub2/origin-0.key --no-http {}", seeder.contact());
+    let _origin = launch.start(&origin);
+    update(&launch, &seeder.contact()).expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_launcher_may_go_on_unconfirmed() {
+    for by_order in [false, true] {
+        let launch = released("--open");
+        copy_manifest(&launch);
+        let option = if by_order { "--commands" } else { "--unconfirmed" };
+        let (input, mut orders) = std::io::pipe().unwrap();
+        let mut command = launch
+            .command(&format!("update copy --install v2 --json --listen 127.0.0.1:0 {option}"));
+        command.stdin(input);
+        let mut player = Process::spawn(command);
+        if by_order {
+            player.expect("unconfirmed");
+            writeln!(orders, r#"{{"command":"go_on_unconfirmed"}}"#).unwrap();
+        }
+        player.expect("saved");
+        player.expect_success();
+    }
+}
+
+#[test]
+fn a_mirror_says_yes_with_the_file_that_release_wrote_also_after_an_amendment_until_withdraw_replaces_it()
+ {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let mirror = format!("--mirror {}/pub2/public --ask-for 1s", site(&launch));
+    let amend = format!("amend {AS_PUBLISHER} --origins-down --add-mirror http://localhost:1");
+    launch.fail(&amend, 7, "has not heard yet");
+    launch.start(&format!("update copy --install v2 {mirror}")).expect_success();
+
+    launch.fail("withdraw copy --publisher-key pub2/publisher.key --reason crashes", 7, "no peer");
+    launch.write("fresh", launch.read(MANIFEST));
+    launch.start(&format!("update fresh --install game {mirror}")).expect_failure(11, "crashes");
+    launch.start(&format!("update {MANIFEST} --install game")).expect_failure(11, "crashes");
+}
+
+#[test]
+fn a_404_a_403_and_a_portal_are_no_yes() {
+    let launches =
+        [(404, &b""[..]), (403, b"the signature does not match"), (200, b"<h1>Sign in</h1>")].map(
+            |(status, page)| {
+                let launch = released("--open");
+                copy_manifest(&launch);
+                let url = scripted(move |_, caller| reply(caller, status, page));
+                (
+                    launch.start(&format!("update copy --install v2 --mirror {url} --ask-for 1s")),
+                    launch,
+                )
+            },
+        );
+    for (player, _launch) in launches {
+        assert_eq!(waits(player), "not_current");
+    }
+}
+
+/// `format-3` is the public folder of a release that an earlier program made.
+#[test]
+fn a_404_is_a_yes_for_a_release_that_has_no_current_statement_and_a_403_is_not() {
+    let launch = Launch::new(1, "--open");
+    launch.write("old", include_bytes!("format-3/release.manifest"));
+    let update = |status| {
+        let url = scripted(move |path, caller| match path {
+            "/release.payloads" => reply(caller, 200, include_bytes!("format-3/release.payloads")),
+            _ => reply(caller, status, b""),
+        });
+        launch.start(&format!("update old --install {status} --mirror {url} --ask-for 1s"))
+    };
+    let (mut absent, refused) = (update(404), update(403));
+    absent.expect_success();
+    assert_eq!(launch.read("404/game"), b"an earlier release\n");
+    assert_eq!(waits(refused), "not_current");
+}
+
+#[test]
+fn an_origin_beside_an_empty_statement_says_no_yes_until_that_is_gone() {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let mut origin = origin_apart(&launch, 0, launch.port);
+    launch.write("server-0/public/release.manifest.statement", "");
+    // It looks twice a second.
+    (0..3).for_each(|_| drop(origin.expect("progress")));
+    let mut player = update(&launch, "");
+    assert_eq!(player.expect("unconfirmed")["reason"], "origin_unsure");
+    assert_holds(&launch, "game", "v1");
+    fs::remove_file(launch.path("server-0/public/release.manifest.statement")).unwrap();
+    player.expect_success();
+}
+
+#[test]
+fn withdraw_fails_and_names_an_origin_that_has_not_confirmed() {
+    let port = free_port();
+    let launch = released(&format!("--open --origin localhost:{port}"));
+    let _first = origin_apart(&launch, 0, launch.port);
+    let mut withdraw = Process::spawn(launch.command(&format!("withdraw {AS_PUBLISHER}")));
+    let (code, said) = withdraw.end();
+    assert!(
+        code == Some(7) && said.contains(NOT_ALL_TOLD) && said.contains(&format!(":{port}")),
+        "{said}"
+    );
+    let _second = origin_apart(&launch, 1, port);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+}
+
+#[test]
+fn an_origin_that_was_down_asks_a_mirror_before_it_says_yes() {
+    let upload = std::sync::Arc::new(std::sync::OnceLock::<Vec<u8>>::new());
+    let file = upload.clone();
+    let url = scripted(move |_, caller| {
+        std::thread::sleep(Duration::from_secs(4));
+        reply(caller, 200, file.get().unwrap());
+    });
+    let launch = released(&format!("--open --mirror {url}"));
+    copy_manifest(&launch);
+    launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
+    upload.get_or_init(|| launch.read(CURRENT));
+    let mut origin = origin_apart(&launch, 0, launch.port);
+    launch.start("update copy --install v2").expect_failure(11, "crashes");
+    origin.expect("withdrawn");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_mirror_that_was_removed_with_another_copy_of_the_key_says_no_yes() {
+    let launch = released("--open");
+    let (origin, url) = (origin_apart(&launch, 0, launch.port), format!("{}/cdn", site(&launch)));
+    launch.succeed(&format!("amend {AS_PUBLISHER} --add-mirror {url}"));
+    drop(origin);
+    let origin = downloaded(&launch);
+    launch.succeed(&format!("amend {AS_PUBLISHER} --remove-mirror {url}"));
+    fs::create_dir(launch.path("cdn")).unwrap();
+    launch.write("cdn/release.payloads.statement", launch.read(CURRENT));
+    updates::withdraw_elsewhere(&launch, "");
+    drop(origin);
+    assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
+    assert_holds(&launch, "game", "v1");
+}
+
+/// We stand in for the origin, and never answer.
+#[test]
+fn an_update_that_is_serving_asks_from_its_peers_own_port() {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let origin = UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
+    let mut seeder = launch.start(&format!("seed {MANIFEST} pub2/public --state seeder"));
+    let mut player = update(&launch, &format!("{} --linger 1h", seeder.contact()));
+    player.expect("unconfirmed");
+    let known = [player.contact(), seeder.contact()];
+    origin.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut callers = vec![origin.recv_from(&mut [0; 2048]).unwrap().1];
+    origin.set_nonblocking(true).unwrap();
+    callers.extend(std::iter::from_fn(|| origin.recv_from(&mut [0; 2048]).ok().map(|it| it.1)));
+    assert!(callers.iter().all(|caller| known.iter().any(|it| it.ends_with(&caller.to_string()))));
+}
+
+#[test]
+fn a_new_get_from_a_mirror_waits_for_an_origin_that_is_late() {
+    let launch = Launch::new(1000, "--open");
+    let mut origin = launch.origin();
+    announce(&launch, "withdraw", "--reason crashes");
+    origin.signal(Signal::STOP);
+    let mut player = launch.get("out", &format!("--mirror {}/patch", site(&launch)));
+    player.expect_verified(1000);
+    origin.signal(Signal::CONT);
+    player.expect_failure(11, "crashes");
+    assert!(!launch.has("out"));
+}
+
+fn withdrawn_and_restarted(wipes_the_disk: bool) -> Option<i32> {
+    let launch = Launch::new(MIB, "--open");
+    let mut first = launch.origin();
+    announce(&launch, "withdraw", "--reason crashes");
+    first.terminate().expect_success();
+    fs::remove_dir_all(launch.path("pub/origin-0.key.state")).unwrap();
+    let _second = match wipes_the_disk {
+        true => launch.origin(),
+        false => crate::statements::origin_at(&launch, 0, launch.port),
+    };
+    launch.get("out", "").end().0
+}
+
+#[test]
+fn an_origin_with_a_new_state_folder_finds_its_note_beside_the_patch() {
+    assert_eq!(withdrawn_and_restarted(false), Some(11));
+}
+
+/// See journal/bugs/a-lone-origin-with-an-empty-disk-says-yes.md.
+#[test]
+#[should_panic(expected = "known issue: nobody is left to tell the origin")]
+fn a_lone_origin_with_an_empty_disk_and_nobody_to_ask_says_no_yes() {
+    assert_eq!(
+        withdrawn_and_restarted(true),
+        Some(11),
+        "known issue: nobody is left to tell the origin"
+    );
+}

@@ -1,0 +1,42 @@
+//! Between the node and its [`Statements`](crate::statements::Statements), which see every input first.
+
+use std::sync::Arc;
+
+use patchswarm_trust::{Digest, NoncePath};
+
+use super::Node;
+use crate::statements::Order;
+use crate::wire::{Message, StampReply};
+use crate::{LinkId, Output};
+
+impl Node {
+    /// Whether the node holds a withdrawal, and so does nothing but tell others of it.
+    pub fn is_withdrawn(&self) -> bool {
+        self.statements.is_withdrawn()
+    }
+
+    pub(super) fn obey_statements(&mut self) {
+        if self.statements.take_wish_for_a_stamp() {
+            self.seals.hurry();
+        }
+        while let Some(output) = self.statements.poll() {
+            if let Output::Statements(Order::Changed(manifest)) = &output {
+                self.cx.manifest = Arc::new(manifest.clone());
+            }
+            self.cx.outputs.push_back(output);
+        }
+    }
+
+    /// Whoever wants only a yes needs no ticket and no place. An origin answers at once, since it may
+    /// be about to turn the caller away.
+    pub(super) fn on_strangers_seal(&mut self, link: LinkId, seal: Digest) {
+        if !self.statements.lets_stranger_ask(link) {
+            return;
+        }
+        let Some(authority) = &self.authority else { return self.seals.forward(link, seal, false) };
+        let span = self.clock.time_span(&self.cx);
+        let stamp = authority.stamp(&self.cx, seal, span, self.statements.speaks_for());
+        let reply = StampReply { seal, path: NoncePath::default(), stamp };
+        self.cx.send(link, Message::Stamp(Box::new(reply)));
+    }
+}

@@ -1,0 +1,368 @@
+//! One question: whose say it waits for, and how it ends. Only this file makes a [`Cleared`].
+//!
+//! The usual question ends with one stamp that speaks for every origin. Otherwise each origin that has
+//! not had its say is called. Without a yes, so are the peers that we know of, and the web is asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use patchswarm_trust::{Digest, Manifest, Origin, PeerId, Stamp};
+use rand::RngExt;
+
+use super::answers::read_stamp;
+use super::calls::{Calls, Target};
+use super::{Act, Meaning, Order, Place, Shared, Statements, Why};
+use crate::wire::{Message, StampReply};
+use crate::{Event, LinkId, Output, Time};
+
+/// For the links that are open or opening, which nearly always make further calls needless.
+const HEAD_START: Duration = Duration::from_secs(1);
+
+/// About the time that a dial takes to fail.
+const DIAL_TIME: Duration = Duration::from_millis(3500);
+
+/// An origin has time for two dials: in a crowd it may ignore one, and on a long path by TCP the first
+/// may only open the way. With another origin's yes in hand it has time for one.
+const ORIGINS_TIME: Duration = Duration::from_millis(7500);
+
+/// What a dial sends to an address that never answers: three tries at a handshake. A question's dials
+/// take at most half of an uplink, which counts as being within these bounds, in bits a second.
+const DEAD_DIAL_BITS: u64 = 8 * 7_200;
+const UPLINKS: (u64, u64) = (32_000, 512_000);
+
+/// Between the publisher's dials.
+const PUBLISHERS_GAP: Duration = Duration::from_millis(75);
+
+/// The pause before a commit that has no yes asks again doubles within these bounds.
+const PAUSES: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(8));
+
+/// The user is told of no wait that is shorter, such as for an origin that has just started.
+const UNTOLD_MAX: Duration = Duration::from_secs(3);
+
+/// For so long after its last neighbour spoke, a player is not alone. One that has all that it needs
+/// may well have hung up.
+const COMPANY_LASTS: Duration = Duration::from_secs(60);
+
+/// Nobody in reach knew of a withdrawal just now. A save, an overwrite and a commit each take one.
+#[derive(Debug)]
+pub struct Cleared {
+    is_confirmed: bool,
+}
+
+impl Cleared {
+    /// Whether there was a yes. A commit has none only if the launcher has chosen to go on without.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    /// For tests that have nobody to ask.
+    #[cfg(feature = "testing")]
+    pub fn unasked() -> Self {
+        Self { is_confirmed: false }
+    }
+}
+
+pub(super) enum Purpose {
+    Act(Act),
+    /// An origin has started or woken, and says no yes until it has heard the others and the web.
+    CatchUp,
+    /// The publisher's.
+    Tell {
+        peers: Vec<Origin>,
+        brought: Manifest,
+    },
+}
+
+pub(super) struct Hearing {
+    purpose: Purpose,
+    asked_at: Time,
+    /// When this round of asking began, and the age of the oldest stamp that counts for it.
+    began_at: Time,
+    since: Time,
+    /// Drawn for this round, once the stamps that came by themselves have not been enough.
+    nonce: Option<(Digest, Time)>,
+    /// Links that have sent a false stamp for it, or a true one. No more of theirs are checked.
+    have_replied: BTreeSet<(LinkId, u8)>,
+    /// Those who have spoken on a link of this round.
+    greeted: BTreeSet<PeerId>,
+    pub(super) calls: Calls,
+    /// Set when a round has ended with no yes.
+    again_at: Option<Time>,
+    pause: Duration,
+    told: Option<Why>,
+}
+
+/// What the origins have said since we woke. Each time is that of the nonce, or of the link's opening.
+#[derive(Default)]
+pub(super) struct Says {
+    by_origin: BTreeMap<PeerId, Time>,
+    yes: Option<Time>,
+    unsure: Option<Time>,
+    /// The first and the last failure of our dials to each, since it last answered.
+    failing: BTreeMap<PeerId, (Time, Time)>,
+}
+
+impl Says {
+    pub(super) fn stamped(&mut self, cx: &Shared, stamp: &Stamp, drawn_at: Time) {
+        if drawn_at < cx.awake_since {
+            return;
+        }
+        let (origins, is_yes) = read_stamp(stamp);
+        let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
+        *latest = Some(drawn_at).max(*latest);
+        for (index, origin) in cx.manifest.terms().origins.iter().enumerate() {
+            if origins >> index & 1 == 1 {
+                self.note(origin.key, drawn_at);
+                self.answered(&origin.key);
+            }
+        }
+    }
+
+    pub(super) fn note(&mut self, origin: PeerId, at: Time) {
+        self.by_origin.entry(origin).and_modify(|it| *it = at.max(*it)).or_insert(at);
+    }
+
+    pub(super) fn answered(&mut self, peer: &PeerId) {
+        self.failing.remove(peer);
+    }
+
+    pub(super) fn failed(&mut self, cx: &Shared, peer: PeerId) {
+        if cx.is_origin(&peer) {
+            self.failing.entry(peer).or_insert((cx.now, cx.now)).1 = cx.now;
+        }
+    }
+
+    pub(super) fn last_stamp(&self) -> Option<Time> {
+        self.yes.max(self.unsure)
+    }
+
+    /// Whether the node's own dials have just given this origin its time, so that it needs no more.
+    fn has_been_silent(&self, cx: &Shared, origin: &PeerId, has_yes: bool) -> bool {
+        self.failing.get(origin).is_some_and(|&(first, last)| {
+            cx.now - last < cx.word_lasts().max(DIAL_TIME) && (has_yes || last - first >= DIAL_TIME)
+        })
+    }
+}
+
+impl Hearing {
+    fn new(cx: &Shared, purpose: Purpose) -> Self {
+        // A node's stamps come by themselves, and a withdrawal would have come the same way.
+        let age = match purpose {
+            Purpose::Act(Act::Save) => cx.word_lasts(),
+            _ => Duration::ZERO,
+        };
+        Self {
+            purpose,
+            asked_at: cx.now,
+            began_at: cx.now,
+            since: cx.awake_since.max(Time::ZERO + cx.now.since_start().saturating_sub(age)),
+            nonce: None,
+            have_replied: BTreeSet::new(),
+            greeted: BTreeSet::new(),
+            calls: Calls::default(),
+            again_at: None,
+            pause: PAUSES.0,
+            told: None,
+        }
+    }
+
+    pub(super) fn into_purpose(self) -> Purpose {
+        self.purpose
+    }
+
+    /// The seal goes ahead of a node's hello, so an origin that has no room stamps it all the same.
+    pub(super) fn linked(&mut self, cx: &mut Shared, link: LinkId, peer: &PeerId) {
+        self.calls.ended(peer);
+        if let (Purpose::Act(_), Some((nonce, _))) = (&self.purpose, self.nonce)
+            && (cx.peer.is_none() || cx.is_origin(peer))
+        {
+            cx.outputs.push_back(Output::Send(link, Message::Seal(nonce)));
+        }
+    }
+
+    pub(super) fn greeted(&mut self, peer: PeerId, opened_at: Time) {
+        // Whoever else calls an origin is no matter here, and they are many.
+        if opened_at >= self.began_at && self.greeted.len() < crate::Role::Origin.links_max() {
+            self.greeted.insert(peer);
+        }
+    }
+
+    /// When our nonce was drawn, if this is a true stamp for it.
+    pub(super) fn answered_by(
+        &mut self,
+        cx: &Shared,
+        link: LinkId,
+        reply: &StampReply,
+    ) -> Option<Time> {
+        let (nonce, drawn_at) = self.nonce.filter(|&(nonce, _)| nonce == reply.seal)?;
+        let is_first = self.have_replied.insert((link, reply.stamp.chain.origin));
+        (is_first && reply.stamp.verify(&cx.manifest, &nonce, &reply.path).is_ok())
+            .then_some(drawn_at)
+    }
+}
+
+impl Statements {
+    pub(super) fn open(&mut self, purpose: Purpose) {
+        self.hearing = self.withdrawn.is_none().then(|| Hearing::new(&self.cx, purpose));
+    }
+
+    pub(super) fn step_hearing(&mut self) {
+        let Some(mut hearing) = self.hearing.take() else { return };
+        if hearing.again_at.is_some_and(|at| at <= self.cx.now) {
+            let (asked_at, told, pause) = (hearing.asked_at, hearing.told, hearing.pause * 2);
+            let next = Hearing::new(&self.cx, hearing.purpose);
+            hearing = Hearing { asked_at, told, pause: pause.min(PAUSES.1), ..next };
+        }
+        let has_ended = match hearing.purpose {
+            Purpose::Tell { .. } => self.tell_peers(&mut hearing),
+            // A caller has no more to do. A node never gets here.
+            _ if self.cx.manifest.withdrawal().is_some() => {
+                self.cx.order(Order::Withdrawn);
+                true
+            }
+            Purpose::CatchUp => self.hear_out(&mut hearing),
+            Purpose::Act(act) => self.hear_out(&mut hearing) && self.judge(&mut hearing, act),
+        };
+        self.hearing = Some(hearing).filter(|_| !has_ended);
+    }
+
+    fn tell_peers(&mut self, hearing: &mut Hearing) -> bool {
+        let (Purpose::Tell { peers, brought }, Some(exchange)) = (&hearing.purpose, &self.exchange)
+        else {
+            return true;
+        };
+        let untold = peers.iter().filter(|it| !exchange.is_done_with(brought, &it.key));
+        let wanted = Vec::from_iter(untold.map(|it| (Target::Named(it.clone()), ORIGINS_TIME)));
+        let is_linked = |peer: &_| self.links.is_linked(peer, Time::ZERO);
+        let has_ended = hearing.calls.step(&mut self.cx, &wanted, PUBLISHERS_GAP, is_linked);
+        if has_ended {
+            self.cx.order(Order::Exchanged(exchange.clone()));
+        }
+        has_ended
+    }
+
+    /// Says whether everyone in reach has had its say.
+    fn hear_out(&mut self, hearing: &mut Hearing) -> bool {
+        let (has_yes, age) = (self.says.yes >= Some(hearing.since), self.cx.now - hearing.began_at);
+        let is_catching_up = matches!(hearing.purpose, Purpose::CatchUp);
+        let has_spoken = |origin: &&Origin| {
+            self.says.by_origin.get(&origin.key) >= Some(&hearing.since)
+                || (is_catching_up && hearing.greeted.contains(&origin.key))
+        };
+        let unheard = Vec::from_iter(self.cx.other_origins().filter(|it| !has_spoken(it)).cloned());
+        if hearing.nonce.is_none() && !(unheard.is_empty() && (has_yes || is_catching_up)) {
+            self.draw_nonce(hearing);
+        }
+        let is_silent = |it: &Origin| self.says.has_been_silent(&self.cx, &it.key, has_yes);
+        let is_late = age >= HEAD_START || unheard.iter().all(is_silent);
+        let wanted = self.wanted(hearing, &unheard, has_yes, is_late && !is_catching_up);
+        let (cx, links) = (&mut self.cx, &self.links);
+        let uplink = cx.uplink.clamp(UPLINKS.0, UPLINKS.1);
+        let gap = Duration::from_millis(2000 * DEAD_DIAL_BITS / uplink);
+        let is_linked = |peer: &_| links.is_linked(peer, hearing.began_at);
+        let may_call = is_late || (cx.peer.is_none() && links.is_empty());
+        let have_called = may_call && hearing.calls.step(cx, &wanted, gap, is_linked);
+
+        // A machine that was left running where an origin once was says yes, and knows no better than we do.
+        let has_moved = cx.other_origins().any(|it| former_place(&cx.manifest, it).is_some());
+        let doubts = !has_yes || (has_moved && age >= DIAL_TIME);
+        let everywhere = is_catching_up || (doubts && is_late);
+        self.places.hear_out(cx, hearing.began_at, everywhere) && have_called
+    }
+
+    /// A node's neighbours carry its usual seal. Ours goes straight to the origins, or to everyone
+    /// if there is no node.
+    fn draw_nonce(&mut self, hearing: &mut Hearing) {
+        let (nonce, cx) = (Digest(self.cx.rng.random()), &mut self.cx);
+        hearing.nonce = Some((nonce, cx.now));
+        cx.wants_stamp = matches!(hearing.purpose, Purpose::Act(_));
+        let links = self.links.ids(cx.peer.is_none()).into_iter();
+        cx.outputs.extend(links.map(|link| Output::Send(link, Message::Seal(nonce))));
+    }
+
+    /// Whom to call, and how long each has to answer.
+    fn wanted(
+        &self,
+        hearing: &Hearing,
+        unheard: &[Origin],
+        has_yes: bool,
+        may_call_peers: bool,
+    ) -> Vec<(Target, Duration)> {
+        let (cx, mut wanted) = (&self.cx, Vec::new());
+        for origin in unheard {
+            let former = former_place(&cx.manifest, origin);
+            if former.is_none()
+                && !hearing.calls.may_have_several(&origin.key)
+                && self.says.has_been_silent(cx, &origin.key, has_yes)
+            {
+                continue;
+            }
+            let time = if has_yes && former.is_none() { DIAL_TIME } else { ORIGINS_TIME };
+            wanted.push((Target::Named(origin.clone()), time));
+            let former = former.filter(|_| cx.now - hearing.began_at >= DIAL_TIME);
+            wanted.extend(former.map(|it| (Target::Named(it.clone()), DIAL_TIME)));
+        }
+        // A node's neighbours tell it unasked.
+        let has_neighbours = cx.peer.is_some()
+            && !self.links.is_empty()
+            && self
+                .links
+                .heard_at
+                .is_some_and(|at| at >= cx.awake_since && cx.now - at < cx.word_lasts());
+        if may_call_peers && !has_yes && !has_neighbours {
+            let silent = cx.contacts.iter().filter(|it| !hearing.greeted.contains(&it.peer));
+            wanted.extend(silent.map(|&it| (Target::Known(it), DIAL_TIME)));
+        }
+        wanted
+    }
+
+    /// Everyone in reach has had its say, and none has shown a withdrawal. Says whether that ends the question.
+    fn judge(&mut self, hearing: &mut Hearing, act: Act) -> bool {
+        let meanings = self.places.meanings(&self.cx, hearing.began_at);
+        let damaged = meanings.iter().find(|(_, it)| it.is_damaged()).map(|(place, _)| place);
+        let has_answered = |(place, meaning): &(Place, Meaning)| {
+            !matches!(place, Place::File(_)) && *meaning != Meaning::Silence
+        };
+        let lacks_yes = match () {
+            () if self.says.yes >= Some(hearing.since) => None,
+            () if self.says.unsure >= Some(hearing.since) => Some(Why::OriginUnsure),
+            () if damaged.is_some() => Some(Why::Damaged),
+            () if meanings.iter().any(|&(_, it)| it == Meaning::Yes) => None,
+            () if meanings.iter().any(has_answered) => Some(Why::NotCurrent),
+            () => Some(Why::NoAnswer),
+        };
+        let (is_alone, cx) = (self.is_alone(), &mut self.cx);
+        match (lacks_yes, damaged) {
+            (Some(why), _) if act == Act::Commit && !self.goes_on_unconfirmed => {
+                hearing.again_at.get_or_insert(cx.now + hearing.pause);
+                if cx.now - hearing.asked_at >= UNTOLD_MAX && hearing.told.replace(why) != Some(why)
+                {
+                    cx.order(Order::Unconfirmed(why));
+                }
+                return false;
+            }
+            // It is not signed, so it stops nobody who has a path to other peers.
+            (Some(_), Some(place)) if is_alone => cx.order(Order::Halt(place.clone())),
+            _ => {
+                let is_confirmed = lacks_yes.is_none();
+                cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
+                cx.order(Order::Cleared(Cleared { is_confirmed }));
+            }
+        }
+        true
+    }
+
+    fn is_alone(&self) -> bool {
+        self.links.heard_at.is_none_or(|at| {
+            self.cx.now - at > COMPANY_LASTS
+                || (self.links.is_empty() && self.places.used_at > Some(at))
+        })
+    }
+}
+
+/// Where this origin was published, if that is elsewhere. It may have been moved back by a statement
+/// that we have missed, or not be moved yet.
+pub fn former_place<'a>(manifest: &'a Manifest, origin: &Origin) -> Option<&'a Origin> {
+    let published = manifest.published_origins().iter().find(|it| it.key == origin.key);
+    published.filter(|it| it.address != origin.address)
+}

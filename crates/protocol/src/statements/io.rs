@@ -1,0 +1,120 @@
+//! What the machine and its driver say to each other, besides links and messages.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, Cleared, Place};
+
+/// What a player is about to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    /// Save a download, or overwrite an output. It needs no yes, since a path to honest peers must be
+    /// enough to finish. But whoever can be reached is heard out.
+    Save,
+    /// Make the first change to a game. Only a yes allows that.
+    Commit,
+}
+
+/// From the driver.
+#[derive(Debug)]
+pub enum Heard {
+    /// Is answered by [`Order::Cleared`], unless the patch is withdrawn. It replaces any open question.
+    Question(Act),
+    /// From now on a commit needs no more than a save does.
+    GoOnUnconfirmed,
+    /// For each [`Order::Fetch`], within a bounded time.
+    Answer(Place, Answer),
+    /// The mirror with this URL has supplied part of the patch.
+    Used(String),
+    /// For each [`Order::LookUp`], within a bounded time. There may be none.
+    Addresses(Origin, Vec<SocketAddr>),
+    /// No power cut takes the statements of this [`Order::Keep`].
+    Kept(Manifest),
+    /// The disk has failed one. The driver keeps trying.
+    NotKept,
+}
+
+/// For the driver.
+#[derive(Debug)]
+pub enum Order {
+    /// Read the statement's file that belongs to this place, past any cache.
+    Fetch(Place),
+    /// Find every address of this name.
+    LookUp(Origin),
+    /// Keep these statements across restarts, for [`Settings::manifest`](crate::Settings::manifest).
+    Keep(Manifest),
+    /// A better statement has come.
+    Changed(Manifest),
+    /// Tell the user. The withdrawal is kept by now, unless the disk has failed.
+    Withdrawn,
+    /// A player has passed the withdrawal on, and ends.
+    Leave,
+    /// The act may be done now.
+    Cleared(Cleared),
+    /// Tell the user why there is no yes. The question stays open.
+    Unconfirmed(Why),
+    /// End with an error: the file here is damaged, may be a withdrawal, and nobody can say more.
+    Halt(Place),
+    /// The end of [`Statements::teller`](super::Statements::teller).
+    Exchanged(Exchange),
+}
+
+/// Why there is no yes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Why {
+    /// No origin answers, and no web server does.
+    NoAnswer,
+    /// No origin answers, and what the web servers send is no current statement.
+    NotCurrent,
+    /// No origin answers, and a statement's file is damaged.
+    Damaged,
+    /// An origin answers, but is still catching up or cannot read its own statement.
+    OriginUnsure,
+}
+
+/// What came of telling some peers.
+#[derive(Clone, Debug)]
+pub struct Exchange {
+    /// With the best statement that anyone held.
+    pub manifest: Manifest,
+    /// The best statement that anyone showed which ours has replaced.
+    pub replaced: Option<Statement>,
+    /// Those who showed what they hold.
+    pub answered: BTreeSet<PeerId>,
+    /// Those who have synced our statement, or one that outranks it.
+    pub informed: BTreeSet<PeerId>,
+}
+
+impl Exchange {
+    pub(super) fn new(manifest: Manifest) -> Self {
+        Self { manifest, replaced: None, answered: BTreeSet::new(), informed: BTreeSet::new() }
+    }
+
+    /// Whether the peer has shown its statement, and confirmed any that we `brought`.
+    pub fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
+        self.informed.contains(peer)
+            || (brought.statement().is_none() && self.answered.contains(peer))
+    }
+
+    /// The listed origins that may not hold our statement. A withdrawal is complete only if there are
+    /// none, since each could still say yes.
+    pub fn uninformed_origins(&self) -> impl Iterator<Item = &Origin> {
+        self.manifest.terms().origins.iter().filter(|it| !self.informed.contains(&it.key))
+    }
+
+    /// `manifest` has taken `theirs` into account.
+    pub(super) fn shown(&mut self, manifest: &Manifest, theirs: &Statement) {
+        self.manifest = manifest.clone();
+        if manifest.statement() != Some(theirs)
+            && theirs.outranks(self.replaced.as_ref())
+            && manifest.is_signed(theirs)
+        {
+            self.replaced = Some(theirs.clone());
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! Every rule about the publisher's statements: who is told, who is asked, and what an answer means.
+//!
+//! Silence is never taken for "not withdrawn". Whoever is about to save, overwrite or commit asks a
+//! [question](Heard::Question), and may act only on the [`Cleared`] that answers it.
+//!
+//! | file | its job |
+//! | --- | --- |
+//! | `answers` | the table of what each answer means, from each source |
+//! | `hearing` | one question: whose say it waits for, and how it ends |
+//! | `calls`, `places` | when peers are dialled for it, and when files and URLs are read |
+//! | `links` | statements and receipts on the open links |
+//! | `withdrawn` | all that a node still does once it holds a withdrawal |
+//!
+//! Every [`Node`](crate::Node) has this machine. One who runs no node drives it alone.
+
+mod answers;
+mod calls;
+mod hearing;
+mod io;
+mod links;
+mod places;
+mod withdrawn;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use patchswarm_trust::{Manifest, Origin, PeerId, Stamp, Statement, StatementError};
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+
+pub use self::answers::{Answer, Meaning, Place, Reading};
+pub use self::hearing::{Cleared, former_place};
+use self::hearing::{Hearing, Purpose, Says};
+pub use self::io::{Act, Exchange, Heard, Order, Why};
+use self::links::Links;
+use self::places::Places;
+use self::withdrawn::Withdrawn;
+use crate::wire::Contact;
+use crate::{Event, Input, Now, Output, Role, Settings, Time};
+
+/// Timeouts are looked at this often while a question is open, and otherwise this often.
+const TICKS: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(250));
+
+/// After so long without an input, by either clock, the machine has slept and trusts nothing that
+/// it had heard. A system's sleep may stop the monotonic clock, but not the wall clock.
+const SLEEP: Duration = Duration::from_secs(2);
+
+/// How many of the peers that it was started with are called.
+const CONTACTS_MAX: usize = 16;
+
+/// One peer's or one caller's knowledge of the statements.
+pub struct Statements {
+    cx: Shared,
+    links: Links,
+    places: Places,
+    says: Says,
+    hearing: Option<Hearing>,
+    withdrawn: Option<Withdrawn>,
+    exchange: Option<Exchange>,
+    goes_on_unconfirmed: bool,
+    stepped_at: Time,
+}
+
+/// What every part of the machine needs.
+struct Shared {
+    manifest: Manifest,
+    /// `None` for a caller, which has no node and no disk.
+    peer: Option<(Role, PeerId)>,
+    contacts: Vec<Contact>,
+    now: Time,
+    wall_ms: u64,
+    /// When we started, or last woke.
+    awake_since: Time,
+    /// Bits a second.
+    uplink: u64,
+    /// Apart from the node's, whose draws do not depend on whether a question is asked.
+    rng: ChaCha12Rng,
+    wants_stamp: bool,
+    outputs: VecDeque<Output>,
+}
+
+impl Statements {
+    /// For a player that runs no node, and has a [question](Heard::Question). The `seed` must be
+    /// secret and new.
+    pub fn asker(
+        manifest: Manifest,
+        places: Vec<Place>,
+        contacts: &[Contact],
+        seed: [u8; 32],
+        now: Now,
+    ) -> Self {
+        let mut seen = BTreeSet::new();
+        let is_worth_a_call = |it: &&Contact| {
+            it.address.direct.is_some()
+                && manifest.origin_index(&it.peer).is_none()
+                && seen.insert(it.peer)
+        };
+        let cx = Shared {
+            contacts: contacts.iter().filter(is_worth_a_call).take(CONTACTS_MAX).copied().collect(),
+            manifest,
+            peer: None,
+            now: now.monotonic,
+            wall_ms: now.wall_ms,
+            awake_since: now.monotonic,
+            uplink: u64::MAX,
+            rng: ChaCha12Rng::from_seed(blake3::derive_key("patchswarm 1 questions", &seed)),
+            wants_stamp: false,
+            outputs: VecDeque::new(),
+        };
+        Self {
+            links: Links::default(),
+            places: Places::new(&cx, places),
+            says: Says::default(),
+            hearing: None,
+            withdrawn: None,
+            exchange: None,
+            goes_on_unconfirmed: false,
+            stepped_at: cx.now,
+            cx,
+        }
+    }
+
+    /// For the publisher. It gives each of these peers the manifest's statements, takes theirs, and
+    /// ends with [`Order::Exchanged`].
+    pub fn teller(manifest: Manifest, peers: &[Origin], seed: [u8; 32], now: Now) -> Self {
+        let mut teller = Self::asker(manifest.clone(), Vec::new(), &[], seed, now);
+        let purpose = Purpose::Tell { peers: peers.to_vec(), brought: manifest.clone() };
+        teller.exchange = Some(Exchange::new(manifest));
+        teller.open(purpose);
+        teller
+    }
+
+    pub(crate) fn of_peer(settings: &Settings, now: Now) -> Self {
+        let (manifest, places) = (Manifest::clone(&settings.manifest), settings.places.clone());
+        let mut machine = Self::asker(manifest, places, &settings.contacts, settings.seed, now);
+        machine.cx.peer = Some((settings.role, settings.identity.id()));
+        // They may have come from a file or a URL that the next run does not find.
+        if machine.cx.manifest.statement().is_some() {
+            machine.keep();
+        }
+        if settings.role == Role::Origin {
+            machine.open(Purpose::CatchUp);
+        }
+        machine
+    }
+
+    /// Takes an input, and returns whatever of it is still for a node.
+    pub fn take(&mut self, now: Now, input: Input) -> Option<Input> {
+        self.mind_the_clocks(now);
+        let (rest, is_news) = match input {
+            Input::Linked { link, peer, .. } => {
+                self.linked(link, peer);
+                (Some(input), true)
+            }
+            Input::Message(link, message) => (self.received(link, message), false),
+            Input::Closed(link) => {
+                self.closed(link);
+                (Some(input), true)
+            }
+            Input::DialFailed(peer) => {
+                self.says.failed(&self.cx, peer);
+                self.hearing.iter_mut().for_each(|it| it.calls.ended(&peer));
+                self.withdrawn.iter_mut().for_each(|it| it.note(&self.cx, peer, false));
+                (Some(input), true)
+            }
+            Input::UplinkSpeed(speed) => {
+                self.cx.uplink = speed;
+                (Some(input), false)
+            }
+            Input::Statements(heard) => {
+                self.heard(heard);
+                (None, true)
+            }
+            other => (Some(other), false),
+        };
+        if is_news || self.hearing.is_some() || self.wake_at() <= self.cx.now {
+            self.step();
+        }
+        rest
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    /// When the machine wants [`Input::Woke`]. A node that is not withdrawn wakes often enough anyway.
+    pub fn wake_at(&self) -> Time {
+        self.stepped_at + if self.hearing.is_some() { TICKS.0 } else { TICKS.1 }
+    }
+
+    /// Under the best statements so far.
+    pub fn manifest(&self) -> &Manifest {
+        &self.cx.manifest
+    }
+
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.withdrawn.is_some()
+    }
+
+    /// For an origin's next [stamp](Stamp::speaks_for). It speaks for those that it is linked to,
+    /// since they would have told it. So one stamp is every origin's say while all is well.
+    pub(crate) fn speaks_for(&self) -> u16 {
+        if self.hearing.is_some() || self.places.has_trouble_at_home() {
+            return 0;
+        }
+        let origins = self.links.live_origins(&self.cx).chain(self.cx.peer.map(|(_, id)| id));
+        origins.filter_map(|it| self.cx.manifest.origin_index(&it)).fold(0, |all, it| all | 1 << it)
+    }
+
+    /// The stamp has been verified, for a nonce of ours that was drawn at this time.
+    pub(crate) fn stamped(&mut self, stamp: &Stamp, drawn_at: Time) {
+        self.says.stamped(&self.cx, stamp, drawn_at);
+        if self.hearing.is_some() {
+            self.step();
+        }
+    }
+
+    pub(crate) fn take_wish_for_a_stamp(&mut self) -> bool {
+        std::mem::take(&mut self.cx.wants_stamp)
+    }
+
+    fn mind_the_clocks(&mut self, now: Now) {
+        let cx = &mut self.cx;
+        let by_the_wall = Duration::from_millis(now.wall_ms.saturating_sub(cx.wall_ms));
+        let has_slept = (now.monotonic - cx.now).max(by_the_wall) > SLEEP;
+        (cx.now, cx.wall_ms) = (now.monotonic, now.wall_ms);
+        if has_slept {
+            (cx.awake_since, self.says) = (cx.now, Says::default());
+            let is_origin = cx.role() == Some(Role::Origin);
+            let purpose = self.hearing.take().map(Hearing::into_purpose);
+            purpose
+                .or(is_origin.then_some(Purpose::CatchUp))
+                .into_iter()
+                .for_each(|it| self.open(it));
+        }
+    }
+
+    fn heard(&mut self, heard: Heard) {
+        match heard {
+            Heard::Question(act) => self.open(Purpose::Act(act)),
+            Heard::GoOnUnconfirmed => self.goes_on_unconfirmed = true,
+            Heard::Answer(place, answer) => {
+                let is_asked = self.hearing.is_some();
+                for statement in self.places.answered(&mut self.cx, &place, &answer, is_asked) {
+                    self.adopt(&statement).ok();
+                }
+            }
+            Heard::Used(mirror) => self.places.used(&mut self.cx, mirror),
+            Heard::Addresses(callee, found) => {
+                self.hearing.iter_mut().for_each(|it| it.calls.found(&self.cx, &callee, &found));
+            }
+            Heard::Kept(manifest) if manifest.statements().eq(self.cx.manifest.statements()) => {
+                self.links.kept(true);
+            }
+            Heard::Kept(_) => {}
+            Heard::NotKept => self.links.kept(false),
+        }
+    }
+
+    /// Does nothing unless the statement outranks ours of its kind. Even after a withdrawal we must
+    /// know where the origins are, to tell them.
+    fn adopt(&mut self, statement: &Statement) -> Result<(), StatementError> {
+        let manifest = self.cx.manifest.amended(statement)?;
+        if !manifest.statements().eq(self.cx.manifest.statements()) {
+            self.cx.manifest = manifest.clone();
+            self.cx.order(Order::Changed(manifest));
+            self.links.tell_all(&mut self.cx);
+            self.keep();
+        }
+        Ok(())
+    }
+
+    /// Has what we hold written down, and acts on it.
+    fn keep(&mut self) {
+        let cx = &mut self.cx;
+        if cx.peer.is_none() {
+            return;
+        }
+        self.links.writing();
+        cx.order(Order::Keep(cx.manifest.clone()));
+        if cx.manifest.withdrawal().is_some() && self.withdrawn.is_none() {
+            cx.outputs.push_back(Output::Event(Event::Withdrawn));
+            (self.hearing, self.withdrawn) = (None, Some(Withdrawn::new(cx, &self.links)));
+        }
+    }
+
+    fn step(&mut self) {
+        self.stepped_at = self.cx.now;
+        self.links.give_receipts(&mut self.cx);
+        if let Some(withdrawn) = &mut self.withdrawn {
+            return withdrawn.step(&mut self.cx, &mut self.links);
+        }
+        self.step_hearing();
+        self.places.keep_looking(&mut self.cx, self.says.last_stamp());
+    }
+}
+
+impl Shared {
+    fn order(&mut self, order: Order) {
+        self.outputs.push_back(Output::Statements(order));
+    }
+
+    fn role(&self) -> Option<Role> {
+        self.peer.map(|(role, _)| role)
+    }
+
+    fn interval(&self) -> Duration {
+        self.manifest.terms().key_interval
+    }
+
+    /// Stamps and statuses come about once an interval. One that is older than this is overdue.
+    fn word_lasts(&self) -> Duration {
+        self.interval() * 3 / 2 + Duration::from_millis(500)
+    }
+
+    fn is_origin(&self, peer: &PeerId) -> bool {
+        self.manifest.origin_index(peer).is_some()
+    }
+
+    /// All that are listed, but for ourselves.
+    fn other_origins(&self) -> impl Iterator<Item = &Origin> {
+        let own = self.peer.map(|(_, id)| id);
+        self.manifest.terms().origins.iter().filter(move |it| Some(it.key) != own)
+    }
+}

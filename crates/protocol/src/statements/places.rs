@@ -1,0 +1,176 @@
+//! When files and URLs are read, and what each last said.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use patchswarm_trust::Statement;
+
+use super::{Answer, Meaning, Order, Place, Shared};
+use crate::{Role, Time};
+
+/// For a question, a place that fails is asked after each such pause, and for so long.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const RETRIES_LAST: Duration = Duration::from_secs(3);
+
+/// A peer that has had no stamp yet counts as cut off after this long.
+const FIRST_STAMP_MAX: Duration = Duration::from_secs(1);
+
+/// An origin reads the mirrors once in so many key intervals. They only back up the other origins.
+const ORIGINS_ROUND: u32 = 4;
+
+pub(super) struct Places {
+    /// The manifest's own places and the user's mirrors, which no statement replaces.
+    given: Vec<Place>,
+    spots: BTreeMap<Place, Spot>,
+    started_at: Time,
+    /// When a mirror last supplied part of the patch.
+    pub(super) used_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Spot {
+    asked_at: Option<Time>,
+    is_awaited: bool,
+    last: Option<Last>,
+    /// When the first request of its present run of failures was made.
+    failing_since: Option<Time>,
+    /// It has supplied part of the patch.
+    is_used: bool,
+}
+
+struct Last {
+    asked_at: Time,
+    came_at: Time,
+    answer: Answer,
+    meaning: Meaning,
+}
+
+impl Places {
+    pub(super) fn new(cx: &Shared, given: Vec<Place>) -> Self {
+        Self { given, spots: BTreeMap::new(), started_at: cx.now, used_at: None }
+    }
+
+    /// Returns the statements to adopt. `is_asked` says that a question is open.
+    pub(super) fn answered(
+        &mut self,
+        cx: &mut Shared,
+        place: &Place,
+        answer: &Answer,
+        is_asked: bool,
+    ) -> Vec<Statement> {
+        let Some(spot) = self.spots.get_mut(place) else { return Vec::new() };
+        let (reading, asked_at) = (answer.read(&cx.manifest, place, cx.wall_ms), spot.asked_at);
+        let (meaning, asked_at) = (reading.meaning, asked_at.unwrap_or_default());
+        let last = Last { asked_at, came_at: cx.now, answer: answer.clone(), meaning };
+        let is_unchanged = spot.last.replace(last).is_some_and(|it| it.answer == *answer);
+        spot.is_awaited = false;
+        spot.failing_since = spot.failing_since.or(Some(asked_at)).filter(|_| !meaning.is_final());
+
+        let is_file = matches!(place, Place::File(_));
+        let is_server = cx.role().is_some_and(|it| it != Role::Player);
+        // Only at the second look, since the file may be in the middle of being copied.
+        if is_file && is_server && is_unchanged && meaning == Meaning::DamagedWithdrawal {
+            cx.order(Order::Halt(place.clone()));
+        }
+        // So too an amendment: the command that has just written it must still be shown what it replaces.
+        let is_withdrawal = cx.manifest.amended_by_any(&reading.statements).withdrawal().is_some();
+        match is_file && !is_unchanged && !is_asked && !is_withdrawal {
+            true => Vec::new(),
+            false => reading.statements,
+        }
+    }
+
+    /// A mirror that supplies the patch is asked at once, so that a save seldom waits for it.
+    pub(super) fn used(&mut self, cx: &mut Shared, mirror: String) {
+        self.used_at = Some(cx.now);
+        let place = Place::Mirror(mirror);
+        let spot = self.spots.entry(place.clone()).or_default();
+        if !std::mem::replace(&mut spot.is_used, true) && spot.asked_at.is_none() {
+            spot.ask(cx, &place);
+        }
+    }
+
+    /// Nobody may be left to tell a peer that was down or cut off. Seeders and players are too many to
+    /// keep asking a web server, so they do that only while no stamp comes.
+    pub(super) fn keep_looking(&mut self, cx: &mut Shared, last_stamp: Option<Time>) {
+        let Some(role) = cx.role() else { return };
+        let is_cut_off = match last_stamp {
+            Some(at) => cx.now - at > cx.interval() * 2,
+            None => cx.now - self.started_at > FIRST_STAMP_MAX,
+        };
+        for place in self.present(cx) {
+            let every = match (&place, role) {
+                (Place::File(_), _) | (Place::Site(_), Role::Origin) => cx.interval(),
+                (Place::Mirror(_), Role::Origin) => cx.interval() * ORIGINS_ROUND,
+                _ if is_cut_off => cx.interval() * 3 / 4,
+                _ => continue,
+            };
+            let first = matches!(place, Place::File(_)).then_some(self.started_at);
+            let spot = self.spots.entry(place.clone()).or_default();
+            if spot.asked_at.or(first).is_none_or(|at| cx.now - at >= every) {
+                spot.ask(cx, &place);
+            }
+        }
+    }
+
+    /// Asks for a question that was put at `since`, and says whether all have had their say. Files
+    /// cost nothing, and are always read. Of the web, it is `everywhere` or only the mirrors in use.
+    pub(super) fn hear_out(&mut self, cx: &mut Shared, since: Time, everywhere: bool) -> bool {
+        let mut places = self.present(cx);
+        // One that was removed may have been put back since, by a statement that we have missed.
+        places.extend(cx.manifest.published_mirrors().iter().cloned().map(Place::Mirror));
+        let mut have_all = true;
+        for place in places {
+            let is_file = matches!(place, Place::File(_));
+            let spot = self.spots.entry(place.clone()).or_default();
+            let is_needed = everywhere || is_file || (spot.is_used && spot.last.is_none());
+            if is_needed && !spot.has_had_its_say(since, is_file) {
+                have_all = false;
+                let is_due = |it: &Last| it.asked_at < since || cx.now - it.came_at >= RETRY_PAUSE;
+                if spot.last.as_ref().is_none_or(is_due) {
+                    spot.ask(cx, &place);
+                }
+            }
+        }
+        have_all
+    }
+
+    /// What each has said since then. A removed mirror is left out: it is no longer kept up, and may
+    /// be a stranger's.
+    pub(super) fn meanings(&self, cx: &Shared, since: Time) -> Vec<(Place, Meaning)> {
+        let meaning = |place: Place| {
+            let last = self.spots.get(&place)?.last.as_ref().filter(|it| it.asked_at >= since)?;
+            Some((place, last.meaning))
+        };
+        self.present(cx).into_iter().filter_map(meaning).collect()
+    }
+
+    /// Whether what lies beside our own manifest may be a withdrawal that we cannot read.
+    pub(super) fn has_trouble_at_home(&self) -> bool {
+        self.spots.iter().any(|(place, spot)| match (place, &spot.last) {
+            (Place::File(_), Some(last)) => last.meaning.stops_a_start(),
+            (Place::Site(_), Some(last)) => last.meaning.is_damaged(),
+            _ => false,
+        })
+    }
+
+    fn present(&self, cx: &Shared) -> Vec<Place> {
+        let mirrors = cx.manifest.terms().mirrors.iter().cloned().map(Place::Mirror);
+        self.given.iter().cloned().chain(mirrors).collect()
+    }
+}
+
+impl Spot {
+    /// One request at a time, so that a place that hangs holds only one.
+    fn ask(&mut self, cx: &mut Shared, place: &Place) {
+        if !std::mem::replace(&mut self.is_awaited, true) {
+            self.asked_at = Some(cx.now);
+            cx.order(Order::Fetch(place.clone()));
+        }
+    }
+
+    fn has_had_its_say(&self, since: Time, is_file: bool) -> bool {
+        let Some(last) = self.last.as_ref().filter(|it| it.asked_at >= since) else { return false };
+        is_file || self.failing_since.is_none_or(|first| last.came_at - first >= RETRIES_LAST)
+    }
+}

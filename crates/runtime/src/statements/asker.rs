@@ -1,0 +1,55 @@
+//! How another thread puts a question to a running peer.
+
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use patchswarm_protocol::statements::{Act, Cleared};
+use tokio::sync::Notify;
+
+/// How soon whoever waits notices that it should give up.
+const POLL: Duration = Duration::from_millis(10);
+
+/// Asks the peer that has a clone of it in [`Options::asker`](crate::Options::asker) whether the patch is
+/// withdrawn. The peer answers from its own links, and within its own limits.
+#[derive(Clone, Debug, Default)]
+pub struct Asker(Arc<(Mutex<Option<Question>>, Notify)>);
+
+pub(crate) type Question = (Act, Sender<Cleared>);
+
+impl Asker {
+    /// Blocks until the act is cleared, or it should `give_up`. That must become true when the peer has
+    /// ended, as it does once the patch is withdrawn.
+    pub fn ask(&self, act: Act, give_up: &dyn Fn() -> bool) -> Option<Cleared> {
+        let mut answer = self.put(act);
+        while !give_up() {
+            match answer.recv_timeout(POLL) {
+                Ok(cleared) => return Some(cleared),
+                Err(RecvTimeoutError::Timeout) => {}
+                // Another question has taken its place.
+                Err(RecvTimeoutError::Disconnected) => {
+                    std::thread::sleep(POLL);
+                    answer = self.put(act);
+                }
+            }
+        }
+        None
+    }
+
+    fn put(&self, act: Act) -> Receiver<Cleared> {
+        let (sender, answer) = mpsc::channel();
+        *self.0.0.lock().unwrap_or_else(PoisonError::into_inner) = Some((act, sender));
+        self.0.1.notify_one();
+        answer
+    }
+
+    /// Safe to cancel.
+    pub(crate) async fn question(&self) -> Question {
+        loop {
+            if let Some(question) = self.0.0.lock().unwrap_or_else(PoisonError::into_inner).take() {
+                return question;
+            }
+            self.0.1.notified().await;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Reads files, URLs and names for the machine, off the loop.
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use patchswarm_mirror::{LazyClient, Throttle};
+use patchswarm_net::{spare_addresses, usable_addresses};
+use patchswarm_protocol::statements::{Answer, Heard, Place};
+use patchswarm_trust::{Manifest, Origin};
+use tokio::net::lookup_host;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::timeout;
+
+use super::{damage_at, fetch, read_beside};
+use crate::workers::joined;
+
+/// How long a server, a share that hangs or a name server can hold up a question. The last may lose
+/// the first request, which is repeated after 5 s.
+const WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Far more than a name has, so that only a hostile name server's answer is cut short.
+const ADDRESSES_MAX: usize = 64;
+
+/// The machine has one request at most for each place and each name.
+pub(crate) struct Lookups {
+    client: LazyClient,
+    running: JoinSet<Heard>,
+    /// The places whose trouble has been logged.
+    troubled: BTreeSet<Place>,
+}
+
+impl Lookups {
+    pub(crate) fn new(client: LazyClient) -> Self {
+        Self { client, running: JoinSet::new(), troubled: BTreeSet::new() }
+    }
+
+    pub(crate) fn fetch(&mut self, place: Place) {
+        let client = self.client.clone();
+        self.running.spawn(async move {
+            let answer = async {
+                match place.clone() {
+                    Place::File(path) => {
+                        joined(spawn_blocking(move || read_beside(&path)).await).ok()
+                    }
+                    Place::Site(url) | Place::Mirror(url) => {
+                        fetch(&url, client.get().await.ok()?, &Throttle::default(), 1).await.ok()
+                    }
+                }
+            };
+            let answer = timeout(WAIT_MAX, answer).await.ok().flatten();
+            Heard::Answer(place, answer.unwrap_or(Answer::Silent))
+        });
+    }
+
+    /// Finds all the addresses that a socket at `local` can reach.
+    pub(crate) fn look_up(&mut self, origin: Origin, local: SocketAddr) {
+        self.running.spawn(async move {
+            let found = timeout(WAIT_MAX, lookup_host(origin.address.clone())).await;
+            let found = Vec::from_iter(found.into_iter().flatten().flatten());
+            let spare = spare_addresses(&found, local);
+            let all = usable_addresses(found, local).into_iter().chain(spare);
+            Heard::Addresses(origin, all.take(ADDRESSES_MAX).collect())
+        });
+    }
+
+    /// Safe to cancel.
+    pub(crate) async fn next(&mut self) -> Heard {
+        match self.running.join_next().await {
+            Some(heard) => joined(heard),
+            None => pending().await,
+        }
+    }
+
+    /// Tells an operator once of each file that keeps an origin from saying yes, or may have.
+    pub(crate) fn log_trouble(&mut self, heard: &Heard, manifest: &Manifest) {
+        let Heard::Answer(place, answer) = heard else { return };
+        let meaning = answer.read(manifest, place, 0).meaning;
+        let is_unreadable = matches!((place, answer), (Place::File(_), Answer::Silent));
+        if !meaning.is_damaged() && !is_unreadable {
+            self.troubled.remove(place);
+        } else if self.troubled.insert(place.clone()) {
+            let error = damage_at(place);
+            tracing::warn!(%error, "still serving, though this may be a withdrawal");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::PeerId;
+
+    use super::*;
+
+    /// With no brackets, `::1` is resolved as a name is, and to an IPv6 address alone.
+    #[tokio::test]
+    async fn an_origin_whose_name_has_only_an_ipv6_address_is_in_reach() {
+        let mut lookups = Lookups::new(LazyClient::default());
+        let origin = Origin { key: PeerId([1; 32]), address: "::1:7400".into() };
+        lookups.look_up(origin, ([0; 4], 0).into());
+        let Heard::Addresses(_, found) = lookups.next().await else { panic!("no addresses") };
+        let has_ipv6 = std::net::UdpSocket::bind("[::1]:0").is_ok();
+        assert_eq!(found.len(), usize::from(has_ipv6));
+    }
+}
