@@ -24,6 +24,7 @@ groups:
         annotations:
           summary: More than a tenth of the players say that their clocks are refused
       - alert: DiskRots
-        expr: increase(patchswarm_generations_damaged_total[15m]) > 0
+        # Not an increase: rot that is found at a start is counted before the first scrape.
+        expr: patchswarm_generations_damaged_total > 0
         annotations:
           summary: "{{ $labels.instance }} has had to repair its copy of the patch"

@@ -27,7 +27,7 @@ impl Earlier {
             tracing::warn!(%error, path = %path.display(), "removed mirrors may go unnamed");
             None
         });
-        let text = String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned();
+        let text = files::text(&bytes.unwrap_or_default());
         Self { path, lines: text.lines().map(String::from).collect(), is_unread }
     }
 

@@ -21,9 +21,11 @@ fn with_variable(arg: Arg) -> Arg {
     let name = arg.get_long().unwrap_or(arg.get_id().as_str()).replace('-', "_").to_uppercase();
     let name = format!("PATCHSWARM_{name}");
     match (arg.get_action(), env::var(&name)) {
+        // As in `PATCHSWARM_UP_MBIT=`, which a template of settings leaves behind.
+        (_, Ok(value)) if value.trim().is_empty() => arg,
         (ArgAction::SetTrue, _) => arg.env(name).value_parser(BoolishValueParser::new()),
         // A variable cannot be repeated. A delimiter would split the command line's values too.
-        (ArgAction::Append, Ok(list)) if !list.is_empty() => {
+        (ArgAction::Append, Ok(list)) => {
             let items = if name.ends_with("MIRROR") { urls(&list) } else { items(&list) };
             arg.required(false).default_values(items)
         }
@@ -32,7 +34,7 @@ fn with_variable(arg: Arg) -> Arg {
 }
 
 fn items(list: &str) -> Vec<String> {
-    list.split(',').map(String::from).collect()
+    list.split(',').map(str::trim).filter(|item| !item.is_empty()).map(String::from).collect()
 }
 
 /// A URL may hold a comma, but no space.

@@ -28,8 +28,6 @@ pub(crate) enum Failure {
         "{0} leads through too many links to tell where its keys would go; choose another --out"
     )]
     OutBehindLinks(PathBuf),
-    #[error("{0} is a secret key, which every player would get; move it out of the patch")]
-    SecretInPatch(PathBuf),
     #[error("another patchswarm is writing to {0}; wait for it, or choose another --out")]
     OutInUse(PathBuf),
     #[error(
@@ -113,7 +111,7 @@ impl Failure {
             }
             | Self::PatchChanged(_) => Code::System,
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
-            Self::SecretInPatch(_) | Self::OutBehindLinks(_) => Code::Usage,
+            Self::OutBehindLinks(_) => Code::Usage,
             Self::OutInUse(_) => Code::InUse,
             Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
             Self::WouldOverwrite(_) => Code::Conflict,

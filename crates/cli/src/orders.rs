@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use patchswarm_runtime::{Controls, Error, Goal, Limits, on_stop_signal};
+use patchswarm_runtime::{Controls, Error, Goal, Limits, files, on_stop_signal};
 use patchswarm_trust::PeerId;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -72,7 +72,9 @@ impl Steering {
     }
 
     fn follow_orders(&self) {
-        for line in BufReader::new(Blocking(stdin())).split(b'\n').map_while(Result::ok) {
+        for line in
+            BufReader::new(files::decoded(Blocking(stdin()))).split(b'\n').map_while(Result::ok)
+        {
             if line.trim_ascii().is_empty() {
                 continue;
             }

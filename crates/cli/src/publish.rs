@@ -92,13 +92,18 @@ pub(crate) fn publish(args: &PublishArgs) -> Result<(), Failure> {
 }
 
 impl LaunchArgs {
+    /// The earlier `--out` folder from which the publisher's key comes, if it is one.
+    pub(crate) fn earlier_out(&self) -> Option<&Path> {
+        self.keys.as_deref().or_else(|| self.publisher_key.as_deref()?.parent())
+    }
+
     pub(crate) fn block_len(&self) -> Option<usize> {
         self.block_size.map(|bytes| bytes.try_into().unwrap_or(usize::MAX))
     }
 }
 
 impl Launch {
-    /// `published` are the files and folders that will be read, of which players get the last.
+    /// `published` are the files and folders that will be read.
     pub(crate) fn prepare(
         args: &LaunchArgs,
         manifest_path: PathBuf,
@@ -145,7 +150,6 @@ impl Launch {
                 return Err(Failure::WouldOverwrite(path.clone()));
             }
         }
-        published.last().map_or(Ok(()), |newest| refuse_secrets(newest))?;
         Ok(Self { terms, publisher, secrets, manifest_path, _out: out })
     }
 
@@ -203,28 +207,6 @@ fn resolve(path: &Path, links: u32) -> Option<PathBuf> {
     })
 }
 
-/// A secret key among the files would reach every player.
-fn refuse_secrets(root: &Path) -> Result<(), Failure> {
-    let mut unread = vec![(root.to_owned(), root.metadata().to("read", root)?.file_type())];
-    while let Some((path, kind)) = unread.pop() {
-        if kind.is_dir() {
-            for child in fs::read_dir(&path).to("read", &path)? {
-                let child = child.to("read", &path)?;
-                unread.push((child.path(), child.file_type().to("read", &child.path())?));
-            }
-        } else if kind.is_file() {
-            let mut start = Vec::new();
-            File::open(&path)
-                .and_then(|it| it.take(256).read_to_end(&mut start))
-                .to("read", &path)?;
-            if start.trim_ascii_start().starts_with(Identity::TEXT_PREFIX.as_bytes()) {
-                return Err(Failure::SecretInPatch(path));
-            }
-        }
-    }
-    Ok(())
-}
-
 /// Reads the patch twice, since one pass over a file that is being written sees a mix of versions.
 fn hash_and_sign(
     path: &Path,
@@ -249,13 +231,13 @@ fn sign_as_read(
 ) -> Result<Manifest, Failure> {
     let failed = |reason: ManifestError| Failure::Publish { path: path.into(), reason };
     let metadata = path.metadata().to("read", path)?;
-    let listing = metadata.is_dir().then(|| listing::of_folder(path)).transpose()?;
+    if !metadata.is_dir() && !metadata.is_file() {
+        return Err(Failure::NotAFile(path.into()));
+    }
+    let listing = listing::of_patch(path)?;
     let (bytes, size): (Box<dyn Read>, u64) = match &listing {
         Some(listing) => (Box::new(Contents::new(path, listing)), listing.size()),
-        None if metadata.is_file() => {
-            (Box::new(File::open(path).to("read", path)?), metadata.len())
-        }
-        None => return Err(Failure::NotAFile(path.into())),
+        None => (Box::new(File::open(path).to("read", path)?), metadata.len()),
     };
     let block_len = block_len.unwrap_or(Layout::default_block_len(size));
     let layout = Layout::new(size, block_len).map_err(|error| failed(error.into()))?;

@@ -4,9 +4,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use patchswarm_net::BindError;
-use patchswarm_trust::{
-    ListingError, ManifestError, ParseError, PeerId, StatementError, VerifyError,
-};
+use patchswarm_trust::{ManifestError, ParseError, PeerId, StatementError, VerifyError};
 
 use crate::Code;
 
@@ -54,13 +52,8 @@ pub enum Error {
          wrote beside the manifest, or give --listen"
     )]
     NoAddress,
-    #[error("cannot publish {path}: {reason}")]
-    Listing { path: PathBuf, reason: ListingError },
-    #[error(
-        "cannot publish {0}: a patch holds only plain files and folders with Unicode names; put \
-         a copy in place of a link"
-    )]
-    Unlistable(PathBuf),
+    #[error("cannot publish {path}:\n  {}", reasons.join("\n  "))]
+    Unpublishable { path: PathBuf, reasons: Vec<String> },
     #[error("{path}: {reason}")]
     KeyOrTicketFile { path: PathBuf, reason: ParseError },
     #[error("there is no key or ticket at {0}; check the path")]
@@ -167,10 +160,7 @@ impl Error {
             Self::File { .. } | Self::HeldOpen { .. } | Self::System(_) | Self::Moved(_) => {
                 Code::System
             }
-            Self::Listing { .. }
-            | Self::Unlistable(_)
-            | Self::ReservedName(_)
-            | Self::CannotShare => Code::Usage,
+            Self::Unpublishable { .. } | Self::ReservedName(_) | Self::CannotShare => Code::Usage,
             Self::Manifest { .. } | Self::WrongPublisher { .. } | Self::UnpinnedUrl(_) => {
                 Code::Manifest
             }

@@ -5,9 +5,9 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::slice;
 
-use patchswarm_trust::{Entry, EntryKind, Listing};
+use patchswarm_trust::{Entry, EntryKind, Identity, Listing, ListingError};
 
-use crate::files::FileContext;
+use crate::files::{self, FileContext};
 use crate::{Error, platform};
 
 /// A listing's files, end to end, with one open at a time.
@@ -19,30 +19,114 @@ pub struct Contents<'a> {
     current: Option<(File, u64)>,
 }
 
-/// Lists all that is under `root`. Links and devices are refused.
-pub fn of_folder(root: &Path) -> Result<Listing, Error> {
-    let (mut entries, mut unread) = (Vec::new(), vec![String::new()]);
-    while let Some(prefix) = unread.pop() {
-        let folder = root.join(&prefix);
-        for child in fs::read_dir(&folder).to("read", &folder)? {
-            let child = child.to("read", &folder)?;
-            let metadata = child.metadata().to("read", &child.path())?;
-            let name = child.file_name().into_string();
-            let path = prefix.clone() + &name.map_err(|_| Error::Unlistable(child.path()))?;
-            let kind = if metadata.is_dir() {
-                unread.push(format!("{path}/"));
-                EntryKind::Folder
-            } else if metadata.is_file() {
-                let executable = platform::is_executable(&metadata).unwrap_or(false);
-                EntryKind::File { len: metadata.len(), executable }
-            } else {
-                return Err(Error::Unlistable(child.path()));
-            };
-            entries.push(Entry { path, kind });
+/// Enough of a file to tell a secret key or a program by.
+const START_LEN: u64 = 256;
+
+/// Something that is to be published. A link is not followed.
+#[derive(Debug)]
+pub struct Found {
+    /// From the root, with `/` between names.
+    pub path: String,
+    /// Where it is.
+    pub on_disk: PathBuf,
+    /// What it is.
+    pub metadata: fs::Metadata,
+    /// A plain file's first bytes.
+    pub start: Vec<u8>,
+}
+
+impl Found {
+    fn new(path: String, on_disk: PathBuf, metadata: fs::Metadata) -> Result<Self, Error> {
+        let mut start = Vec::new();
+        if metadata.is_file() {
+            let read = |file: File| file.take(START_LEN).read_to_end(&mut start);
+            File::open(&on_disk).and_then(read).to("read", &on_disk)?;
+        }
+        Ok(Self { path, on_disk, metadata, start })
+    }
+
+    /// Why neither a patch nor a release may hold it, as the end of a sentence about it.
+    pub fn objection(&self) -> Option<&'static str> {
+        let kind = self.metadata.file_type();
+        if !self.path.is_empty() && self.on_disk.file_name().is_some_and(|it| it.to_str().is_none())
+        {
+            Some("has a name that is not Unicode")
+        } else if files::text(&self.start).trim_start().starts_with(Identity::TEXT_PREFIX) {
+            Some("is a secret key, which every player would get")
+        } else if !(kind.is_file() || kind.is_dir() || kind.is_symlink()) {
+            Some("is not a file, a folder or a link")
+        } else {
+            None
         }
     }
+}
+
+/// Visits, in no order, what is under `root` and is wanted. An unwanted folder is not entered.
+pub fn walk(
+    root: &Path,
+    is_wanted: impl Fn(&str) -> bool,
+    mut visit: impl FnMut(Found) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut unread = vec![(String::new(), root.to_owned())];
+    while let Some((prefix, folder)) = unread.pop() {
+        for child in fs::read_dir(&folder).to("read", &folder)? {
+            let child = child.to("read", &folder)?;
+            let path = prefix.clone() + &child.file_name().to_string_lossy();
+            if is_wanted(&path) {
+                let metadata = child.metadata().to("read", &child.path())?;
+                unread.extend(metadata.is_dir().then(|| (format!("{path}/"), child.path())));
+                visit(Found::new(path, child.path(), metadata)?)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Lists the patch at `root`, unless it is one file. An error names all that cannot be published.
+pub fn of_patch(root: &Path) -> Result<Option<Listing>, Error> {
+    let refuse = |reasons| Error::Unpublishable { path: root.into(), reasons };
+    let metadata = root.metadata().to("read", root)?;
+    if !metadata.is_dir() {
+        let objection = Found::new(String::new(), root.into(), metadata)?.objection();
+        return objection.map_or(Ok(None), |reason| Err(refuse(vec![line("it", reason)])));
+    }
+    let (mut entries, mut reasons) = (Vec::new(), Vec::new());
+    let visit = |found: Found| {
+        let link = "cannot be listed; put a copy in place of a link, or use `release`";
+        reasons.extend(
+            (found.objection().or(found.metadata.is_symlink().then_some(link)))
+                .map(|reason| line(&found.path, reason)),
+        );
+        let executable = platform::is_executable(&found.metadata).unwrap_or(false);
+        let kind = match found.metadata.is_dir() {
+            true => EntryKind::Folder,
+            false => EntryKind::File { len: found.metadata.len(), executable },
+        };
+        entries.push(Entry { path: found.path, kind });
+        Ok(())
+    };
+    walk(root, |_| true, visit)?;
     entries.sort_by(Entry::order);
-    Listing::new(entries).map_err(|reason| Error::Listing { path: root.into(), reason })
+    reasons.extend(objections(&entries));
+    reasons.sort();
+    match reasons.is_empty() {
+        true => Listing::new(entries).map(Some).map_err(|error| refuse(vec![error.to_string()])),
+        false => Err(refuse(reasons)),
+    }
+}
+
+/// A line for each of the [`Listing::objections`].
+pub fn objections(entries: &[Entry]) -> Vec<String> {
+    let told = |error| match error {
+        ListingError::Path { path, reason } => line(&path, reason),
+        error => error.to_string(),
+    };
+    Listing::objections(entries).map(told).collect()
+}
+
+/// Says why a path is refused, in a form that is safe to print.
+pub fn line(path: &str, reason: &str) -> String {
+    format!("{} {reason}", path.escape_debug())
 }
 
 impl<'a> Contents<'a> {

@@ -62,7 +62,7 @@ impl Identity {
 
     /// Reads a key file, whatever white space an editor left around the line.
     pub fn from_text(text: &str) -> Result<Self, ParseError> {
-        text.trim()
+        crate::ids::trimmed(text)
             .strip_prefix(KEY_FILE_PREFIX)
             .and_then(|digits| hex::FromHex::from_hex(digits).ok())
             .map(|secret| Self::from_bytes(&secret))

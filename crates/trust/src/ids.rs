@@ -42,6 +42,11 @@ impl Digest {
     }
 }
 
+/// Without the line end or the byte order mark that came along from a file.
+pub(crate) fn trimmed(text: &str) -> &str {
+    text.trim_matches(|c: char| c.is_whitespace() || c == '\u{feff}')
+}
+
 pub(crate) fn random_bytes(rng: &mut impl CryptoRng) -> [u8; 32] {
     let mut bytes = [0; 32];
     rng.fill_bytes(&mut bytes);
@@ -67,7 +72,7 @@ macro_rules! hex_or_raw {
             type Err = ParseError;
 
             fn from_str(text: &str) -> Result<Self, ParseError> {
-                hex::FromHex::from_hex(text)
+                hex::FromHex::from_hex(trimmed(text))
                     .map(Self)
                     .map_err(|_| ParseError { expected: $expected })
             }

@@ -67,32 +67,34 @@ pub enum ListingError {
 impl Listing {
     /// Checks entries that are in the order of [`Entry::order`].
     pub fn new(entries: Vec<Entry>) -> Result<Self, ListingError> {
+        Self::objections(&entries).next().map_or(Ok(()), Err)?;
+        let size = entries.iter().try_fold(0_u64, |size, entry| size.checked_add(entry.size()));
+        Ok(Self { entries, size: size.ok_or(ListingError::Size)? })
+    }
+
+    /// Every rule that these entries break, so that a publisher can mend them all at once.
+    pub fn objections(entries: &[Entry]) -> impl Iterator<Item = ListingError> {
         let paths_len: usize = entries.iter().map(|entry| entry.path.len()).sum();
-        if entries.len() > ENTRIES_MAX || paths_len > PATHS_LEN_MAX {
-            return Err(ListingError::TooLong);
-        }
+        let is_too_long = entries.len() > ENTRIES_MAX || paths_len > PATHS_LEN_MAX;
         let (mut folders, mut taken) = (BTreeSet::new(), BTreeSet::new());
-        let mut size = 0_u64;
-        for (index, entry) in entries.iter().enumerate() {
-            let refuse = |reason| Err(ListingError::Path { path: entry.path.clone(), reason });
-            if let Some(reason) = names::objection(&entry.path) {
-                return refuse(reason);
-            }
-            if entry.parent().is_some_and(|parent| !folders.contains(parent)) {
-                return refuse("is not in a listed folder");
-            }
-            if !taken.insert(folded(&entry.path)) {
-                return refuse("is the same as another on Windows or macOS");
-            }
-            if index > 0 && entries[index - 1].order(entry).is_ge() {
-                return refuse("is listed out of order");
-            }
+        let of_paths = entries.iter().enumerate().filter_map(move |(index, entry)| {
+            let reason = if let Some(reason) = names::objection(&entry.path) {
+                Some(reason)
+            } else if entry.parent().is_some_and(|parent| !folders.contains(parent)) {
+                Some("is not in a listed folder")
+            } else if !taken.insert(folded(&entry.path)) {
+                Some("is the same as another on Windows or macOS")
+            } else if index > 0 && entries[index - 1].order(entry).is_ge() {
+                Some("is listed out of order")
+            } else {
+                None
+            };
             if entry.kind == EntryKind::Folder {
                 folders.insert(entry.path.as_str());
             }
-            size = size.checked_add(entry.size()).ok_or(ListingError::Size)?;
-        }
-        Ok(Self { entries, size })
+            reason.map(|reason| ListingError::Path { path: entry.path.clone(), reason })
+        });
+        is_too_long.then_some(ListingError::TooLong).into_iter().chain(of_paths)
     }
 
     /// Each folder comes before what it holds.

@@ -77,7 +77,7 @@ impl FromStr for Ticket {
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let parse = || {
-            let text = text.trim().strip_prefix(TEXT_PREFIX)?;
+            let text = crate::ids::trimmed(text).strip_prefix(TEXT_PREFIX)?;
             let (seeder, text) =
                 text.strip_prefix(TEXT_SEEDER).map_or((false, text), |rest| (true, rest));
             let (issuer, signature) = text.split_once(':')?;

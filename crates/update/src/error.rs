@@ -7,7 +7,7 @@ use patchswarm_runtime::Error::{File, HeldOpen};
 use patchswarm_trust::{ManifestError, PeerId};
 
 use crate::format::{DELTAS_MAX, FormatError};
-use crate::platform;
+use crate::{Mistake, platform};
 
 /// A failure. None of them loses a player's files, or what has been downloaded.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,18 @@ pub enum Error {
 
     #[error("cannot release {build}:\n  {}", reasons.join("\n  "))]
     Unreleasable { build: PathBuf, reasons: Vec<String> },
+    #[error(
+        "this release looks like a mistake; if it is meant, add --force:\n  {}",
+        Vec::from_iter(.0.iter().map(Mistake::to_string)).join("\n  ")
+    )]
+    Mistakes(Vec<Mistake>),
+    #[error(
+        "{0} is of a release, not a build; give --from the old build's folder, which `patchswarm \
+         update` can fetch into an empty one"
+    )]
+    FromARelease(PathBuf),
+    #[error("{pattern:?} is not a pattern: {reason}")]
+    Pattern { pattern: String, reason: String },
     #[error("{0} changed while it was being read; make the release again once the build is done")]
     BuildChanged(PathBuf),
     #[error("a release can have deltas from {DELTAS_MAX} builds at most; leave out the oldest")]
@@ -126,6 +138,7 @@ impl Error {
             | Self::ReadOnly(_)
             | Self::Unreadable(_)
             | Self::NoteUnreadable(_) => Code::System,
+            Self::Mistakes(_) | Self::FromARelease(_) | Self::Pattern { .. } => Code::Usage,
             Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
             Self::NotARelease
             | Self::Format(_)

@@ -40,7 +40,7 @@ impl Desk {
         }
         let ledger = ledger.join(manifest.id().to_string());
         files::create_folder(&ledger)?;
-        let lines = fs::read_to_string(accounts).to("read", accounts)?;
+        let lines = files::text(&fs::read(accounts).to("read", accounts)?);
         let accounts = lines.lines().filter(|line| !line.trim().is_empty()).map(account);
         Ok(Self { manifest, admission, accounts: accounts.collect::<Result<_, _>>()?, ledger })
     }

@@ -133,3 +133,15 @@ fn nor_does_the_help_show_one_from_a_variable() {
     assert!(output.status.success() && text.contains("--mirror"), "{output:?}");
     assert!(!text.contains("me:secret"), "{text}");
 }
+
+#[test]
+fn an_empty_variable_counts_as_unset() {
+    let launch = Launch::new(0, "--open");
+    for name in ["UP_MBIT", "STATE", "TICKET", "MIRROR", "PEER", "JSON", "LINGER", "PUBLISHER"] {
+        for value in ["", "\r"] {
+            start_with(&launch, GET, (&format!("PATCHSWARM_{name}"), value)).expect_success();
+        }
+    }
+    start_with(&launch, "publish patch --out two", ("PATCHSWARM_ORIGIN", ""))
+        .expect_failure(2, "required arguments were not provided");
+}

@@ -150,3 +150,25 @@ fn bash_completes_an_option() {
     let output = Command::new("bash").args(["-c", script, BINARY]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout).trim(), "--up-mbit --upload-budget");
 }
+
+#[test]
+fn the_alert_for_rot_fires_though_the_counter_was_never_seen_at_zero() {
+    let launch = Launch::new(1, "");
+    let case = |damaged: u32| {
+        let series = "patchswarm_generations_damaged_total";
+        let alerts = r#"count(ALERTS{alertname="DiskRots"}) or vector(0)"#;
+        let expected = [serde_json::json!({ "labels": "{}", "value": damaged })];
+        serde_json::json!({
+            "interval": "15s",
+            "input_series": [{ "series": series, "values": format!("{damaged}x20") }],
+            "promql_expr_test": [{ "expr": alerts, "eval_time": "3m", "exp_samples": expected }],
+        })
+    };
+    let rules = format!("{}/deploy/alerts.yml", crate::harness::ROOT);
+    let tests = serde_json::json!({ "rule_files": [rules], "tests": [case(0), case(1)] });
+    launch.write("tests.json", tests.to_string());
+    match Command::new("promtool").args(["test", "rules"]).arg(launch.path("tests.json")).output() {
+        Ok(output) => assert!(output.status.success(), "{output:?}"),
+        Err(_) => crate::skip("promtool is not installed"),
+    }
+}

@@ -28,7 +28,7 @@ fn a_rewrite_ends_though_its_manifests_url_gives_a_web_page() {
 #[test]
 fn a_rewrite_ends_though_its_manifests_url_has_gone_back_to_an_older_release() {
     let older = |launch: &Launch| {
-        updates::release(launch, "v1", "--out pub1 --open --keys pub2 --number 1");
+        updates::release(launch, "v1", "--out pub1 --open --keys pub2 --number 1 --force");
         launch.read("pub1/public/release.manifest")
     };
     assert_a_rewrite_ends_despite(200, older, (3, "older"));

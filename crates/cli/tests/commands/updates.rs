@@ -150,7 +150,8 @@ fn one_origin_and_one_seeder_serve_two_releases_on_one_port_each() {
 #[test]
 fn a_pinned_install_refuses_an_older_or_resigned_release() {
     let launch = released("--open --number 2");
-    let key = publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2 --number 1"));
+    let key =
+        publisher(&release(&launch, "v1", "--out pub1 --open --keys pub2 --number 1 --force"));
     release(&launch, "v1", "--out forged --open --number 3");
     received(update(&launch, "v2", &format!("--publisher {key}")));
     launch.fail("update pub1/public/release.manifest --install v2", 3, "--allow-older");

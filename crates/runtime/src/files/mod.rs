@@ -59,8 +59,21 @@ fn read_credential(path: &Path) -> Result<String, Error> {
         Err(Error::File { reason, .. }) if reason.kind() == ErrorKind::NotFound => {
             Err(Error::NoKeyOrTicketFile(path.into()))
         }
-        bytes => Ok(String::from_utf8_lossy(&bytes?).into_owned()),
+        bytes => Ok(text(&bytes?)),
     }
+}
+
+/// Gives UTF-8 for text as people save it: also with a byte order mark, or in the UTF-16 that
+/// Windows PowerShell writes.
+pub fn decoded(text: impl Read) -> impl Read {
+    encoding_rs_io::DecodeReaderBytesBuilder::new().build(text)
+}
+
+/// A file's bytes, [`decoded`].
+pub fn text(bytes: &[u8]) -> String {
+    let mut utf8 = Vec::new();
+    decoded(bytes).read_to_end(&mut utf8).expect("reading from memory does not fail");
+    String::from_utf8_lossy(&utf8).into_owned()
 }
 
 /// Reads a file, but no further than any of patchswarm's own small files could reach.

@@ -19,7 +19,7 @@ pub(super) fn read(folder: &Place) -> Result<Option<Identity>, Error> {
     let path = folder.join(IDENTITY);
     let first = match files::persistently(|| files::read_own(&path)) {
         Ok(None) => return Ok(None),
-        Ok(Some(bytes)) => Identity::from_text(&String::from_utf8_lossy(&bytes))
+        Ok(Some(bytes)) => Identity::from_text(&files::text(&bytes))
             .map_err(|_| Error::IdentityDamaged(path.to_path_buf())),
         Err(error) => Err(error).to("read", &path),
     };
@@ -85,7 +85,7 @@ fn read_spare(folder: &Place) -> Result<Option<Identity>, Error> {
     let path = folder.join(SPARE);
     let bytes = files::persistently(|| files::read_own(&path)).to("read", &path)?;
     let bytes = bytes.unwrap_or_default();
-    let text = String::from_utf8_lossy(&bytes);
+    let text = files::text(&bytes);
     let Some((secret, public)) = text.split_once('\n') else { return Ok(None) };
     Ok(Identity::from_text(secret).ok().filter(|key| key.id().to_string() == public.trim()))
 }

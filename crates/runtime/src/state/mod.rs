@@ -154,7 +154,7 @@ impl State {
 
     pub(crate) fn ticket(&self, peer: &PeerId) -> Option<Ticket> {
         let bytes = files::persistently(|| files::read_own(self.folder.join(TICKET))).ok()??;
-        let ticket: Ticket = String::from_utf8_lossy(&bytes).parse().ok()?;
+        let ticket: Ticket = files::text(&bytes).parse().ok()?;
         ticket.verify(&self.manifest, peer).is_ok().then_some(ticket)
     }
 

@@ -8,12 +8,13 @@ const NAME_LEN_MAX: usize = 255;
 /// macOS allows 1,024 bytes, and the output's own path comes first.
 const PATH_LEN_MAX: usize = 768;
 
-/// Why `path` may not be listed, as the end of a sentence about it.
+/// Why `path` may not be listed, as the end of a sentence about it. Only its last name is looked at:
+/// its folder must be listed too, and answers for its own.
 pub(super) fn objection(path: &str) -> Option<&'static str> {
     if path.len() > PATH_LEN_MAX {
         return Some("is too long");
     }
-    path.split('/').find_map(|name| match name {
+    path.rsplit('/').next().and_then(|name| match name {
         "" | "." | ".." => Some("could lead outside its folder"),
         _ if name.len() > NAME_LEN_MAX => Some("is too long"),
         _ if name.contains(is_forbidden) => Some("has a character that some systems misread"),

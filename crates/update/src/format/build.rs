@@ -22,7 +22,7 @@ pub struct Build {
 }
 
 /// One file, folder or link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// From the root, with `/` between names.
     pub path: String,
@@ -31,7 +31,7 @@ pub struct Entry {
 }
 
 /// What a path holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Kind {
     /// Listed before what it holds.
     Folder,
@@ -156,8 +156,20 @@ impl Entry {
         }
     }
 
+    /// The least that it takes of an index, whether or not it has been hashed yet.
+    pub(crate) fn packed_len(&self, piece_len: u32) -> usize {
+        let rest = match &self.kind {
+            Kind::Folder => 0,
+            Kind::File { len, .. } => {
+                3 + size_of::<Digest>() * len.div_ceil(piece_len.into()) as usize
+            }
+            Kind::Link { target } => 1 + target.len(),
+        };
+        2 + self.path.len() + rest
+    }
+
     /// A link counts as a file, so that nothing can be listed beneath it.
-    fn as_plain(&self) -> trust::Entry {
+    pub(crate) fn as_plain(&self) -> trust::Entry {
         let kind = match self.kind {
             Kind::Folder => EntryKind::Folder,
             _ => EntryKind::File { len: self.size(), executable: false },

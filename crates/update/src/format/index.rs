@@ -1,5 +1,6 @@
 //! The signed description of a release: its build, and where its payloads lie in the patch.
 
+use std::borrow::Borrow;
 use std::collections::HashSet;
 use std::io::Read;
 use std::marker::PhantomData;
@@ -23,7 +24,7 @@ pub(crate) const DROPPED_MAX: usize = 1024;
 const VERSION: u8 = 2;
 
 /// Room for the longest listing, and for terabytes of hashes.
-const UNPACKED_MAX: u64 = 64 << 20;
+pub(crate) const UNPACKED_MAX: usize = 64 << 20;
 
 const NEWER: &str = "its index is for a newer patchswarm";
 
@@ -118,7 +119,7 @@ impl Index {
         let garbled = || FormatError::Malformed("its index is garbled or too long");
         let mut unpacked = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| garbled())?;
-        decoder.take(UNPACKED_MAX).read_to_end(&mut unpacked).map_err(|_| garbled())?;
+        decoder.take(UNPACKED_MAX as u64).read_to_end(&mut unpacked).map_err(|_| garbled())?;
         ensure(matches!(unpacked.first(), Some(1..=VERSION)), NEWER)?;
         let (packed, rest) =
             postcard::take_from_bytes::<Packed>(&unpacked).map_err(|_| garbled())?;
@@ -144,8 +145,8 @@ impl Index {
         }
         let index = Self { product, version, number, build, payloads, dropped, replaces };
         let names = index.payloads.iter().map(|payload| &payload.name);
-        let is_short_text = |text: &String| text.len() <= 255 && !text.contains(char::is_control);
-        let are_short_texts = names.chain([&index.product, &index.version]).all(is_short_text);
+        let are_short_texts =
+            names.chain([&index.product, &index.version]).all(|it| Self::is_name(it));
         ensure(are_short_texts, "a name is too long, or has a control character")?;
         index.payloads.iter().try_for_each(|payload| index.check(payload, layout))?;
         Ok(index)
@@ -153,6 +154,23 @@ impl Index {
 
     /// The index as a manifest holds it.
     pub fn to_bytes(&self) -> Vec<u8> {
+        zstd::bulk::compress(&self.unpacked(), 19).expect("compressing in memory does not fail")
+    }
+
+    /// The least that an index of these builds takes before it is compressed. Their entries are in
+    /// order. Until they are hashed, a file that has kept its length counts as unchanged.
+    pub(crate) fn least_len<E: Borrow<Entry>>(new: &[E], old: &[&[E]], piece_len: u32) -> usize {
+        let len = |entry: &E| entry.borrow().packed_len(piece_len);
+        let is_shared = |entry: &&E| {
+            let entry: &Entry = (*entry).borrow();
+            let place = new.binary_search_by(|it| it.borrow().path.cmp(&entry.path));
+            place.is_ok_and(|place| new[place].borrow() == entry)
+        };
+        let others = old.iter().copied().flatten().filter(|entry| !is_shared(entry));
+        new.iter().chain(others).map(len).sum::<usize>() + new.len() * old.len()
+    }
+
+    pub(crate) fn unpacked(&self) -> Vec<u8> {
         let pack = |payload: &Payload| {
             let has = |build: &Build, entry: &Entry| build.find(&entry.path) == Some(entry);
             let others = payload.from.entries().iter().filter(|entry| !has(&self.build, entry));
@@ -180,8 +198,12 @@ impl Index {
             replaces: self.replaces,
             additions: Additions::new(),
         };
-        let unpacked = postcard::to_stdvec(&(packed, history)).expect("an index is plain data");
-        zstd::bulk::compress(&unpacked, 19).expect("compressing in memory does not fail")
+        postcard::to_stdvec(&(packed, history)).expect("an index is plain data")
+    }
+
+    /// Whether this may be a product, a version or a payload's name.
+    pub(crate) fn is_name(text: &str) -> bool {
+        text.len() <= 255 && !text.contains(char::is_control)
     }
 
     /// The pieces of `new` that `old` has nowhere, each only the first time that it occurs.

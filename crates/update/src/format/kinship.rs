@@ -20,9 +20,11 @@ struct Share {
 impl Index {
     /// Whether this release may take the place of a game with these entries, unasked.
     ///
-    /// It must know of most of that game's files, and must itself be about as much of a game.
+    /// It must know of most of that game's files, and must itself be about as much of a game. A file
+    /// that it lists as dropped counts as kept, since `release` has weighed that loss already.
     pub fn follows<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
-        let paths: HashSet<_> = files(&self.build).map(|it| folded(&it.path)).collect();
+        let listed = self.dropped.iter().chain([&self.build]).flat_map(files);
+        let paths: HashSet<_> = listed.map(|it| folded(&it.path)).collect();
         let contents: HashSet<_> = files(&self.build).map(Entry::hashes).collect();
         let builds = self.payloads.iter().map(|it| &it.from).chain([&self.build]);
         let names: HashSet<_> = builds.flat_map(files).map(|it| unnumbered(&it.path)).collect();
@@ -41,6 +43,9 @@ impl Index {
         let size = self.build.size();
         if all.files == 0 || size == 0 {
             return all.files == 0;
+        }
+        if self.replaces {
+            return true;
         }
         let is_half = |part: u64, whole: u64| part >= whole.div_ceil(2);
         let is_renamed = is_half(size, all.bytes) && (kept.files > 0 || self.has_a_small_delta());
@@ -70,4 +75,38 @@ fn files(build: &Build) -> impl Iterator<Item = &Entry> {
 /// A player may have skipped the versions between `data-1.0.pak` and `data-1.3.pak`.
 fn unnumbered(path: &str) -> String {
     folded(path).replace(|c: char| c.is_ascii_digit(), "")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use patchswarm_trust::Digest;
+
+    use super::*;
+    use crate::format::Kind;
+
+    fn build(paths: &[&str]) -> Build {
+        let file = |path: &&str| {
+            let pieces = vec![Digest::of(path.as_bytes())];
+            let kind = Kind::File { len: 9, executable: false, pieces };
+            Arc::new(Entry { path: (*path).into(), kind })
+        };
+        Build::new(paths.iter().map(file).collect(), 1024).unwrap()
+    }
+
+    #[test]
+    fn a_game_is_replaced_if_its_files_are_listed_as_dropped_or_by_the_studios_word() {
+        let game = build(&["a", "b", "c"]);
+        let follows = |new: &[&str], dropped: &[&str], replaces| {
+            let (product, version, payloads) = Default::default();
+            let (build, dropped) = (build(new), vec![build(dropped)]);
+            let index = Index { product, version, number: 0, build, payloads, dropped, replaces };
+            index.follows(game.entries().iter().map(|entry| &**entry))
+        };
+        assert!(!follows(&["x"], &["y"], false));
+        assert!(follows(&["x"], &["a", "b"], false));
+        assert!(follows(&["x"], &[], true));
+        assert!(!follows(&[], &["a", "b", "c"], true), "an empty build replaces nothing");
+    }
 }

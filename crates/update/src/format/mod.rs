@@ -12,6 +12,7 @@ pub mod segment;
 pub use build::{Build, Entry, Kind, Piece};
 pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
 pub use index::{DELTAS_MAX, Index, Payload, Segment};
+pub(crate) use index::{DROPPED_MAX, UNPACKED_MAX};
 
 /// Why an index or a segment cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

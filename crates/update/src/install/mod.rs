@@ -49,8 +49,8 @@ use record::Record;
 use rewrite::Rewrite;
 use room::Fitted;
 use survey::Survey;
-pub(crate) use verify::pinned_publisher;
 pub use verify::{Fault, Problem, installed, verify};
+pub(crate) use verify::{pinned_publisher, recorded};
 
 use crate::format::Build;
 use crate::{Error, Release};

@@ -74,6 +74,12 @@ pub fn installed(install: &Path) -> Result<Option<Installed>, Error> {
     Ok(Some(Installed { ready, ..record.installed }))
 }
 
+/// The release that this folder's record names, and its build. It changes nothing.
+pub(crate) fn recorded(install: &Path) -> Result<Option<(Installed, crate::format::Build)>, Error> {
+    let Some(disk) = existing(install)? else { return Ok(None) };
+    Ok(Record::read(&disk)?.and_then(|mut record| Some((record.installed, record.builds.pop()?))))
+}
+
 /// The publisher to whom this folder is pinned.
 pub(crate) fn pinned_publisher(install: &Path) -> Result<Option<PeerId>, Error> {
     let Some(disk) = existing(install)? else { return Ok(None) };

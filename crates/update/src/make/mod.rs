@@ -1,7 +1,10 @@
 //! Making a release: the studio's side.
 
 mod anchors;
+mod history;
+mod listing;
 mod matcher;
+mod patterns;
 mod payload;
 mod tree;
 
@@ -15,11 +18,12 @@ use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::{Identity, Layout, Manifest, PatchKind, Salt, Terms};
 
 use crate::format::segment::MADE_MAX;
-use crate::format::{Build, DELTAS_MAX, Index, Payload, Piece};
+use crate::format::{Build, DELTAS_MAX, Entry, Index, Payload, Piece, UNPACKED_MAX};
 use crate::{Error, Release};
 use anchors::Anchors;
+use listing::{Lister, Unhashed};
 use payload::Encoder;
-use tree::{Tree, Unhashed};
+use tree::Tree;
 
 /// A delta is small and many players fetch it, so it is worth zstd's best.
 const DELTA_LEVEL: i32 = 19;
@@ -34,6 +38,17 @@ pub struct Recipe {
     pub build: PathBuf,
     /// The folders of older builds, each of which gets a delta.
     pub from: Vec<PathBuf>,
+    /// The last release, by which mistakes show, and whose dropped files this one lists too.
+    pub earlier: Option<Release>,
+    /// Patterns for the paths that are no part of the game, as in `.gitignore`.
+    pub exclude: Vec<String>,
+    /// The same for the files that may be run, whatever their mode on this disk.
+    pub executable: Vec<String>,
+    // Gains a release that is meant to look like a mistake, such as a game whose files are all new.
+    // Off because such a release deletes or strands every install. Turn it on for that one release.
+    // See journal/guarding-a-release.md.
+    /// Makes the release in spite of any [`Mistake`](crate::Mistake).
+    pub force: bool,
     /// See [`Index::product`].
     pub product: String,
     /// See [`Index::version`].
@@ -76,6 +91,10 @@ impl Recipe {
     pub fn new(build: PathBuf) -> Self {
         Self {
             from: Vec::new(),
+            earlier: None,
+            exclude: Vec::new(),
+            executable: Vec::new(),
+            force: false,
             product: String::new(),
             version: name_of(&build),
             number: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
@@ -98,44 +117,109 @@ impl Recipe {
             return Err(Error::TooManyDeltas);
         }
         terms.check().map_err(|reason| Error::Manifest(reason.into()))?;
-        let new = Unhashed::list(&self.build)?;
+        let lister = Lister::new(self)?;
+        let new = lister.list_new(&self.build)?;
         let old: Vec<_> =
-            self.from.iter().map(|it| Unhashed::list(it)).collect::<Result<_, _>>()?;
+            self.from.iter().map(|it| lister.list_old(it)).collect::<Result<_, _>>()?;
         let block_len = self.block_len.unwrap_or(Layout::default_block_len(new.size() / 8));
         let layout = |size| Layout::new(size, block_len).map_err(|it| Error::Manifest(it.into()));
         let generation_len = layout(new.size())?.offset(1);
-
         let piece_len = generation_len.min(PIECE_MAX as u64) as u32;
+        self.check_listings(&new, &old, piece_len)?;
+
         let total = old.iter().chain([&new]).map(Unhashed::size).sum();
         let progress = Progress::new("hashing the builds".into(), total, watcher);
         let new = new.hash(piece_len, &progress)?;
         let old = old.into_iter().map(|it| it.hash(piece_len, &progress));
-        let old = old.collect::<Result<_, _>>()?;
+        let old: Vec<_> = old.collect::<Result<_, _>>()?;
+        let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
+        self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
 
         let mut file = File::create(output).to("create", output)?;
         let maker = Maker { recipe: self, new, old, generation_len, watcher };
         let payloads = maker.write_payloads(&mut file, output)?;
         let size = file.stream_position().to("write", output)?;
         file.sync_all().to("sync", output)?;
-        let total = maker.new.build.size();
-        maker.new.check_unchanged(&Progress::new("checking the build".into(), total, watcher))?;
+        let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
+        maker.new.check_unchanged(&lister, &progress)?;
 
-        let Self { product, version, number, .. } = self.clone();
-        let index = Index {
-            product,
-            version,
-            number,
-            build: maker.new.build,
-            payloads,
-            dropped: Vec::new(),
-            replaces: false,
-        }
-        .to_bytes();
+        let index = self.index(maker.new.build, payloads, &maker.old)?.to_bytes();
         let progress = Progress::new("signing".into(), size, watcher);
         let patch = Counted(File::open(output).to("read", output)?, &progress);
         let kind = PatchKind::Release(&index);
         Release::new(Manifest::sign(patch, kind, self.salt, layout(size)?, terms, publisher)?)
     }
+
+    /// Tells all that can be told before the slow work begins.
+    fn check_listings(
+        &self,
+        new: &Unhashed,
+        old: &[Unhashed],
+        piece_len: u32,
+    ) -> Result<(), Error> {
+        let mut reasons = new.objections.clone();
+        for old in old {
+            reasons
+                .extend(old.objections.iter().map(|it| format!("in {}, {it}", old.root.display())));
+        }
+        for (option, text) in [("--name", &self.version), ("--product", &self.product)] {
+            let reason = || format!("{option} has more than 255 bytes, or a control character");
+            reasons.extend((!Index::is_name(text)).then(reason));
+        }
+        let entries = Vec::from_iter(old.iter().map(|it| &it.entries[..]));
+        reasons.extend(overlong(Index::least_len(&new.entries, &entries, piece_len)));
+        refuse(&self.build, reasons)?;
+        self.refuse_unless_forced(self.plain_mistakes(new, old))?;
+        if let Some((_, given)) = crate::install::recorded(&self.build).ok().flatten() {
+            for Entry { path, .. } in new.entries.iter().filter(|it| given.find(&it.path).is_none())
+            {
+                tracing::warn!("the build is an install, and {path} may be a save; see --exclude");
+            }
+        }
+        for path in &new.unrunnable {
+            tracing::warn!(
+                "{path} is a program, but players could not start it; name it with --executable"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_index_len(&self, len: usize) -> Result<(), Error> {
+        refuse(&self.build, Vec::from_iter(overlong(len)))
+    }
+
+    /// Whether the build follows the earlier ones shows only now, since a small delta speaks for it.
+    fn index(&self, build: Build, payloads: Vec<Payload>, old: &[Tree]) -> Result<Index, Error> {
+        let (product, version, number) = (self.product.clone(), self.version.clone(), self.number);
+        let (dropped, replaces) = (Vec::new(), false);
+        let mut index = Index { product, version, number, build, payloads, dropped, replaces };
+        let unrelated = self.unrelated(&index, old);
+        index.replaces = !unrelated.is_empty();
+        self.refuse_unless_forced(unrelated)?;
+        let len = index.unpacked().len();
+        self.check_index_len(len)?;
+        // Half, since an entry may take a little more than `Entry::packed_len`.
+        index.dropped = self.dropped(&index.build, old, (UNPACKED_MAX - len) / 2);
+        Ok(index)
+    }
+}
+
+fn refuse(build: &Path, reasons: Vec<String>) -> Result<(), Error> {
+    if reasons.is_empty() {
+        Ok(())
+    } else {
+        Err(Error::Unreleasable { build: build.into(), reasons })
+    }
+}
+
+fn overlong(index_len: usize) -> Option<String> {
+    let (len, most) = (index_len.div_ceil(1 << 20), UNPACKED_MAX >> 20);
+    (index_len > UNPACKED_MAX).then(|| {
+        format!(
+            "its index would be too long: {len} MiB or more, where the limit is {most} MiB; give \
+             fewer builds to --from, or pack small files into archives"
+        )
+    })
 }
 
 impl Maker<'_> {
@@ -186,6 +270,10 @@ impl<'a> Progress<'a> {
     fn new(task: String, total: u64, watcher: Watcher<'a>) -> Self {
         watcher(&task, 0, total);
         Self { task, done: AtomicU64::new(0), total, watcher }
+    }
+
+    fn silent() -> Self {
+        Self::new(String::new(), 0, &|_, _, _| ())
     }
 
     fn add(&self, bytes: u64) {

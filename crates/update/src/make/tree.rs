@@ -1,65 +1,55 @@
 //! A build on the studio's disk.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::Digest;
 use rayon::prelude::*;
 
 use super::Progress;
-use crate::format::{Build, Entry, Kind, OWN_FOLDER, Piece, link_objection};
-use crate::{Error, platform};
-
-/// A folder that has been listed, but whose files have not been read.
-pub(super) struct Unhashed {
-    root: PathBuf,
-    entries: Vec<Entry>,
-}
+use super::listing::{Lister, Unhashed};
+use crate::Error;
+use crate::format::{Build, Entry, Kind, Piece};
 
 pub(super) struct Tree {
-    root: PathBuf,
+    pub(super) root: PathBuf,
     pub(super) build: Build,
+    /// If it is an install, what it was given. `build` is the part of that which is still intact.
+    recorded: Option<Build>,
     /// Where each entry starts, with the files end to end.
     starts: Vec<u64>,
 }
 
 impl Unhashed {
-    /// Names everything that cannot be released at once. The updater's own folder is left out, so
-    /// that an install can serve as an old build.
-    pub(super) fn list(root: &Path) -> Result<Self, Error> {
-        let (mut entries, mut refused, mut unread) = (Vec::new(), Vec::new(), vec![String::new()]);
-        while let Some(prefix) = unread.pop() {
-            let folder = root.join(&prefix);
-            for child in fs::read_dir(&folder).to("read", &folder)? {
-                let child = child.to("read", &folder)?;
-                let path = prefix.clone() + &child.file_name().to_string_lossy();
-                match kind_of(&child, &path)? {
-                    _ if path == OWN_FOLDER => {}
-                    Err(reason) => refused.push(format!("{path} {reason}")),
-                    Ok(kind) => {
-                        unread.extend((kind == Kind::Folder).then(|| format!("{path}/")));
-                        entries.push(Entry { path, kind });
-                    }
-                }
-            }
-        }
-        if !refused.is_empty() {
-            refused.sort();
-            return Err(Error::Unreleasable { build: root.into(), reasons: refused });
-        }
-        entries.sort_by(|a, b| a.path.cmp(&b.path));
-        Ok(Self { root: root.into(), entries })
-    }
-
-    pub(super) fn size(&self) -> u64 {
-        self.entries.iter().map(Entry::size).sum()
-    }
-
     pub(super) fn hash(mut self, piece_len: u32, progress: &Progress) -> Result<Tree, Error> {
+        let recorded = self.record.take().map(|(_, build)| build);
+        if let Some(recorded) = &recorded {
+            self.hash_files(recorded.piece_len(), progress)?;
+            self.keep_only_what_matches(recorded);
+        }
+        match &recorded {
+            None => self.hash_files(piece_len, progress)?,
+            Some(recorded) if recorded.piece_len() == piece_len => {}
+            Some(_) => self.hash_files(piece_len, &Progress::silent())?,
+        }
+        let starts = self.entries.iter().scan(0, |end, entry| {
+            *end += entry.size();
+            Some(*end - entry.size())
+        });
+        let starts = starts.collect();
+        let build = Build::new(self.entries.into_iter().map(Arc::new).collect(), piece_len);
+        let build = build.map_err(|reason| Error::Unreleasable {
+            build: self.root.clone(),
+            reasons: vec![reason.to_string()],
+        })?;
+        Ok(Tree { root: self.root, build, recorded, starts })
+    }
+
+    fn hash_files(&mut self, piece_len: u32, progress: &Progress) -> Result<(), Error> {
         let step = u64::from(piece_len);
         self.entries.par_iter_mut().try_for_each(|Entry { path, kind }| {
             let Kind::File { len, pieces, .. } = kind else { return Ok(()) };
@@ -72,26 +62,39 @@ impl Unhashed {
             let hashes: Result<_, Error> =
                 (0..len.div_ceil(step)).into_par_iter().map(hash).collect();
             hashes.map(|hashes| *pieces = hashes)
-        })?;
-        let starts = self.entries.iter().scan(0, |end, entry| {
-            *end += entry.size();
-            Some(*end - entry.size())
-        });
-        let starts = starts.collect();
-        let build = Build::new(self.entries.into_iter().map(Arc::new).collect(), piece_len);
-        let build = build.map_err(|reason| Error::Unreleasable {
-            build: self.root.clone(),
-            reasons: vec![reason.to_string()],
-        })?;
-        Ok(Tree { root: self.root, build, starts })
+        })
+    }
+
+    /// No player has what the game or a tester has rewritten here, so a delta must not read it.
+    fn keep_only_what_matches(&mut self, recorded: &Build) {
+        let as_recorded = |found: &Entry| {
+            let entry = recorded.find(&found.path)?;
+            let is_same = match (&found.kind, &entry.kind) {
+                (Kind::File { .. }, Kind::File { .. }) => found.hashes() == entry.hashes(),
+                (found, recorded) => found == recorded,
+            };
+            is_same.then(|| entry.clone())
+        };
+        self.entries = self.entries.iter().filter_map(as_recorded).collect();
     }
 }
 
 impl Tree {
+    /// What the players of this build were given.
+    pub(super) fn released(&self) -> &Build {
+        self.recorded.as_ref().unwrap_or(&self.build)
+    }
+
     /// Only what was listed at the start has been read, and some of that only once. So a file that
     /// was still being copied would be released cut short, or with zeros for its end.
-    pub(super) fn check_unchanged(&self, progress: &Progress) -> Result<(), Error> {
-        let now = Unhashed::list(&self.root)?.hash(self.build.piece_len(), progress)?.build;
+    pub(super) fn check_unchanged(
+        &self,
+        lister: &Lister,
+        progress: &Progress,
+    ) -> Result<(), Error> {
+        let now = lister.list_new(&self.root)?;
+        super::refuse(&now.root, now.objections.clone())?;
+        let now = now.hash(self.build.piece_len(), progress)?.build;
         let differs = |one: &Build, other: &Build| {
             let entry = one.entries().iter().find(|it| other.find(&it.path) != Some(it))?;
             Some(self.root.join(&entry.path))
@@ -138,24 +141,6 @@ impl Tree {
         }
         Ok(bytes)
     }
-}
-
-/// The inner error ends a sentence about the path.
-fn kind_of(child: &fs::DirEntry, path: &str) -> Result<Result<Kind, &'static str>, Error> {
-    let metadata = child.metadata().to("read", &child.path())?;
-    Ok(if child.file_name().to_str().is_none() {
-        Err("has a name that is not Unicode")
-    } else if metadata.is_symlink() {
-        let target = platform::link_target(&child.path()).to("read", &child.path())?;
-        link_objection(path, &target).map_or(Ok(Kind::Link { target }), Err)
-    } else if metadata.is_dir() {
-        Ok(Kind::Folder)
-    } else if metadata.is_file() {
-        let executable = files::is_executable(&metadata).unwrap_or(false);
-        Ok(Kind::File { len: metadata.len(), executable, pieces: Vec::new() })
-    } else {
-        Err("is not a file, a folder or a link")
-    })
 }
 
 fn read_at(path: &Path, offset: u64, bytes: &mut [u8]) -> Result<(), Error> {

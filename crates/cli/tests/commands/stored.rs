@@ -1,0 +1,178 @@
+//! What earlier releases of patchswarm left on users' disks still opens. See `../stored/README.md`.
+
+use std::fs;
+use std::process::Command;
+
+use patchswarm_runtime::files;
+use patchswarm_trust::{Change, Statement};
+
+use crate::harness::{GENERATION, Launch, Process, ROOT};
+use crate::updates::{assert_holds, release};
+
+const ALL: [&str; 3] = ["5455195", "892281a", "1607d67b"];
+const WITH_RELEASES: [&str; 2] = ["892281a", "1607d67b"];
+
+fn unpacked(commit: &str) -> Launch {
+    println!("stored by {commit}");
+    let mut launch = Launch::new(0, "");
+    let mut tar = Command::new("tar");
+    tar.args(["-xzf", &format!("{ROOT}/crates/cli/tests/stored/{commit}.tar.gz")]);
+    assert!(tar.current_dir(launch.path("")).status().unwrap().success());
+    launch.bytes = launch.read("patch");
+    launch
+}
+
+/// Starts the origin of a stored manifest. Tests cannot share its port, so it is moved first.
+fn origin(launch: &Launch, out: &str, manifest: &str, path: &str) -> Process {
+    let signed = files::read_manifest(&launch.path(&format!("{out}/{manifest}"))).unwrap();
+    let publisher = files::read_key(&launch.path(&format!("{out}/publisher.key"))).unwrap();
+    let address = format!("127.0.0.1:{}", launch.port);
+    let moved = Change::Servers { serial: 1, origins: vec![address.clone()], mirrors: vec![] };
+    let statement = Statement::to_file([&Statement::issue(&signed, &publisher, moved)]);
+    launch.write(&format!("{out}/{manifest}.statement"), statement);
+    let line = format!("origin {out}/{manifest} {path} --key {out}/origin-0.key --json");
+    let mut origin = Process::spawn(launch.command(&format!("{line} --listen {address}")));
+    origin.expect("started");
+    origin
+}
+
+fn line_in(launch: &Launch, name: &str) -> String {
+    files::text(&launch.read(name)).trim().into()
+}
+
+#[test]
+fn keys_identities_and_tickets_are_the_same_today() {
+    for launch in ALL.map(unpacked) {
+        let peer = launch.succeed("identity --state saved.state");
+        assert_eq!(peer, line_in(&launch, "saved.id"));
+        // A ticket is signed over the patch's id, so that is unchanged too.
+        let line = format!("ticket file/patch.manifest {peer} --key file/admission.key");
+        assert_eq!(launch.succeed(&line), line_in(&launch, "saved.ticket"));
+    }
+}
+
+#[test]
+fn an_unfinished_download_goes_on_from_what_it_had() {
+    for commit in ALL {
+        let launch = unpacked(commit);
+        let _origin = origin(&launch, "file", "patch.manifest", "patch");
+        let partial = launch.read("unfinished.partial");
+        let generations = partial.chunks(GENERATION).zip(launch.bytes.chunks(GENERATION));
+        let had = generations.filter(|(found, right)| found == right).count() * GENERATION;
+        assert!(had > 0);
+
+        let line = "get file/patch.manifest --output unfinished --ticket unfinished.ticket";
+        let mut player = launch.start(line);
+        assert_eq!(player.expect("started")["peer"], line_in(&launch, "unfinished.id"));
+        let fetched = player.expect("saved")["swarm_bytes"].as_u64().unwrap() as usize;
+        player.expect_success();
+        launch.assert_is_the_patch("unfinished");
+        assert!(fetched < launch.bytes.len() - had / 2, "it had {had}, and fetched {fetched}");
+    }
+}
+
+#[test]
+fn a_finished_download_needs_nothing_fetched() {
+    for commit in ALL {
+        let launch = unpacked(commit);
+        let _origin = origin(&launch, "file", "patch.manifest", "patch");
+        let mut player =
+            launch.start("get file/patch.manifest --output saved --ticket saved.ticket");
+        assert_eq!(player.expect("saved")["swarm_bytes"], 0);
+        player.expect_success();
+        launch.assert_is_the_patch("saved");
+    }
+}
+
+#[test]
+fn a_folder_is_served_and_fetched() {
+    for commit in ALL {
+        let launch = unpacked(commit);
+        let _origin = origin(&launch, "folder", "patch.manifest", "v1");
+        launch.start("get folder/patch.manifest --output copy").expect_success();
+        assert_holds(&launch, "copy", "v1");
+    }
+}
+
+#[test]
+fn a_proof_convicts_only_unaltered_and_its_holder_keeps_the_culprit_out() {
+    for commit in ALL {
+        let launch = unpacked(commit);
+        let mut proofs = fs::read_dir(launch.path("polluted/state/evidence")).unwrap();
+        let name = proofs.next().unwrap().unwrap().file_name().into_string().unwrap();
+        let (proof, culprit) = (format!("polluted/state/evidence/{name}"), &name[..64]);
+        let verify = "evidence verify polluted/patch.manifest";
+        assert!(launch.succeed(&format!("{verify} {proof}")).starts_with(culprit));
+
+        // The block's signature follows the label, the signer, the ticket, the generation and the coefficients.
+        let mut altered = launch.read(&proof);
+        altered[19 + 32 + 97 + 1 + 32 + 5] ^= 1;
+        launch.write("altered", altered);
+        launch.fail(&format!("{verify} altered"), 10, "convicts nobody");
+
+        let options = "--state polluted/state --ticket polluted/ticket";
+        let mut player =
+            launch.start(&format!("get polluted/patch.manifest --output out {options}"));
+        assert_eq!(player.expect("progress")["expelled"], 1);
+        assert!(launch.has(&proof));
+    }
+}
+
+#[test]
+fn statements_still_hold_beside_a_manifest_and_in_a_state_folder() {
+    for commit in WITH_RELEASES {
+        let launch = unpacked(commit);
+        launch.start("get withdrawn/patch.manifest --output out").expect_failure(11, "it crashes");
+
+        fs::copy(launch.path("withdrawn/patch.manifest"), launch.path("alone")).unwrap();
+        let mut origin = launch.start("origin alone patch --key withdrawn/origin-0.key");
+        assert_eq!(origin.expect("withdrawn")["reason"], "it crashes");
+
+        let manifest = files::read_manifest(&launch.path("alone")).unwrap();
+        let amendment = patchswarm_runtime::read_statements(launch.path("amendment")).unwrap();
+        assert_eq!(
+            manifest.amended_by_any(&amendment).terms().origins[0].address,
+            "localhost:7400"
+        );
+    }
+}
+
+#[test]
+fn an_install_is_verified_and_then_updated_by_a_stored_release() {
+    for commit in WITH_RELEASES {
+        let launch = unpacked(commit);
+        launch.succeed("verify r1/public/release.manifest --install game");
+        let installed = patchswarm_update::installed(&launch.path("game")).unwrap().unwrap();
+        assert_eq!(
+            (&*installed.version, &*installed.product, installed.pinned),
+            ("v1", "game", true)
+        );
+
+        let _origin = origin(&launch, "r2", "public/release.manifest", "r2/public");
+        for install in ["game", "fresh"] {
+            let line = format!("update r2/public/release.manifest --install {install}");
+            launch.start(&line).expect_success();
+            assert_holds(&launch, install, "v2");
+        }
+        assert_eq!(launch.read("game/save"), b"mine\n");
+    }
+}
+
+#[test]
+fn an_install_keeps_its_pin_and_takes_a_release_of_today() {
+    for commit in WITH_RELEASES {
+        let launch = unpacked(commit);
+        release(&launch, "v2", "--open --product game --out stranger");
+        let update =
+            |out| launch.start(&format!("update {out}/public/release.manifest --install game"));
+        update("stranger").expect_failure(3, &line_in(&launch, "publisher.id"));
+
+        let printed =
+            release(&launch, "v2", "--open --product game --keys r1 --from game --out r3");
+        assert!(printed.contains("drops      data/dropped") && !printed.contains("save"));
+        let _origin = origin(&launch, "r3", "public/release.manifest", "r3/public");
+        update("r3").expect_success();
+        assert_holds(&launch, "game", "v2");
+        assert_eq!(launch.read("game/save"), b"mine\n");
+    }
+}

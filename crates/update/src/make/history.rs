@@ -1,0 +1,126 @@
+//! What a release knows of those before it: the mistakes that this shows, and what has been dropped.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use patchswarm_trust::ENTRIES_MAX;
+
+use super::listing::Unhashed;
+use super::tree::Tree;
+use super::{Recipe, name_of};
+use crate::format::{Build, DROPPED_MAX, Entry, Index, Kind};
+use crate::{Error, Mistake};
+
+/// Every player fetches the index, and dropped files matter only to one who has lost its record. This
+/// holds about 40,000 of them. The oldest are forgotten first.
+const DROPPED_LEN_MAX: usize = 4 << 20;
+
+impl Recipe {
+    /// The release before this one, unless it is of another product.
+    pub fn predecessor(&self) -> Option<&Index> {
+        let earlier = self.earlier.as_ref()?.index();
+        (earlier.product == self.product).then_some(earlier)
+    }
+
+    /// Those that show before anything is hashed.
+    pub(super) fn plain_mistakes(&self, new: &Unhashed, old: &[Unhashed]) -> Vec<Mistake> {
+        let mut mistakes = Vec::from_iter((new.size() == 0).then_some(Mistake::EmptyBuild));
+        let empty = old.iter().filter(|it| it.size() == 0);
+        mistakes.extend(empty.map(|it| Mistake::EmptyOldBuild(it.root.display().to_string())));
+
+        let earlier = self.earlier.iter().map(|it| it.index());
+        let installs = old.iter().filter_map(|it| it.record.as_ref()).map(|(it, _)| it);
+        let known = (earlier.map(|it| (&it.version, &it.product, it.number)))
+            .chain(installs.map(|it| (&it.version, &it.product, it.number)));
+        for (version, product, number) in known {
+            let earlier = format!("the earlier release {version}");
+            if *product == self.product {
+                mistakes.extend(
+                    (self.number < number).then_some(Mistake::LowerNumber { earlier, number }),
+                );
+            } else if self.product.is_empty() {
+                mistakes.push(Mistake::NoProduct { earlier, product: product.clone() });
+            } else {
+                tracing::warn!(
+                    "{earlier} is of the product {product:?}, so this is no update for its players"
+                );
+            }
+        }
+        mistakes
+    }
+
+    /// A mistake for each earlier build that the new one is not the next version of.
+    pub(super) fn unrelated(&self, index: &Index, old: &[Tree]) -> Vec<Mistake> {
+        let earlier =
+            self.predecessor().map(|it| (format!("the earlier release {}", it.version), &it.build));
+        let old =
+            old.iter().map(|it| (format!("the old build {}", name_of(&it.root)), it.released()));
+        let unrelated = earlier
+            .into_iter()
+            .chain(old)
+            .filter(|(_, build)| !index.follows(build.entries().iter().map(|it| &**it)));
+        unrelated.map(|(name, _)| Mistake::Unrelated(name)).collect()
+    }
+
+    pub(super) fn refuse_unless_forced(&self, mistakes: Vec<Mistake>) -> Result<(), Error> {
+        if !mistakes.is_empty() && !self.force {
+            return Err(Error::Mistakes(mistakes));
+        }
+        mistakes.iter().for_each(|mistake| tracing::warn!("forced, although {mistake}"));
+        Ok(())
+    }
+
+    /// See [`Index::dropped`]. They take at most `room` bytes of the index.
+    pub(super) fn dropped(&self, new: &Build, old: &[Tree], room: usize) -> Vec<Build> {
+        let mut list = DroppedList::new(new, room.min(DROPPED_LEN_MAX));
+        let earlier = self.predecessor();
+        earlier.iter().for_each(|it| list.add(&it.build, |_| true));
+        old.iter().for_each(|it| list.add(it.released(), |_| true));
+        if let Some(earlier) = earlier {
+            // Older versions of its own files. An earlier program let a tester's files in here too.
+            let is_own = |path: &str| earlier.build.find(path).is_some();
+            earlier.payloads.iter().for_each(|it| list.add(&it.from, is_own));
+            earlier.dropped.iter().for_each(|it| list.add(it, |_| true));
+        }
+        list.builds
+    }
+}
+
+/// Gathers each dropped file once, until a limit is reached.
+struct DroppedList<'a> {
+    new: &'a Build,
+    builds: Vec<Build>,
+    listed: HashSet<&'a Entry>,
+    bytes_left: usize,
+    entries_left: usize,
+}
+
+impl<'a> DroppedList<'a> {
+    fn new(new: &'a Build, bytes_left: usize) -> Self {
+        let (builds, listed) = Default::default();
+        Self { new, builds, listed, bytes_left, entries_left: ENTRIES_MAX }
+    }
+
+    fn add(&mut self, old: &'a Build, is_wanted: impl Fn(&str) -> bool) {
+        let mut by_path = BTreeMap::new();
+        for entry in old.entries() {
+            let path = entry.path.as_str();
+            if self.new.find(path).is_none() && is_wanted(path) && self.listed.insert(entry) {
+                by_path.insert(path, entry.clone());
+                for folder in path.match_indices('/').map(|(at, _)| &path[..at]) {
+                    let entry = || Arc::new(Entry { path: folder.into(), kind: Kind::Folder });
+                    by_path.entry(folder).or_insert_with(entry);
+                }
+            }
+        }
+        let entries = Vec::from_iter(by_path.into_values().map_while(|entry| {
+            self.bytes_left = self.bytes_left.checked_sub(entry.packed_len(old.piece_len()))?;
+            self.entries_left = self.entries_left.checked_sub(1)?;
+            Some(entry)
+        }));
+        if !entries.is_empty() && self.builds.len() < DROPPED_MAX {
+            let build = Build::new(entries, old.piece_len());
+            self.builds.push(build.expect("part of a build, with its folders, is a build"));
+        }
+    }
+}

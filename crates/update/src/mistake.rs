@@ -1,0 +1,23 @@
+//! What `release` refuses unless it is forced.
+
+/// What would reach every player if it were released. [`Recipe::force`](crate::Recipe::force) overrides each.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message is its documentation")]
+pub enum Mistake {
+    #[error("the build has no files, or only empty ones; check the job that made it")]
+    EmptyBuild,
+    #[error("the old build {0} has no files, so nobody could use a delta from it; check --from")]
+    EmptyOldBuild(String),
+    #[error(
+        "the build keeps too little of {0}, whose files players would lose; for another game or an \
+         add-on give a --product of its own, and for this game give its latest release to --keys and \
+         only its own builds to --from"
+    )]
+    Unrelated(String),
+    #[error(
+        "{earlier} has --product {product:?}, and its players would refuse a release without it"
+    )]
+    NoProduct { earlier: String, product: String },
+    #[error("{earlier} has the number {number}, and its players would refuse a lower --number")]
+    LowerNumber { earlier: String, number: u64 },
+}

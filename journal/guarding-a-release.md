@@ -1,0 +1,52 @@
+# Guarding a release, and opening what users stored
+
+Trying the product as a studio would showed that `release` signed anything. An empty folder, a language pack or a played copy reached every player with exit code 0.
+[The manual](../docs/updates.md#mistakes-that-it-refuses) has the rules that came of it. This page has the reasons.
+
+## Telling the next release from another game
+
+The README's commands give no `--product`, no `--keys` and no pin, so two releases of one game may share nothing but their files.
+
+| option | why not, or why |
+| --- | --- |
+| Require `--product`. | It breaks every script that follows the README, and an add-on that is built by the game's script has the game's product. |
+| A random product that `--keys` inherits. | Without `--keys` each release would be another game. With it, an add-on inherits the game's. |
+| Compare the files. | Chosen. It needs nothing from the studio, and works for old releases. It is a guess, so it has an override. |
+
+`release` and `update` call one function, `Index::follows`, so a release that passes at the studio does not fail at a player who has the build that it was compared with.
+A player may have a much older one. So a file that the index lists as dropped counts as kept: `release` lists it only after that loss has passed its guard.
+The first idea was to carry the override on from release to release. That would have switched off the players' guard for good. Now `replaces` is set only in a release
+whose files failed the comparison, and `--force` for a lower number does not set it.
+
+The comparison runs after the deltas are made, since a small delta shows kinship where every file was renamed. A refusal then wastes the work, but only a mistake pays that.
+All that shows in the listings is told before any hashing.
+
+Not caught: two games whose files have the same names, and a folder of only the changed files that holds over half of the game's bytes. The `drops` lines show the second.
+
+## Old builds
+
+Whatever lay in `--from` counted as the game's, so a tester's save became a dropped file. An install's record says what the game is, so only those paths are read. A listed file that
+differs from the record is left out too, since no player has those bytes. An install that has lost its record is refused. A played copy that never had one cannot be told from a build:
+there the `drops` lines are the only warning. A release's folder could have been unpacked and used. It is refused instead, since `update` already turns one into a build.
+
+## Formats
+
+- **The salt** is passed in, so tests and the simulator keep their ids. It replaces a search for withdrawals beside the keys, which [could not be complete](bugs/releasing-again-gave-the-withdrawn-release.md).
+- **The new fields follow the old ones**, so all four manifest formats share one body. The contents have a length, so a reader can check the signature of a kind that it does not know, and say "update" and not "damaged".
+- **Nothing was added to an entry**, since installs store entries. A later flag or part can be an addition with one value for each entry.
+- **5455195** used the numbers 1 and 2 for a shorter body. A migration is impossible, since the id is the hash of the signed bytes, and tickets and proofs name it. The reader tries both layouts, and the signature decides.
+  Its proofs had the same fault: one label, and two layouts. Their older signature counts only under such a manifest.
+
+[The stored files](../crates/cli/tests/stored/README.md) were made by the old programs themselves, since a test that rebuilds an old format by hand shares its author's mistakes.
+
+## Text
+
+One reader from `encoding_rs_io` decodes files and standard input. It goes by the byte order mark alone. Taking keys in UTF-16 opened a new hole, which is closed too: the search
+for secret keys in a build would have passed over such a key.
+
+## The index's limit
+
+Its length depends on which old files differ, which only hashing shows. Refusing by the upper bound would refuse a large game with many small deltas. So it is checked three times:
+by lengths before hashing, by hashes before compressing, and exactly at the end.
+
+`DiskRots` now tests the counter, and not its increase. `x > 0 unless x offset 15m` would have cleared by itself, but misses a server that finds rot at each start.
