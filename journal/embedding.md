@@ -24,7 +24,7 @@ By hand, a project that names us by `--git`, and resolves every version afresh, 
 ## iroh 1.7
 
 We moved from iroh 1.4.1 and noq 1.6 to 1.7.0 of both. Our changes applied as they were. The new release touches none of the lines that we mend, so **no patch became needless**.
-The changes are now [a series](../vendor/README.md), and a test shows that `vendor/` is the releases plus exactly that.
+The changes are now a series of patches, and a test shows that `vendor/` is the releases plus exactly that.
 
 - iroh-relay's `server` feature now turns on ML-KEM for every connection of the program. That would add over 1 KB to each direction of a handshake that we had
   [cut to 2.4 KB](opening-a-link.md). We found it in the lock file's new entries, and turned it off.

@@ -40,7 +40,7 @@ With 24 players on uplinks of 0.5 and 1.25 Mbit/s, 18 of them arriving at once, 
 | The first packet each way, which RFC 9000 has padded | 2,484 | Kept: it bounds amplification, and shows that the path carries QUIC |
 | The rest of TLS, its tickets, and a dozen small packets | 1,600 | Kept |
 
-None of it can be configured: iroh refuses fewer than nine paths or eight addresses, and always asks for a round. So these are four small changes to [our copy of noq](../vendor/README.md).
+None of it can be configured: iroh refuses fewer than nine paths or eight addresses, and always asks for a round. So these are four small changes to our copy of noq.
 
 **What we gave up.** A link that was dialled directly no longer looks for a better direct path, as between two machines of one network that met by their public addresses.
 And RFC 9000 wants an answer padded once the address is proven. We pad only if the challenge was, since only then is the sender testing the path's size.

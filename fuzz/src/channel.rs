@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use arbitrary::Arbitrary;
 use bytes::Bytes;
-use patchswarm_net::channel::{Arrival, Channel, Path};
+use patchswarm_net::channel::{Arrival, Channel, PathFacts};
 use patchswarm_net::wire::{Ack, Part, Piece};
 use patchswarm_pacing::Lane;
 
@@ -44,7 +44,7 @@ pub enum Hostile {
 
 pub fn run(steps: Vec<Step>) {
     let (mut now, secret) = (Instant::now(), [[1; 32], [2; 32]]);
-    let path = Path { round_trip: Duration::from_millis(40), packet_max: 1472 };
+    let path = PathFacts { round_trip: Duration::from_millis(40), packet_max: 1472 };
     let [mut victim, mut neighbour] =
         [true, false].map(|is_caller| Channel::new(&secret, is_caller, [FRAME_MAX; 3], path, now));
     let (mut arrivals, mut has_taken) = (Vec::new(), false);
@@ -80,7 +80,7 @@ pub fn run(steps: Vec<Step>) {
             Step::Wait(ms) => now += Duration::from_millis(ms.into()) / 16,
             Step::ChangePath(ms, size) => {
                 let round_trip = Duration::from_millis(ms.into());
-                victim.change_path(Path { round_trip, packet_max: size.into() }, now);
+                victim.change_path(PathFacts { round_trip, packet_max: size.into() }, now);
             }
             Step::HasMemory(has_memory) => victim.set_has_memory(has_memory),
             Step::StopReceiving => victim.stop_receiving(),

@@ -64,7 +64,7 @@ fn on_panic(panic: &PanicHookInfo) {
         job.panic.get_or_init(|| panic.to_string());
         job.controls().stop();
     }
-    // A second panic may come from a destructor, as one of noq's does on a poisoned lock, and Rust
+    // A second panic may come from a destructor, as from one that finds a lock poisoned, and Rust
     // would then abort. Losing one thread is the lesser harm.
     while HAS_PANICKED.replace(true) {
         thread::park();

@@ -1,19 +1,17 @@
-//! The QUIC attackers of `tools/siege`: the link tests' own callers, aimed at a real peer.
+//! The handshake's attackers of `tools/siege`: the link tests' own callers, aimed at a real peer.
 //!
 //! It calls until it is killed, and prints each deed's name as it is done.
 
-#[path = "../tests/links/quic/caller.rs"]
-#[allow(dead_code, reason = "only the tests can open many paths")]
+#[path = "../tests/links/handshakes/caller.rs"]
 mod caller;
-#[path = "../tests/links/quic/tls.rs"]
-#[allow(dead_code, reason = "the tests also play a server")]
-mod tls;
 
 use std::{net::SocketAddr, thread, time::Duration};
 
 use clap::Parser;
+use hex::FromHex;
+use patchswarm_net::{handshake::VERSION, wire::Part};
 
-use self::caller::{Caller, SLOW, Victim};
+use self::caller::{Answered, Caller, Victim, visit};
 
 #[derive(Parser)]
 struct Args {
@@ -21,49 +19,45 @@ struct Args {
     patch: String,
     /// Where the victim listens
     victim: SocketAddr,
-    /// An address that the victim is asked to probe
-    third_party: SocketAddr,
+    /// The victim's peer id, in hex
+    key: String,
 }
 
 fn main() -> anyhow::Result<()> {
-    let Args { patch, victim, third_party } = Args::parse();
-    let patch = data_encoding::HEXLOWER.decode(patch.as_bytes())?;
-    let victim = &Victim { address: victim, alpn: [b"patchswarm/2/", &patch[..]].concat() };
-    let stall = || {
-        Caller::stall(victim);
-        println!("stalled handshakes");
-    };
-    let visit = || {
-        if Caller::visit(victim, SLOW) {
-            println!("links closed with a long goodbye");
-        }
-    };
+    let Args { patch, victim, key } = Args::parse();
+    let alpn = [format!("patchswarm/{VERSION}/").into_bytes(), hex::decode(patch)?].concat();
+    let victim = &Victim { address: victim, key: FromHex::from_hex(key)?, alpn };
     thread::scope(|scope| {
-        scope.spawn(|| repeat(stall));
-        scope.spawn(|| repeat(|| misuse_paths(victim, third_party)));
-        (0..4).for_each(|_| _ = scope.spawn(|| repeat(visit)));
+        scope.spawn(|| repeat("stalled handshakes", || Caller::new(victim).stall()));
+        scope.spawn(|| repeat("calls that are repeated", || repeat_call(victim)));
+        scope.spawn(|| repeat("pings with gaps", || leave_gaps(victim)));
+        for _ in 0..4 {
+            scope.spawn(|| repeat("links closed at once", || visit(victim).then_some(())));
+        }
     });
     Ok(())
 }
 
-/// A caller panics where a test would fail, as when the victim has no place for it.
-fn repeat(attack: impl Fn() + Sync) {
+fn repeat(deed: &str, attack: impl Fn() -> Option<()>) {
     loop {
-        thread::scope(|scope| scope.spawn(&attack).join().ok());
+        attack().inspect(|()| println!("{deed}"));
         thread::sleep(Duration::from_millis(20));
     }
 }
 
-fn misuse_paths(victim: &Victim, third_party: SocketAddr) {
-    let mut caller = Caller::dial(victim, &[]);
-    // A real peer answers too little for more paths to open.
-    assert!(caller.finish_handshake());
-    let paths = [noq_proto::PathId::ZERO];
-    caller.reach_out(&[third_party]);
+fn repeat_call(victim: &Victim) -> Option<()> {
+    let Answered { caller, .. } = Caller::new(victim).call()?;
+    (0..20).try_for_each(|_| caller.socket.send(&caller.call).ok().map(drop))
+}
+
+fn leave_gaps(victim: &Victim) -> Option<()> {
+    let mut linked = Caller::new(victim).call().filter(Answered::finish)?;
     for round in 0..4_000 {
-        let pings = caller.pings(&paths);
-        pings.iter().filter(|_| round % 70 == 0).for_each(|ping| caller.send(ping));
+        let ping = linked.packet(&Part::Ping(0));
+        if round % 70 == 0 {
+            linked.caller.socket.send(&ping).ok()?;
+        }
     }
-    println!("pings with gaps, and addresses to probe");
     thread::sleep(Duration::from_secs(1));
+    Some(())
 }

@@ -30,7 +30,7 @@ const UNPACED_DEBT_MAX: Duration = Duration::from_millis(50);
 /// send acknowledgements, and a flood of a moment must not silence the uplink for minutes.
 const UNPACED_DEBT_MAX_AT_LIMIT: Duration = Duration::from_secs(1);
 /// The allowances grow by these bytes, so that a slow uplink can make room for a handshake.
-/// Each end of a direct link sends a little less. Through a relay, the meter finds the rest.
+/// It is what each end sends in a handshake and its greeting, with room to spare.
 pub(crate) const HANDSHAKE_BYTES: f64 = 2_700.0;
 
 pub(crate) struct Budget {
@@ -129,8 +129,8 @@ impl Budget {
         Duration::from_secs_f64(HANDSHAKE_BYTES / self.estimator.speed())
     }
 
-    /// Makes room for a handshake, or says how long until there is some. QUIC sends a handshake without
-    /// asking, so it starts only when Control could still follow it. Otherwise a peer whose
+    /// Makes room for a handshake, or says how long until there is some. A handshake's datagrams are not
+    /// paced, so it starts only when Control could still follow it. Otherwise a peer whose
     /// messages are late dials more, and none ever leaves again.
     pub(crate) fn begin_handshake(&mut self) -> Result<(), Duration> {
         let wait = self.bucket.debt(self.now).saturating_sub(CONTROL_OVERDRAFT);

@@ -1,10 +1,8 @@
 //! Shares the places for handshakes, and the uplink that they take, among the addresses that call.
 //!
-//! Only an address that has answered a Retry is charged, or a forger could keep another's out. All
-//! the others count as one, and are asked for that proof as soon as anything is scarce.
+//! A caller gets here only once it has proved its address, so a forger cannot keep another's out.
 
 use std::{
-    net::IpAddr,
     num::NonZero,
     sync::{
         Arc,
@@ -13,21 +11,16 @@ use std::{
     time::Instant,
 };
 
-use iroh::{RelayUrl, TransportAddr};
 use lru::LruCache;
 use patchswarm_pacing::{Bucket, HandshakePrice};
 
-use crate::{budget::HANDSHAKE_BYTES, nat};
+use crate::path::Source;
 
-/// QUIC sends its answer twice more to a caller that goes no further, so that costs as much again as these.
+/// What we repeat for a caller that falls silent once it is linked, in handshakes.
 const REPEATS: u32 = 2;
 
 pub(crate) struct Callers {
-    unproven: Share,
-    /// Forged source addresses can hold only so many places, as can the calls that piled up while
-    /// we were paused.
-    unproven_max: usize,
-    proven: LruCache<Source, (Share, Bucket<Instant>)>,
+    sources: LruCache<Source, (Share, Bucket<Instant>)>,
     uplink: Bucket<Instant>,
     extras: Extras,
 }
@@ -41,14 +34,13 @@ impl Extras {
         self.0.load(Relaxed)
     }
 
-    pub(crate) fn on_unfinished(&self) {
+    pub(crate) fn on_silent_link(&self) {
         self.0.fetch_add(REPEATS, Relaxed);
     }
 
-    /// A caller can draw as many repeats, and then finish after all.
-    pub(crate) fn on_finished(&self, sent_bytes: u64) {
-        let cost = (sent_bytes as f64 / HANDSHAKE_BYTES).round() as u32;
-        self.0.fetch_add(cost.saturating_sub(1).min(REPEATS), Relaxed);
+    /// A caller has had its answer once more.
+    pub(crate) fn on_repeat(&self) {
+        self.0.fetch_add(1, Relaxed);
     }
 }
 
@@ -64,63 +56,26 @@ pub(crate) struct Room {
     pub(crate) price: Option<HandshakePrice>,
 }
 
-pub(crate) enum Verdict {
-    Answer(Share),
-    AskForProof,
-    Ignore,
-}
-
-/// What a caller cannot change at will. Keys at another's relay cost nothing.
-#[derive(PartialEq, Eq, Hash)]
-enum Source {
-    Subscriber(Option<IpAddr>),
-    Relay(RelayUrl),
-}
-
 impl Callers {
     pub(crate) fn new(links_max: usize, extras: Extras, now: Instant) -> Self {
         Self {
-            unproven: Share::default(),
-            unproven_max: links_max.div_ceil(16),
-            proven: LruCache::sparse(NonZero::<usize>::MIN.saturating_add(4 * links_max)),
+            sources: LruCache::sparse(NonZero::<usize>::MIN.saturating_add(4 * links_max)),
             uplink: Bucket::new(now),
             extras,
         }
     }
 
     /// An address may hold no more places than are left, so it leaves half for the next.
-    pub(crate) fn judge(
-        &mut self,
-        proven: Option<&TransportAddr>,
-        room: Room,
-        now: Instant,
-    ) -> Verdict {
+    pub(crate) fn admit(&mut self, source: Source, room: Room, now: Instant) -> Option<Share> {
         let repeats = self.extras.0.swap(0, Relaxed);
         if let Some(price) = room.price {
             (0..repeats).for_each(|_| price.charge(&mut self.uplink, now));
         }
-        let is_scarce = room.price.is_some_and(|price| price.is_scarce(&self.uplink, now));
-        let Some(remote) = proven else {
-            if is_scarce || held(&self.unproven) >= self.unproven_max.min(room.places) {
-                return Verdict::AskForProof;
-            }
-            room.price.inspect(|price| price.charge(&mut self.uplink, now));
-            return Verdict::Answer(self.unproven.clone());
-        };
         let fresh = || (Share::default(), Bucket::new(now));
-        let (share, turns) = self.proven.get_or_insert_mut(Source::of(remote), fresh);
+        let (share, turns) = self.sources.get_or_insert_mut(source, fresh);
         let has_room = held(share) < room.places
             && room.price.is_none_or(|price| price.take(&mut self.uplink, turns, now));
-        if has_room { Verdict::Answer(share.clone()) } else { Verdict::Ignore }
-    }
-}
-
-impl Source {
-    fn of(remote: &TransportAddr) -> Self {
-        match remote {
-            TransportAddr::Relay(url) => Self::Relay(url.clone()),
-            _ => Self::Subscriber(nat::socket_address(remote).map(|it| nat::subscriber(it.ip()))),
-        }
+        has_room.then(|| share.clone())
     }
 }
 
@@ -134,13 +89,8 @@ mod tests {
 
     use super::*;
 
-    /// A caller that answers a Retry, if it gets one.
     fn call(callers: &mut Callers, host: u8, room: Room, now: Instant) -> Option<Share> {
-        let remote = TransportAddr::Ip(([192, 0, 2, host], rand::random()).into());
-        [None, Some(&remote)].into_iter().find_map(|it| match callers.judge(it, room, now) {
-            Verdict::Answer(share) => Some(share),
-            _ => None,
-        })
+        callers.admit(Source::Address([192, 0, 2, host].into()), room, now)
     }
 
     #[test]
@@ -185,7 +135,7 @@ mod tests {
         for tick in 0..3_000 {
             now += Duration::from_millis(20);
             if tick >= 150 && answered[tick - 150] {
-                callers.extras.on_unfinished();
+                (0..2).for_each(|_| callers.extras.on_repeat());
             }
             answered.push(call(&mut callers, 1, room, now).is_some());
         }

@@ -1,7 +1,7 @@
 //! One link's frames, carried reliably in sealed packets of our own. It has no socket or clock.
 //!
-//! QUIC opens the link, keeps its paths and closes it. Its streams could carry the frames too, but
-//! at twice the processor time: `journal/packets-beside-quic.md` has the figures.
+//! QUIC's streams could carry the frames too, but at twice the processor time:
+//! `journal/packets-beside-quic.md` has the figures.
 
 mod answers;
 mod arrivals;
@@ -39,6 +39,8 @@ use crate::wire::{self, Note, PACKET_HEADERS, Part};
 
 /// A link that has sent nothing for this long sends a ping, which shows a new address if it has one.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// A link that has heard nothing for this long is over. That allows for two lost pings.
+const IDLE_MAX: Duration = Duration::from_secs(15);
 /// Credit that has grown by this fraction of its window is worth a packet of its own.
 const CREDIT_ALONE: usize = 4;
 
@@ -49,6 +51,7 @@ pub struct Channel {
     opening: Arc<Key>,
     next_number: u32,
     sent_at: Instant,
+    heard_at: Instant,
     outboxes: [Outbox; 3],
     flight: Flight,
     /// Whether Evidence and Bulk may begin another frame.
@@ -65,7 +68,7 @@ pub struct Channel {
 
 /// What a channel must know of the path that its packets take.
 #[derive(Clone, Copy, Debug)]
-pub struct Path {
+pub struct PathFacts {
     /// As far as it is known.
     pub round_trip: Duration,
     /// The largest UDP payload that is worth trying.
@@ -79,10 +82,10 @@ pub enum Arrival {
     Frame(Lane, Bytes),
     /// A note.
     Note(Note),
-    /// The other end doubts our address.
-    Challenged,
     /// The answer to a challenge.
     Response(u64),
+    /// The other end has forgotten the link.
+    Closed,
 }
 
 /// Whether the other end has ever acknowledged anything.
@@ -109,7 +112,7 @@ impl Channel {
         secret: &Secret,
         is_caller: bool,
         frame_max: [usize; 3],
-        path: Path,
+        path: PathFacts,
         now: Instant,
     ) -> Self {
         Self {
@@ -117,6 +120,7 @@ impl Channel {
             opening: Key::new(&secret[usize::from(is_caller)]),
             next_number: 0,
             sent_at: now,
+            heard_at: now,
             outboxes: Lane::ALL.map(Outbox::new),
             flight: Flight::new(path.round_trip, path.packet_max, now),
             has_memory: true,
@@ -156,11 +160,6 @@ impl Channel {
     /// The mean round trip, queues included.
     pub fn round_trip(&self) -> Duration {
         self.flight.round_trip
-    }
-
-    /// Starts afresh with the round trip, the window and the packet size.
-    pub fn change_path(&mut self, path: Path, now: Instant) {
-        self.flight.change_path(path.round_trip, path.packet_max, now);
     }
 
     /// Queues a frame, given in two parts, or hands it back if the lane is full.
@@ -271,6 +270,7 @@ impl Channel {
                 Part::Ping(_) => ack_delay = Some(Duration::ZERO),
                 Part::Challenge(token) => challenge = Some(token),
                 Part::Response(token) => arrivals.push(Arrival::Response(token)),
+                Part::Close => arrivals.push(Arrival::Closed),
             }
         }
         let asks = ack_delay.is_some() || challenge.is_some();
@@ -278,7 +278,7 @@ impl Channel {
             (ack_delay, challenge) = (ack_delay.and(Some(LATE_ACK_DELAY)), None);
         }
         self.owes_response = challenge.or(self.owes_response);
-        arrivals.extend(challenge.map(|_| Arrival::Challenged));
+        self.heard_at = now;
         self.flight.traffic.received_bytes += (len + PACKET_HEADERS) as u64;
         let is_newest = number >= self.arrivals.end();
         self.flight.traffic.missed_packets += u64::from(number.saturating_sub(self.arrivals.end()));
@@ -322,6 +322,9 @@ impl Channel {
         let totals = Totals { received_bytes, frame_bytes, sent_packets };
         if self.waste.is_excessive(totals, self.held(), now) {
             return Err(Misuse::FLOOD);
+        }
+        if now - self.heard_at > IDLE_MAX {
+            return Err(Misuse("the other end has fallen silent"));
         }
         match self.next_number < PACKETS_MAX {
             true => Ok(()),

@@ -16,7 +16,4 @@ pub enum BindError {
         /// The system's reason.
         reason: String,
     },
-    /// Anything else.
-    #[error("cannot start the network: {0}")]
-    Transport(String),
 }

@@ -166,11 +166,6 @@ impl Reporter {
         self.swarms()[swarm].send(event, None);
     }
 
-    /// For a dial that got as far as a number for its link.
-    pub(crate) fn report_failed_dial(&self, link: u64, peer: [u8; 32]) {
-        self.report_to(swarm_of(link), Event::DialFailed { peer });
-    }
-
     pub(crate) fn report_holding(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
         match event {
             Event::Linked { link, .. }

@@ -2,34 +2,45 @@
 
 use std::{
     collections::HashMap,
+    num::NonZero,
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
 
-use iroh::{Endpoint, PublicKey, endpoint::Connection};
+use lru::LruCache;
 use tokio::sync::{Semaphore, broadcast};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Config,
     callers::Extras,
     event::Reporter,
+    handshake::Identity,
     lines::{Line, Lines},
+    locks::lock,
     nat::Nat,
     pacer::Pacer,
+    path::{Key, Path},
+    transport::Transport,
+    wire::PACKET_HEADERS,
 };
 
-/// A handshake sends 2.5 KB, or 10 through a relay, that the pacer cannot hold back. Twenty at once
-/// would overflow a slow uplink's buffer, and most would fail.
+/// A handshake sends 2 KB that the pacer cannot hold back. Twenty at once would overflow a slow
+/// uplink's buffer, and most would fail.
 const DIALS_AT_ONCE: usize = 3;
 
 /// A dial that falls further behind than this merely goes on.
 const ANSWERS_KEPT: usize = 32;
 
+/// More than a manifest has origins.
+const OTHER_VERSIONS_MAX: NonZero<usize> = NonZero::new(256).unwrap();
+
 /// No code holds a lock across an `await`.
 pub(crate) struct Host {
-    pub(crate) endpoint: Endpoint,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) identity: Identity,
     pub(crate) config: Arc<Config>,
     pub(crate) reporter: Reporter,
     pub(crate) nat: Arc<Nat>,
@@ -38,30 +49,47 @@ pub(crate) struct Host {
     /// One permit for each dial that has just begun.
     pub(crate) dialling: Semaphore,
     /// Names each peer that a dial has got through to, and the swarm.
-    pub(crate) answered: broadcast::Sender<(usize, [u8; 32])>,
+    pub(crate) answered: broadcast::Sender<(usize, Key)>,
+    /// Our calls that wait for an answer, by their numbers.
+    pub(crate) calls: Mutex<HashMap<u64, tokio::sync::mpsc::Sender<Vec<u8>>>>,
+    /// The peers whose latest answer to a call came from another version of the protocol.
+    pub(crate) other_versions: Mutex<LruCache<Key, ()>>,
     pub(crate) extras: Extras,
     next_link: AtomicU64,
     pub(crate) lines: Arc<Lines>,
-    connections: Mutex<HashMap<u64, Connection>>,
+    neighbours: Mutex<HashMap<u64, Neighbour>>,
+}
+
+/// The other end of a link that is up.
+#[derive(Clone)]
+pub(crate) struct Neighbour {
+    pub(crate) peer: Key,
+    pub(crate) dialled: bool,
+    pub(crate) by_udp: bool,
+    /// Cancelled when the link has closed.
+    pub(crate) closed: CancellationToken,
 }
 
 impl Host {
     pub(crate) fn new(
-        endpoint: Endpoint,
+        transport: Arc<Transport>,
         config: Arc<Config>,
         nat: Arc<Nat>,
         reporter: Reporter,
         lines: Arc<Lines>,
     ) -> Self {
         Self {
-            endpoint,
+            transport,
+            identity: Identity::new(&config.secret),
             places: Arc::new(Semaphore::new(config.links_max)),
             dialling: Semaphore::new(DIALS_AT_ONCE),
             answered: broadcast::Sender::new(ANSWERS_KEPT),
+            calls: Mutex::default(),
+            other_versions: Mutex::new(LruCache::sparse(OTHER_VERSIONS_MAX)),
             extras: Extras::default(),
             next_link: AtomicU64::new(0),
             lines,
-            connections: Mutex::default(),
+            neighbours: Mutex::default(),
             config,
             nat,
             reporter,
@@ -85,22 +113,35 @@ impl Host {
         self.next_link.fetch_add(1, Relaxed) * 2 + line as u64
     }
 
-    pub(crate) fn is_linked_to(&self, peer: &PublicKey) -> bool {
-        self.connections().values().any(|it| it.remote_id() == *peer)
+    pub(crate) fn line_of(&self, path: &Path) -> Line {
+        match path {
+            Path::Udp { remote, .. } => self.nat.line_to(Some(remote)),
+            _ => Line::Internet,
+        }
+    }
+
+    /// Sends a handshake's datagram at once. The line's pacer makes up for it afterwards.
+    pub(crate) fn send_handshake(&self, line: Line, path: &Path, datagram: &[u8]) {
+        self.lines.meter(line).add(datagram.len() + PACKET_HEADERS);
+        self.transport.send(path, datagram);
+    }
+
+    pub(crate) fn is_linked_to(&self, peer: &Key) -> bool {
+        self.neighbours().values().any(|it| it.peer == *peer)
     }
 
     /// Whether any link by UDP that leaves the home's network answers its probes, if we have one.
     pub(crate) fn is_answered_by_udp(&self) -> Option<bool> {
-        let connections = self.connections();
-        let by_udp = connections.iter().filter(|&(&link, connection)| {
-            Line::of(link) == Line::Internet && connection.paths().iter().any(|it| !it.is_relay())
-        });
+        let neighbours = self.neighbours();
+        let by_udp =
+            neighbours.iter().filter(|&(&link, it)| Line::of(link) == Line::Internet && it.by_udp);
         let mut answers = by_udp
             .filter_map(|(&link, _)| self.pacer().channel(link).map(|it| !it.is_unanswered()));
         Some(answers.next()? || answers.any(|it| it))
     }
 
-    pub(crate) fn connections(&self) -> MutexGuard<'_, HashMap<u64, Connection>> {
-        self.connections.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Taken before a pacer's lock, if both are.
+    pub(crate) fn neighbours(&self) -> MutexGuard<'_, HashMap<u64, Neighbour>> {
+        lock(&self.neighbours)
     }
 }

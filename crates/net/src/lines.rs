@@ -1,28 +1,25 @@
 //! The two pacers, and the way from the socket to them.
 
 use std::{
-    collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard},
     time::Instant,
 };
-
-use iroh::endpoint::transports::FourTuple;
 
 use crate::{
     bell::Bell,
     config::Config,
     event::Reporter,
+    locks::lock,
     meter::Meter,
     nap,
     pacer::{Pacer, Shared},
+    path::Path,
     throttle::Throttle,
     wire,
 };
 
 /// Unacknowledged bytes on all of a player's links, and of a server's.
 const UNACKNOWLEDGED_MAX: [usize; 2] = [16 << 20, 192 << 20];
-/// Packets of unknown channels that a player keeps, and a server. One that is dropped comes again.
-const EARLY_MAX: [usize; 2] = [64, 1024];
 
 /// The first that a link's packets cross. Each has a pacer of its own, since a housemate's link
 /// fills no queue of the internet line's, and must not be held to its speed.
@@ -42,12 +39,8 @@ impl Line {
     }
 }
 
-/// The endpoint holds this, so this must hold nothing of the endpoint's.
 pub(crate) struct Lines {
     pacers: [(Mutex<Pacer>, Shared); 2],
-    /// A caller's first packets come with the end of its handshake, before we have its keys.
-    early: Mutex<VecDeque<(u32, FourTuple, Vec<u8>)>>,
-    early_max: usize,
 }
 
 impl Lines {
@@ -69,7 +62,7 @@ impl Lines {
                 shared,
             )
         });
-        Self { pacers, early: Mutex::default(), early_max: EARLY_MAX[usize::from(is_server)] }
+        Self { pacers }
     }
 
     pub(crate) fn pacer(&self, line: Line) -> MutexGuard<'_, Pacer> {
@@ -91,7 +84,7 @@ impl Lines {
     /// Takes datagrams that came together, and gives `other` those that are no channel's packets.
     pub(crate) fn receive<'a>(
         &self,
-        from: &FourTuple,
+        from: &Path,
         datagrams: impl Iterator<Item = &'a mut [u8]>,
         mut other: impl FnMut(&[u8]),
     ) {
@@ -104,38 +97,16 @@ impl Lines {
             };
             let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
             let packets = [first].into_iter().chain(rest);
-            // Held meanwhile, so that a link that is being added finds what we leave here.
-            let mut early = lock(&self.early);
             let known = Line::ALL.into_iter().find_map(|line| {
                 let pacer = self.pacer(line);
                 Some((pacer.link_of(id)?, pacer))
             });
-            if let Some((link, mut pacer)) = known {
-                drop(early);
-                pacer.receive(link, from, packets, Instant::now());
-                continue;
-            }
-            for packet in packets {
-                if early.len() == self.early_max {
-                    early.pop_front();
-                }
-                early.push_back((id, from.clone(), packet.to_vec()));
+            match known {
+                Some((link, mut pacer)) => pacer.receive(link, from, packets, Instant::now()),
+                None => Line::ALL
+                    .into_iter()
+                    .for_each(|line| self.pacer(line).on_stray(id, Instant::now())),
             }
         }
     }
-
-    /// Reads what came for a link before it was added.
-    pub(crate) fn catch_up(&self, link: u64, id: u32) {
-        lock(&self.early).retain_mut(|(its_id, from, packet)| {
-            if *its_id == id {
-                let packets = [&mut packet[..]].into_iter();
-                self.pacer(Line::of(link)).receive(link, from, packets, Instant::now());
-            }
-            *its_id != id
-        });
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

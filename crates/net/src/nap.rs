@@ -9,13 +9,14 @@ use std::{
 use socket2::{Domain, Socket, Type};
 use tokio::runtime::Builder;
 
+use crate::socket::BUFFER_WANTED;
+
 /// The thread naps until about this much work has gathered. A wake-up, with its cold caches, then
 /// costs little beside the work.
 const WORK: Duration = Duration::from_micros(1_500);
 /// Or until data fills this share of the socket's buffer. The system's own records take as much again.
 const BUFFER_SHARE: f64 = 0.3;
-/// The buffer that iroh asks for, and the one that older Linux systems grant.
-const BUFFER_WANTED: usize = 7 << 20;
+/// The buffer that older Linux systems grant.
 const BUFFER_USUAL: usize = 416 << 10;
 /// The longest time between wake-ups, and so the most delay that naps add. The uplink's queue
 /// would run dry in a longer one.
@@ -68,7 +69,7 @@ pub(crate) fn on_read(bytes: usize) {
     RHYTHM.set(Rhythm { read: rhythm.read.saturating_add(bytes), ..rhythm });
 }
 
-/// iroh does not say what it was granted, so we ask for the same.
+/// What the network's sockets, which do not exist yet, will be granted.
 fn socket_buffer() -> std::io::Result<usize> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     socket.set_recv_buffer_size(BUFFER_WANTED)?;

@@ -2,6 +2,7 @@
 //! and when. It has no socket, and nothing in it looks at every link but a sweep once a second.
 
 mod copies;
+mod farewells;
 mod incoming;
 mod memory;
 mod pump;
@@ -14,22 +15,26 @@ use std::{
 };
 
 use bytes::Bytes;
-use iroh::endpoint::transports::FourTuple;
 use patchswarm_pacing::{Downlink, Lane, Scheduler};
 use tokio::sync::{Notify, oneshot};
 
-use self::memory::{Holding, Memory};
 pub(crate) use self::pump::Outgoing;
+use self::{
+    farewells::Farewells,
+    memory::{Holding, Memory},
+};
 use crate::{
     bell::Bell,
     budget::{Budget, bytes_per_second},
-    channel::{Channel, Hearing, Path, Traffic},
+    channel::{Channel, Hearing, Traffic},
     event::{Event, Reporter},
     feedback::Feedback,
     meter::Meter,
+    path::Path,
     room::{Pools, Room},
     route::Route,
     throttle::Throttle,
+    wire::Part,
 };
 
 /// How long a closing link waits for its last Control frames to be acknowledged.
@@ -60,6 +65,7 @@ pub(crate) struct Pacer {
     late: VecDeque<(Instant, u64, Lane, Bytes)>,
     /// Packets that were written between pumps.
     written: Vec<Outgoing>,
+    farewells: Farewells,
     /// Probes go round the links; this one was the last.
     probed: u64,
     shared: Shared,
@@ -86,9 +92,9 @@ struct Link {
     /// Whether its frames earn new credit. Only tests say no.
     gives_credit: bool,
     told: Told,
-    /// Has the link's task send a QUIC ping.
-    ping_quic: Arc<Notify>,
-    /// Has the link's task close the connection.
+    /// Tells the link's task that probes go unanswered.
+    in_trouble: Arc<Notify>,
+    /// Tells it that the link is over.
     close: oneshot::Sender<Hearing>,
 }
 
@@ -107,10 +113,10 @@ struct Told {
     round_trip_at: Option<Instant>,
 }
 
-/// What the pacer asks of a link's task.
+/// What the pacer tells a link's task.
 pub(crate) struct Orders {
-    pub(crate) ping_quic: Arc<Notify>,
-    pub(crate) close: oneshot::Receiver<Hearing>,
+    pub(crate) in_trouble: Arc<Notify>,
+    pub(crate) closed: oneshot::Receiver<Hearing>,
 }
 
 impl Pacer {
@@ -137,6 +143,7 @@ impl Pacer {
             delivered: 0,
             late: VecDeque::new(),
             written: Vec::new(),
+            farewells: Farewells::default(),
             probed: 0,
             shared,
         }
@@ -182,9 +189,9 @@ impl Pacer {
         opening: impl IntoIterator<Item = Event>,
     ) -> Option<Orders> {
         (*self.ids.entry(channel.id()).or_insert(link) == link).then_some(())?;
-        let (ping_quic, (close, closed)) = (Arc::new(Notify::new()), oneshot::channel());
+        let (in_trouble, (close, closed)) = (Arc::new(Notify::new()), oneshot::channel());
         let (opened_at, told, feedback) = (Instant::now(), Told::default(), Feedback::default());
-        let orders = Orders { ping_quic: ping_quic.clone(), close: closed };
+        let orders = Orders { in_trouble: in_trouble.clone(), closed };
         let (closes_at, gives_credit) = (None, true);
         let state = Link {
             channel,
@@ -196,7 +203,7 @@ impl Pacer {
             closes_at,
             gives_credit,
             told,
-            ping_quic,
+            in_trouble,
             close,
         };
         self.links.insert(link, state);
@@ -226,8 +233,21 @@ impl Pacer {
         }
     }
 
-    /// Ends the link at once, and reports what it has brought.
+    /// Ends the link at once, tells the other end so, and reports what the link has brought.
     pub(crate) fn remove(&mut self, link: u64) {
+        let (Some(Link { channel, route, .. }), now) = (self.links.get_mut(&link), Instant::now())
+        else {
+            return;
+        };
+        if let Some(batch) = channel.write_raw(&Part::Close.to_vec(), now) {
+            let (id, path) = (channel.id(), route.path());
+            self.say_farewell(id, Outgoing { link, path, batch }, now);
+        }
+        self.forget(link);
+    }
+
+    /// The same without a word, for a link that the other end has closed.
+    fn forget(&mut self, link: u64) {
         let Some(Link { channel, room, mut holding, told, close, .. }) = self.links.remove(&link)
         else {
             return;
@@ -279,13 +299,15 @@ impl Pacer {
         self.change(link, |state| state.gives_credit = false);
     }
 
-    /// QUIC has these paths open, and has chosen the first.
-    pub(crate) fn set_paths(&mut self, link: u64, paths: Vec<FourTuple>, path: Path) {
-        self.change(link, |state| {
-            if state.route.set_open(paths) {
-                state.channel.change_path(path, Instant::now());
-            }
-        });
+    pub(crate) fn path(&self, link: u64) -> Option<Arc<Path>> {
+        self.links.get(&link).map(|state| state.route.path())
+    }
+
+    /// Shows every neighbour where we are now.
+    pub(crate) fn ping_all(&mut self) {
+        for link in self.links() {
+            self.change(link, |state| state.channel.ping());
+        }
     }
 
     pub(crate) fn set_share(&mut self, link: u64, share: f64) {

@@ -5,15 +5,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::{
-    EndpointAddr, PublicKey, TransportAddr,
-    endpoint::{ConnectOptions, ConnectingError, ConnectionError},
-};
 use tokio::time::timeout;
 
 use crate::{
+    handshake::Failure,
     host::Host,
-    nat::{self, BUSY_HEADER},
+    link,
+    path::{Path, reachable},
+    relay::knock,
 };
 
 /// Time for two tries at a handshake.
@@ -25,9 +24,6 @@ const PROMPT: Duration = Duration::from_millis(900);
 /// While other datagrams get through, so many more handshakes must fail before UDP is blamed.
 const TRIES_AMID_LOSS: usize = 4;
 
-/// QUIC's codes for TLS alerts, such as that for a swarm that the other end is not in.
-const TLS_ALERTS: std::ops::Range<u64> = 0x100..0x200;
-
 /// What was found at an origin's address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Found {
@@ -35,6 +31,8 @@ pub enum Found {
     Origin,
     /// A peer of another swarm, or one with another key.
     Stranger,
+    /// A peer that speaks another version of the protocol.
+    OtherVersion,
     /// Nothing by UDP, but a web server, such as an origin's relay, on the same TCP port.
     TcpOnly,
     /// Nothing at all.
@@ -45,13 +43,14 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
     let by_udp = || async { timeout(PROBE_MAX, shake_hands(host, swarm, key, at)).await.ok()? };
     let by_tcp = async {
         let asked_at = Instant::now();
-        let answer = timeout(PROBE_MAX, nat::knock(at)).await.ok()??;
-        Some((answer, asked_at.elapsed()))
+        let owner = timeout(PROBE_MAX, knock(at)).await.ok()??;
+        Some((owner, asked_at.elapsed()))
     };
     match tokio::join!(by_udp(), by_tcp) {
         (Some(found), _) => found,
+        (_, Some((owner, _))) if owner.is_other_version => Found::OtherVersion,
         // It has been ignoring handshakes, so their silence says nothing of our firewall.
-        (_, Some((answer, _))) if answer.contains(BUSY_HEADER) => Found::Origin,
+        (_, Some((owner, _))) if owner.is_busy => Found::Origin,
         (_, Some((_, took))) => {
             for tried in 0..TRIES_AMID_LOSS {
                 // The path may have been cut, and have healed just in time for TCP's second try.
@@ -70,18 +69,10 @@ pub(crate) async fn probe(host: &Host, swarm: usize, key: [u8; 32], at: SocketAd
 }
 
 async fn shake_hands(host: &Host, swarm: usize, key: [u8; 32], at: SocketAddr) -> Option<Found> {
-    let path = TransportAddr::Ip(nat::reachable(at));
-    let target = EndpointAddr::from_parts(PublicKey::from_bytes(&key).ok()?, [path]);
-    let alpn = host.reporter.alpn_of(swarm)?;
-    let connecting = host.endpoint.connect_with_opts(target, &alpn, ConnectOptions::new()).await;
-    let code = match connecting.ok()?.await {
-        Ok(_) => return Some(Found::Origin),
-        Err(ConnectingError::ConnectionError { source, .. }) => match source {
-            ConnectionError::ConnectionClosed(close) => close.error_code,
-            ConnectionError::TransportError(error) => error.code,
-            _ => return None,
-        },
-        Err(_) => return None,
-    };
-    Some(if TLS_ALERTS.contains(&code.into()) { Found::Stranger } else { Found::Origin })
+    match link::call(host, swarm, key, &Path::udp(reachable(at))).await {
+        Ok(_) | Err(Failure::Full) => Some(Found::Origin),
+        Err(Failure::Stranger) => Some(Found::Stranger),
+        Err(Failure::OtherVersion) => Some(Found::OtherVersion),
+        Err(Failure::Unanswered) => None,
+    }
 }

@@ -1,44 +1,40 @@
-//! Where a link's packets go: to the address of its handshake, or to one that has since answered a
-//! challenge. QUIC's own paths prove nothing, since it follows a new address before it checks it.
+//! Where a link's packets go: by the path of its handshake, or by one that has since answered a challenge.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::transports::FourTuple;
+use crate::path::Path;
 
 /// A neighbour that forges its packets' source gets no more challenges than one in this long.
 const CHALLENGE_GAP: Duration = Duration::from_millis(100);
 
 pub(crate) struct Route {
-    path: Arc<FourTuple>,
-    /// The address that was last challenged, with what, and when.
-    doubted: Option<(FourTuple, u64, Instant)>,
+    path: Arc<Path>,
+    /// The path that was last challenged, with what, and when.
+    doubted: Option<(Path, u64, Instant)>,
 }
 
 impl Route {
-    pub(crate) fn new(proven: FourTuple) -> Self {
+    pub(crate) fn new(proven: Path) -> Self {
         Self { path: Arc::new(proven), doubted: None }
     }
 
-    pub(crate) fn path(&self) -> Arc<FourTuple> {
+    pub(crate) fn path(&self) -> Arc<Path> {
         self.path.clone()
-    }
-
-    /// Takes QUIC's paths, the chosen one first, for which address of ours to send from. Returns
-    /// whether that has changed.
-    pub(crate) fn set_open(&mut self, open: Vec<FourTuple>) -> bool {
-        let same = open.into_iter().find(|path| is_same_end(path, &self.path));
-        same.filter(|path| *path != *self.path).map(|path| self.path = Arc::new(path)).is_some()
     }
 
     /// The link's newest packet came this way. Returns a challenge to send back there, if that may
     /// be a new address. Following it unasked would let a neighbour aim our blocks at anybody.
-    pub(crate) fn on_packet(&mut self, from: &FourTuple, now: Instant) -> Option<u64> {
-        if is_same_end(from, &self.path)
-            || from.is_relay()
-            || self.path.is_relay()
+    pub(crate) fn on_packet(&mut self, from: &Path, now: Instant) -> Option<u64> {
+        // A link keeps its kind of path. A tunnel's connection may be replaced by another.
+        let may_move = match (&*self.path, from) {
+            (Path::Visitor { .. }, Path::Visitor { .. }) => true,
+            (path, from) => !path.is_tcp() && !from.is_tcp(),
+        };
+        if !may_move
+            || from.has_same_end(&self.path)
             || self.doubted.as_ref().is_some_and(|&(.., at)| now - at < CHALLENGE_GAP)
         {
             return None;
@@ -56,21 +52,12 @@ impl Route {
     }
 }
 
-fn is_same_end(one: &FourTuple, other: &FourTuple) -> bool {
-    match (one, other) {
-        (FourTuple::Ip { remote, .. }, FourTuple::Ip { remote: other, .. }) => {
-            (remote.ip(), remote.port()) == (other.ip(), other.port())
-        }
-        _ => one == other,
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn at(port: u16) -> FourTuple {
-        FourTuple::Ip { remote: ([192, 0, 2, 1], port).into(), local: None }
+    fn at(port: u16) -> Path {
+        Path::udp(([192, 0, 2, 1], port).into())
     }
 
     #[test]
@@ -86,9 +73,11 @@ mod tests {
     }
 
     #[test]
-    fn a_path_that_quic_has_chosen_is_challenged_like_any_other() {
-        let mut route = Route::new(at(1));
-        assert!(!route.set_open(vec![at(2)]) && *route.path() == at(1));
-        assert!(route.on_packet(&at(2), Instant::now()).is_some());
+    fn a_link_keeps_its_kind_of_path() {
+        let visitor = |number| Path::Visitor { number, from: [192, 0, 2, 1].into() };
+        let is_challenged =
+            |path, from| Route::new(path).on_packet(&from, Instant::now()).is_some();
+        assert!(is_challenged(visitor(1), visitor(2)));
+        assert!(!is_challenged(visitor(1), at(1)) && !is_challenged(at(1), visitor(1)));
     }
 }

@@ -29,7 +29,7 @@ pub fn build_runtime(builder: &mut Builder) -> io::Result<Runtime> {
 }
 
 /// For a panic hook: whether this panic is about to become the error of [`build_runtime`].
-pub(crate) fn is_refused_thread() -> bool {
+pub fn is_contained_panic() -> bool {
     IS_ASKING.get()
 }
 
@@ -41,6 +41,6 @@ mod tests {
     fn a_refused_thread_for_work_that_blocks_is_an_error() {
         // No address space has room for such a stack.
         assert!(build_runtime(Builder::new_current_thread().thread_stack_size(1 << 60)).is_err());
-        assert!(!is_refused_thread());
+        assert!(!is_contained_panic());
     }
 }

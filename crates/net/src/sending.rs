@@ -1,22 +1,20 @@
 //! Runs a pacer, and seals and sends what it writes.
 
-use std::{future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Instant};
+use std::{pin::pin, sync::Arc, time::Instant};
 
-use iroh::{Endpoint, endpoint::transports::OtherSender};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::{JoinSet, coop, yield_now},
+    task::{JoinSet, yield_now},
     time::sleep_until,
 };
 
 use crate::{
     lines::{Line, Lines},
     pacer::Outgoing,
+    transport::Transport,
 };
 
-/// Packets in one of a relay's messages, as QUIC sends them.
-const RELAYED_BATCH_MAX: usize = 10;
 /// The one task that writes the packets could not keep more of them busy.
 const SEALERS_MAX: usize = 4;
 /// Batches that may wait for each. When they are full the pacer waits.
@@ -24,11 +22,12 @@ const WAITING_MAX: usize = 16;
 
 /// On a runtime with several threads, a pacer that has more to send than one pump holds leaves
 /// sealing and sending to other tasks. Below that, waking them would cost more than it saves.
-pub(crate) async fn pace(lines: Arc<Lines>, line: Line, endpoint: Endpoint) {
+pub(crate) async fn pace(lines: Arc<Lines>, line: Line, transport: Arc<Transport>) {
     let mut tasks = JoinSet::new();
     let count = (Handle::current().metrics().num_workers() - 1).min(SEALERS_MAX);
-    let sealers: Vec<_> = (0..count).map(|_| Sealer::spawn(&mut tasks, &endpoint)).collect();
-    let (mut sender, mut out) = (endpoint.other_sender(), Vec::new());
+    let sealers: Vec<_> =
+        (0..count).map(|_| Sealer::spawn(&mut tasks, transport.clone())).collect();
+    let mut out = Vec::new();
     let mut timer = pin!(sleep_until(Instant::now().into()));
     loop {
         let now = Instant::now();
@@ -38,7 +37,7 @@ pub(crate) async fn pace(lines: Arc<Lines>, line: Line, endpoint: Endpoint) {
             let sealer = (outgoing.link as usize / Line::ALL.len()).checked_rem(count);
             match sealer.map(|it| &sealers[it]).filter(|it| next <= now || it.is_busy()) {
                 Some(sealer) => sealer.give(outgoing).await,
-                None => send(&mut sender, outgoing).await,
+                None => send(&transport, outgoing),
             }
         }
         if next <= now {
@@ -63,12 +62,11 @@ struct Sealer {
 }
 
 impl Sealer {
-    fn spawn(tasks: &mut JoinSet<()>, endpoint: &Endpoint) -> Self {
-        let ((queue, mut waiting), mut sender) =
-            (mpsc::unbounded_channel(), endpoint.other_sender());
+    fn spawn(tasks: &mut JoinSet<()>, transport: Arc<Transport>) -> Self {
+        let (queue, mut waiting) = mpsc::unbounded_channel();
         tasks.spawn(async move {
             while let Some((outgoing, _place)) = waiting.recv().await {
-                send(&mut sender, outgoing).await;
+                send(&transport, outgoing);
             }
         });
         Self { queue, places: Arc::new(Semaphore::new(WAITING_MAX)) }
@@ -85,17 +83,7 @@ impl Sealer {
     }
 }
 
-/// It never waits, since one full path must not hold up the others. What cannot be sent is lost.
-async fn send(sender: &mut OtherSender, Outgoing { path, batch, .. }: Outgoing) {
-    let (packet_len, packets) = (batch.packet_len(), batch.seal());
-    let most =
-        sender.max_segments().min(if path.is_relay() { RELAYED_BATCH_MAX } else { usize::MAX });
-    // Otherwise tokio calls the socket busy once this task has used up its turn.
-    coop::unconstrained(poll_fn(|cx| {
-        for packets in packets.chunks(most.saturating_mul(packet_len)) {
-            _ = sender.poll_send(cx, &path, packets, packet_len);
-        }
-        Poll::Ready(())
-    }))
-    .await;
+pub(crate) fn send(transport: &Transport, Outgoing { path, batch, .. }: Outgoing) {
+    let packet_len = batch.packet_len();
+    transport.send_all(&path, &batch.seal(), packet_len);
 }

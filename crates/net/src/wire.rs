@@ -1,8 +1,8 @@
 //! What travels on a link.
 //!
-//! QUIC makes the handshake and keeps the link's paths. All else goes in packets of our own, which
-//! share QUIC's socket. A packet is its receiver's id for the link, a number that counts from 0, and
-//! [`Part`]s, sealed with AES-128-GCM under keys that the handshake exports.
+//! After the [handshake](crate::handshake), all goes in packets. A packet is its receiver's id for the
+//! link, a number that counts from 0, and [`Part`]s, sealed with AES-128-GCM under keys that the
+//! handshake exports.
 
 mod note;
 mod part;
@@ -23,7 +23,7 @@ pub(crate) const DATAGRAM_MAX: usize = 1472;
 pub(crate) const PACKET_HEADER: usize = 4 + 4;
 /// What sealing adds.
 pub(crate) const TAG_LEN: usize = 16;
-/// The top three bits of every id are those of this byte. QUIC and the NAT's signals have others.
+/// The top three bits of every id are those of this byte. Handshakes and the NAT's signals have others.
 pub(crate) const CHANNEL_MARK: u8 = 0x20;
 
 /// A frame's bytes in a full packet.

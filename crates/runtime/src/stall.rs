@@ -14,6 +14,9 @@ pub enum Stall {
     TurnedAway,
     /// An origin's address is answered by the origin of another patch.
     OtherPatch,
+    /// An origin speaks another version of the protocol. Launchers know it by the same name as the last.
+    #[serde(rename = "other_patch")]
+    OtherVersion,
     /// An origin answers by TCP, but not by UDP.
     UdpBlocked,
     /// No origin answers at all.
@@ -34,7 +37,8 @@ impl Stall {
         match self {
             Self::ClockRefused => "this computer's clock is wrong",
             Self::TurnedAway => "an origin turned this peer away",
-            Self::OtherPatch => "the origin serves another patch or protocol version",
+            Self::OtherPatch => "the origin serves another patch",
+            Self::OtherVersion => "the origin speaks another version of the protocol",
             Self::UdpBlocked => "UDP is blocked",
             Self::OriginDown => "no origin answers",
             Self::NameUnknown => "the origin's name is unknown",
@@ -50,9 +54,9 @@ impl Stall {
             Self::ClockRefused => "set it right, or run this command with --correct-clock",
             Self::TurnedAway => "ask the publisher for a new ticket",
             Self::OtherPatch => {
-                "this manifest may be out of date, so get it again from the publisher, or else \
-                 update this program"
+                "this manifest may be out of date, so get it again from the publisher"
             }
+            Self::OtherVersion => "use the version of this program that the publisher runs",
             Self::UdpBlocked => "allow UDP to that port in your firewall, or use another network",
             Self::OriginDown => {
                 "check this computer's connection and firewall; if they work, the publisher's \

@@ -11,7 +11,7 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use patchswarm_attack::{FolderCoven, Sybil, SybilPlot};
-use patchswarm_net::{self as net, Config, Connection, Network};
+use patchswarm_net::{self as net, Config, Network};
 use patchswarm_protocol::wire::{self, Lane, Message};
 use patchswarm_protocol::{Event, Input, Line, LinkId, Now, Output, Role, Time};
 use patchswarm_runtime::{Options, files};
@@ -45,7 +45,6 @@ struct Driver {
 
 struct Link {
     number: u64,
-    connection: Option<Connection>,
     /// By its channel, as of the last frame either way.
     sent_bytes: u64,
 }
@@ -156,8 +155,7 @@ impl Driver {
                 self.last_link += 1;
                 let id = LinkId(self.last_link);
                 self.ids.insert((own, link), id);
-                let connection = endpoint.network.connection(link);
-                self.links.insert(id, Link { number: link, connection, sent_bytes: 0 });
+                self.links.insert(id, Link { number: link, sent_bytes: 0 });
                 self.handle(own, Input::Linked { link: id, peer: PeerId(peer), seen_at, dialled });
             }
             net::Event::Frame { link, lane, bytes } => {
@@ -256,8 +254,8 @@ impl Driver {
     }
 
     fn count_bytes(&self, link: Link) {
-        let by_quic = link.connection.map_or(0, |connection| connection.stats().udp_tx.bytes);
-        self.deeds.add("bytes sent under all keys", by_quic + link.sent_bytes);
+        self.deeds
+            .add("bytes sent under all keys", net::handshake::PADDED_LEN as u64 + link.sent_bytes);
     }
 
     fn write_deeds(&mut self) -> Result<()> {

@@ -17,7 +17,7 @@ use patchswarm_testbed::net::{KernelNet, Network};
 const WARM_UP: Duration = Duration::from_secs(1);
 const TRIAL: Duration = Duration::from_secs(3);
 
-/// QUIC's smallest packet, and the Ethernet, IP and UDP headers that come with it.
+/// The smallest packet that a path must carry, and the Ethernet, IP and UDP headers that come with it.
 const PAYLOAD: usize = 1200;
 const HEADERS: usize = 42;
 

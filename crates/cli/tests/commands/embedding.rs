@@ -184,7 +184,11 @@ fn the_c_launcher_works_from_the_archive() {
     let launcher = on_linux("c").run_as(&[], "bin/launcher");
     succeed(Command::new(launcher.path("bin/patchswarm")).arg("--version"));
     let notices = fs::read_to_string(launcher.path("THIRD-PARTY.txt")).unwrap();
-    assert!(["\nnoq-proto 1.", "N0, Inc", "Meta Platforms"].iter().all(|it| notices.contains(it)));
+    assert!(
+        ["\nquinn-udp 0.", "The quinn Developers", "Meta Platforms"]
+            .iter()
+            .all(|it| notices.contains(it))
+    );
     launcher.assert_gets_a_patch_and_obeys_the_keyboard();
     launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
 
@@ -226,13 +230,6 @@ fn a_new_rust_project_needs_only_the_guide() {
     let mut build = follow_the_guide("rust", project.path());
     build.env("PATCHSWARM", ROOT).env("CARGO_TARGET_DIR", target.join("launcher"));
     succeed(build.env("CARGO_PROFILE_DEV_DEBUG", "false"));
-    // A library that came from the registry would lack our patches.
-    let lock = fs::read_to_string(project.path().join("launcher/Cargo.lock")).unwrap();
-    for name in ["iroh", "iroh-relay", "noq", "noq-proto"] {
-        let copies =
-            lock.split("[[package]]").filter(|it| it.contains(&format!("name = {name:?}")));
-        assert_eq!(copies.map(|it| it.contains("source =")).collect::<Vec<_>>(), [false], "{name}");
-    }
 
     let launch = Launch::new(MIB, "--open");
     let origin = launch.origin();

@@ -7,12 +7,11 @@ use std::net::TcpStream;
 use crate::harness::Launch;
 
 /// What a caller sends before it goes idle: nothing, half a request, or a whole upgrade.
-const OPENINGS: [&str; 3] = [
+const OPENINGS: [&str; 4] = [
     "",
-    "GET /relay HTTP/1.1\r\n",
-    "GET /relay HTTP/1.1\r\nHost: origin\r\nUpgrade: websocket\r\nConnection: upgrade\r\n\
-     Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\
-     Sec-WebSocket-Protocol: iroh-relay-v2\r\n\r\n",
+    "GET /3/relay HTTP/1.1\r\n",
+    "GET /3/relay HTTP/1.1\r\nHost: origin\r\nConnection: Upgrade\r\nUpgrade: patchswarm/3\r\n\r\n",
+    "GET /3/tunnel HTTP/1.1\r\nHost: origin\r\nConnection: Upgrade\r\nUpgrade: patchswarm/3\r\n\r\n",
 ];
 
 /// A folder's files are opened as they are needed, so serving one takes descriptors.

@@ -12,7 +12,7 @@ const BATCH_MAX: usize = 44;
 
 /// One link's packets, written and not yet sealed. Sealing needs nothing of the link's, so any
 /// thread can do it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Batch {
     key: Arc<Key>,
     pub(super) bytes: Vec<u8>,

@@ -98,14 +98,6 @@ impl Flight {
         }
     }
 
-    /// Forgets what it has learnt of the old path.
-    pub(super) fn change_path(&mut self, round_trip: Duration, packet_max: usize, now: Instant) {
-        let records = std::mem::take(&mut self.records);
-        let Self { bytes, traffic, epoch, acked_end, .. } = *self;
-        let new = Self::new(round_trip, packet_max, now);
-        *self = Self { records, bytes, traffic, epoch, acked_end, ..new };
-    }
-
     /// Whether the window has room. Control may overfill it a little, so that it need not wait.
     pub(super) fn has_room(&self, lane: Lane) -> bool {
         self.bytes

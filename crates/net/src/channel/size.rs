@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::wire::DATAGRAM_MAX;
 
-/// UDP payloads: what QUIC's handshake has shown to pass, then what common tunnels, IPv6 over
+/// UDP payloads: what the handshake has shown to pass, then what common tunnels, IPv6 over
 /// PPPoE, IPv6, PPPoE and Ethernet allow.
 const SIZES: [usize; 8] = [1200, 1332, 1372, 1392, 1432, 1452, 1464, DATAGRAM_MAX];
 /// Large packets must be lost in so many round trips, with none delivered between.

@@ -25,7 +25,7 @@ struct Pair {
 impl Pair {
     fn new(seed: u64, trouble: f64) -> Self {
         let (now, secret) = (Instant::now(), [[1; 32], [2; 32]]);
-        let path = Path { round_trip: 2 * ONE_WAY, packet_max: DATAGRAM_MAX };
+        let path = PathFacts { round_trip: 2 * ONE_WAY, packet_max: DATAGRAM_MAX };
         let ends = [true, false].map(|it| Channel::new(&secret, it, [FRAME_MAX; 3], path, now));
         let ((got, packets), rng) = (Default::default(), StdRng::seed_from_u64(seed));
         Self { ends, got, packets, now, rng, trouble, packet_max: DATAGRAM_MAX }

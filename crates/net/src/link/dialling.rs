@@ -8,19 +8,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::{
-    EndpointAddr, PublicKey, TransportAddr,
-    endpoint::{ConnectOptions, Connection},
-};
 use tokio::time::{sleep, timeout};
 
-use super::{HANDSHAKE_MAX, HANDSHAKE_WAIT_MAX, line_to, local_transport, room_for_handshake};
+use super::{HANDSHAKE_WAIT_MAX, calling::call, room_for_handshake};
 use crate::{
     Address, Event,
+    handshake::{self, Agreement, LastFlight},
     host::Host,
-    lines::Line,
-    linked::{Opened, run},
+    linked::{self, Opened},
     nat::{self, Failure},
+    path::{Key, Path},
 };
 
 /// An unanswered dial gives up its turn once the uplink could have carried this many handshakes.
@@ -34,35 +31,35 @@ const ROOM_CHECK: Duration = Duration::from_millis(25);
 const TCP_BESIDE_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) async fn dial(host: Arc<Host>, swarm: usize, peer: [u8; 32], address: Address) {
-    let Ok(id) = PublicKey::from_bytes(&peer) else {
-        return host.reporter.report_to(swarm, Event::DialFailed { peer });
-    };
-    let dial = Dial { host: &host, swarm, id, address };
+    let dial = Dial { host: &host, swarm, id: peer, address };
     // A peer that is cut off dials again and again. When the path returns, all those dials would
     // get through together and fill its uplink with handshakes, so the first ends the rest.
     let mut answered = host.answered.subscribe();
     let overtaken = async { while answered.recv().await != Ok((swarm, peer)) {} };
     let connected = tokio::select! {
-        connected = host.nat.dial(address.direct, || dial.open()) => connected,
+        // Boxed, or this task would keep room for the dial all through the link's life.
+        connected = Box::pin(host.nat.dial(address.direct, || dial.open())) => connected,
         () = overtaken => None,
     };
     drop(answered);
-    match connected {
-        Some(opened) => {
-            host.answered.send((swarm, peer)).ok();
-            let remote = opened.remote.clone();
-            if run(&host, opened).await {
-                dial.blame_udp(&remote, Failure::Mute);
-            }
-        }
-        None => host.reporter.report_to(swarm, Event::DialFailed { peer }),
+    let Some((path, link)) =
+        connected.and_then(|it| Some((it.path.clone(), linked::open(&host, it)?)))
+    else {
+        return host.reporter.report_to(swarm, Event::DialFailed { peer });
+    };
+    host.answered.send((swarm, peer)).ok();
+    if link.run(&host).await {
+        dial.blame_udp(&path, Failure::Mute);
     }
 }
+
+/// A callee's answer, and the path that it came by.
+type Answered = ((Agreement, LastFlight), Path);
 
 struct Dial<'a> {
     host: &'a Host,
     swarm: usize,
-    id: PublicKey,
+    id: Key,
     address: Address,
 }
 
@@ -86,16 +83,16 @@ impl Dial<'_> {
         let mut connecting = pin!(self.connect_either_way(remote));
         let prompt = timeout(turn_max, &mut connecting).await;
         drop(turn);
-        let (connection, remote) = match prompt {
+        let ((agreement, last_flight), path) = match prompt {
             Ok(outcome) => outcome?,
             Err(_) => connecting.await?,
         };
         host.nat.shares().give_back_repeats(reserved, Instant::now());
-        Some(Opened { connection, line: line_to(host, &remote), remote, place })
+        Some(Opened { agreement, path, place, last_flight: Some(last_flight) })
     }
 
     /// Origins are few, and dials to the dead must not keep us from them.
-    async fn room_for_repeats(&self, remote: &TransportAddr) -> Duration {
+    async fn room_for_repeats(&self, remote: &Path) -> Duration {
         let nat = &self.host.nat;
         while !nat.is_origin_at(self.public(remote)) {
             if let Some(reserved) = nat.shares().reserve_repeats(Instant::now()) {
@@ -107,10 +104,7 @@ impl Dial<'_> {
     }
 
     /// A firewall may drop only handshakes. The first one goes on, so a slow peer stays on UDP.
-    async fn connect_either_way(
-        &self,
-        remote: TransportAddr,
-    ) -> Option<(Connection, TransportAddr)> {
+    async fn connect_either_way(&self, remote: Path) -> Option<Answered> {
         let nat = &self.host.nat;
         let mut first = pin!(self.connect(remote.clone()));
         let answers_by_tcp = async {
@@ -144,32 +138,24 @@ impl Dial<'_> {
         }
     }
 
-    async fn connect(&self, remote: TransportAddr) -> Option<(Connection, TransportAddr)> {
-        let host = self.host;
-        let alpn = host.reporter.alpn_of(self.swarm)?;
-        let mut options = ConnectOptions::new();
-        if line_to(host, &remote) == Line::Local {
-            options = options.with_transport_config(local_transport(host));
+    async fn connect(&self, remote: Path) -> Option<Answered> {
+        let outcome = call(self.host, self.swarm, self.id, &remote).await;
+        if matches!(outcome, Err(handshake::Failure::Unanswered)) {
+            self.blame_udp(&remote, Failure::Unanswered);
         }
-        let target = EndpointAddr::from_parts(self.id, [remote.clone()]);
-        let connect = async {
-            host.endpoint.connect_with_opts(target, &alpn, options).await.ok()?.await.ok()
-        };
-        let outcome = timeout(HANDSHAKE_MAX, connect).await;
-        let connection = outcome.inspect_err(|_| self.blame_udp(&remote, Failure::Unanswered));
-        Some((connection.ok()??, remote))
+        Some((outcome.ok()?, remote))
     }
 
-    fn blame_udp(&self, remote: &TransportAddr, how: Failure) {
+    fn blame_udp(&self, remote: &Path, how: Failure) {
         if let Some(at) = self.public(remote) {
             self.host.nat.on_udp_failed(self.id, at, how);
         }
     }
 
     /// The address, if this is UDP to a peer that is behind no NAT.
-    fn public(&self, remote: &TransportAddr) -> Option<SocketAddr> {
+    fn public(&self, remote: &Path) -> Option<SocketAddr> {
         match *remote {
-            TransportAddr::Ip(at) if self.address.home.is_none() => Some(at),
+            Path::Udp { remote: at, .. } if self.address.home.is_none() => Some(at),
             _ => None,
         }
     }

@@ -8,7 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{ports::PORTS, signal::Kind};
+use super::signal::Kind;
+use crate::socket::PORTS;
 
 /// What scans may cost a peer behind one kind of NAT, in mappings.
 #[derive(Clone, Copy)]

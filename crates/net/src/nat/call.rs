@@ -1,4 +1,4 @@
-//! The caller's part: finding the path on which to start QUIC's handshake.
+//! The caller's part: finding the path on which to start the handshake.
 
 use std::{
     convert::Infallible,
@@ -7,20 +7,18 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use iroh::{PublicKey, TransportAddr, endpoint::transports::FourTuple};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     Nat,
     budget::Side,
-    direct,
     introducers::{Introducer, ask},
     probing::{Attempt, Heard, repeat},
     reachable,
     signal::{Cookie, Key, Request, Signal, Token, Way},
     tunnel,
 };
-use crate::Address;
+use crate::{Address, path::Path};
 
 /// Time for the callee's reply: two satellite hops, a stale cookie, and one lost datagram.
 const CALL_MAX: Duration = Duration::from_secs(3);
@@ -37,42 +35,36 @@ const DIRECT_LINKS_ENOUGH: usize = 3;
 /// tried too, and takes over unless UDP answers first.
 pub(crate) async fn locate(
     nat: &Arc<Nat>,
-    peer: PublicKey,
+    peer: Key,
     address: Address,
     is_suspect: bool,
-) -> Option<TransportAddr> {
+) -> Option<Path> {
     if let Some(home) = address.home {
-        let path = meet(nat, peer.as_bytes(), address, Introducer::Origin(home)).await?;
-        return Some(path.remote().into());
+        return meet(nat, &peer, address, Introducer::Origin(home)).await;
     }
     let at = reachable(address.direct?);
     let tries_udp = !nat.falls_back(&peer);
     if tries_udp && !is_suspect && !nat.doubts_udp_to(Some(at)) {
-        return Some(TransportAddr::Ip(at));
+        return Some(Path::udp(at));
     }
     let path = tunnel::race(nat, peer, at, tries_udp).await;
     if path.is_none() {
         nat.on_tcp_failed(&peer);
     }
-    Some(path?.remote().into())
+    path
 }
 
 /// Tries each way in turn, from the cheapest.
-async fn meet(
-    nat: &Arc<Nat>,
-    peer: &Key,
-    address: Address,
-    mut home: Introducer,
-) -> Option<FourTuple> {
+async fn meet(nat: &Arc<Nat>, peer: &Key, address: Address, mut home: Introducer) -> Option<Path> {
     let mut least = Way::Punch;
     // Its NAT may let strangers in, or still be open from our last link. That needs no origin.
-    let mut known = Vec::from_iter(address.direct.map(direct));
+    let mut known = Vec::from_iter(address.direct.map(Path::udp));
     loop {
         let mut attempt = Attempt::new(nat.clone(), rand::random());
         let (nonce, probe) = (attempt.nonce, Signal::probe(attempt.nonce, peer));
         let call = |_, _| Request::Call {
             nonce,
-            caller: *nat.endpoint.id().as_bytes(),
+            caller: nat.transport.id(),
             callee: *peer,
             reach: nat.introducers.reach(),
             least,

@@ -1,6 +1,6 @@
 //! When to dial a source by TCP alone, although some UDP gets through.
 //!
-//! A firewall may pass signals and drop QUIC, or the other way round, and a tunnel may drop long
+//! A firewall may pass signals and drop handshakes, or the other way round, and a tunnel may drop long
 //! packets. So we judge UDP by its results. A failure counts only if the peer answers by TCP just
 //! after it, and counts little if the peer is busy. Otherwise a restart or a crowd would move
 //! everybody to TCP. Each peer is judged apart, so a hostile one can move only its own link.
@@ -12,10 +12,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::PublicKey;
 use lru::LruCache;
 
 use super::{Nat, lock, tunnel};
+use crate::path::Key;
 
 /// The doubt at which we turn to TCP.
 const DOUBT_MAX: u8 = 8;
@@ -34,7 +34,7 @@ pub(crate) enum Failure {
 }
 
 /// For each peer, our doubt and when it last grew.
-pub(super) struct Fallback(LruCache<PublicKey, (u8, Instant)>);
+pub(super) struct Fallback(LruCache<Key, (u8, Instant)>);
 
 impl Default for Fallback {
     fn default() -> Self {
@@ -43,7 +43,7 @@ impl Default for Fallback {
 }
 
 impl Fallback {
-    fn add(&mut self, peer: PublicKey, failure: Failure, is_busy: bool, now: Instant) {
+    fn add(&mut self, peer: Key, failure: Failure, is_busy: bool, now: Instant) {
         let weight = match failure {
             _ if is_busy => 1,
             // The path may have healed just as the first dial ended.
@@ -54,21 +54,21 @@ impl Fallback {
         (*doubt, *at) = ((*doubt + weight).min(DOUBT_MAX), now);
     }
 
-    fn holds(&self, peer: &PublicKey, now: Instant) -> bool {
+    fn holds(&self, peer: &Key, now: Instant) -> bool {
         self.0.peek(peer).is_some_and(|&(doubt, at)| doubt == DOUBT_MAX && now - at < TCP_FOR)
     }
 }
 
 impl Nat {
     /// Takes a failure of a dial of ours to a public address.
-    pub(crate) fn on_udp_failed(self: &Arc<Self>, peer: PublicKey, at: SocketAddr, how: Failure) {
+    pub(crate) fn on_udp_failed(self: &Arc<Self>, peer: Key, at: SocketAddr, how: Failure) {
         self.on_silence(Some(at));
         let mut origin_failed_at = lock(&self.origin_failed_at);
         if self.is_origin_at(Some(at)) {
             *origin_failed_at = Some(Instant::now());
         }
         // Most such dials are to players that have left. But links that work may all end inside a
-        // site whose border drops UDP, or only QUIC. Signals or dials to the origins then fail too.
+        // site whose border drops UDP, or only handshakes. Signals or dials to the origins then fail too.
         let works = self.direct_links.load(Relaxed) > 0
             && !*self.is_unanswered.borrow()
             && origin_failed_at.is_none_or(|it| it.elapsed() >= TCP_FOR);
@@ -84,27 +84,25 @@ impl Nat {
         });
     }
 
-    pub(crate) fn on_udp_worked(&self, peer: &PublicKey) {
+    pub(crate) fn on_udp_worked(&self, peer: &Key) {
         lock(&self.fallback).0.pop(peer);
     }
 
-    pub(super) fn on_tcp_failed(&self, peer: &PublicKey) {
+    pub(super) fn on_tcp_failed(&self, peer: &Key) {
         lock(&self.fallback).0.pop(peer);
     }
 
-    pub(super) fn falls_back(&self, peer: &PublicKey) -> bool {
+    pub(super) fn falls_back(&self, peer: &Key) -> bool {
         lock(&self.fallback).holds(peer, Instant::now())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use iroh::SecretKey;
-
     use super::*;
 
     fn failures_until_tcp(failure: Failure, is_busy: bool) -> usize {
-        let [peer, other] = [1, 2].map(|it| SecretKey::from_bytes(&[it; 32]).public());
+        let [peer, other] = [1, 2].map(|it| [it; 32]);
         let (mut fallback, now, mut failures) = (Fallback::default(), Instant::now(), 0);
         while !fallback.holds(&peer, now) {
             fallback.add(peer, failure, is_busy, now);

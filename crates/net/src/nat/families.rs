@@ -14,10 +14,8 @@ use std::{
 
 use tokio::{task::JoinSet, time::timeout};
 
-use super::{
-    knock::knock,
-    surroundings::{spare_addresses, usable_addresses},
-};
+use super::surroundings::{spare_addresses, usable_addresses};
+use crate::relay::knock;
 
 /// From one trial to the next, while the origin is silent or is spoken to over IPv6.
 const TRIAL_PAUSE: Duration = Duration::from_secs(30);

@@ -8,20 +8,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::RelayUrl;
 use tokio::{
     net::lookup_host,
     sync::{Notify, broadcast},
 };
 
 use super::{
-    Nat, direct,
+    Nat,
     families::Family,
     lock,
     sending::{send, send_call},
     signal::{Cookie, Reach, Request, Signal, Token},
     surroundings,
 };
+use crate::path::{Key, Path, RelayAddress};
 
 /// A name is looked up again after this long, since the studio may move an origin.
 const LOOKUP_LIFE: Duration = Duration::from_secs(5);
@@ -59,7 +59,8 @@ struct State {
 struct Entry {
     id: Introducer,
     name: String,
-    relay: RelayUrl,
+    /// An origin is known here only by its name.
+    key: Option<Key>,
     /// With the time of the lookup.
     address: Option<(SocketAddr, Instant)>,
     /// All that the lookup found, and whether the one in use has answered since.
@@ -89,24 +90,10 @@ impl Introducer {
 }
 
 impl Entry {
-    /// Relays speak plain HTTP: what they carry is encrypted from end to end, and their owners have
-    /// no certificates.
-    fn new(id: Introducer, name: String) -> Option<Self> {
-        let relay = format!("http://{name}").parse().ok()?;
+    fn new(id: Introducer, name: String, key: Option<Key>) -> Self {
         let (token, cookie) = (rand::random(), Cookie::default());
         let (address, found, has_answered, family) = Default::default();
-        Some(Self {
-            id,
-            name,
-            relay,
-            address,
-            found,
-            has_answered,
-            family,
-            token,
-            cookie,
-            seen: None,
-        })
+        Self { id, name, key, address, found, has_answered, family, token, cookie, seen: None }
     }
 
     /// Takes a lookup. A name may have dead addresses, so one that has not answered gives way to the next.
@@ -149,11 +136,10 @@ impl Default for Introducers {
 }
 
 impl Introducers {
-    /// One whose name makes no URL is as good as down, and no reason to do without the others.
     pub(crate) fn set_origins(&self, names: &[String]) {
         let origins = (0..=u8::MAX).map(Introducer::Origin).zip(names);
         let mut list: Vec<_> =
-            origins.filter_map(|(id, name)| Entry::new(id, name.clone())).collect();
+            origins.map(|(id, name)| Entry::new(id, name.clone(), None)).collect();
         let mut state = lock(&self.state);
         for old in state.list.drain(..) {
             match list.iter_mut().find(|new| (new.id, &new.name) == (old.id, &old.name)) {
@@ -166,7 +152,7 @@ impl Introducers {
     }
 
     /// `None` if we know it already, or know enough of its kind.
-    pub(super) fn add(&self, id: Introducer) -> Option<()> {
+    pub(super) fn add(&self, id: Introducer, key: Key) -> Option<()> {
         let (address, most) = match id {
             Introducer::Origin(_) => return None,
             Introducer::Seeder(address) => (address, SEEDERS_MAX),
@@ -175,7 +161,7 @@ impl Introducers {
         let mut state = lock(&self.state);
         let alike = state.list.iter().filter(|it| discriminant(&it.id) == discriminant(&id));
         (alike.count() < most && state.entry(id).is_none()).then_some(())?;
-        state.list.push(Entry::new(id, address.to_string())?);
+        state.list.push(Entry::new(id, address.to_string(), Some(key)));
         Some(())
     }
 
@@ -204,8 +190,10 @@ impl Introducers {
         lock(&self.state).list.iter().any(|it| it.id.is_origin() && it.found.contains(&address))
     }
 
-    pub(super) fn relay(&self, id: Introducer) -> Option<RelayUrl> {
-        Some(lock(&self.state).entry(id)?.relay.clone())
+    pub(super) fn relay(&self, id: Introducer) -> Option<RelayAddress> {
+        lock(&self.state)
+            .entry(id)
+            .and_then(|it| Some(RelayAddress { at: it.address?.0, owner: it.key }))
     }
 
     /// The one that we gave this token to.
@@ -277,16 +265,16 @@ pub(super) async fn ask(
     let (token, cookie) = lock(&nat.introducers.state).entry(id).map(|it| (it.token, it.cookie))?;
     let request = request(token, cookie);
     let is_call = matches!(request, Request::Call { .. });
-    let (path, signal) = (direct(address), Signal::Request { token, cookie, request });
+    let (path, signal) = (Path::udp(address), Signal::Request { token, cookie, request });
     match is_call {
         true => send_call(nat, &path, &signal).await,
-        false => send(nat, &path, &signal).await,
+        false => send(nat, &path, &signal),
     }
     Some(())
 }
 
 /// Looks the introducer's name up, unless we have lately done so.
-pub(super) async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
+async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
     let state = &nat.introducers.state;
     let (name, known) = lock(state).entry(id).map(|it| (it.name.clone(), it.address))?;
     if let Some((address, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LOOKUP_LIFE) {
@@ -308,7 +296,7 @@ pub(super) async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> 
 
 /// Asks that calls for us be put through.
 pub(super) async fn register(nat: &Nat, id: Introducer, reach: Reach) -> Option<()> {
-    let secret = nat.endpoint.secret_key();
+    let secret = &nat.transport.secret;
     ask(nat, id, |token, cookie| Request::register(secret, token, cookie, reach)).await
 }
 
@@ -318,7 +306,7 @@ mod tests {
 
     #[test]
     fn the_addresses_of_a_name_are_tried_in_turn_until_one_answers() {
-        let mut entry = Entry::new(Introducer::Origin(0), "origin:1".into()).unwrap();
+        let mut entry = Entry::new(Introducer::Origin(0), "origin:1".into(), None);
         let found = [3, 1, 2].map(|host| SocketAddr::from(([192, 0, 2, host], 1)));
         let chosen = [false, false, true, false].map(|has_answered| {
             entry.has_answered = has_answered;

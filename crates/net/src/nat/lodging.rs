@@ -12,18 +12,18 @@ use std::{
     time::Duration,
 };
 
-use iroh::endpoint::Connection;
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until},
 };
+use tokio_util::sync::CancellationToken;
 
 use super::{
     Nat,
     introducers::{Introducer, ask, register},
     signal::{Kind, Request},
-    socket_address,
 };
+use crate::path::Key;
 
 /// Our link keeps the router open, and ends when the seeder restarts, so renewals can be rare.
 const RENEWAL: Duration = Duration::from_secs(20);
@@ -34,41 +34,45 @@ const REQUEST_GAP: Duration = Duration::from_millis(100);
 /// How often a player that we had no room for is tried again.
 const VACANCY_CHECK: Duration = Duration::from_secs(1);
 
+/// A neighbour that we have dialled by UDP.
+pub(crate) struct Landlord {
+    pub(crate) at: SocketAddr,
+    pub(crate) key: Key,
+    /// Cancelled when the link closes.
+    pub(crate) closed: CancellationToken,
+}
+
 /// Runs until the link to the seeder closes.
-pub(crate) async fn lodge(nat: Arc<Nat>, link: Connection) {
-    let Some(address) = dialled_address(&nat, &link) else { return };
-    lodge_until(&nat, Introducer::Seeder(address), link.closed()).await;
+pub(crate) async fn lodge(nat: Arc<Nat>, Landlord { at, key, closed }: Landlord) {
+    lodge_until(&nat, Introducer::Seeder(at), key, closed.cancelled()).await;
 }
 
 /// The same with a public player, but only while no origin answers us.
-pub(crate) async fn lodge_at_need(nat: Arc<Nat>, link: Connection) {
-    let Some(address) = dialled_address(&nat, &link) else { return };
+pub(crate) async fn lodge_at_need(nat: Arc<Nat>, Landlord { at, key, closed }: Landlord) {
     let mut unanswered = nat.is_unanswered.subscribe();
-    while link.close_reason().is_none() {
-        until(&link, &mut unanswered, true).await;
-        if link.close_reason().is_none() {
-            let answered = until(&link, &mut unanswered, false);
-            lodge_until(&nat, Introducer::Player(address), answered).await;
+    while !closed.is_cancelled() {
+        until(&closed, &mut unanswered, true).await;
+        if !closed.is_cancelled() {
+            let answered = until(&closed, &mut unanswered, false);
+            // Boxed, since most links never need it.
+            Box::pin(lodge_until(&nat, Introducer::Player(at), key, answered)).await;
             sleep(VACANCY_CHECK).await;
         }
     }
 }
 
 /// Ends early if the link does.
-async fn until(link: &Connection, flag: &mut watch::Receiver<bool>, value: bool) {
+async fn until(closed: &CancellationToken, flag: &mut watch::Receiver<bool>, value: bool) {
     tokio::select! {
-        _ = link.closed() => {}
+        () = closed.cancelled() => {}
         _ = flag.wait_for(|&it| it == value) => {}
     }
 }
 
-fn dialled_address(nat: &Nat, link: &Connection) -> Option<SocketAddr> {
-    let address = link.paths().iter().find_map(|path| socket_address(path.remote_addr()));
-    address.filter(|_| link.side().is_client() && !nat.config.is_origin())
-}
-
-async fn lodge_until(nat: &Nat, landlord: Introducer, end: impl Future) {
-    let Some(()) = nat.introducers.add(landlord) else { return };
+async fn lodge_until(nat: &Nat, landlord: Introducer, key: Key, end: impl Future) {
+    if nat.config.is_origin() || nat.introducers.add(landlord, key).is_none() {
+        return;
+    }
     let mut is_lodged = false;
     tokio::select! {
         _ = end => {}

@@ -13,7 +13,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::{PublicKey, endpoint::transports::FourTuple};
 use tokio::{
     sync::mpsc,
     time::{sleep, sleep_until, timeout},
@@ -22,13 +21,12 @@ use tokio::{
 use super::{
     Nat,
     budget::{Reservation, Side},
-    direct,
     introducers::Introducer,
     lock, send,
     signal::{Key, Kind, Nonce, Permit, Signal, Way},
     surroundings::is_global,
 };
-use crate::lines::Line;
+use crate::{lines::Line, path::Path};
 
 /// The most ports that one scan tries. It then fails one time in twenty.
 pub(super) const SCANNED_MAX: usize = 1024;
@@ -54,7 +52,7 @@ pub(super) struct Attempts(Mutex<HashMap<Nonce, mpsc::Sender<Heard>>>);
 pub(super) enum Heard {
     Permit(Introducer, Permit),
     /// A probe or an echo came this way.
-    Path(FourTuple),
+    Path(Path),
 }
 
 /// Hears of one nonce, until it is dropped.
@@ -96,7 +94,7 @@ impl Attempt {
         from: Introducer,
         permit: Permit,
         side: Side,
-    ) -> impl Future<Output = Option<FourTuple>> {
+    ) -> impl Future<Output = Option<Path>> {
         let (nat, is_scan) = (&self.nat, permit.way == Way::Scan);
         let own = nat.introducers.reach().kind;
         self.reservation = is_scan.then(|| lock(&nat.budget).begin(side, own));
@@ -136,7 +134,7 @@ impl Drop for Attempt {
     }
 }
 
-async fn first_path(heard: &mut mpsc::Receiver<Heard>) -> Option<FourTuple> {
+async fn first_path(heard: &mut mpsc::Receiver<Heard>) -> Option<Path> {
     loop {
         if let Heard::Path(path) = heard.recv().await? {
             return Some(path);
@@ -145,11 +143,11 @@ async fn first_path(heard: &mut mpsc::Receiver<Heard>) -> Option<FourTuple> {
 }
 
 /// Probes these paths again and again.
-pub(super) async fn repeat(nat: &Nat, paths: &[FourTuple], probe: &Signal) -> Infallible {
+pub(super) async fn repeat(nat: &Nat, paths: &[Path], probe: &Signal) -> Infallible {
     let mut pause = REPEAT.0;
     loop {
         for path in paths {
-            send(nat, path, probe).await;
+            send(nat, path, probe);
         }
         sleep(pause).await;
         pause = (pause * 2).min(REPEAT.1);
@@ -158,18 +156,17 @@ pub(super) async fn repeat(nat: &Nat, paths: &[FourTuple], probe: &Signal) -> In
 
 /// Only `seen` is the origin's word. The rest is the peer's own, so it may name only another port
 /// there, a private address if it shares our router, and one IPv6 address.
-fn known_paths(nat: &Nat, permit: &Permit) -> Vec<FourTuple> {
+fn known_paths(nat: &Nat, permit: &Permit) -> Vec<Path> {
     let (theirs, ours) = (permit.reach, nat.introducers.reach());
     let local = theirs.local.filter(|local| local.ip().is_private()).map(SocketAddr::V4);
     let ipv6 =
         theirs.ipv6.filter(|it| ours.ipv6.is_some() && is_global(it.ip())).map(SocketAddr::V6);
     let mapped = theirs.mapped.map(|port| SocketAddr::new(permit.seen.ip(), port));
-    [local, ipv6, mapped, Some(permit.seen)].into_iter().flatten().map(direct).collect()
+    [local, ipv6, mapped, Some(permit.seen)].into_iter().flatten().map(Path::udp).collect()
 }
 
-fn relayed(nat: &Nat, from: Introducer, peer: &Key) -> Option<FourTuple> {
-    let endpoint_id = PublicKey::from_bytes(peer).ok()?;
-    Some(FourTuple::Relay { url: nat.introducers.relay(from)?, endpoint_id })
+fn relayed(nat: &Nat, from: Introducer, peer: &Key) -> Option<Path> {
+    Some(Path::Relayed { relay: nat.introducers.relay(from)?, peer: *peer })
 }
 
 async fn scan(
@@ -178,12 +175,11 @@ async fn scan(
     probe: &Signal,
     reservation: &mut Reservation,
 ) -> Option<()> {
-    let paths: Vec<FourTuple> = if permit.reach.kind == Kind::Symmetric {
-        let address = |port| direct(SocketAddr::new(permit.seen.ip(), port));
+    let paths: Vec<Path> = if permit.reach.kind == Kind::Symmetric {
+        let address = |port| Path::udp(SocketAddr::new(permit.seen.ip(), port));
         ports_to_try().map(address).collect()
     } else {
-        let paths = nat.ports.open_towards(permit.seen).await;
-        paths.map(|remote| FourTuple::Custom { remote, local: None }).collect()
+        nat.transport.sockets.scanning_paths(permit.seen)
     };
     let (mut pause, mut due) = (BATCH_PAUSE.0, Instant::now());
     for batch in paths.chunks(BATCH) {
@@ -192,7 +188,7 @@ async fn scan(
         let turn = lock(&nat.budget).on_uplink(speed).take(now, reservation, batch.len())?;
         sleep_until(turn.into()).await;
         for path in batch {
-            send(nat, path, probe).await;
+            send(nat, path, probe);
         }
         due = turn + pause;
         pause += BATCH_PAUSE.1;

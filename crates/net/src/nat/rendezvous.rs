@@ -19,13 +19,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::Signature;
-
 use self::ration::{Cost, Rations};
 use super::{
-    signal::{self, Cookie, Key, Kind, Nonce, Permit, Reach, Request, Signal, Token, Way},
+    signal::{
+        self, Cookie, Key, Kind, Nonce, Permit, Reach, Request, Signal, Signature, Token, Way,
+    },
     subscriber,
 };
+use crate::cookies::Cookies;
 
 /// Registered peers at an origin, which can hold a whole launch in about 50 MB, at a seeder, and at a player.
 const ENTRIES_MAX: (usize, usize, usize) = (256 * 1024, 8 * 1024, 1024);
@@ -59,8 +60,7 @@ pub(super) enum Keeper {
 
 pub(super) struct Rendezvous {
     keeper: Keeper,
-    secret: [u8; 32],
-    started_at: Instant,
+    cookies: Cookies,
     swept_at: Instant,
     entries: HashMap<Key, (Party, Instant)>,
     entries_at: HashMap<IpAddr, usize>,
@@ -100,8 +100,7 @@ impl Rendezvous {
     pub(super) fn new(keeper: Keeper, secret: [u8; 32], now: Instant) -> Self {
         Self {
             keeper,
-            secret,
-            started_at: now,
+            cookies: Cookies::new(secret, COOKIE_PERIOD, now),
             swept_at: now,
             entries: HashMap::new(),
             entries_at: HashMap::new(),
@@ -120,12 +119,11 @@ impl Rendezvous {
         allow: impl Fn(Key) -> bool,
     ) -> Answer {
         self.sweep(now);
-        let period = (now - self.started_at).as_secs() / COOKIE_PERIOD.as_secs();
-        let fresh = self.cookie(route.remote, period);
+        let fresh = self.cookies.make(route.remote, 0, now);
         let sighting = |renew_s| {
             Some((route, Signal::Sighting { token, cookie: fresh, seen: route.remote, renew_s }))
         };
-        if cookie != fresh && cookie != self.cookie(route.remote, period.wrapping_sub(1)) {
+        if cookie != fresh && !self.cookies.is_ours(cookie, route.remote, 0, now) {
             return sighting(None);
         }
         match request {
@@ -143,11 +141,6 @@ impl Rendezvous {
             }
             Request::Reply { nonce, accepted } => self.reply(now, nonce, (route, token), accepted),
         }
-    }
-
-    fn cookie(&self, address: SocketAddr, period: u64) -> Cookie {
-        let input = postcard::to_stdvec(&(address, period)).expect("a vector has room");
-        *blake3::keyed_hash(&self.secret, &input).as_bytes().first_chunk().expect("it is longer")
     }
 
     fn register(

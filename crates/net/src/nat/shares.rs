@@ -1,7 +1,7 @@
 //! The parts of a configured limit that calls may take, and answers to others' signals.
 //!
 //! Signals go ahead of everything on the links, which then make up for them. So those that can
-//! come in any number get only a part. Scans have a [budget](super::budget) of their own. QUIC's repeats
+//! come in any number get only a part. Scans have a [budget](super::budget) of their own. The repeats
 //! of a handshake cannot be held back either, so each dial first sets room aside for them.
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 use lru::LruCache;
 use patchswarm_pacing::Bucket;
 
-use crate::budget::{HANDSHAKE_BYTES, bytes_per_second};
+use crate::{budget::bytes_per_second, handshake::PADDED_LEN, wire::PACKET_HEADERS};
 
 /// Calls get one part in so many of the limit, and answers another.
 const LIMIT_PARTS: f64 = 4.0;
@@ -23,8 +23,8 @@ const PART_SAVED: Duration = Duration::from_millis(400);
 const ASKER_PARTS: u32 = 4;
 /// The addresses that we remember having answered meanwhile.
 const ASKERS_MAX: NonZero<usize> = NonZero::new(256).unwrap();
-/// What QUIC sends, after the first packet, for a dial that gets no answer.
-const REPEAT_BYTES: f64 = 2.3 * HANDSHAKE_BYTES;
+/// What is sent for a dial that gets no answer.
+const REPEAT_BYTES: f64 = 5.0 * (PADDED_LEN + PACKET_HEADERS) as f64;
 /// Those get one part in so many of the limit, and may save up this much of it.
 const REPEAT_PARTS: f64 = 2.0;
 const REPEATS_SAVED: Duration = Duration::from_secs(1);

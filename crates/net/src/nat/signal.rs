@@ -1,15 +1,17 @@
-//! The small datagrams by which peers find a path to each other. They share QUIC's port.
+//! The small datagrams by which peers find a path to each other. They share the links' port.
 //!
 //! Where these comments say origin, a seeder may stand in for one.
 //!
 //! They are not encrypted. An origin believes a sender's address only with a [`Cookie`], and a peer
 //! believes an origin only if it repeats the peer's [`Token`], so that neither can be fooled by a
-//! forged source address. Who is at the end of a path is decided by QUIC's handshake alone.
+//! forged source address. Who is at the end of a path is decided by the link's handshake alone.
 
 use std::net::{IpAddr, SocketAddr, SocketAddrV4, SocketAddrV6};
 
-use iroh::{PublicKey, SecretKey, Signature};
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
+
+pub(super) use crate::{cookies::Cookie, path::Key};
 
 /// The first byte. RFC 9443 gives it to no other protocol.
 const MARK: u8 = 0x0b;
@@ -25,12 +27,10 @@ pub(super) const LEN_MAX: usize = 256;
 
 /// A peer's secret with one origin.
 pub(super) type Token = [u8; 8];
-/// An origin's keyed hash of a sender's address and port.
-pub(super) type Cookie = [u8; 8];
 /// Names one attempt to find a path.
 pub(super) type Nonce = [u8; 8];
-/// A public key.
-pub(super) type Key = [u8; 32];
+/// An Ed25519 signature's two halves.
+pub(super) type Signature = [[u8; 32]; 2];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Signal {
@@ -139,9 +139,18 @@ impl Permit {
 
 impl Request {
     /// The signature covers the cookie, so it is of no use from another address or at another origin.
-    pub(super) fn register(secret: &SecretKey, token: Token, cookie: Cookie, reach: Reach) -> Self {
+    pub(super) fn register(
+        secret: &SigningKey,
+        token: Token,
+        cookie: Cookie,
+        reach: Reach,
+    ) -> Self {
         let signature = secret.sign(&registration(token, cookie, reach));
-        Self::Register { key: *secret.public().as_bytes(), reach, signature }
+        Self::Register {
+            key: secret.verifying_key().to_bytes(),
+            reach,
+            signature: [*signature.r_bytes(), *signature.s_bytes()],
+        }
     }
 }
 
@@ -150,8 +159,9 @@ pub(super) fn is_signed(
     (token, cookie, reach): (Token, Cookie, Reach),
     signature: &Signature,
 ) -> bool {
-    PublicKey::from_bytes(key)
-        .is_ok_and(|key| key.verify(&registration(token, cookie, reach), signature).is_ok())
+    let signature = ed25519_dalek::Signature::from_components(signature[0], signature[1]);
+    VerifyingKey::from_bytes(key)
+        .is_ok_and(|key| key.verify_strict(&registration(token, cookie, reach), &signature).is_ok())
 }
 
 fn registration(token: Token, cookie: Cookie, reach: Reach) -> Vec<u8> {

@@ -80,10 +80,18 @@ fn has_route(from: IpAddr, to: &[SocketAddr]) -> bool {
     to.iter().any(|&it| source_towards((from, 0).into(), it).is_some())
 }
 
+/// The address that this socket's datagrams leave with by the default route, if there is one.
+pub(crate) fn default_source(bound: SocketAddr) -> Option<SocketAddr> {
+    // Any address that only that route leads to. These are kept for documentation.
+    let far_away: IpAddr = match bound {
+        SocketAddr::V4(_) => Ipv4Addr::new(203, 0, 113, 1).into(),
+        SocketAddr::V6(_) => Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1).into(),
+    };
+    source_towards(bound, (far_away, 9).into())
+}
+
 fn global_ipv6(bound: SocketAddr) -> Option<SocketAddrV6> {
-    /// Any address that the default route leads to. This one is kept for documentation.
-    const FAR_AWAY: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
-    match source_towards(bound, (FAR_AWAY, 9).into())? {
+    match default_source(bound)? {
         SocketAddr::V6(source) if is_global(source.ip()) => Some(source),
         _ => None,
     }

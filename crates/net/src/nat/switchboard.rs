@@ -8,7 +8,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::transports::FourTuple;
 use lru::LruCache;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -23,6 +22,7 @@ use super::{
     signal::{Nonce, Permit, Request, Signal, Way},
     subscriber,
 };
+use crate::path::Path;
 
 /// Calls that we probe for at once. The oldest gives way, so a crowd cannot hold the places.
 const OFFERS_MAX: usize = 64;
@@ -50,7 +50,7 @@ enum Settled {
     Replied { to: Introducer, accepted: bool },
 }
 
-pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(FourTuple, Signal)>) {
+pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(Path, Signal)>) {
     let keeper = match &nat.config.serve_relay {
         Some(service) if service.is_origin => Keeper::Origin,
         Some(_) => Keeper::Seeder,
@@ -61,27 +61,27 @@ pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(FourTuple, S
     let settled = LruCache::sparse(SETTLED_MAX);
     let mut board = Switchboard { nat, rendezvous, offers, settled, taken };
     while let Some((path, signal)) = signals.recv().await {
-        board.handle(path, signal).await;
+        board.handle(path, signal);
     }
 }
 
 impl Switchboard {
-    async fn handle(&mut self, path: FourTuple, signal: Signal) -> Option<()> {
+    fn handle(&mut self, path: Path, signal: Signal) -> Option<()> {
         let nat = self.nat.clone();
         match signal {
             Signal::Request { token, cookie, request } => {
-                let FourTuple::Ip { remote, local } = path else { return None };
+                let Path::Udp { remote, local } = path else { return None };
                 let allow = |key| nat.config.serve_relay.as_ref().is_none_or(|it| (it.allow)(key));
                 let (from, request) = (Route { remote, local }, (token, cookie, request));
                 let (to, answer) = self.rendezvous.handle(Instant::now(), from, request, allow)?;
-                let to = FourTuple::Ip { remote: to.remote, local: to.local };
-                send_answer(&nat, &path, &to, &answer).await;
+                let to = Path::Udp { remote: to.remote, local: to.local };
+                send_answer(&nat, &path, &to, &answer);
             }
             Signal::Sighting { token, cookie, seen, renew_s } => {
                 let from = nat.introducers.holder_of(token)?;
                 nat.introducers.sighted(
                     from,
-                    &nat.endpoint.bound_sockets(),
+                    &nat.transport.sockets.bound(),
                     (cookie, seen, renew_s),
                 );
             }
@@ -97,8 +97,8 @@ impl Switchboard {
                 nat.attempts.tell(permit.nonce, Heard::Permit(from, as_believed(from, permit)));
             }
             Signal::Probe { nonce, to } => {
-                nat.endpoint.id().as_bytes().starts_with(&to).then_some(())?;
-                send_answer(&nat, &path, &path, &Signal::Echo { nonce }).await;
+                nat.transport.id().starts_with(&to).then_some(())?;
+                send_answer(&nat, &path, &path, &Signal::Echo { nonce });
                 self.settle(nonce, Settled::Probed);
                 nat.attempts.tell(nonce, Heard::Path(path));
             }

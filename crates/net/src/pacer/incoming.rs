@@ -5,13 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::transports::FourTuple;
 use patchswarm_pacing::{Lane, Sample};
 
 use super::{Link, Outgoing, Pacer};
 use crate::{
     channel::{Arrival, Traffic},
     event::Event,
+    path::Path,
     wire::{Note, Part},
 };
 
@@ -44,7 +44,7 @@ impl Pacer {
     pub(crate) fn receive<'a>(
         &mut self,
         link: u64,
-        from: &FourTuple,
+        from: &Path,
         packets: impl Iterator<Item = &'a mut [u8]>,
         now: Instant,
     ) {
@@ -70,7 +70,7 @@ impl Pacer {
             self.written.extend(batch.map(|batch| Outgoing { link, path, batch }));
             self.ring();
         }
-        if from.is_relay() {
+        if from.is_tcp() {
             self.count_tcp(count);
         }
         for arrival in arrivals {
@@ -105,13 +105,11 @@ impl Pacer {
                 self.ring();
             }
             Arrival::Note(note) => self.on_note(link, &note, limit, now),
-            // Our address has changed, and the other end's QUIC must learn that too.
-            Arrival::Challenged => state.ping_quic.notify_one(),
+            Arrival::Closed => self.forget(link),
             Arrival::Response(token) => {
                 // What went to the old address is lost, and the answer to a ping shows that.
                 if state.route.on_response(token) {
                     state.channel.ping();
-                    state.ping_quic.notify_one();
                 }
             }
         }
@@ -205,7 +203,7 @@ impl Pacer {
 mod tests {
     use super::*;
     use crate::{
-        channel::{Channel, Path},
+        channel::{Channel, PathFacts},
         event::Reporter,
         pacer::Shared,
         room::Room,
@@ -221,8 +219,8 @@ mod tests {
         let (shared, now) = (Shared { meter, bell, throttle, reporter }, Instant::now());
         shared.throttle.lock().unwrap().set_limit(Some(100_000), now);
         let mut pacer = Pacer::new(shared.clone(), 16, 1 << 20, now);
-        let from = FourTuple::Ip { remote: ([192, 0, 2, 1], 1).into(), local: None };
-        let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
+        let from = Path::udp(([192, 0, 2, 1], 1).into());
+        let path = PathFacts { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
         let end = |is_caller| Channel::new(&[[1; 32], [2; 32]], is_caller, [1 << 16; 3], path, now);
         pacer.add(0, (end(false), Route::new(from.clone()), Room::new(1 << 16)), []).unwrap();
         pacer.expect(0, is_asked.into());

@@ -77,13 +77,13 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use bytes::Bytes;
-    use iroh::endpoint::transports::FourTuple;
     use patchswarm_pacing::Lane;
 
     use crate::{
-        channel::{Channel, Path},
+        channel::{Channel, PathFacts},
         event::Reporter,
         pacer::{Pacer, Shared},
+        path::Path,
         room::Room,
         route::Route,
         wire::{DATAGRAM_MAX, Part, Piece},
@@ -92,15 +92,15 @@ mod tests {
     /// For blocks of 256 KiB.
     const FRAME_MAX: [usize; 3] = [48 << 10, 264 << 10, 264 << 10];
 
-    fn address() -> FourTuple {
-        FourTuple::Ip { remote: ([192, 0, 2, 1], 1).into(), local: None }
+    fn address() -> Path {
+        Path::udp(([192, 0, 2, 1], 1).into())
     }
 
     /// Adds a link, and returns its other end.
     fn add(pacer: &mut Pacer, link: u64) -> Channel {
         let mut secret = [[1; 32], [2; 32]];
         secret[0][..4].copy_from_slice(&(link as u32).to_be_bytes());
-        let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
+        let path = PathFacts { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
         let end = |is_caller| Channel::new(&secret, is_caller, FRAME_MAX, path, Instant::now());
         let route = Route::new(address());
         pacer.add(link, (end(false), route, Room::new(FRAME_MAX[2])), []).unwrap();

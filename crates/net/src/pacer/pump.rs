@@ -5,13 +5,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use iroh::endpoint::transports::FourTuple;
 use patchswarm_pacing::{Lane, Sent};
 
 use super::{Link, Pacer};
 use crate::{
     channel::{Batch, Misuse},
     event::Event,
+    path::Path,
     wire::{Note, PACKET_PAYLOAD},
 };
 
@@ -26,9 +26,10 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 const PUMP_MAX: usize = 512 << 10;
 
 /// Packets, and where they go.
+#[derive(Clone)]
 pub(crate) struct Outgoing {
     pub(crate) link: u64,
-    pub(crate) path: Arc<FourTuple>,
+    pub(crate) path: Arc<Path>,
     pub(crate) batch: Batch,
 }
 
@@ -36,11 +37,11 @@ impl Pacer {
     /// Writes what may go now, and says when to call again if the bell does not ring.
     pub(crate) fn pump(&mut self, now: Instant, out: &mut Vec<Outgoing>) -> Instant {
         self.pump_at = None;
-        out.append(&mut self.written);
         self.take_receipts(now);
         self.sweep(now);
         let due: Vec<_> = self.timers.range(..=(now, u64::MAX)).map(|&(_, link)| link).collect();
         due.iter().for_each(|&link| self.on_time(link, now));
+        out.append(&mut self.written);
 
         self.advance_budget(now);
         self.budget.on_acknowledged(std::mem::take(&mut self.delivered), now);
@@ -61,6 +62,8 @@ impl Pacer {
                 out.extend(batch.map(|batch| Outgoing { link, path: route.path(), batch }));
             });
         }
+        // Links that have closed meanwhile.
+        out.append(&mut self.written);
         self.count_tcp_among(out);
         *self.pump_at.insert(if bytes < PUMP_MAX { self.next_pump(now) } else { now })
     }
@@ -97,7 +100,7 @@ impl Pacer {
         tracing::debug!(link, reason = misuse.0, "closing a misused link");
         // A closing link takes no frames, so even an honest neighbour's packets bring none.
         // A relay can hold packets back until they have been repeated, and then pass on all at once.
-        let can_blame = |it: &Link| it.closes_at.is_none() && !it.route.path().is_relay();
+        let can_blame = |it: &Link| it.closes_at.is_none() && !it.route.path().is_tcp();
         if *misuse == Misuse::FLOOD && self.links.get(&link).is_some_and(can_blame) {
             self.shared.reporter.report(Event::Flooded { link });
         }
@@ -109,9 +112,8 @@ impl Pacer {
         if state.closes_at.is_some_and(|at| at <= now) {
             return self.remove(link);
         }
-        // The other end may have closed the link, and QUIC's goodbye been lost.
         if state.channel.on_time(now) {
-            state.ping_quic.notify_one();
+            state.in_trouble.notify_one();
         }
         self.settle(link);
     }
@@ -174,24 +176,23 @@ impl Pacer {
 
 #[cfg(test)]
 mod tests {
-    use iroh::SecretKey;
-
     use super::*;
     use crate::{
-        channel::{Channel, Path},
+        channel::{Channel, PathFacts},
         event::Reporter,
         pacer::Shared,
+        path::RelayAddress,
         room::Room,
         route::Route,
         wire::{DATAGRAM_MAX, Note, Part},
     };
 
     /// Whether a flood that comes this way is put down to the neighbour. It ends the link anyhow.
-    fn is_blamed(way: FourTuple) -> bool {
+    fn is_blamed(way: Path) -> bool {
         let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
         let ((_, mut events), now) = (reporter.join(Vec::new()), Instant::now());
         let mut pacer = Pacer::new(Shared { meter, bell, throttle, reporter }, 16, 1 << 20, now);
-        let path = Path { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
+        let path = PathFacts { round_trip: Duration::from_millis(40), packet_max: DATAGRAM_MAX };
         let [ours, mut theirs] =
             [false, true].map(|it| Channel::new(&[[1; 32], [2; 32]], it, [1024; 3], path, now));
         pacer.add(0, (ours, Route::new(way.clone()), Room::new(1024)), []).unwrap();
@@ -207,9 +208,8 @@ mod tests {
 
     #[test]
     fn a_relay_cannot_have_a_neighbour_blamed_for_a_flood() {
-        let url = "http://192.0.2.2:1".parse().unwrap();
-        let endpoint_id = SecretKey::from_bytes(&[1; 32]).public();
-        assert!(is_blamed(FourTuple::Ip { remote: ([192, 0, 2, 1], 1).into(), local: None }));
-        assert!(!is_blamed(FourTuple::Relay { url, endpoint_id }));
+        let relay = RelayAddress { at: ([192, 0, 2, 2], 1).into(), owner: None };
+        assert!(is_blamed(Path::udp(([192, 0, 2, 1], 1).into())));
+        assert!(!is_blamed(Path::Relayed { relay, peer: [1; 32] }));
     }
 }

@@ -24,14 +24,14 @@ impl Pacer {
     }
 
     pub(super) fn count_tcp_among(&self, out: &[Outgoing]) {
-        let by_tcp = out.iter().filter(|it| it.path.is_relay());
+        let by_tcp = out.iter().filter(|it| it.path.is_tcp());
         self.count_tcp(by_tcp.map(|it| it.batch.size_on_link().div_ceil(DATAGRAM_MAX)).sum());
     }
 
     /// What the link's sender is to be told.
     pub(super) fn cap(&self, link: u64) -> Option<Cap> {
         let is_by_tcp =
-            |link: &u64| self.links.get(link).is_some_and(|it| it.route.path().is_relay());
+            |link: &u64| self.links.get(link).is_some_and(|it| it.route.path().is_tcp());
         let cap = self.downlink.cap(link);
         let Some(limit) = self.limit.filter(|_| is_by_tcp(&link)) else { return cap };
         let others = self.downlink.senders().filter(|it| *it != link && is_by_tcp(it)).count();

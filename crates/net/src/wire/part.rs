@@ -26,6 +26,7 @@ const NOTE: u16 = 5;
 const PING: u16 = 6;
 const CHALLENGE: u16 = 7;
 const RESPONSE: u16 = 8;
+const CLOSE: u16 = 9;
 
 /// One part of a packet. A packet with a piece, a credit or a ping must be acknowledged.
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +45,8 @@ pub enum Part<'a> {
     Challenge(u64),
     /// Repeats a challenge.
     Response(u64),
+    /// The sender has forgotten the link.
+    Close,
 }
 
 /// A run of one frame's bytes.
@@ -110,6 +113,7 @@ impl<'a> Part<'a> {
                 out.put_u64(*token);
                 if matches!(self, Self::Challenge(_)) { CHALLENGE } else { RESPONSE }
             }
+            Self::Close => CLOSE,
         };
         let header = kind << LENGTH_BITS | (out.len() - start - PART_HEADER) as u16;
         out[start..start + PART_HEADER].copy_from_slice(&header.to_be_bytes());
@@ -129,6 +133,7 @@ impl<'a> Part<'a> {
             PING => return body.iter().all(|&byte| byte == 0).then_some(Self::Ping(body.len())),
             CHALLENGE => Self::Challenge(body.try_get_u64().ok()?),
             RESPONSE => Self::Response(body.try_get_u64().ok()?),
+            CLOSE => Self::Close,
             lane => {
                 return Piece::decode(*Lane::ALL.get(usize::from(lane))?, body).map(Self::Piece);
             }
@@ -189,6 +194,7 @@ mod tests {
             Part::Ping(1_400),
             Part::Challenge(1),
             Part::Response(2),
+            Part::Close,
         ] {
             let bytes = part.to_vec();
             assert_eq!(Part::decode(&mut &bytes[..]), Some(part));

@@ -68,7 +68,7 @@ async fn a_player_turns_to_tcp_if_only_long_packets_are_dropped() {
 }
 
 #[tokio::test]
-async fn a_player_turns_to_tcp_if_only_quic_passes() {
+async fn a_player_turns_to_tcp_if_only_handshakes_pass() {
     ends_on_tcp("@th,64,2 0").await;
 }
 
@@ -93,16 +93,7 @@ async fn a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_a
     let relayed = caller.linked().await;
     transfer(&caller, relayed, &mut callee).await;
 
-    // The link's own packets are taken from any relay. QUIC's are not, and it ends a silent link.
-    let connection = callee.network.connection(tunnel).unwrap();
-    let before = connection.stats().frame_rx.path_acks;
-    let acknowledged = async {
-        while connection.stats().frame_rx.path_acks == before {
-            assert_eq!(connection.close_reason(), None);
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    timeout(Duration::from_secs(40), acknowledged).await.expect("QUIC hears nothing");
+    transfer(&callee, tunnel, &mut origin).await;
 }
 
 /// A public peer would otherwise ask the origins again only after a minute.
@@ -122,7 +113,7 @@ async fn a_public_player_soon_notices_that_udp_has_stopped_working() {
     timeout(Duration::from_secs(30), doubted).await.expect("it still trusts UDP");
 }
 
-/// QUIC still passes, so the link would stay open until the protocol gave it up, intervals later.
+/// The link would stay open until it timed out, or the protocol gave it up, intervals later.
 #[tokio::test]
 async fn a_link_that_has_fallen_silent_does_not_keep_a_player_from_tcp() {
     let Some(mut internet) = Internet::new() else { return };
@@ -160,7 +151,7 @@ async fn a_link_within_a_site_does_not_keep_a_player_from_tcp() {
 
 /// The border passes the origin's answers to signals, and TCP only to the seeder, which is host 5.
 #[tokio::test]
-async fn a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_quic() {
+async fn a_seeder_is_dialled_by_tcp_from_a_site_whose_border_drops_only_handshakes() {
     let Some(mut internet) = Internet::new() else { return };
     let (mut origin, _power) = origin(&mut internet, 1, true).await;
     let mut config = Config { serve_relay: serving(true), ..member(5) };

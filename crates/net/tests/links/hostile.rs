@@ -49,19 +49,6 @@ async fn malformed_packets_close_the_link_at_once() {
 }
 
 #[tokio::test]
-async fn quic_takes_no_streams_or_datagrams() {
-    let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
-    let (link, _) = a.link(&mut b).await;
-    let connection = a.network.connection(link).unwrap();
-    assert!(connection.send_datagram(pattern(1)).is_err());
-    tokio::select! {
-        _ = connection.open_uni() => panic!("a stream opened"),
-        _ = connection.open_bi() => panic!("a stream opened"),
-        () = sleep(Duration::from_millis(300)) => {}
-    }
-}
-
-#[tokio::test]
 async fn a_half_sent_frame_times_out() {
     // The second is whole, but waits for one that never comes.
     let cases = [[piece(Lane::Bulk, 0, 100, 50)], [piece(Lane::Control, 1, 1, 1)]];

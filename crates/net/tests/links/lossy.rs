@@ -111,7 +111,6 @@ async fn link_a_newcomer(server: &Peer) {
     panic!("no dial linked");
 }
 
-/// QUIC once panicked here, in most runs: see `vendor/README.md`.
 #[tokio::test]
 async fn troubled_handshakes_harm_neither_end() {
     let before = panics();
@@ -134,18 +133,18 @@ async fn troubled_handshakes_harm_neither_end() {
     assert_eq!(panics(), before);
 }
 
-/// Dials a server that has another key, over a long path that loses a third. Counts the Initials.
-async fn initials_sent(server: SocketAddr, number: u8) -> usize {
+/// Dials a server that has another key, over a long path that loses a third. Counts the handshake's datagrams.
+async fn datagrams_sent(server: SocketAddr, number: u8) -> usize {
     let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
     let caller = Peer::start(Config { up_limit: Some(250_000), ..config(number) }).await;
-    let gone = *iroh::SecretKey::from_bytes(&[255; 32]).public().as_bytes();
+    let gone = [255; 32];
     caller.network.dial(gone, Address { direct: socket.local_addr().ok(), home: None });
-    let (mut rng, mut buffer, mut initials) = (StdRng::seed_from_u64(number.into()), [0; 1500], 0);
+    let (mut rng, mut buffer, mut count) = (StdRng::seed_from_u64(number.into()), [0; 1500], 0);
     let delay = Duration::from_millis(if number.is_multiple_of(2) { 150 } else { 300 });
     let end = Instant::now() + Duration::from_secs(5);
     while let Ok(received) = timeout_at(end, socket.recv_from(&mut buffer)).await {
         let Ok((len, from)) = received else { continue };
-        initials += usize::from(from != server && buffer[0] >> 7 == 1 && buffer[0] & 0x30 == 0);
+        count += usize::from(from != server && buffer[0] >> 7 == 1);
         let to = if from == server { caller.network.local_addr() } else { server };
         let (socket, packet) = (socket.clone(), buffer[..len].to_vec());
         if rng.random_bool(0.65) {
@@ -155,19 +154,19 @@ async fn initials_sent(server: SocketAddr, number: u8) -> usize {
             });
         }
     }
-    initials
+    count
 }
 
 #[tokio::test]
 async fn a_handshake_that_is_given_up_sends_few_packets() {
     let server = Peer::start(Config { links_max: 2_000, ..config(0) }).await;
     server.network.assume_uplink(1_000_000_000);
-    let dials = (1..=40).map(|number| initials_sent(server.network.local_addr(), number));
+    let dials = (1..=40).map(|number| datagrams_sent(server.network.local_addr(), number));
     let counts = futures_util::future::join_all(dials).await;
     assert!(counts.iter().all(|&count| count <= 30), "{counts:?}");
 }
 
-/// QUIC repeats each of them unasked, a moment later.
+/// Each is repeated outside the pacer, a moment later.
 #[tokio::test]
 async fn under_a_limit_no_more_dials_go_unanswered_than_it_has_room_to_repeat() {
     /// In bytes: the limit for a second, and what a dial repeats.
@@ -179,17 +178,14 @@ async fn under_a_limit_no_more_dials_go_unanswered_than_it_has_room_to_repeat() 
     player.network.assume_uplink(1_000_000_000);
     let silent = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     for key in 2..202 {
-        let peer = iroh::SecretKey::from_bytes(&[key; 32]).public();
-        player
-            .network
-            .dial(*peer.as_bytes(), Address { direct: silent.local_addr().ok(), home: None });
+        player.network.dial([key; 32], Address { direct: silent.local_addr().ok(), home: None });
     }
     let (mut dials, mut failed, mut packet) = (HashSet::new(), 0, [0; 1500]);
     while failed < 200 {
         tokio::select! {
             event = player.events.recv() => failed += u32::from(matches!(event, Some(Event::DialFailed { .. }))),
             from = silent.recv_from(&mut packet) => if from.unwrap().1 == player.network.local_addr() {
-                // Its connection id.
+                // The call's number.
                 dials.insert(packet[6..14].to_vec());
             }
         }

@@ -7,74 +7,163 @@ mod pcp;
 
 use std::{
     io::{Read, Write},
-    net::{TcpListener, UdpSocket},
+    net::{SocketAddr, SocketAddrV4, TcpListener, TcpStream, UdpSocket},
+    sync::mpsc,
     thread,
     time::Duration,
 };
 
-use igd_next::{SearchOptions, aio::tokio::search_gateway};
+use patchswarm_net::router::{Protocol, Router};
 use rand::{SeedableRng, rngs::StdRng};
+use tokio::time::timeout;
 
-use crate::{heap::Gauge, mutation::mutate};
+use crate::{
+    heap::Gauge,
+    mutation::mutate,
+    peer::{PATIENCE, panics},
+};
 
-/// Serves both as a router's description and as that of its service.
 const ROUTER: &str = r#"<?xml version="1.0"?><!-- a router -->
-<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList><service>
-<serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>
-<controlURL>/control</controlURL><SCPDURL>/service</SCPDURL></service></serviceList></device>
-<actionList><action><name>AddPortMapping</name><argumentList><argument><name>NewProtocol</name>
-<direction>in</direction></argument></argumentList></action></actionList></root>"#;
+<root xmlns="urn:schemas-upnp-org:device-1-0"><device><serviceList>
+<service><serviceType>urn:schemas-upnp-org:service:Layer3Forwarding:1</serviceType><controlURL/></service>
+<service><serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>
+<controlURL>control?a&amp;b</controlURL><SCPDURL>/service</SCPDURL></service></serviceList></device></root>"#;
 
-/// Whether a device that serves this document is taken for a router within `patience`.
+/// Answers every call.
+const SOAP: &str = "<s:Envelope><s:Body><u:GetExternalIPAddressResponse><NewExternalIPAddress>10.79.0.3\
+</NewExternalIPAddress></u:GetExternalIPAddressResponse></s:Body></s:Envelope>";
+
+/// Reads a request, with its body if it is a call.
+fn read_request(stream: &mut TcpStream) -> Option<String> {
+    let (mut request, mut buffer) = (String::new(), [0; 4096]);
+    while !request.ends_with(if request.starts_with("POST") { "Envelope>" } else { "\r\n\r\n" }) {
+        let len = stream.read(&mut buffer).ok().filter(|&len| len > 0)?;
+        request += &String::from_utf8_lossy(&buffer[..len]);
+    }
+    Some(request)
+}
+
+/// A device on loopback, until it is dropped.
+struct Device {
+    router: Router,
+    site: SocketAddr,
+    requests: mpsc::Receiver<String>,
+}
+
+impl Device {
+    /// It serves this `description` at `host`, and refuses a call if `refusal` has a code for it.
+    fn new(
+        host: &'static str,
+        description: impl Into<Vec<u8>>,
+        refusal: fn(&str) -> Option<u16>,
+    ) -> Self {
+        let (searches, web) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (port, site) = (searches.local_addr().unwrap().port(), web.local_addr().unwrap());
+        let (description, (log, requests)) = (description.into(), mpsc::channel());
+        thread::spawn(move || {
+            searches.set_read_timeout(Some(PATIENCE)).ok()?;
+            let (_, asker) = searches.recv_from(&mut [0; 1500]).ok()?;
+            let found = format!(
+                "HTTP/1.1 200 OK\r\nLOCATION: http://{host}:{}/a/root.xml\r\n\r\n",
+                site.port()
+            );
+            searches.send_to(found.as_bytes(), asker).ok()?;
+            web.incoming().try_for_each(|stream| {
+                let mut stream = stream.ok()?;
+                let request = read_request(&mut stream)?;
+                let (status, body) = match refusal(&request) {
+                    _ if request.starts_with("GET") => (200, description.clone()),
+                    Some(code) => {
+                        (500, format!("<Fault><errorCode>{code}</errorCode></Fault>").into())
+                    }
+                    None => (200, SOAP.into()),
+                };
+                log.send(request).ok()?;
+                let head =
+                    format!("HTTP/1.1 {status} So\r\nContent-Length: {}\r\n\r\n", body.len());
+                stream.write_all(&[head.as_bytes(), &body].concat()).ok()
+            })
+        });
+        let at = |port| SocketAddrV4::new([127, 0, 0, 1].into(), port);
+        let router =
+            Router { gateway: *at(0).ip(), searches: at(port), inside: at(7_000), nonce: [0; 3] };
+        Self { router, site, requests }
+    }
+}
+
+impl Drop for Device {
+    /// A caller that says nothing ends the device's thread.
+    fn drop(&mut self) {
+        TcpStream::connect(self.site).ok();
+    }
+}
+
+/// Whether a device that serves this document gives a port within `patience`.
 async fn is_accepted(document: impl Into<Vec<u8>>, patience: Duration) -> bool {
-    let searches = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let (device, document) = (searches.local_addr().unwrap(), document.into());
-    let web = TcpListener::bind("127.0.0.1:0").unwrap();
-    let site = web.local_addr().unwrap();
-    thread::spawn(move || {
-        let (_, asker) = searches.recv_from(&mut [0; 1500]).ok()?;
-        let found = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{site}/root.xml\r\n\r\n");
-        searches.send_to(found.as_bytes(), asker).ok()?;
-        let head = format!(
-            "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n",
-            document.len()
-        );
-        web.incoming().try_for_each(|stream| {
-            let mut stream = stream.ok()?;
-            stream.read(&mut [0; 4096]).ok().filter(|&len| len > 0)?;
-            stream.write_all(&[head.as_bytes(), &document].concat()).ok()
-        })
-    });
-    let mut options = SearchOptions::default();
-    (options.bind_addr, options.broadcast_address) = (([127, 0, 0, 1], 0).into(), device);
-    (options.timeout, options.single_search_timeout) = (Some(patience), Some(patience));
-    options.allowed_gateway_ips = vec![device.ip()];
-    let is_accepted = search_gateway(options).await.is_ok();
-    // A caller that says nothing ends the device's thread.
-    std::net::TcpStream::connect(site).ok();
-    is_accepted
+    let device = Device::new("127.0.0.1", document, |_| None);
+    matches!(timeout(patience, device.router.ask(Protocol::Upnp)).await, Ok(Some(_)))
 }
 
 #[tokio::test]
-async fn a_description_that_would_take_long_or_much_memory_is_refused() {
-    assert!(is_accepted(ROUTER, Duration::from_secs(40)).await);
-    let (gauge, patience) = (Gauge::new(), Duration::from_secs(1));
+async fn a_description_that_would_take_long_or_much_memory_costs_little() {
+    assert!(is_accepted(ROUTER, PATIENCE).await);
+    let gauge = Gauge::new();
     let namespaces: String = (0..20).map(|it| format!(" xmlns:n{it}='{:4000}'", "u")).collect();
     let copied = ROUTER.replace("<root", &format!("<root{namespaces}"));
-    let copied = copied.replace("<device>", &format!("{}<device>", "<a/>".repeat(2_000)));
-    assert!(!is_accepted(copied, patience).await);
-    assert!(gauge.peak_mib() < 8, "{} MiB", gauge.peak_mib());
-
+    assert!(
+        is_accepted(
+            copied.replace("<device>", &format!("{}<device>", "<a/>".repeat(2_000))),
+            PATIENCE
+        )
+        .await
+    );
     let entities = ROUTER.replace("<root", "<!DOCTYPE r [<!ENTITY e ' '>]><root");
-    assert!(!is_accepted(entities.replace("<device>", "&e;<device>"), patience).await);
+    let refused = [
+        entities.replace("<device>", "&e;<device>"),
+        "<a>".repeat(40_000),
+        " ".repeat(1 << 20) + ROUTER,
+    ];
+    let outcomes =
+        futures_util::future::join_all(refused.map(|it| is_accepted(it, PATIENCE))).await;
+    assert_eq!(outcomes, [false; 3]);
+    assert!(gauge.peak_mib() < 8, "{} MiB", gauge.peak_mib());
 }
 
 #[tokio::test]
 async fn no_mutated_description_causes_a_panic() {
-    let mut rng = StdRng::seed_from_u64(1);
+    let (before, mut rng) = (panics(), StdRng::seed_from_u64(1));
     for _ in 0..10 {
         let documents = (0..20).map(|_| mutate(&mut rng, ROUTER.as_bytes()));
         let searches = documents.map(|it| is_accepted(it, Duration::from_millis(200)));
         futures_util::future::join_all(searches).await;
     }
+    assert_eq!(panics(), before);
+}
+
+#[tokio::test]
+async fn a_device_cannot_send_us_to_another() {
+    let device = Device::new("127.0.0.2", ROUTER, |_| None);
+    assert!(device.router.ask(Protocol::Upnp).await.is_none());
+    assert_eq!(device.requests.try_iter().count(), 0);
+    assert!(!is_accepted(ROUTER.replace("control?", "//127.0.0.2/"), PATIENCE).await);
+}
+
+#[tokio::test]
+async fn a_router_whose_port_is_taken_and_that_has_no_leases_gives_a_port_renews_it_and_takes_it_back()
+ {
+    let device = Device::new("127.0.0.1", ROUTER, |call| match call {
+        _ if call.contains("<NewExternalPort>7000<") => Some(718),
+        _ => call.contains("<NewLeaseDuration>7200<").then_some(725),
+    });
+    let lease = device.router.ask(Protocol::Upnp).await.unwrap();
+    let (outside, renewed) = (lease.outside, device.router.renew(&lease).await.unwrap());
+    assert_eq!((outside.ip().octets(), renewed.outside), ([10, 79, 0, 3], outside));
+    renewed.give_back().await;
+    let last = device.requests.try_iter().last().unwrap();
+    assert!(
+        last.starts_with("POST /a/control?a&b ") && last.contains("#DeletePortMapping"),
+        "{last}"
+    );
+    assert!(last.contains(&format!("<NewExternalPort>{}<", outside.port())));
 }

@@ -2,7 +2,7 @@
 
 use rand::{RngExt, rngs::StdRng};
 
-/// Bytes that mean something in HTTP, XML or a WebSocket's header.
+/// Bytes that mean something in HTTP, XML or a length.
 const TELLING: &[u8] = b"\0\r\n :/<>&=\"A\x7e\x7f\x80\x82\x88\x89\xfe\xff";
 
 /// Makes up to three changes.

@@ -67,8 +67,7 @@ pub(crate) async fn transfer(from: &Peer, link: u64, to: &mut Peer) -> Duration 
 }
 
 pub(crate) fn is_direct(peer: &Peer, link: u64) -> bool {
-    let connection = peer.network.connection(link).unwrap();
-    connection.paths().iter().any(|path| path.is_selected() && !path.is_relay())
+    peer.network.connection(link).unwrap().udp_address.is_some()
 }
 
 /// Links two players and moves data both ways. Says whether the link is direct, in which case it
@@ -151,7 +150,6 @@ async fn two_players_behind_one_router_link_on_their_own_network() {
     assert_eq!(seen_at.await, Some(([192, 168, 3, 2], PORT + 1).into()));
 }
 
-/// Each move uses up the one spare connection id.
 #[tokio::test]
 async fn a_direct_link_follows_its_caller_from_port_to_port() {
     let Some(mut internet) = Internet::new() else { return };
@@ -161,15 +159,13 @@ async fn a_direct_link_follows_its_caller_from_port_to_port() {
     a.network.dial(b.network.id(), address);
     let (ours, theirs) = (a.linked().await, b.linked().await);
     transfer(&a, ours, &mut b).await;
-    let challenges =
-        |b: &Peer| b.network.connection(theirs).unwrap().stats().frame_tx.path_challenge;
-    assert_eq!(challenges(&b), 0);
+    let address = |b: &Peer| b.network.connection(theirs).unwrap().udp_address;
     for _ in 0..4 {
-        let before = challenges(&b);
+        let before = address(&b);
         internet.drop_line(3);
         transfer(&a, ours, &mut b).await;
         transfer(&b, theirs, &mut a).await;
-        assert!(challenges(&b) > before, "the new address was not validated");
+        assert_ne!(address(&b), before, "the link has not moved");
     }
 }
 

@@ -11,12 +11,10 @@ use tokio::time::sleep;
 use crate::{
     internet::{Internet, Nat, ip},
     nat::{is_direct, origin, player},
-    peer::{Peer, config, pattern},
+    peer::pattern,
     router::{Packet, Router},
 };
 
-/// Ethernet, IPv4 and UDP.
-const PACKET_HEADERS: u64 = 14 + 20 + 8;
 const CALLER: u8 = 3;
 const CALLEE: u8 = 4;
 /// Longer than a round of hole punching, and shorter than the wait for an idle link's first ping.
@@ -92,7 +90,6 @@ async fn assert_opens_within(caller: Nat, callee: Nat, bytes_each: usize) {
     panic!("the caller, the callee and the relay sent {costs:?}");
 }
 
-/// With the released QUIC library, the caller sends 14,500 bytes.
 #[tokio::test]
 async fn a_direct_link_opens_in_few_bytes() {
     tokio::join!(
@@ -101,32 +98,17 @@ async fn a_direct_link_opens_in_few_bytes() {
     );
 }
 
-/// With the released QUIC library, each end sends 20,000 bytes.
 #[tokio::test]
 async fn a_punched_link_opens_without_padded_answers_to_probes() {
-    assert_opens_within(Nat::Cone, Nat::Cone, 12_000).await;
-}
-
-/// Bytes from the caller and the callee, by QUIC's own count.
-async fn sent_on_loopback() -> [u64; 2] {
-    let (mut a, mut b) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
-    let (ours, theirs) = a.link(&mut b).await;
-    a.network.send(ours, Lane::Control, pattern(1));
-    b.network.send(theirs, Lane::Control, pattern(1));
-    sleep(OPENING).await;
-    [(a, ours), (b, theirs)]
-        .each_ref()
-        .map(|(peer, link)| peer.network.connection(*link).unwrap().stats().udp_tx)
-        .map(|sent| sent.bytes + sent.datagrams * PACKET_HEADERS)
+    assert_opens_within(Nat::Cone, Nat::Cone, 2_800).await;
 }
 
 /// Prints the figures of `journal/opening-a-link.md`, and every packet behind them.
 #[tokio::test]
 #[ignore = "a measurement, which takes over two minutes"]
 async fn costs() {
-    /// Long enough for two of iroh's searches for a better path.
+    /// Long enough for many pings.
     const IDLE: Duration = Duration::from_secs(120);
-    println!("== loopback: {:?} bytes", sent_on_loopback().await);
     let pairs = [
         (Nat::None, Nat::None),
         (Nat::Cone, Nat::None),

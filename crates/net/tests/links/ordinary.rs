@@ -167,8 +167,7 @@ async fn a_crashed_peer_links_again_on_the_same_key_and_port() {
         let _no_children = CHILDREN.write().unwrap();
         drop((runtime, b));
     };
-    // On one of this runtime's own threads, iroh would leave closing the socket to a later task.
-    let crashed = tokio::task::spawn_blocking(move || std::thread::spawn(crash).join().unwrap());
+    let crashed = tokio::task::spawn_blocking(crash);
     let stale = a.linked().await;
     a.network.send(stale, Lane::Control, pattern(1));
     crashed.await.unwrap();

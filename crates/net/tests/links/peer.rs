@@ -37,7 +37,7 @@ pub(crate) fn pattern(len: usize) -> Bytes {
     (0..len).map(|index| (index % 251 + len) as u8).collect()
 }
 
-/// Panics on this thread since the first call. One in QUIC costs only a link, so a test would not
+/// Panics on this thread since the first call. tokio swallows one in a task, so a test would not
 /// otherwise notice it.
 pub(crate) fn panics() -> u32 {
     thread_local!(static COUNT: Cell<u32> = const { Cell::new(0) });

@@ -309,8 +309,8 @@ impl Links {
 
     /// A neighbour that we have dialled may put our calls through when the origins cannot.
     fn met(&self, link: u64, hello: &wire::Hello) {
-        let dialled = self.network.connection(link).filter(|it| it.side().is_client());
-        let Some(peer) = dialled.map(|it| PeerId(*it.remote_id().as_bytes())) else { return };
+        let dialled = self.network.connection(link).filter(|it| it.dialled);
+        let Some(peer) = dialled.map(|it| PeerId(it.peer)) else { return };
         if is_seeder(&self.manifest, &peer, hello) {
             self.network.met_seeder(link);
         } else if hello.home.is_none() && hello.ticket.is_some() {

@@ -135,6 +135,7 @@ async fn examine(origin: Origin, network: Network) -> (Option<Stall>, String) {
     let stalls = probes.join_all().await.into_iter().map(|found| match found {
         Found::Origin => None,
         Found::Stranger => Some(Stall::OtherPatch),
+        Found::OtherVersion => Some(Stall::OtherVersion),
         Found::TcpOnly => Some(Stall::UdpBlocked),
         Found::Nothing => Some(Stall::OriginDown),
     });

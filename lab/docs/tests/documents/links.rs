@@ -6,11 +6,8 @@ use std::process::Command;
 use crate::markdown::Page;
 use crate::{assert_none, files, root, short};
 
-/// Our own pages. Those in the folders of `vendor` are other projects'.
 fn pages() -> impl Iterator<Item = Page> {
-    let is_ours =
-        |path: &_| !short(path).starts_with("vendor/") || short(path) == "vendor/README.md";
-    files("", "md").into_iter().filter(move |path| is_ours(path)).map(|path| Page::read(&path))
+    files("", "md").into_iter().map(|path| Page::read(&path))
 }
 
 fn broken_links(page: &Page) -> Vec<String> {

@@ -27,7 +27,7 @@ const DIAL_TURN_BYTES: usize = 24_000;
 const DIAL_WAIT_MAX: Nanos = SECOND;
 /// A handshake that the uplink has had no room for in this long is given up.
 const HANDSHAKE_WAIT_MAX: Nanos = SECOND;
-/// QUIC repeats a call that is ignored after this long.
+/// A call that is ignored is repeated within this long.
 pub(super) const CALL_AGAIN: Nanos = SECOND;
 /// A link that has heard nothing for this long is closed.
 pub(super) const IDLE_MAX: Nanos = 15 * SECOND;

@@ -5,8 +5,6 @@ mod flaws;
 mod imports;
 mod skips;
 #[cfg(target_os = "linux")]
-mod vendor;
-
 use std::fs;
 use std::path::Path;
 

@@ -14,12 +14,12 @@ MAC = "02:00:00:00:00:01"
 # What the router drops, to and from each address in the set of that name.
 FILTERS = dict(
     all_udp="ip protocol udp",
-    quic_handshakes="ip protocol udp @th,64,1 1",
-    udp_but_quic="ip protocol udp @th,64,2 0",
+    handshakes="ip protocol udp @th,64,1 1",
+    udp_but_handshakes="ip protocol udp @th,64,2 0",
     slight_loss="numgen random mod 100 0",
     heavy_loss="numgen random mod 100 lt 8",
 )
-UDP_FILTERS = ["all_udp", "quic_handshakes", "udp_but_quic"]
+UDP_FILTERS = ["all_udp", "handshakes", "udp_but_handshakes"]
 
 
 def make_router():

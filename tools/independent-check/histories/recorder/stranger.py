@@ -11,21 +11,20 @@ import time
 from contextlib import suppress
 
 PORT = 7400
-UPGRADE = "GET /relay HTTP/1.1\r\nHost: {}:7400\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
-UPGRADE += "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n"
+UPGRADE = "GET /3/{} HTTP/1.1\r\nHost: {}:7400\r\nConnection: Upgrade\r\nUpgrade: patchswarm/3\r\n\r\n"
 TARGETS = b"/<", b"http://", b"a/b", b"*", b"/relay?%", b"/" + b"x" * 9000, b"/\xff\xfe", b"//", b""
-PING, UNFINISHED = b"\x89\x80" + bytes(4), b"\x82\xff" + (1 << 18).to_bytes(8, "big") + bytes(1000)
+PING, UNFINISHED = bytes(2), (1504).to_bytes(2, "big") + bytes(1000)
 
 
 def datagram(rng):
-    """Noise, behind the first bytes of a NAT's signal, a QUIC handshake, a QUIC packet or anything else."""
-    head = rng.choice([bytes([0x0B, rng.randrange(12)]), b"\xc3\0\0\0\x01\x08", b"\x43", bytes([rng.randrange(64)]), b""])
+    """Noise, behind the first bytes of a NAT's signal, a handshake, a packet or anything else."""
+    head = rng.choice([bytes([0x0B, rng.randrange(12)]), b"\xc0ps\0\x03\x08", b"\xc3\0\0\0\x01\x08", bytes([rng.randrange(64)]), b""])
     return (head + rng.randbytes(1200))[: rng.choice([0, 1, 2, 48, 48, 96, 96, 160, rng.randrange(1200), 1200])]
 
 
 def request(rng, address):
-    upgrade = UPGRADE.format(address).encode()
-    after = rng.choice([b"", PING * 500, UNFINISHED, rng.randbytes(300), b"\x82\xa0" + bytes(4) + rng.randbytes(32)])
+    upgrade = UPGRADE.format(rng.choice(["relay", "tunnel"]), address).encode()
+    after = rng.choice([b"", PING * 500, UNFINISHED, rng.randbytes(300), b"\0\x60" + rng.randbytes(96)])
     line = b"GET " + rng.choice(TARGETS) + b" HTTP/1.1\r\n\r\n"
     return rng.choice([[line], [rng.randbytes(200)], [upgrade[: rng.randrange(len(upgrade))]], [upgrade, after], [upgrade, after]])
 

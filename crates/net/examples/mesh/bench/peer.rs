@@ -82,7 +82,7 @@ async fn swarm(options: &Options, index: usize) -> Result<Outcome> {
 }
 
 fn key(index: usize) -> [u8; 32] {
-    *iroh::SecretKey::from_bytes(&[index as u8; 32]).public().as_bytes()
+    patchswarm_net::handshake::Identity::new(&[index as u8; 32]).key()
 }
 
 struct Peer<'a> {

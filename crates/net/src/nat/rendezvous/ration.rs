@@ -11,7 +11,7 @@ use std::{
 
 use patchswarm_pacing::Bucket;
 
-use crate::nat::{ports::PORTS, probing::SCANNED_MAX};
+use crate::{nat::probing::SCANNED_MAX, socket::PORTS};
 
 /// The time that one probe uses up: a thousand a second, or half a megabit.
 const PROBE_TIME: Duration = Duration::from_millis(1);

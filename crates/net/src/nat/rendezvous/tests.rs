@@ -1,4 +1,4 @@
-use iroh::SecretKey;
+use ed25519_dalek::SigningKey;
 
 use super::*;
 use crate::nat::probing::SCANNED_MAX;
@@ -23,12 +23,12 @@ fn player(number: u16, address: u16, kind: Kind) -> Player {
 }
 
 impl Player {
-    fn secret(&self) -> SecretKey {
-        SecretKey::from_bytes(blake3::hash(&self.number.to_le_bytes()).as_bytes())
+    fn secret(&self) -> SigningKey {
+        SigningKey::from_bytes(blake3::hash(&self.number.to_le_bytes()).as_bytes())
     }
 
     fn key(&self) -> Key {
-        *self.secret().public().as_bytes()
+        self.secret().verifying_key().to_bytes()
     }
 
     fn token(&self) -> Token {

@@ -33,7 +33,7 @@ fn config(key: u8) -> Config {
     }
 }
 
-/// Passes QUIC between the two, and returns the token in the player's first request.
+/// Passes datagrams between the two, and returns the token in the player's first request.
 async fn overhear(between: &UdpSocket, player: SocketAddr, seeder: SocketAddr) -> Token {
     let mut buffer = [0; 2048];
     loop {
@@ -100,8 +100,7 @@ async fn signals_keep_to_the_limit_on_what_is_sent() {
     let config = Config { up_limit: Some(LIMIT), links_max: 4096, relays, ..config(1) };
     let (player, _events) = Network::bind(config).await.unwrap();
     for key in 2..=255 {
-        let callee = iroh::SecretKey::from_bytes(&[key; 32]).public();
-        player.dial(*callee.as_bytes(), Address { direct: None, home: Some(0) });
+        player.dial([key; 32], Address { direct: None, home: Some(0) });
     }
     let (mut bytes, mut buffer) = (0, [0; 2048]);
     let count = async {

@@ -1,9 +1,8 @@
 //! A home's router whose every other answer is spoiled, in each protocol that it speaks.
 
 use std::{
-    io::{Read, Write},
+    io::Write,
     net::{Ipv4Addr, SocketAddrV6, TcpListener, UdpSocket},
-    num::NonZero,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -13,12 +12,12 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use portmapper::{Client, Config};
+use patchswarm_net::router::{self, Router};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use socket2::{Domain, Protocol, Socket, Type};
 use tokio::time::{sleep, timeout};
 
-use super::{ROUTER, pcp};
+use super::{ROUTER, SOAP, pcp, read_request};
 use crate::{
     internet::{Internet, Nat, ip},
     mutation::mutate,
@@ -29,12 +28,6 @@ use crate::{
 const GATEWAY: Ipv4Addr = Ipv4Addr::new(192, 168, 3, 1);
 const SEARCHES: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 250);
 const FOUND: &str = "HTTP/1.1 200 OK\r\nLOCATION: http://192.168.3.1:5000/root.xml\r\n\r\n";
-
-/// Answers each request that a client makes, and fails those that it does not know.
-const SOAP: &str = "<Envelope><Body><GetExternalIPAddressResponse><NewExternalIPAddress>10.79.0.3\
-</NewExternalIPAddress></GetExternalIPAddressResponse><AddPortMappingResponse/><Fault><detail>\
-<UPnPError><errorCode>401</errorCode><errorDescription>no</errorDescription></UPnPError></detail>\
-</Fault></Body></Envelope>";
 
 /// A router's threads end once nobody has asked for this long.
 const QUIET: Duration = Duration::from_secs(20);
@@ -86,8 +79,7 @@ fn serve_web(listener: TcpListener) -> Arc<AtomicU32> {
     socket2::SockRef::from(&listener).set_read_timeout(Some(QUIET)).unwrap();
     thread::spawn(move || {
         while let Ok((mut stream, _)) = listener.accept() {
-            let mut request = [0; 4096];
-            let is_call = stream.read(&mut request).is_ok() && request.starts_with(b"POST");
+            let is_call = read_request(&mut stream).is_some_and(|it| it.starts_with("POST"));
             let head = "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n";
             let answer = [head, if is_call { SOAP } else { ROUTER }].concat().into_bytes();
             stream.write_all(&if is_call { spoiler.spoil(&answer) } else { answer }).ok();
@@ -96,13 +88,13 @@ fn serve_web(listener: TcpListener) -> Arc<AtomicU32> {
     count
 }
 
-/// Has one client of the library after another ask for a port, until each count has reached 200.
-fn ask_for_ports(internet: &Internet, config: Config, spoiled: &[Arc<AtomicU32>]) {
+/// Asks for one port after another, until each count has reached 200.
+fn ask_for_ports(internet: &Internet, protocol: router::Protocol, spoiled: &[Arc<AtomicU32>]) {
     let ask = async |_| {
-        let client = Client::new(config.clone());
-        client.probe().await.ok();
-        client.update_local_port(NonZero::new(7_000).unwrap());
-        client.watch_external_address().changed().await.ok();
+        let router = Router::by_default_route(7_000, rand::random())?;
+        let lease = router.ask(protocol).await?;
+        router.renew(&lease).await?.give_back().await;
+        Some(())
     };
     internet.at_home(3, || {
         let (before, start) = (panics(), Instant::now());
@@ -122,11 +114,9 @@ fn no_mutated_answer_by_pcp_or_nat_pmp_causes_a_panic() {
     let socket = internet.bind_at_edge(3, (GATEWAY, pcp::PCP_PORT).into()).unwrap();
     let answer = |it: &_| pcp::answer(it, 60).unwrap_or_else(|| nat_pmp_answer(it));
     let spoiled = serve_datagrams(socket, answer);
-    for enable_pcp in [true, false] {
+    for protocol in [router::Protocol::Pcp, router::Protocol::NatPmp] {
         spoiled.store(0, Relaxed);
-        let (enable_nat_pmp, enable_upnp) = (!enable_pcp, false);
-        let config = Config { enable_pcp, enable_nat_pmp, enable_upnp, ..Config::default() };
-        ask_for_ports(&internet, config, std::slice::from_ref(&spoiled));
+        ask_for_ports(&internet, protocol, std::slice::from_ref(&spoiled));
     }
 }
 
@@ -138,14 +128,13 @@ fn no_mutated_answer_to_a_search_or_a_call_by_upnp_causes_a_panic() {
     });
     searches.join_multicast_v4(&SEARCHES, &GATEWAY).unwrap();
     let spoiled = [serve_datagrams(searches, |_| FOUND.into()), serve_web(web)];
-    let config = Config { enable_pcp: false, enable_nat_pmp: false, ..Config::default() };
-    ask_for_ports(&internet, config, &spoiled);
+    ask_for_ports(&internet, router::Protocol::Upnp, &spoiled);
 }
 
 /// The kernel reads them, and tells the peer of its new addresses, routes and MTU.
 #[test]
 fn no_mutated_router_advertisement_harms_a_peer() {
-    crate::planted::survive("no module", async {
+    crate::panics::survive(async {
         let Some(mut internet) = Internet::new() else { return };
         let (origin, _power) = origin(&mut internet, 1, true).await;
         let (mut player, _player_power) = internet.start(3, Nat::Cone, member(3)).await;

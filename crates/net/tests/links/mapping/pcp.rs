@@ -1,4 +1,4 @@
-//! A home router that speaks PCP, but not as the library expects.
+//! A home router that speaks PCP, in each way that RFC 6887 allows.
 
 use std::{
     net::UdpSocket,
@@ -8,12 +8,11 @@ use std::{
 };
 
 use patchswarm_net::Event;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::time::sleep;
 
 use crate::{
     internet::{Internet, Nat, ip},
-    nat::{at_origin, home, member, origin},
-    planted::{await_panic, plant, survive},
+    nat::{home, member, origin},
 };
 
 pub(super) const PCP_PORT: u16 = 5351;
@@ -30,78 +29,81 @@ pub(super) fn answer(request: &[u8; 1500], lease_s: u32) -> Option<Vec<u8>> {
     Some(answer)
 }
 
-/// Grants every request, and says so each time, until nobody listens.
+/// Grants requests but for the first that it `misses`, and passes on each one's lifetime and nonce,
+/// until nobody listens.
 fn grant(
     socket: &UdpSocket,
-    lease_s: u32,
-    options: &[u8],
-    granted: &mpsc::Sender<()>,
+    (lease_s, options, misses): Habits,
+    granted: &mpsc::Sender<Request>,
 ) -> Option<()> {
     socket.set_read_timeout(Some(Duration::from_secs(20))).ok()?;
+    let mut count = 0..;
     loop {
         let mut request = [0; 1500];
         let (_, asker) = socket.recv_from(&mut request).ok()?;
-        let Some(mut answer) = answer(&request, lease_s) else { continue };
-        if request[1] == MAP {
-            answer.extend(options);
-            granted.send(()).ok()?;
-        }
-        socket.send_to(&answer, asker).ok()?;
+        let wanted_s = u32::from_be_bytes(request[4..8].try_into().ok()?);
+        let answer =
+            answer(&request, lease_s.min(wanted_s)).filter(|_| count.next() >= Some(misses));
+        let Some(answer) = answer else { continue };
+        granted.send((wanted_s, request[24..36].to_vec())).ok()?;
+        socket.send_to(&[&answer, options].concat(), asker).ok()?;
     }
 }
 
-/// Waits until a player behind a symmetric NAT has its port. Returns how often it has asked
-/// two seconds later, and in how long.
-async fn requests(lease_s: u32, options: &'static [u8]) -> Option<(usize, Duration)> {
+/// The longest lease that it grants, the options that it adds, and the requests that it misses.
+type Habits = (u32, &'static [u8], usize);
+type Request = (u32, Vec<u8>);
+
+/// Waits until a player behind a symmetric NAT has its port, and stops it `later`. Returns what it has
+/// asked, and in how long.
+async fn requests(habits: Habits, later: Duration) -> Option<(Vec<Request>, Duration)> {
     let mut internet = Internet::new()?;
     let _origins = [origin(&mut internet, 1, true).await, origin(&mut internet, 2, true).await];
     let (mut player, _power) = internet.start(3, Nat::Symmetric, member(3)).await;
     internet.at_edge(3, "nft add rule ip home input iifname lan accept");
     let socket = internet.bind_at_edge(3, ([192, 168, 3, 1], PCP_PORT).into()).unwrap();
     let (granted, grants) = mpsc::channel();
-    thread::spawn(move || grant(&socket, lease_s, options, &granted));
+    thread::spawn(move || grant(&socket, habits, &granted));
     while !home(&mut player).await.symmetric {}
 
     let start = Instant::now();
-    internet.at_home(3, || player.network.map_port());
+    player.network.map_port();
     player
         .wait(|it| matches!(it, Event::HomeChanged(Some(it)) if !it.symmetric).then_some(()))
         .await;
-    sleep(Duration::from_secs(2)).await;
-    Some((grants.try_iter().count(), start.elapsed()))
+    sleep(later).await;
+    let span = start.elapsed();
+    internet.at_home(3, || patchswarm_net::runtime().unwrap().block_on(player.network.shutdown()));
+    Some((grants.try_iter().collect(), span))
 }
 
 /// RFC 6887 lets a server add options, and has clients ignore those that they do not know.
 #[tokio::test]
 async fn an_answer_with_an_option_gives_a_port() {
-    requests(3_600, &[2, 0, 0, 0]).await;
+    requests((3_600, &[2, 0, 0, 0], 0), Duration::ZERO).await;
 }
 
 #[tokio::test]
 async fn a_lease_of_a_second_is_not_renewed_without_pause() {
-    let Some((count, span)) = requests(1, &[]).await else { return };
+    let Some((requests, span)) = requests((1, &[], 0), Duration::from_secs(2)).await else {
+        return;
+    };
+    let count = requests.iter().filter(|(wanted_s, _)| *wanted_s > 0).count();
     assert!(count as u64 <= 2 + span.as_secs() / 4, "{count} requests in {span:?}");
 }
 
-/// It strikes as the router's first answer is read, or once the port is held and is to be renewed.
-#[test]
-fn a_panic_in_port_mapping_costs_only_the_port() {
-    survive("portmapper", async {
-        let Some(mut internet) = Internet::new() else { return };
-        let origins = [origin(&mut internet, 1, true).await, origin(&mut internet, 2, true).await];
-        for (number, words) in [(3, "probe response"), (4, "due for renewal")] {
-            let (mut player, _power) = internet.start(number, Nat::Symmetric, member(number)).await;
-            internet.at_edge(number, "nft add rule ip home input iifname lan accept");
-            let socket = internet.bind_at_edge(number, ([192, 168, number, 1], PCP_PORT).into());
-            let (granted, _grants) = mpsc::channel();
-            thread::spawn(move || grant(&socket.unwrap(), 1, &[], &granted));
-            home(&mut player).await;
-            plant(words);
-            internet.at_home(number, || player.network.map_port());
-            spawn_blocking(await_panic).await.unwrap();
-            player.network.dial(origins[0].0.network.id(), at_origin());
-            player.linked().await;
-            player.network.shutdown().await;
-        }
-    });
+#[tokio::test]
+async fn a_request_that_is_lost_is_repeated() {
+    requests((3_600, &[], 2), Duration::ZERO).await;
+}
+
+/// A router refuses any other nonce for as long as the mapping lasts.
+#[tokio::test]
+async fn a_lease_is_renewed_and_given_back_under_the_nonce_that_got_it() {
+    let Some((requests, _)) = requests((10, &[], 0), Duration::from_secs(12)).await else { return };
+    assert!(
+        requests.len() >= 3 && requests.iter().all(|(_, nonce)| *nonce == requests[0].1),
+        "{requests:?}"
+    );
+    assert_eq!(requests.last().unwrap().0, 0);
 }

@@ -10,7 +10,7 @@ use std::{
 use patchswarm_net::{Config, RelayService};
 use tokio::task::spawn_blocking;
 
-use super::raw::{FROM_RELAY, TO_RELAY, frame, is_served, join, read_frame, secret};
+use super::raw::{PING, frame, is_served, join, key, read_frame};
 use crate::{
     heap::Gauge,
     peer::{Peer, config},
@@ -29,18 +29,17 @@ async fn peak_mib(attack: fn(SocketAddr) -> Vec<TcpStream>) -> isize {
     let (relay, gauge) = (origin.network.local_addr(), Gauge::new());
     let clients = move || {
         let _crowd = attack(relay);
-        let [mut from, mut to] = [1_000, 1_001].map(|it| join(relay, &secret(it)).unwrap());
+        let [mut from, mut to] = [1_000, 1_001].map(|it| join(relay, it).unwrap());
         assert!(is_served(&mut to));
-        let datagram = [&[TO_RELAY][..], secret(1_001).public().as_bytes(), &[0; 1200]].concat();
-        from.write_all(&frame(true, &[&datagram])).unwrap();
-        assert_eq!(read_frame(&mut to).unwrap()[0], FROM_RELAY);
+        from.write_all(&frame(&[&key(1_001), &[0; 1200]])).unwrap();
+        assert!(read_frame(&mut to).unwrap().starts_with(&key(1_000)));
     };
     spawn_blocking(clients).await.unwrap();
     gauge.peak_mib()
 }
 
 fn crowd(relay: SocketAddr, count: u32) -> Vec<TcpStream> {
-    let crowd: Vec<_> = (0..count).map(|it| join(relay, &secret(it)).unwrap()).collect();
+    let crowd: Vec<_> = (0..count).map(|it| join(relay, it).unwrap()).collect();
     crowd.iter().for_each(|it| it.set_write_timeout(Some(Duration::from_secs(2))).unwrap());
     crowd
 }
@@ -48,10 +47,10 @@ fn crowd(relay: SocketAddr, count: u32) -> Vec<TcpStream> {
 #[tokio::test]
 async fn clients_that_do_not_read_share_one_budget() {
     let peak = peak_mib(|relay| {
-        let mut crowd = crowd(relay, 9);
-        let keys: Vec<_> = (1..9).map(|it| secret(it).public()).collect();
+        let mut crowd = crowd(relay, 25);
+        let keys: Vec<_> = (1..25).map(key).collect();
         for key in keys.iter().cycle().take(4_000) {
-            crowd[0].write_all(&frame(true, &[&[TO_RELAY], key.as_bytes(), &[0; 60_000]])).unwrap();
+            crowd[0].write_all(&frame(&[key, &[0; 1_472]]).repeat(41)).unwrap();
         }
         assert!(is_served(&mut crowd[0]));
         crowd
@@ -60,10 +59,10 @@ async fn clients_that_do_not_read_share_one_budget() {
 }
 
 #[tokio::test]
-async fn pings_whose_answers_are_never_read_hold_nothing() {
+async fn pings_whose_answers_are_never_read_hold_little() {
     let peak = peak_mib(|relay| {
         let mut crowd = crowd(relay, 1);
-        let pings = [&[0x89, 0xfd][..], &[0; 4 + 125]].concat().repeat(1_000);
+        let pings = PING.repeat(25_000);
         (0..300).try_for_each(|_| crowd[0].write_all(&pings)).ok();
         crowd
     });
@@ -71,29 +70,27 @@ async fn pings_whose_answers_are_never_read_hold_nothing() {
 }
 
 #[tokio::test]
-async fn messages_that_are_never_finished_share_the_budget_too() {
+async fn frames_that_are_never_finished_hold_little() {
     let peak = peak_mib(|relay| {
-        let whole = frame(true, &[&[0; 65_000]]);
-        let fragment = |first: u8| [&[first], &whole[1..]].concat();
-        let fragments = [fragment(0x02), fragment(0), fragment(0)].concat();
+        let (longest, too_long) = (frame(&[&[0; 1_504]]), frame(&[&[0; 65_000]]));
         let mut crowd = crowd(relay, 240);
         for (number, client) in crowd.iter_mut().enumerate() {
-            let bytes = if number % 8 == 0 { &whole } else { &fragments };
+            let bytes = if number % 8 == 0 { &too_long } else { &longest };
             client.write_all(&bytes[..bytes.len() - 1]).ok();
         }
         crowd
     });
-    assert!(peak.await <= 12);
+    assert!(peak.await <= 3);
 }
 
 /// In each round, every client sends a datagram to the one that is so many places on.
 fn pass_round(mut crowd: Vec<TcpStream>, steps: impl Iterator<Item = usize>) -> Vec<TcpStream> {
-    let keys: Vec<_> = (0..crowd.len() as u32).map(|it| secret(it).public()).collect();
+    let keys: Vec<_> = (0..crowd.len() as u32).map(key).collect();
     for step in steps {
         for (client, key) in crowd.iter_mut().zip(keys.iter().cycle().skip(step)) {
-            client.write_all(&frame(true, &[&[TO_RELAY], key.as_bytes(), &[0, 0]])).unwrap();
+            client.write_all(&frame(&[key, &[0]])).unwrap();
         }
-        crowd.iter_mut().for_each(|it| while read_frame(it).unwrap()[0] != FROM_RELAY {});
+        crowd.iter_mut().for_each(|it| _ = read_frame(it).unwrap());
     }
     crowd
 }

@@ -1,0 +1,25 @@
+//! Opens a link: TLS 1.3 with raw Ed25519 keys, one flight to a datagram. It has no socket or clock.
+//!
+//! | the caller sends | the callee answers |
+//! | --- | --- |
+//! | a call, padded | a cookie, and keeps nothing |
+//! | the call again, with the cookie | its flight, which proves its key |
+//! | its last flight, which proves its own key | packets of the [channel](crate::channel) |
+//!
+//! TCP proves an address itself, so there the first row is left out. Only the caller has a timer:
+//! the callee sends nothing but one answer to one datagram.
+
+mod callee;
+mod caller;
+mod datagram;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+pub use self::{
+    callee::{COOKIE_PERIOD, Callee, ask_for_proof},
+    caller::{Caller, Failure, HANDSHAKE_MAX, LastFlight},
+    datagram::{Body, Datagram, PADDED_LEN, Refusal, VERSION, answer_to_another_version},
+    tls::{Agreement, Identity},
+};
+pub use crate::cookies::{Cookie, Cookies};

@@ -1,0 +1,198 @@
+//! Both ends, on a clock and a path of the test's own.
+
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+const ALPN: &[u8] = b"a swarm";
+
+/// What became of a handshake.
+struct Outcome {
+    caller: Result<Agreement, Failure>,
+    callee: Option<Agreement>,
+    /// The bytes that each has sent.
+    sent: [usize; 2],
+}
+
+/// The callee, with what a peer keeps around it.
+struct Door {
+    identity: Identity,
+    cookies: Cookies,
+    callee: Option<Callee>,
+    agreement: Option<Agreement>,
+}
+
+impl Door {
+    fn receive(&mut self, bytes: &[u8], now: Instant) -> Option<Vec<u8>> {
+        let (datagram, from) = (Datagram::decode(bytes)?, SocketAddr::from(([192, 0, 2, 1], 1)));
+        let Body::Call(_, hello) = datagram.body else {
+            self.agreement = self.callee.take()?.finish(&datagram, now);
+            return None;
+        };
+        if let Err(cookie) = ask_for_proof(&self.cookies, (&datagram, bytes.len()), from, now) {
+            return cookie;
+        }
+        self.callee = self
+            .callee
+            .take()
+            .or_else(|| Callee::new(&self.identity, vec![ALPN.into()], hello, true, now));
+        match &mut self.callee {
+            Some(callee) => callee.answer(&datagram, now),
+            None => Some(datagram.reply(Body::Refusal(Refusal::OtherSwarm)).encode()),
+        }
+    }
+}
+
+/// Each datagram takes `one_way`, and first goes through `path`, which may change it or lose it.
+fn shake(
+    [caller, identity]: [Identity; 2],
+    dialled: ([u8; 32], &[u8]),
+    one_way: Duration,
+    mut path: impl FnMut(Vec<u8>) -> Option<Vec<u8>>,
+) -> Outcome {
+    let start = Instant::now();
+    let cookies = Cookies::new([9; 32], COOKIE_PERIOD, start);
+    let mut door = Door { identity, cookies, callee: None, agreement: None };
+    let mut caller = Caller::new(&caller, (dialled.0, dialled.1.into()), 7, true, start).unwrap();
+    let (mut ended, mut last_flight, mut sent) = (None, None::<LastFlight>, [0; 2]);
+    let mut on_the_way: Vec<(Instant, usize, Vec<u8>)> = Vec::new();
+    for now in (0..10_000).map(|ms| start + Duration::from_millis(ms)) {
+        let mut written = Vec::new();
+        for (_, sender, bytes) in on_the_way.extract_if(.., |(at, ..)| *at <= now) {
+            if sender == 0 {
+                written.extend(door.receive(&bytes, now).map(|it| (1, it)));
+            } else if let Some(datagram) = Datagram::decode(&bytes).filter(|_| ended.is_none()) {
+                let outcome = caller.receive(&datagram, now);
+                ended = outcome
+                    .map(|it| it.map(|(agreement, last)| (last_flight = Some(last), agreement).1));
+            }
+        }
+        let due = match &mut last_flight {
+            Some(last) => last.poll(now).filter(|_| door.agreement.is_none()),
+            None if ended.is_some() => None,
+            None => caller.poll(now).unwrap_or_else(|failure| (ended = Some(Err(failure)), None).1),
+        };
+        for (sender, bytes) in written.into_iter().chain(due.map(|it| (0, it))) {
+            sent[sender] += bytes.len();
+            on_the_way.extend(path(bytes).map(|it| (now + one_way, sender, it)));
+        }
+    }
+    Outcome { caller: ended.expect("it never ended"), callee: door.agreement, sent }
+}
+
+fn ends() -> [Identity; 2] {
+    [1, 2].map(|it| Identity::new(&[it; 32]))
+}
+
+fn honest(one_way_ms: u64, path: impl FnMut(Vec<u8>) -> Option<Vec<u8>>) -> Outcome {
+    shake(ends(), (ends()[1].key(), ALPN), Duration::from_millis(one_way_ms), path)
+}
+
+#[test]
+fn both_ends_learn_the_others_key_the_round_trip_and_one_secret() {
+    for one_way_ms in [10, 50, 600] {
+        let Outcome { caller, callee, .. } = honest(one_way_ms, Some);
+        let (caller, callee) = (caller.ok().unwrap(), callee.unwrap());
+        assert_eq!([callee.peer, caller.peer], ends().map(|it| it.key()));
+        assert!(caller.secret == callee.secret && caller.alpn == ALPN && callee.alpn == ALPN);
+        assert_eq!(
+            [caller.round_trip, callee.round_trip],
+            [Duration::from_millis(2 * one_way_ms); 2]
+        );
+    }
+    assert_ne!(honest(10, Some).callee.unwrap().secret, honest(10, Some).callee.unwrap().secret);
+}
+
+#[test]
+fn a_path_with_no_loss_draws_no_repeat() {
+    let [caller, callee] = honest(100, Some).sent;
+    assert!(caller < 1_800 && callee < 1_300, "{caller} and {callee} bytes");
+}
+
+#[test]
+fn any_two_datagrams_may_be_lost() {
+    for lost in (0..7).flat_map(|first| (first..7).map(move |second| [first, second])) {
+        let mut count = 0..;
+        let outcome = honest(50, |bytes| (!lost.contains(&count.next().unwrap())).then_some(bytes));
+        assert!(outcome.caller.is_ok() && outcome.callee.is_some(), "{lost:?}");
+    }
+}
+
+#[test]
+fn a_caller_that_nobody_answers_gives_up_after_five_calls() {
+    let Outcome { caller, sent, .. } = honest(50, |_| None);
+    assert_eq!((caller.err(), sent[0]), (Some(Failure::Unanswered), 5 * PADDED_LEN));
+}
+
+#[test]
+fn a_callee_that_sends_new_cookies_without_end_draws_few_bytes() {
+    let outcome = honest(1, |bytes| match Datagram::decode(&bytes)? {
+        it @ Datagram { body: Body::Cookie(_), .. } => {
+            Some(it.reply(Body::Cookie(rand::random())).encode())
+        }
+        _ => Some(bytes),
+    });
+    assert!(outcome.caller.err() == Some(Failure::Unanswered) && outcome.sent[0] < 5 * PADDED_LEN);
+}
+
+#[test]
+fn another_key_or_another_swarm_is_a_stranger_and_learns_no_name() {
+    for dialled in [(ends()[0].key(), ALPN), (ends()[1].key(), b"another")] {
+        let outcome = shake(ends(), dialled, Duration::from_millis(1), |bytes| {
+            assert!(!matches!(Datagram::decode(&bytes)?.body, Body::Finish(_)));
+            Some(bytes)
+        });
+        assert_eq!(outcome.caller.err(), Some(Failure::Stranger));
+    }
+}
+
+#[test]
+fn nobody_can_show_a_key_that_it_does_not_hold() {
+    let ([caller, callee], one_way) = (ends().map(|it| it.key()), Duration::from_millis(1));
+    let [honest_caller, honest_callee] = ends();
+    let outcome =
+        shake([Identity::showing(caller, &[3; 32]), honest_callee], (callee, ALPN), one_way, Some);
+    assert!(outcome.caller.is_ok() && outcome.callee.is_none());
+    let outcome =
+        shake([honest_caller, Identity::showing(callee, &[3; 32])], (callee, ALPN), one_way, Some);
+    assert_eq!(outcome.caller.err(), Some(Failure::Stranger));
+}
+
+#[test]
+fn a_changed_bit_never_leaves_the_ends_with_other_keys_or_two_secrets() {
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..300 {
+        let (mut count, chosen) = (0.., rng.random_range(0..5));
+        let outcome = honest(1, |mut bytes| {
+            let at = rng.random_range(0..bytes.len().min(450));
+            bytes[at] ^= u8::from(count.next() == Some(chosen)) << rng.random_range(0..8);
+            Some(bytes)
+        });
+        if let Some(callee) = outcome.callee {
+            let caller = outcome.caller.ok().unwrap();
+            assert!(
+                [callee.peer, caller.peer] == ends().map(|it| it.key())
+                    && caller.secret == callee.secret
+            );
+        }
+    }
+}
+
+#[test]
+fn every_datagram_round_trips_and_no_prefix_parses() {
+    let refusals = [Refusal::Full, Refusal::OtherSwarm].map(Body::Refusal);
+    let others =
+        [Body::Call([1; 8], b"ab"), Body::Cookie([2; 8]), Body::Answer(b"c"), Body::Finish(b"")];
+    for body in others.into_iter().chain(refusals) {
+        let datagram = Datagram { call: u64::MAX - 1, count: 3, body };
+        let (bytes, padded) = (datagram.encode(), datagram.encode_padded());
+        assert_eq!([Datagram::decode(&bytes), Datagram::decode(&padded)], [Some(datagram); 2]);
+        assert!((0..bytes.len()).all(|len| Datagram::decode(&bytes[..len]).is_none()));
+        assert_eq!(answer_to_another_version(&padded), None);
+    }
+}

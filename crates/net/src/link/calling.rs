@@ -1,0 +1,61 @@
+//! Runs a [`Caller`] on a path and a clock.
+
+use std::time::Instant;
+
+use tokio::{sync::mpsc, time::timeout_at};
+
+use crate::{
+    handshake::{Agreement, Caller, Datagram, Failure, LastFlight},
+    host::Host,
+    locks::lock,
+    path::{Key, Path},
+};
+
+/// The callee's datagrams that may wait to be read.
+const WAITING_MAX: usize = 4;
+
+/// Has the callee's datagrams passed on, until it is dropped.
+struct Listening<'a>(&'a Host, u64);
+
+/// Goes as far as the callee's answer. The callee has no link until it is sent the last flight.
+pub(crate) async fn call(
+    host: &Host,
+    swarm: usize,
+    peer: Key,
+    path: &Path,
+) -> Result<(Agreement, LastFlight), Failure> {
+    let alpn = host
+        .reporter
+        .alpn_of(swarm)
+        .filter(|_| peer != host.identity.key())
+        .ok_or(Failure::Stranger)?;
+    let (number, line, (sender, mut answers)) =
+        (rand::random(), host.line_of(path), mpsc::channel(WAITING_MAX));
+    let caller = Caller::new(&host.identity, (peer, alpn), number, !path.is_tcp(), Instant::now());
+    // Boxed, or the link's task would keep room for it all its life.
+    let mut caller = Box::new(caller.ok_or(Failure::Stranger)?);
+    lock(&host.calls).insert(number, sender);
+    let _listening = Listening(host, number);
+    let outcome = loop {
+        if let Some(datagram) = caller.poll(Instant::now())? {
+            host.send_handshake(line, path, &datagram);
+        }
+        if let Ok(Some(bytes)) = timeout_at(caller.deadline().into(), answers.recv()).await
+            && let Some(datagram) = Datagram::decode(&bytes)
+            && let Some(outcome) = caller.receive(&datagram, Instant::now())
+        {
+            break outcome;
+        }
+    };
+    match outcome {
+        Err(Failure::OtherVersion) => lock(&host.other_versions).put(peer, ()),
+        _ => lock(&host.other_versions).pop(&peer),
+    };
+    outcome
+}
+
+impl Drop for Listening<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.calls).remove(&self.1);
+    }
+}

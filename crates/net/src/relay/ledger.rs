@@ -1,0 +1,158 @@
+//! Frames that wait to be written, under one budget that is shared by address and then by connection.
+//!
+//! An address may hold no more than is still free, and a connection no more than its address may still
+//! take. So a crowd always leaves room for others, even for those behind its own NAT. Frames that
+//! find no room are dropped, as a full link would drop them.
+
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt},
+    sync::mpsc,
+};
+
+use crate::{locks::lock, path::subscriber};
+
+/// Bytes that all of a server's connections may hold, and likewise all of a client's.
+const HELD_MAX: usize = 64 << 20;
+/// Bytes that one connection may hold, beyond the system's own buffer.
+const QUEUE_MAX: usize = 4 << 20;
+/// What an entry takes besides its bytes: its place in a queue, and this bookkeeping.
+const ENTRY_COST: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Ledger(Mutex<Held>);
+
+#[derive(Default)]
+struct Held {
+    total: usize,
+    by_address: HashMap<IpAddr, usize>,
+}
+
+/// The way in to one connection's queue.
+#[derive(Clone)]
+pub(super) struct Queue {
+    account: Arc<Account>,
+    /// Each entry has been charged, which bounds them.
+    sender: mpsc::UnboundedSender<Entry>,
+}
+
+/// The way out of it.
+pub(super) struct Backlog(mpsc::UnboundedReceiver<Entry>);
+
+/// Whole frames, which hold their room until they are dropped.
+pub(super) struct Entry {
+    pub(super) frames: Vec<u8>,
+    account: Arc<Account>,
+}
+
+struct Account {
+    ledger: Arc<Ledger>,
+    address: IpAddr,
+    /// Changed only under the ledger's lock.
+    held: AtomicUsize,
+}
+
+impl Ledger {
+    /// A queue for a connection whose other end is at this address.
+    pub(super) fn open(self: &Arc<Self>, other_end: IpAddr) -> (Queue, Backlog) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let (ledger, address, held) = (self.clone(), subscriber(other_end), AtomicUsize::new(0));
+        (Queue { account: Arc::new(Account { ledger, address, held }), sender }, Backlog(receiver))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        lock(&self.0).total == 0
+    }
+}
+
+impl Queue {
+    /// `None` if there is no room, or the connection has ended.
+    pub(super) fn push(&self, frames: Vec<u8>) -> Option<()> {
+        let Account { ledger, address, held: own } = &*self.account;
+        let (mut held, cost) = (lock(&ledger.0), frames.len() + ENTRY_COST);
+        let (at_address, own_after) =
+            (held.by_address.get(address).copied().unwrap_or(0), own.load(Relaxed) + cost);
+        (own_after <= QUEUE_MAX && own_after + at_address <= HELD_MAX - held.total).then_some(())?;
+        held.total += cost;
+        held.by_address.insert(*address, at_address + cost);
+        own.store(own_after, Relaxed);
+        drop(held);
+        self.sender.send(Entry { frames, account: self.account.clone() }).ok()
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+}
+
+impl Backlog {
+    pub(super) async fn next(&mut self) -> Option<Entry> {
+        self.0.recv().await
+    }
+
+    /// Drops all that waits.
+    pub(super) fn clear(&mut self) {
+        while self.0.try_recv().is_ok() {}
+    }
+
+    /// Writes until the connection fails.
+    pub(super) async fn write_to(&mut self, mut stream: impl AsyncWrite + Unpin) -> Option<()> {
+        loop {
+            stream.write_all(&self.next().await?.frames).await.ok()?;
+        }
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        let Account { ledger, address, held: own } = &*self.account;
+        let (mut held, cost) = (lock(&ledger.0), self.frames.len() + ENTRY_COST);
+        held.total -= cost;
+        own.fetch_sub(cost, Relaxed);
+        let left = held.by_address.remove(address).unwrap_or(0).saturating_sub(cost);
+        held.by_address.extend((left > 0).then_some((*address, left)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Connections from these addresses take all that they can, in turns.
+    fn hoard(
+        ledger: &Arc<Ledger>,
+        addresses: impl Iterator<Item = [u8; 4]>,
+    ) -> Vec<(Queue, Backlog)> {
+        let queues: Vec<_> = addresses.map(|it| ledger.open(it.into())).collect();
+        while queues.iter().filter_map(|(queue, _)| queue.push(vec![0; 1_000])).count() > 0 {}
+        queues
+    }
+
+    #[test]
+    fn a_crowd_leaves_room_for_a_client_behind_its_own_nat_and_for_one_elsewhere() {
+        let one_nat: Vec<_> = vec![[192, 0, 2, 1]; 1_000];
+        let many: Vec<_> = (0..1_000).map(|it| [198, 18, (it >> 8) as u8, it as u8]).collect();
+        for (crowd, honest) in [(one_nat, [192, 0, 2, 1]), (many, [192, 0, 2, 2])] {
+            let ledger = Arc::<Ledger>::default();
+            let _crowd = hoard(&ledger, crowd.into_iter());
+            assert!((HELD_MAX / 3..HELD_MAX).contains(&lock(&ledger.0).total));
+            let (queue, _backlog) = ledger.open(honest.into());
+            assert!(queue.push(vec![0; 15_000]).is_some());
+        }
+    }
+
+    #[test]
+    fn nothing_is_kept_of_clients_that_have_gone() {
+        let ledger = Arc::<Ledger>::default();
+        drop(hoard(&ledger, (0..10).map(|it| [192, 0, 2, it % 3])));
+        assert!(ledger.is_empty() && lock(&ledger.0).by_address.is_empty());
+    }
+}

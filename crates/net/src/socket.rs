@@ -1,0 +1,258 @@
+//! The UDP sockets. Each is owned by the task that reads it, and closes when that ends.
+
+use std::{
+    io::{self, ErrorKind, IoSliceMut},
+    net::{IpAddr, SocketAddr},
+    sync::{
+        Arc, Mutex, OnceLock, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Protocol, Type};
+use tokio::{
+    io::Interest,
+    net::UdpSocket,
+    sync::Notify,
+    task::{JoinSet, yield_now},
+    time::sleep,
+};
+
+use crate::{descriptors, inlet::Inlet, locks::lock, path::Path};
+
+/// What a socket asks of the system, each way. It may be granted less.
+pub(crate) const BUFFER_WANTED: usize = 7 << 20;
+/// The extra sockets of a peer behind a symmetric NAT. Such a NAT gives a socket one outside port for
+/// each destination, and one probe in 336 finds one of this many, among the 64,512 that it chooses from.
+pub(crate) const PORTS: usize = 192;
+/// The system may join one sender's datagrams, up to this length.
+const READ_MAX: usize = 1 << 16;
+/// After so many reads of a datagram or a joined run, other tasks get their turn.
+const READS_PER_TURN: usize = 32;
+/// A socket whose reads have failed so often in a row is broken.
+const ERRORS_MAX: usize = 100;
+/// The pause before each try at binding a socket again.
+const REBIND_PAUSE: Duration = Duration::from_millis(250);
+
+pub(crate) struct Sockets {
+    /// The one that was asked for, and perhaps one for IPv6 beside it.
+    listening: Vec<Arc<Slot>>,
+    /// Opened for the first scan. A link stays on the socket that was found.
+    scanning: OnceLock<Vec<Arc<Slot>>>,
+    readers: Mutex<JoinSet<()>>,
+    reading: Arc<Reading>,
+}
+
+/// An address that we hold, whichever socket is bound to it.
+struct Slot {
+    bound: SocketAddr,
+    socket: Mutex<Weak<Socket>>,
+    is_broken: Notify,
+}
+
+struct Socket {
+    udp: UdpSocket,
+    state: UdpSocketState,
+    /// The datagrams that one call may send. The library's own count falls to one for good after
+    /// any `EINVAL`, which a stranger's choice of address can cause.
+    batch_max: AtomicUsize,
+}
+
+/// What all readers share. The buffer is never held across an `await`.
+struct Reading {
+    buffer: Mutex<Vec<u8>>,
+    inlet: Inlet,
+}
+
+impl Sockets {
+    /// The socket `beside` the first is bound only if it can be.
+    pub(crate) fn bind(
+        address: SocketAddr,
+        beside: Option<SocketAddr>,
+        inlet: Inlet,
+    ) -> io::Result<Self> {
+        let reading =
+            Arc::new(Reading { buffer: Mutex::new(vec![0; BATCH_SIZE * READ_MAX]), inlet });
+        let (listening, scanning, readers) = Default::default();
+        let mut sockets = Self { listening, scanning, readers, reading };
+        let first = sockets.open(address, None)?;
+        let beside = beside.and_then(|address| sockets.open(address, None).ok());
+        sockets.listening = [first].into_iter().chain(beside).collect();
+        Ok(sockets)
+    }
+
+    /// The addresses that we listen on, with the ports that were chosen.
+    pub(crate) fn bound(&self) -> Vec<SocketAddr> {
+        self.listening.iter().map(|slot| slot.bound).collect()
+    }
+
+    /// A path to `remote` from each of the extra sockets.
+    pub(crate) fn scanning_paths(&self, remote: SocketAddr) -> Vec<Path> {
+        let any_port = SocketAddr::new(self.listening[0].bound.ip(), 0);
+        let open = |number| self.open(any_port, Some(number as u16)).ok();
+        let open_all = || (0..PORTS.min(descriptors::spare() / 2)).map_while(open).collect();
+        let count = self.scanning.get_or_init(open_all).len() as u16;
+        (0..count).map(|socket| Path::Scanned { socket, remote }).collect()
+    }
+
+    /// Sends datagrams that are all `each_len` long, but for the last. It never waits, since one full
+    /// path must not hold up the others. What cannot be sent is lost.
+    pub(crate) fn send(&self, path: &Path, datagrams: &[u8], each_len: usize) -> Option<()> {
+        let (slot, remote, local) = match *path {
+            Path::Udp { remote, local } => {
+                let is_alike =
+                    |it: &&Arc<Slot>| it.bound.is_ipv4() == remote.ip().to_canonical().is_ipv4();
+                (self.listening.iter().find(is_alike)?, remote, local)
+            }
+            Path::Scanned { socket, remote } => {
+                (self.scanning.get()?.get(usize::from(socket))?, remote, None)
+            }
+            _ => return None,
+        };
+        let remote = if slot.bound.is_ipv4() { path.udp_address()? } else { remote };
+        let socket = lock(&slot.socket).upgrade()?;
+        for batch in datagrams.chunks(socket.batch_max.load(Relaxed).saturating_mul(each_len)) {
+            let sent = socket.send(remote, local, batch, each_len);
+            // Apple's systems say so of a socket that they took away during a suspend.
+            if sent.is_err_and(|it| {
+                matches!(it.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected)
+            }) {
+                slot.is_broken.notify_one();
+            }
+        }
+        Some(())
+    }
+
+    /// Not every system revives a socket when its address comes back. So a socket whose address this
+    /// machine has lost is closed, and bound again as soon as it can be.
+    pub(crate) fn check_addresses(&self) {
+        let ip = self.listening[0].bound.ip();
+        let is_lost = |error: io::Error| error.kind() == ErrorKind::AddrNotAvailable;
+        if !ip.is_unspecified() && std::net::UdpSocket::bind((ip, 0)).is_err_and(is_lost) {
+            let slots = self.listening.iter().chain(self.scanning.get().into_iter().flatten());
+            slots.for_each(|slot| slot.is_broken.notify_waiters());
+        }
+    }
+
+    /// The ports are free once the tasks that this returns have been shut down or dropped.
+    pub(crate) fn close(&self) -> JoinSet<()> {
+        self.scanning.get_or_init(Vec::new);
+        std::mem::take(&mut lock(&self.readers))
+    }
+
+    fn open(&self, address: SocketAddr, scanning: Option<u16>) -> io::Result<Arc<Slot>> {
+        let socket = Socket::bind(address)?;
+        let (bound, is_broken) = (socket.udp.local_addr()?, Notify::new());
+        let slot = Arc::new(Slot { bound, socket: Mutex::new(Arc::downgrade(&socket)), is_broken });
+        lock(&self.readers).spawn(slot.clone().keep(socket, scanning, self.reading.clone()));
+        Ok(slot)
+    }
+}
+
+impl Slot {
+    async fn keep(
+        self: Arc<Self>,
+        mut socket: Arc<Socket>,
+        scanning: Option<u16>,
+        reading: Arc<Reading>,
+    ) {
+        loop {
+            tokio::select! {
+                () = socket.read_until_broken(scanning, &reading) => {}
+                () = self.is_broken.notified() => {}
+            }
+            drop(socket);
+            socket = loop {
+                sleep(REBIND_PAUSE).await;
+                if let Ok(socket) = Socket::bind(self.bound) {
+                    break socket;
+                }
+            };
+            *lock(&self.socket) = Arc::downgrade(&socket);
+        }
+    }
+}
+
+impl Socket {
+    fn bind(address: SocketAddr) -> io::Result<Arc<Self>> {
+        let socket =
+            socket2::Socket::new(Domain::for_address(address), Type::DGRAM, Some(Protocol::UDP))?;
+        socket.set_recv_buffer_size(BUFFER_WANTED).ok();
+        socket.set_send_buffer_size(BUFFER_WANTED).ok();
+        if address.is_ipv6() {
+            // Systems differ in their defaults.
+            socket.set_only_v6(true)?;
+        }
+        socket.bind(&address.into())?;
+        let state = UdpSocketState::new((&socket).into())?;
+        let batch_max = AtomicUsize::new(state.max_gso_segments());
+        Ok(Arc::new(Self { udp: UdpSocket::from_std(socket.into())?, state, batch_max }))
+    }
+
+    fn send(
+        &self,
+        remote: SocketAddr,
+        local: Option<IpAddr>,
+        batch: &[u8],
+        each_len: usize,
+    ) -> io::Result<()> {
+        let send = |src_ip, contents: &[u8]| {
+            let segment_size = (contents.len() > each_len).then_some(each_len);
+            let transmit =
+                Transmit { destination: remote, ecn: None, contents, segment_size, src_ip };
+            self.state.try_send((&self.udp).into(), &transmit)
+        };
+        match send(local, batch) {
+            Err(error)
+                if error.kind() == ErrorKind::WouldBlock || quinn_udp::is_msg_size_err(&error) =>
+            {
+                Err(error)
+            }
+            // Some drivers take no batches, and nothing says so beforehand.
+            Err(_) if batch.len() > each_len && send(local, &batch[..each_len]).is_ok() => {
+                // Unless the error has passed meanwhile.
+                send(local, &batch[each_len..]).or_else(|_| {
+                    self.batch_max.store(1, Relaxed);
+                    batch[each_len..].chunks(each_len).try_for_each(|it| send(local, it))
+                })
+            }
+            // We may have lost that address. The other end follows us to the new one.
+            Err(_) if local.is_some() => send(None, batch),
+            outcome => outcome,
+        }
+    }
+
+    async fn read_until_broken(&self, scanning: Option<u16>, reading: &Reading) {
+        let (mut errors, mut reads) = (0, 0);
+        while errors < ERRORS_MAX {
+            match self.udp.async_io(Interest::READABLE, || self.read(scanning, reading)).await {
+                Ok(count) => (errors, reads) = (0, reads + count),
+                // Windows reports here that an earlier datagram found no listener.
+                Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
+                Err(_) => errors += 1,
+            }
+            if reads >= READS_PER_TURN {
+                reads = 0;
+                yield_now().await;
+            }
+        }
+    }
+
+    fn read(&self, scanning: Option<u16>, reading: &Reading) -> io::Result<usize> {
+        let (mut buffer, mut metas) = (lock(&reading.buffer), [RecvMeta::default(); BATCH_SIZE]);
+        let mut parts = buffer.chunks_mut(READ_MAX).map(IoSliceMut::new);
+        let mut parts: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| parts.next().expect("it is that long"));
+        let count = self.state.recv((&self.udp).into(), &mut parts, &mut metas)?;
+        for (meta, part) in metas.iter().zip(&mut parts).take(count) {
+            let from = match scanning {
+                Some(socket) => Path::Scanned { socket, remote: meta.addr },
+                None => Path::Udp { remote: meta.addr, local: meta.dst_ip },
+            };
+            reading.inlet.take(&from, &mut part[..meta.len], meta.stride);
+        }
+        Ok(count)
+    }
+}
