@@ -195,10 +195,13 @@ fn two_servers_that_run_on_one_copy_mend_it_together() {
     launch.write("copy", &launch.bytes);
     let start = || ["first", "second"].map(|it| launch.seed("copy", &format!("--state {it}")));
     start().iter_mut().for_each(|seeder| _ = seeder.expect("started"));
-    launch.rot("copy");
-    let mut seeders = start();
-    seeders.iter_mut().for_each(|seeder| _ = seeder.expect("damaged"));
-    let _origin = launch.origin();
-    seeders.iter_mut().for_each(|seeder| _ = seeder.expect("matched"));
-    launch.assert_is_the_patch("copy");
+    // The second time, only one of them has made the last write.
+    for _ in 0..2 {
+        launch.rot("copy");
+        let mut seeders = start();
+        seeders.iter_mut().for_each(|seeder| _ = seeder.expect("damaged"));
+        let _origin = launch.origin();
+        seeders.iter_mut().for_each(|seeder| _ = seeder.expect("matched"));
+        launch.assert_is_the_patch("copy");
+    }
 }

@@ -80,18 +80,19 @@ impl Repair {
         }
     }
 
-    /// Whether the copy once matched, and nothing but repairs has been written to it since. It never
-    /// waits for a batch, which has asked the same.
-    pub(super) fn is_ours(&self) -> Result<bool, Error> {
-        let Ok(_no_batch) = self.retry_at.try_lock() else { return Ok(true) };
-        let Some(turn) = self.shared.turn_to_read() else { return Ok(true) };
-        if self.is_vouched_for(&self.file.version()?, &turn) {
-            return Ok(true);
+    /// Whether the copy once matched, and nothing but repairs has been written to it since. `None`
+    /// while a server is writing a batch, which may take long. Each batch asks again.
+    pub(super) fn is_ours(&self) -> Result<Option<bool>, Error> {
+        let Ok(_no_batch) = self.retry_at.try_lock() else { return Ok(None) };
+        let look = || {
+            let turn = self.shared.turn_to_read();
+            turn.map(|turn| Ok(self.is_vouched_for(&self.file.version()?, &turn))).transpose()
+        };
+        match look()? {
+            // Another server may have begun the shared record, and a batch, since we looked for one.
+            Some(false) => look(),
+            answer => Ok(answer),
         }
-        // Another server may have begun the shared record, and a repair, since we looked for one.
-        drop(turn);
-        let Some(turn) = self.shared.turn_to_read() else { return Ok(true) };
-        Ok(self.is_vouched_for(&self.file.version()?, &turn))
     }
 
     /// The generation as the copy itself has it, if that matches.

@@ -92,7 +92,8 @@ impl Source {
         let found = file.version()?;
         // An earlier run has written to it, and its sync may have failed.
         let is_unfinished = self.take_over_unfinished_repair(&found)?;
-        let (fits, is_ours) = (found.fits(size), self.repair.is_ours()?);
+        let (fits, verdict) = (found.fits(size), self.repair.is_ours()?);
+        let is_ours = verdict.unwrap_or(true);
         if !(fits || self.forced || is_ours) {
             let wrong = Error::WrongSize { path: path.clone(), actual: found.len, expected: size };
             return Err(found.misfit.map_or(wrong, Error::Mismatch));
@@ -129,7 +130,7 @@ impl Source {
         if self.forced {
             self.allow_repair()?;
             file.reserve(size)?;
-        } else {
+        } else if verdict.is_some() {
             self.repair.record(Ownership::Paused(found.fingerprint));
         }
         Ok(Some(Stored::Unknown))
@@ -176,12 +177,15 @@ impl Source {
     /// To be called on damage. It is an error if that may be somebody's edit.
     pub(crate) fn allow_repair(&self) -> Result<(), Error> {
         if !self.forced {
-            let mismatch = || Error::Mismatch(self.path.clone());
-            return self.repair.is_ours()?.then_some(()).ok_or_else(mismatch);
+            return match self.repair.is_ours()? {
+                Some(false) => Err(Error::Mismatch(self.path.clone())),
+                Some(true) | None => Ok(()),
+            };
         }
         // Only once, since our own writes then look like an edit.
         if !self.is_writable.load(Ordering::SeqCst) {
-            self.patch.file.check_writable(&self.path, &[], self.repair.is_ours()?)?;
+            let is_rot = self.repair.is_ours()?.unwrap_or(true);
+            self.patch.file.check_writable(&self.path, &[], is_rot)?;
             self.patch.file.allow_writes(&self.path)?;
             self.is_writable.store(true, Ordering::SeqCst);
         }

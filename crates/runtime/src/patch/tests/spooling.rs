@@ -3,6 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use super::*;
+use crate::patch::shared_record::SharedRecord;
 use crate::patch::spool::UNFINISHED_MAX;
 
 const GENERATION: usize = 2048;
@@ -172,6 +173,22 @@ fn two_running_servers_mend_one_copy_by_turns_and_still_tell_an_edit() {
         home.edit(pak(&home, &patch), 5, b"an edit", false);
         assert!(servers.iter().all(|it| matches!(it.allow_repair(), Err(Error::Mismatch(_)))));
     }
+}
+
+#[test]
+fn a_server_that_starts_during_anothers_turn_gains_no_right_to_an_edited_copy() {
+    let patch = Published::file(noise(9000));
+    let home = saved(&patch);
+    home.edit(GAME, 5, b"a newer build", false);
+    let edited = fs::read(home.path(GAME)).unwrap();
+    let shared = SharedRecord::beside(&home.path(GAME), patch.manifest.id());
+    let turn = shared.turn_to_write().unwrap().unwrap();
+    let (source, _) = home.serve(&patch, "state", false).unwrap();
+    decode(&source, &patch, 0);
+    source.tick(&[], NEVER).unwrap();
+    drop(turn);
+    assert!(matches!(source.tick(&[], NEVER), Err(Error::Mismatch(_))));
+    assert!(fs::read(home.path(GAME)).unwrap() == edited);
 }
 
 /// With a block over its first generation, and one past its end.
