@@ -47,3 +47,9 @@ None was measured. They were weighed by the cases that each leaves open.
 
 A server writes each generation that it repairs unasked once more. The state folder needs up to 288 generations, and 64 more for a copy that takes no writes.
 A killed repair of an earlier program is taken over if the files are the same and have their lengths, without that program's finer test. What it overwrites is set aside.
+
+## What was checked
+
+- The model test passed on 1,000 further seeds of each of its four kinds, and `bad-disks` and `bad-origins` on real processes, once each.
+- In 243 random histories of 16 runs of `get`, with kills, failed calls and a full disk, nothing was lost and no output was wrong.
+- The programs of 892281a and 1607d67b were killed in a seeder's repair, in an output's repair and in a download, of a file and of a folder. Today's finished all twelve.
