@@ -17,7 +17,7 @@ use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::FetchError;
 
-/// Once a server has sent [`TRICKLE_BYTES`], it must send as many again in each such time.
+/// Once an answer has begun, its server must send [`TRICKLE_BYTES`] in each such time.
 pub(crate) const STALL: Duration = Duration::from_secs(10);
 pub(crate) const TRICKLE_BYTES: usize = 16 << 10;
 
@@ -33,7 +33,7 @@ pub(crate) struct Body {
     version: Version,
     headers: HeaderMap,
     /// The length that the head states, before any decoding.
-    stated_len: Option<u64>,
+    pub(crate) stated_len: Option<u64>,
     encoding: Option<String>,
     chunks: Chunks,
     unread: Bytes,
@@ -43,13 +43,9 @@ pub(crate) struct Body {
 }
 
 impl Body {
-    /// The first bytes may take as long as `wait`, since some scanners send the head at once, and
-    /// only a trickle until they are done.
-    pub(crate) fn new(
-        mut response: Response,
-        url: Url,
-        wait: Duration,
-    ) -> Result<Self, FetchError> {
+    /// Waits for the first [`TRICKLE_BYTES`] or the end, for as long as the caller will. Some scanners
+    /// send the head at once, and only a trickle until they are done.
+    pub(crate) async fn begin(mut response: Response, url: Url) -> Result<Self, FetchError> {
         let (status, version) = (response.status(), response.version());
         let stated_len = response.content_length();
         let headers = std::mem::take(response.headers_mut());
@@ -58,8 +54,17 @@ impl Body {
             Ok(chunk.map(|chunk| (chunk, response)))
         });
         let encoding = encoding(&headers);
-        let chunks = decoded(chunks.fuse().boxed(), encoding.as_deref())?;
-        let (unread, patience, recent_bytes) = (Bytes::new(), wait, 0);
+        let mut chunks = decoded(chunks.fuse().boxed(), encoding.as_deref())?.fuse();
+        let (mut start, mut failure) = (Vec::new(), None);
+        while start.len() < TRICKLE_BYTES && failure.is_none() {
+            match chunks.next().await {
+                Some(Ok(chunk)) => start.extend_from_slice(&chunk),
+                Some(Err(error)) => failure = Some(Err(error)),
+                None => break,
+            }
+        }
+        let chunks = stream::iter(failure).chain(chunks).boxed();
+        let (unread, patience, recent_bytes) = (start.into(), STALL, 0);
         Ok(Self {
             url,
             status,
@@ -87,6 +92,17 @@ impl Body {
 
     pub(crate) fn is_range(&self) -> bool {
         self.status == StatusCode::PARTIAL_CONTENT
+    }
+
+    /// Whether any of it has come. To be asked before it is read.
+    pub(crate) fn has_begun(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Whether it begins as a web page does. To be asked before it is read.
+    pub(crate) fn is_page(&self) -> bool {
+        let start = String::from_utf8_lossy(&self.unread[..self.unread.len().min(512)]);
+        ["<html", "<!doctype html"].iter().any(|mark| start.to_lowercase().contains(mark))
     }
 
     pub(crate) fn is_encoded(&self) -> bool {

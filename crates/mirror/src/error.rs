@@ -1,6 +1,5 @@
 //! How a request can fail.
 
-use std::error::Error as _;
 use std::time::Duration;
 
 use reqwest::StatusCode;
@@ -13,11 +12,8 @@ pub enum FetchError {
     Unreachable(String),
     #[error("is not a proper URL: {0}")]
     Url(#[from] patchswarm_trust::UrlError),
-    #[error(
-        "cannot be reached: the proxy in ALL_PROXY, HTTP_PROXY or HTTPS_PROXY must be a URL that \
-         begins with http://, https://, socks4://, socks4a://, socks5:// or socks5h://"
-    )]
-    UnusableProxy,
+    #[error("cannot be reached, since the proxy in {variable} cannot be used: {why}")]
+    UnusableProxy { variable: String, why: String },
     #[error("answered {0}")]
     Status(StatusCode),
     #[error("answered {status}, and asks to be left alone for {:.0} s", wait.as_secs_f64())]
@@ -35,6 +31,12 @@ pub enum FetchError {
     Encoding(String),
     #[error("ignores requests for a range of bytes")]
     IgnoresRanges,
+    #[error("sent another range of bytes than was asked for")]
+    OtherRange,
+    #[error("has a file of {0} bytes, where the manifest has one of {1}")]
+    OtherLength(u64, u64),
+    #[error("has stopped sending, or a cache or a scanning proxy on the way holds its answer back")]
+    Slow,
     #[error("stopped sending")]
     Stalled,
     #[error("sent less than was asked for")]
@@ -75,14 +77,17 @@ impl FetchError {
             | Self::Page
             | Self::Encoding(_)
             | Self::IgnoresRanges
+            | Self::OtherRange
+            | Self::OtherLength(..)
             | Self::Truncated
             | Self::TooLong
             | Self::Wrong => Miss::Garbled,
             Self::Unreachable(_)
             | Self::Url(_)
-            | Self::UnusableProxy
+            | Self::UnusableProxy { .. }
             | Self::Busy { .. }
             | Self::Redirect(_)
+            | Self::Slow
             | Self::Stalled => Miss::NoAnswer,
         }
     }
@@ -92,19 +97,12 @@ impl FetchError {
         let is_lasting = matches!(
             self,
             Self::Url(_)
-                | Self::UnusableProxy
+                | Self::UnusableProxy { .. }
                 | Self::Redirect(_)
                 | Self::IgnoresRanges
+                | Self::OtherLength(..)
                 | Self::TooLong
         );
         !is_lasting && matches!(self.miss(), Miss::Garbled | Miss::NoAnswer)
-    }
-}
-
-impl From<reqwest::Error> for FetchError {
-    /// The outer errors only repeat the URL. The innermost says what happened.
-    fn from(error: reqwest::Error) -> Self {
-        let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
-        Self::Unreachable(cause.map_or_else(|| error.to_string(), ToString::to_string))
     }
 }

@@ -7,24 +7,28 @@
 //! | --- | --- | --- |
 //! | [`Planner`] | whether a mirror is needed, for which generations, and which mirror | nothing |
 //! | [`Client`] | the requests, through a proxy if one is set | the network |
+//! | [`Mirror`] | how much to ask of one server at once, and how long to wait | nothing |
 //! | [`Throttle`] | keeps mirrors and swarm together under the user's limit | the clock |
 //! | [`Uplink`] | does the same for requests and acknowledgements | the clock |
 
 mod body;
+mod certificates;
 mod client;
 mod error;
+mod fit;
+mod mirror;
 mod need;
 mod passwords;
 mod planner;
 mod proxy;
 mod ranges;
-mod request;
 mod retry;
 mod throttle;
 mod uplink;
 
-pub use client::{Client, Delivery, LazyClient, SmallFile, Wanted};
+pub use client::{Client, LazyClient, SmallFile, Wanted};
 pub use error::{FetchError, Miss};
+pub use mirror::Mirror;
 pub use need::{Goal, Reason};
 pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};

@@ -10,6 +10,13 @@ use reqwest::Url;
 pub(crate) struct Piece {
     pub(crate) url: Url,
     pub(crate) range: Range<u64>,
+    pub(crate) file_len: u64,
+}
+
+impl Piece {
+    pub(crate) fn len(&self) -> u64 {
+        self.range.end - self.range.start
+    }
 }
 
 /// The pieces that make up a generation, in order. `mirror` is the patch's own URL, so a folder's
@@ -19,7 +26,11 @@ pub(crate) fn pieces(manifest: &Manifest, mirror: &WebUrl, generation: u32) -> V
     let from = layout.offset(generation);
     let to = from + layout.file_len(generation) as u64;
     let Some(listing) = manifest.listing() else {
-        return vec![Piece { url: mirror.clone().into(), range: from..to }];
+        return vec![Piece {
+            url: mirror.clone().into(),
+            range: from..to,
+            file_len: layout.size(),
+        }];
     };
     let spans = listing.entries().iter().scan(0, |end, entry| {
         *end += entry.size();
@@ -28,7 +39,7 @@ pub(crate) fn pieces(manifest: &Manifest, mirror: &WebUrl, generation: u32) -> V
     let touched = spans.filter(|&(_, start, end)| start.max(from) < end.min(to));
     let piece = |(entry, start, end): (&patchswarm_trust::Entry, u64, u64)| {
         let url = mirror.inside(&entry.path).into();
-        Piece { url, range: start.max(from) - start..end.min(to) - start }
+        Piece { url, range: start.max(from) - start..end.min(to) - start, file_len: end - start }
     };
     touched.map(piece).collect()
 }

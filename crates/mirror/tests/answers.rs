@@ -7,7 +7,7 @@ use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use patchswarm_mirror::{Client, Throttle};
+use patchswarm_mirror::{Client, Mirror, Throttle, Wanted};
 use patchswarm_trust::{Identity, Layout, Manifest, Terms};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -16,6 +16,14 @@ use rand::{RngExt, SeedableRng};
 use self::mutation::mutate;
 
 const PATCH: [u8; 64] = [b'p'; 64];
+
+const ANY: Wanted = Wanted {
+    len_max: 100,
+    begins_right: |_| true,
+    is_whole: |_| true,
+    tries: 1,
+    within: std::time::Duration::ZERO,
+};
 
 /// What comes before the patch's bytes, and after.
 const ANSWERS: [(&str, &str); 4] = [
@@ -71,9 +79,11 @@ fn no_mutated_answer_to_a_fetch_causes_a_panic() {
     let fetch = async {
         let mut whole = [0; 2];
         for _ in 0..400 {
-            whole[0] += u32::from(client.get_small(&url, 100, &throttle).await.is_ok());
-            whole[1] += u32::from(client.generation(&manifest, &url, 0, &throttle).await.is_ok());
-            client.get_small(&format!("https://{site}/patch"), 100, &throttle).await.unwrap_err();
+            whole[0] += u32::from(client.get_fresh(&url, &ANY, &throttle).await.is_ok());
+            whole[1] += u32::from(
+                client.generation(&manifest, &Mirror::new(&url), 0, &throttle).await.is_ok(),
+            );
+            client.get_fresh(&format!("https://{site}/patch"), &ANY, &throttle).await.unwrap_err();
         }
         whole
     };

@@ -3,12 +3,21 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
-use patchswarm_mirror::{Client, Throttle};
+use patchswarm_mirror::{Client, Mirror, Throttle, Wanted};
 use patchswarm_trust::{Identity, Layout, Manifest, Terms};
 
 /// In bits a second, and the bytes that it allows at once.
 const LIMIT: (u64, usize) = (400_000, 20_000);
+
+const ANY: Wanted = Wanted {
+    len_max: 1 << 20,
+    begins_right: |_| true,
+    is_whole: |_| true,
+    tries: 2,
+    within: Duration::from_secs(100),
+};
 
 fn file(version: u8) -> Vec<u8> {
     (0..50_000).map(|at| (at % 251) as u8 ^ version).collect()
@@ -75,8 +84,9 @@ fn answer(head: &str, body: &[u8]) -> Vec<u8> {
 /// The lengths of the slices that were served, and whether a setback was reported.
 async fn fetch_despite(other: fn(usize, &str) -> Option<Vec<u8>>) -> (Vec<usize>, bool) {
     let ((url, lengths), (client, throttle)) = (serve_unless(|_| 0, other), limited());
-    let delivery = client.generation(&manifest(), &url, 0, &throttle).await.unwrap();
-    (lengths.try_iter().collect(), delivery.setback.is_some())
+    let mirror = Mirror::new(&url);
+    client.generation(&manifest(), &mirror, 0, &throttle).await.unwrap();
+    (lengths.try_iter().collect(), mirror.take_setback().is_some())
 }
 
 #[tokio::test]
@@ -84,8 +94,8 @@ async fn a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit() {
     let manifest = manifest();
     let (start, (url, lengths)) = (std::time::Instant::now(), serve(|_| 0));
     let (client, throttle) = limited();
-    client.generation(&manifest, &url, 0, &throttle).await.unwrap();
-    assert!(client.get_small(&url, 1 << 20, &throttle).await.unwrap().bytes == file(0));
+    client.generation(&manifest, &Mirror::new(&url), 0, &throttle).await.unwrap();
+    assert!(client.get_fresh(&url, &ANY, &throttle).await.unwrap().bytes == file(0));
     assert_eq!(Vec::from_iter(lengths.try_iter()), [LIMIT.1, LIMIT.1, 10_000].repeat(2));
     assert!(start.elapsed().as_secs_f64() > (100_000 - LIMIT.1) as f64 * 8.0 / LIMIT.0 as f64);
 }
@@ -93,7 +103,7 @@ async fn a_generation_and_a_manifest_come_in_slices_that_keep_to_the_limit() {
 #[tokio::test]
 async fn a_manifest_that_is_replaced_between_slices_is_no_mix() {
     let ((url, _), (client, throttle)) = (serve(|number| u8::from(number > 0)), limited());
-    assert!(client.get_small(&url, 1 << 20, &throttle).await.unwrap().bytes == file(1));
+    assert!(client.get_fresh(&url, &ANY, &throttle).await.unwrap().bytes == file(1));
 }
 
 #[tokio::test]
@@ -143,7 +153,7 @@ async fn a_manifest_comes_though_a_later_slice_is_lost_or_cut_short() {
     );
     for (url, _) in [lost, cut] {
         let (client, throttle) = limited();
-        assert!(client.get_small(&url, 1 << 20, &throttle).await.unwrap().bytes == file(0));
+        assert!(client.get_fresh(&url, &ANY, &throttle).await.unwrap().bytes == file(0));
     }
 }
 
@@ -152,8 +162,6 @@ async fn a_manifest_comes_though_a_later_slice_is_lost_or_cut_short() {
 #[tokio::test]
 #[should_panic(expected = "known issue: a server that ignores ranges passes the limit in bursts")]
 async fn a_server_that_ignores_ranges_is_held_to_the_limit() {
-    use std::time::Duration;
-
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
@@ -163,7 +171,9 @@ async fn a_server_that_ignores_ranges_is_held_to_the_limit() {
     let (client, throttle) = limited();
     // The file would take 500 s.
     throttle.set_limit(Some(800));
-    tokio::spawn(async move { client.generation(&manifest(), &url, 0, &throttle).await.is_ok() });
+    tokio::spawn(async move {
+        client.generation(&manifest(), &Mirror::new(&url), 0, &throttle).await.is_ok()
+    });
     let (mut caller, _) = listener.accept().await.unwrap();
     caller.read_u8().await.unwrap();
     let whole = answer("200 ", &file(0));

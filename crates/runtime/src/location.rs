@@ -16,13 +16,13 @@ use crate::{Controls, Error, Report, Tell, workers};
 /// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
 const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
-/// Five tries span up to 4 s, so a player that is offline soon hears so. A server that asks for
+/// Eight tries span about 5 s, so a player that is offline soon hears so. A server that asks for
 /// more time gets up to a minute and a half.
 const MANIFEST: Wanted = Wanted {
     len_max: SMALL_FILE_MAX as usize,
     begins_right: Manifest::looks_like_file,
     is_whole: |bytes| Manifest::from_bytes(bytes).is_ok(),
-    tries: 5,
+    tries: 8,
     within: Duration::from_secs(90),
 };
 

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 
 use crate::harness::{GENERATION, Launch, Process};
 use crate::updates::{self, release};
-use crate::web::{reply, scripted};
+use crate::web::{reply, scripted, scripted_by_head};
 
 const GET: &str = "get pub/patch.manifest --output out --listen 127.0.0.1:0";
 
@@ -78,20 +78,28 @@ fn a_proxy_of_an_unknown_kind_is_not_gone_past_unless_the_site_is_excepted() {
     let line = format!("get {url}/m --output out --publisher {}", manifest.unwrap().publisher());
     for (excepted, said) in [("", "socks5://"), ("127.0.0.1", "404")] {
         let mut get = launch.command(&line);
-        get.env("all_proxy", "socks://127.0.0.1:1").env("no_proxy", excepted);
+        get.env("all_proxy", "gopher://127.0.0.1:1").env("no_proxy", excepted);
         Process::spawn(get).expect_failure(7, said);
     }
 }
 
 #[test]
-fn nor_is_one_whose_variable_has_an_empty_twin_in_upper_case() {
+fn an_empty_variable_does_not_hide_its_twin_and_a_login_may_hold_a_domain() {
     let launch = Launch::new(1, "--open");
     let url = scripted(|_, caller| reply(caller, 404, b""));
+    let proxy = scripted_by_head(|_, head, caller| {
+        // CORP\me:p@ss
+        let is_known = head.contains(&"proxy-authorization: Basic Q09SUFxtZTpwQHNz".into());
+        reply(caller, if is_known { 410 } else { 403 }, b"");
+    });
     let manifest = patchswarm_trust::Manifest::from_bytes(&launch.read("pub/patch.manifest"));
     let line = format!("get {url}/m --output out --publisher {}", manifest.unwrap().publisher());
-    let mut get = launch.command(&line);
-    get.env("HTTP_PROXY", "").env("http_proxy", "http://127.0.0.1:1").env("NO_PROXY", "");
-    Process::spawn(get).expect_failure(7, "HTTP_PROXY");
+    for (excepted, said) in [("", "410"), ("127.0.0.1", "404")] {
+        let mut get = launch.command(&line);
+        get.env("HTTP_PROXY", "").env("http_proxy", proxy.replace("//", "//CORP\\me:p@ss@"));
+        get.env("NO_PROXY", "").env("no_proxy", excepted);
+        Process::spawn(get).expect_failure(7, said);
+    }
 }
 
 #[test]

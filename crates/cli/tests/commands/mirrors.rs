@@ -120,15 +120,14 @@ fn hanging_up_server() -> String {
 }
 
 /// Each mirror, and what a player must say of it.
-fn bad_mirrors(launch: &Launch, nginx: &Nginx) -> [(String, &'static str); 6] {
+fn bad_mirrors(launch: &Launch, nginx: &Nginx) -> [(String, &'static str); 5] {
     launch.write("lies", &launch.bytes);
     launch.edit("lies");
     launch.write("short", &launch.bytes[..100]);
     [
         (nginx.http("lies"), "do not match the manifest"),
         (nginx.http("trickling/patch"), "stopped sending"),
-        (nginx.http("no-ranges/patch"), "ignores requests for a range"),
-        (nginx.http("short"), ""),
+        (nginx.http("short"), "has a file of 100 bytes"),
         (nginx.http("missing"), "404"),
         (hanging_up_server(), "sent less"),
     ]
@@ -140,10 +139,12 @@ fn bad_mirrors_are_named_and_cost_only_time() {
     let bad = bad_mirrors(&launch, &nginx);
     republish(&launch, &bad.clone().map(|(url, _)| url), "--open");
     let mut player = launch.get("out", "");
-    for _ in &bad {
+    let mut unnamed = bad.to_vec();
+    while !unnamed.is_empty() {
         let failure = player.expect("mirror_failed");
         let (_, complaint) = bad.iter().find(|(url, _)| failure["url"] == *url).unwrap();
         assert!(failure["message"].as_str().unwrap().contains(complaint), "{failure}");
+        unnamed.retain(|(url, _)| failure["url"] != *url);
     }
     assert!(!launch.has("out"));
     let _origin = launch.origin();
@@ -154,8 +155,19 @@ fn bad_mirrors_are_named_and_cost_only_time() {
 fn one_good_mirror_among_bad_ones_is_enough() {
     let Some((launch, nginx)) = mirrored(4 * MIB) else { return };
     republish(&launch, &bad_mirrors(&launch, &nginx).map(|(url, _)| url), "--open");
-    let mut player = launch.get("out", &format!("--mirror {}", nginx.http("patch?a,b")));
+    let [whole, good] = ["no-ranges/patch", "patch?a,b"].map(|path| nginx.http(path));
+    let mut player = launch.get("out", &format!("--mirror {whole} --mirror {good}"));
     saved(&launch, &mut player, "out");
+}
+
+#[test]
+fn an_nginx_that_ignores_ranges_is_named_and_is_read_through_once() {
+    let Some((launch, nginx)) = mirrored(8 * MIB) else { return };
+    republish(&launch, &[nginx.http("no-ranges/patch")], "--open");
+    let mut player = launch.get("out", "");
+    let failure = player.expect("mirror_failed");
+    assert!(failure["message"].as_str().unwrap().contains("ignores requests for a range"));
+    assert!(saved(&launch, &mut player, "out").1 <= 8 * MIB + GENERATION);
 }
 
 #[test]

@@ -54,6 +54,9 @@ fn a_mirror_keeps_to_the_limit_from_its_first_byte() {
         let range = head.iter().find_map(|it| it.strip_prefix("range: bytes=")?.split_once('-'));
         let (first, last) = range.unwrap();
         let patch = &patch[first.parse().unwrap()..=last.parse().unwrap()];
+        if patch.len() == 1 {
+            return reply(caller, 206, patch);
+        }
         rustix::net::sockopt::set_socket_send_buffer_size(&*caller, 4096).unwrap();
         write!(caller, "HTTP/1.1 206 \r\nContent-Length: {}\r\n\r\n", patch.len()).unwrap();
         caller.set_write_timeout(Some(Duration::from_secs(1))).unwrap();

@@ -1,4 +1,4 @@
-//! Real web servers for the tests: nginx, and tinyproxy in front of it.
+//! Real web servers for the tests: nginx, and tinyproxy or squid in front of it.
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
@@ -19,7 +19,26 @@ pub(crate) struct Nginx {
 impl Nginx {
     /// `None` if it is not installed. `ca.pem` in the launch's folder vouches for it.
     pub(crate) fn start(launch: &Launch) -> Option<Self> {
+        let root = launch.path("").display().to_string();
+        let plain = "http://127.0.0.1:PORT";
+        let settings = format!(
+            "root {root};
+             location /no-ranges/ {{ alias {root}; max_ranges 0; }}
+             location /trickling/ {{ alias {root}; limit_rate 200; }}
+             location ~ ^/lost/.*statement$ {{ return 302 {plain}/; }}
+             location ~ ^/moved/(.*statement)$ {{ return 302 {plain}/$1; }}
+             location /moved/ {{ alias {root}; }}
+             location /lost/ {{ alias {root}; }}
+             location ~ ^/to-http/(.*) {{ return 302 {plain}/$1; }}"
+        );
+        Self::with(launch, &settings)
+    }
+
+    /// With these settings for its server, in which `:PORT` is its port for plain HTTP. They may use
+    /// a cache called `patches`.
+    pub(crate) fn with(launch: &Launch, settings: &str) -> Option<Self> {
         let (port, tls_port) = (free_port(), free_port());
+        let settings = settings.replace(":PORT", &format!(":{port}"));
         let certified = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
         launch.write("ca.pem", certified.cert.pem());
         launch.write("tls.key", certified.signing_key.serialize_pem());
@@ -31,17 +50,9 @@ impl Nginx {
             "daemon off; master_process off; pid {root}nginx.pid; events {{}}
              http {{
                  {temporary} access_log {root}access.log; gzip on; gzip_types *;
-                 server {{
-                     listen 127.0.0.1:{port}; listen 127.0.0.1:{tls_port} ssl;
-                     ssl_certificate {root}ca.pem; ssl_certificate_key {root}tls.key;
-                     root {root};
-                     location /no-ranges/ {{ alias {root}; max_ranges 0; }}
-                     location /trickling/ {{ alias {root}; limit_rate 200; }}
-                     location ~ ^/lost/.*statement$ {{ return 302 http://127.0.0.1:{port}/; }}
-                     location ~ ^/moved/(.*statement)$ {{ return 302 http://127.0.0.1:{port}/$1; }}
-                     location /moved/ {{ alias {root}; }}
-                     location /lost/ {{ alias {root}; }}
-                     location ~ ^/to-http/(.*) {{ return 302 http://127.0.0.1:{port}/$1; }}
+                 proxy_cache_path {root}nginx-cache keys_zone=patches:1m;
+                 ssl_certificate {root}ca.pem; ssl_certificate_key {root}tls.key;
+                 server {{ listen 127.0.0.1:{port}; listen 127.0.0.1:{tls_port} ssl; {settings}
                  }}
              }}"
         );
@@ -52,6 +63,13 @@ impl Nginx {
 
     pub(crate) fn http(&self, path: &str) -> String {
         format!("http://127.0.0.1:{}/{path}", self.port)
+    }
+
+    /// The head of its answer for a path.
+    pub(crate) fn head(&self, path: &str) -> String {
+        let mut stream = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
+        write!(stream, "HEAD /{path} HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
     }
 
     pub(crate) fn https(&self, path: &str) -> String {
@@ -65,6 +83,20 @@ pub(crate) fn proxy(launch: &Launch) -> Option<(Process, String)> {
     let config = format!("Port {port}\nListen 127.0.0.1\nLogFile {log:?}\nLogLevel Connect\n");
     launch.write("proxy.conf", config);
     let process = serve("tinyproxy", &["-d", "-c", launch.path("proxy.conf").to_str()?], port)?;
+    Some((process, format!("http://127.0.0.1:{port}")))
+}
+
+/// Starts a caching proxy with squid's usual lifetimes, and returns its URL too.
+pub(crate) fn squid(launch: &Launch) -> Option<(Process, String)> {
+    let port = free_port();
+    let config = format!(
+        "http_port 127.0.0.1:{port}\nhttp_access allow all\nrefresh_pattern . 0 20% 4320\n\
+         visible_hostname cache\ndns_nameservers 127.0.0.1\npinger_enable off\npid_filename none\n\
+         access_log none\ncache_log /dev/null\nnetdb_filename none\n"
+    );
+    launch.write("squid.conf", config);
+    let (name, config) = (format!("test{port}"), launch.path("squid.conf"));
+    let process = serve("squid", &["-N", "-n", &name, "-f", config.to_str()?], port)?;
     Some((process, format!("http://127.0.0.1:{port}")))
 }
 

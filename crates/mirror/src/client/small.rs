@@ -7,13 +7,13 @@ use reqwest::header::HeaderValue;
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use crate::body::{Body, STALL};
-use crate::request::Request;
+use super::request::Request;
+use crate::body::{Body, STALL, TRICKLE_BYTES};
 use crate::retry::Backoff;
 use crate::throttle::Prepaid;
 use crate::{FetchError, Throttle};
 
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
 
 /// So much is enough to tell a file by its start.
 const START_LEN: usize = 64;
@@ -28,10 +28,10 @@ pub struct Wanted {
     pub begins_right: fn(&[u8]) -> bool,
     /// Whether nothing is missing at its end. Asked only if the server has not marked the end.
     pub is_whole: fn(&[u8]) -> bool,
-    /// A failure that may pass is followed by another try, up to this many in all. One that has
-    /// brought a part of the file, which the next can go on from, does not count.
+    /// A failure that may pass is followed by another try, up to this many in all. One that has added
+    /// to the file, or was told to come back later, does not count.
     pub tries: u32,
-    /// No try that counts begins later than this after the first.
+    /// No try begins later than this after the first, or after the last that added to the file.
     pub within: Duration,
 }
 
@@ -68,21 +68,22 @@ impl Client {
         let request = Request { url: url.clone(), range: None, is_fresh: true, wait: STALL };
         let mut file = Download { wanted, throttle, request, bytes: Vec::new(), version: None };
         let (mut began, mut backoff) = (Instant::now(), Backoff(FIRST_PAUSE));
-        let (mut tries, mut most) = (0, 0);
+        let (mut tries, mut had) = (1, 0);
         while let Err(error) = file.complete(self, &url).await {
             if !file.can_go_on() {
                 file.bytes.clear();
             }
-            if file.bytes.len() >= most + crate::body::TRICKLE_BYTES {
-                (most, began, backoff) = (file.bytes.len(), Instant::now(), Backoff(FIRST_PAUSE));
-            } else {
-                tries += 1;
+            let has_grown = file.bytes.len() >= had + TRICKLE_BYTES;
+            had = file.bytes.len();
+            if has_grown {
+                (began, backoff) = (Instant::now(), Backoff(FIRST_PAUSE));
             }
             let pause = backoff.after(&error);
-            if !error.may_pass() || tries >= wanted.tries || began.elapsed() + pause > wanted.within
-            {
+            let is_over = tries >= wanted.tries || began.elapsed() + pause > wanted.within;
+            if is_over || !error.may_pass() {
                 return Err(error);
             }
+            tries += u32::from(!has_grown && !matches!(error, FetchError::Busy { .. }));
             if matches!(error, FetchError::Stalled) {
                 file.request.wait = wanted.within.clamp(STALL, file.request.wait * 2);
             }
@@ -91,18 +92,6 @@ impl Client {
         }
         let answered = file.request.url;
         Ok(SmallFile { bytes: file.bytes, moved_to: (answered != url).then(|| answered.into()) })
-    }
-
-    /// Asks once for whatever lies at a URL.
-    pub async fn get_small(
-        &self,
-        url: &str,
-        len_max: usize,
-        throttle: &Throttle,
-    ) -> Result<SmallFile, FetchError> {
-        let (any, within) = (|_: &[u8]| true, Duration::ZERO);
-        let wanted = Wanted { len_max, begins_right: any, is_whole: any, tries: 1, within };
-        self.get_fresh(url, &wanted, throttle).await
     }
 }
 
@@ -122,7 +111,7 @@ impl Download<'_> {
     }
 
     /// `false` if the server's ranges are not plainly those of one file, as when it is replaced
-    /// meanwhile, or if a later one fails and we cannot go on from there.
+    /// meanwhile, or if a later one is refused.
     async fn complete_by_ranges(&mut self, client: &Client) -> Result<bool, FetchError> {
         loop {
             let start = self.bytes.len() as u64;
@@ -137,9 +126,6 @@ impl Download<'_> {
                 Ok(Some(is_complete)) => return Ok(is_complete),
                 // An empty file has no range.
                 Err(FetchError::Status(status)) if status == 416 => return Ok(false),
-                Err(error) if start > 0 && self.wanted.tries <= 1 && error.may_pass() => {
-                    return Ok(false);
-                }
                 Err(error) if start > 0 && !error.may_pass() => return Ok(false),
                 Err(error) => return Err(error),
             }
@@ -149,7 +135,8 @@ impl Download<'_> {
     /// `None` if it has added to the file. Otherwise, whether it has brought the whole in its place.
     async fn take_range(&mut self, client: &Client) -> Result<Option<bool>, FetchError> {
         let start = self.bytes.len() as u64;
-        let (mut body, prepaid) = client.ask(&self.request, self.throttle).await?;
+        let asked = client.ask(&self.request, self.throttle, || {}).await;
+        let (mut body, prepaid) = (asked.answer?, asked.prepaid);
         if !body.is_range() {
             return self.take_whole(body, prepaid).await.map(|()| Some(true));
         }

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::need::{Need, Needs};
+use crate::retry::Backoff;
 use crate::{Goal, Reason};
 
 /// The blocks in a generation.
@@ -26,9 +27,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Then the limit is on each connection. If it were on the link, two would take twice as long.
 const SLOWDOWN_MAX: f64 = 1.5;
 
-/// A mirror rests after a failure, twice as long each time. It is never given up, since it may be
-/// the player's only source.
-const REST: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(30));
+/// A mirror rests for up to this long after a failure, and then ever longer. It is never given up,
+/// since it may be the player's only source.
+const FIRST_REST: Duration = Duration::from_millis(250);
 
 /// One generation from one mirror.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,8 +79,10 @@ struct Mirror {
     window: usize,
     /// How long the last fetch took that had it to itself.
     lone_time: Duration,
-    rest: Duration,
+    rest: Backoff,
     rests_until: Time,
+    /// It sends whole files, so it gets one generation at a time, in order.
+    ignores_ranges: bool,
 }
 
 /// A fetch that is under way.
@@ -136,7 +139,8 @@ impl Planner {
             let new = Mirror {
                 window: 1,
                 lone_time: Duration::ZERO,
-                rest: REST.0,
+                rest: Backoff(FIRST_REST),
+                ignores_ranges: false,
                 rests_until: Time::ZERO,
             };
             self.mirrors.entry(url.clone()).or_insert(new);
@@ -182,7 +186,7 @@ impl Planner {
         let Some(flight) = self.end(fetch) else { return };
         let Some(mirror) = self.mirrors.get_mut(&fetch.url) else { return };
         if succeeded {
-            mirror.rest = REST.0;
+            mirror.rest = Backoff(FIRST_REST);
             let took = now - flight.began;
             if flight.is_alone {
                 mirror.lone_time = took;
@@ -193,8 +197,21 @@ impl Planner {
             };
         } else if mirror.rests_until <= now {
             // One outage fails every fetch at once, and counts once.
-            (mirror.window, mirror.rests_until) = (1, now + mirror.rest);
-            mirror.rest = REST.1.min(mirror.rest * 2);
+            (mirror.window, mirror.rests_until) = (1, now + mirror.rest.next(&mut self.rng));
+        }
+    }
+
+    /// A mirror has asked to be left alone until then.
+    pub fn let_rest(&mut self, url: &str, until: Time) {
+        if let Some(mirror) = self.mirrors.get_mut(url) {
+            mirror.rests_until = mirror.rests_until.max(until);
+        }
+    }
+
+    /// See [`Mirror::ignores_ranges`](crate::Mirror::ignores_ranges).
+    pub fn set_ignores_ranges(&mut self, url: &str, ignores_ranges: bool) {
+        if let Some(mirror) = self.mirrors.get_mut(url) {
+            mirror.ignores_ranges = ignores_ranges;
         }
     }
 
@@ -243,18 +260,37 @@ impl Planner {
 
     /// The one with the most room, so that a quick mirror gets the most work.
     fn best_mirror(&mut self, now: Time) -> Option<String> {
+        let may_read_through = self.may_read_through();
         let rested = self.mirrors.iter().filter(|(_, mirror)| mirror.rests_until <= now);
         let rooms = rested.map(|(url, mirror)| {
             let busy = self.fetches.keys().filter(|fetch| fetch.url == *url).count();
-            (mirror.window.saturating_sub(busy), self.rng.random::<u32>(), url)
+            match mirror.ignores_ranges {
+                // Always the same one, since each would have to read past what the other gave.
+                true => (usize::from(may_read_through), 0, url),
+                false => (mirror.window.saturating_sub(busy), self.rng.random::<u32>(), url),
+            }
         });
         rooms.filter(|&(room, ..)| room > 0).max().map(|(.., url)| url.clone())
+    }
+
+    /// A mirror that ignores ranges also sends the bytes that we have. So only one is used at a time,
+    /// and only while every other mirror fails or is slow.
+    fn may_read_through(&self) -> bool {
+        self.mirrors.iter().all(|(url, mirror)| {
+            let mut flights = self.fetches.iter().filter(|(fetch, _)| fetch.url == *url);
+            match mirror.ignores_ranges {
+                true => flights.next().is_none(),
+                false => mirror.rest.0 > FIRST_REST || flights.any(|(_, it)| it.is_overdue),
+            }
+        })
     }
 
     /// One that nobody is fetching if there is one, and then the one that wastes the fewest blocks.
     fn best_generation(&mut self, url: &str, reason: Reason, view: &View) -> Option<u32> {
         // From a random place onwards, so that the first that will do is a fair choice.
-        let start = self.rng.random_range(0..self.layout.generations());
+        let is_in_order = self.mirrors[url].ignores_ranges;
+        let start =
+            if is_in_order { 0 } else { self.rng.random_range(0..self.layout.generations()) };
         let all = view.lacking.range(start..).chain(view.lacking.range(..start));
         // A full set only waits for its key, unless the swarm has failed us.
         let useful = all.filter(|&(_, &blocks)| blocks < FULL || reason != Reason::Behind);
@@ -262,7 +298,7 @@ impl Planner {
             let mut rivals = self.fetches.iter().filter(|(it, _)| it.generation == generation);
             let is_overdue = rivals.clone().next().is_some();
             let is_free = rivals.all(|(fetch, flight)| flight.is_overdue && fetch.url != url);
-            is_free.then_some(((is_overdue, blocks), generation))
+            is_free.then_some(((!is_in_order).then_some((is_overdue, blocks)), generation))
         });
         costs.min_by_key(|&(cost, _)| cost).map(|(_, generation)| generation)
     }

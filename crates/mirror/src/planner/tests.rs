@@ -68,10 +68,32 @@ fn nothing_more_is_fetched_while_a_slow_disk_holds_a_window_of_imports() {
 fn a_failing_mirror_frees_its_generation_and_rests_ever_longer() {
     let mut bench = Bench::new(&["a"]);
     let mut fetch = bench.started(Duration::ZERO).remove(0);
-    for rest in [REST.0, REST.0 * 2, REST.0 * 4] {
+    for rest in [FIRST_REST, FIRST_REST * 2, FIRST_REST * 4] {
         bench.planner.finished(bench.now, &fetch, false);
         assert_eq!(bench.plan(rest / 2), [Action::Reserve(fetch.generation, false)]);
         fetch = bench.started(rest / 2).remove(0);
+    }
+}
+
+#[test]
+fn a_mirror_rests_for_as_long_as_it_has_asked() {
+    let mut bench = Bench::new(&["a"]);
+    bench.planner.let_rest("a", bench.now + Duration::from_secs(60));
+    assert_eq!(bench.started(Duration::from_secs(59)), []);
+    assert_eq!(bench.started(Duration::from_secs(1)).len(), 1);
+}
+
+#[test]
+fn one_mirror_that_ignores_ranges_is_read_in_order_and_only_once_the_others_fail() {
+    let mut bench = Bench::new(&["ranged", "whole", "whole too"]);
+    ["whole", "whole too"].iter().for_each(|url| bench.planner.set_ignores_ranges(url, true));
+    let [ranged] = &bench.started(Duration::ZERO)[..] else { panic!("a sound mirror is enough") };
+    bench.planner.finished(bench.now, ranged, false);
+    bench.view.lacking = [(2, 30), (5, 0), (7, 9)].into();
+    for generation in [2, 5, 7] {
+        let expected = Fetch { generation, url: "whole too".into() };
+        assert_eq!(bench.started(Duration::ZERO), std::slice::from_ref(&expected));
+        bench.succeed(&expected);
     }
 }
 

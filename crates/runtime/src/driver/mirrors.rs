@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use patchswarm_mirror::{
-    Action, Delivery, Fetch, FetchError, Goal, LazyClient, Planner, Reason, Throttle, View,
+    Action, Fetch, FetchError, Goal, LazyClient, Mirror, Planner, Reason, Throttle, View,
     without_password,
 };
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::{Input, Node, Time};
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Generation, Manifest};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::joined;
@@ -30,6 +30,8 @@ pub(super) struct Mirrors {
     /// What [`take_goal`](Self::take_goal) was last given.
     goal: Option<((Goal, Instant), Duration)>,
     pub(super) client: LazyClient,
+    /// Those that have been used, by URL.
+    known: BTreeMap<String, Arc<Mirror>>,
     pub(super) throttle: Arc<Throttle>,
     bytes_seen: u64,
     tasks: JoinSet<Fetched>,
@@ -37,14 +39,14 @@ pub(super) struct Mirrors {
     /// What the user has been told: reasons, and the mirrors that are failing.
     told_reasons: Vec<Reason>,
     told_failures: BTreeSet<String>,
-    /// Mirrors that have failed a request and then delivered all the same. That is told only once.
+    /// Mirrors that have had a trouble that no fetch gave up for. That is told only once.
     told_setbacks: BTreeSet<String>,
     /// For the driver to take.
     pub(super) inputs: Vec<Input>,
     pub(super) news: Vec<Report>,
 }
 
-pub(super) type Fetched = (Fetch, Result<Delivery, FetchError>);
+pub(super) type Fetched = (Fetch, Result<Generation, FetchError>);
 
 impl Mirrors {
     pub(super) fn new(options: &Options, wanted_bytes: u64, now: Time) -> Self {
@@ -56,6 +58,7 @@ impl Mirrors {
             plan_at: now,
             goal: None,
             client: LazyClient::default(),
+            known: BTreeMap::new(),
             throttle: Arc::default(),
             bytes_seen: 0,
             tasks: JoinSet::new(),
@@ -74,7 +77,9 @@ impl Mirrors {
 
     /// Replaces the mirrors that the publisher names.
     pub(super) fn set_urls(&mut self, urls: &[String]) {
-        self.planner.set_mirrors(&[urls, &self.own_urls].concat());
+        let urls = [urls, &self.own_urls].concat();
+        self.planner.set_mirrors(&urls);
+        self.known.retain(|url, _| urls.contains(url));
     }
 
     pub(super) fn stop(&mut self) {
@@ -112,6 +117,7 @@ impl Mirrors {
             return;
         }
         self.plan_at = now + PLAN_EVERY;
+        self.hear_mirrors();
         self.throttle.count_swarm(links.received());
         let view = View::of(node, self.wanted_bytes, turned_away);
         for action in self.planner.plan(now, &view.with_udp(!links.network().doubts_udp())) {
@@ -152,20 +158,35 @@ impl Mirrors {
     pub(super) fn take(&mut self, now: Time, (fetch, result): Fetched) -> Option<Input> {
         self.planner.finished(now, &fetch, result.is_ok());
         self.hurry();
-        let failure = match &result {
-            Ok(Delivery { setback, .. }) => {
+        self.hear_mirrors();
+        match &result {
+            Ok(_) => {
                 self.inputs.push(Input::Statements(Heard::Used(fetch.url.clone())));
                 self.told_failures.remove(&fetch.url);
-                setback.as_ref().filter(|_| self.told_setbacks.insert(fetch.url.clone()))
             }
-            Err(error) => self.told_failures.insert(fetch.url.clone()).then_some(error),
-        };
-        if let Some(error) = failure {
-            let url = without_password(&fetch.url);
-            let message = format!("the mirror {url} {error}; it will be tried again");
-            self.news.push(Report::MirrorFailed { url, message });
+            Err(error) => {
+                if let FetchError::Busy { wait, .. } = error {
+                    self.planner.let_rest(&fetch.url, now + *wait);
+                }
+                if self.told_failures.insert(fetch.url.clone()) {
+                    self.news.push(failure(&fetch.url, error));
+                }
+            }
         }
-        result.ok().map(|delivery| Input::Import(delivery.generation))
+        result.ok().map(Input::Import)
+    }
+
+    /// Takes note of what the running fetches have learnt.
+    fn hear_mirrors(&mut self) {
+        for (url, mirror) in &self.known {
+            self.planner.set_ignores_ranges(url, mirror.ignores_ranges());
+            if let Some(error) = mirror.take_setback()
+                && !self.told_failures.contains(url)
+                && self.told_setbacks.insert(url.clone())
+            {
+                self.news.push(failure(url, &error));
+            }
+        }
     }
 
     fn start(&mut self, fetch: Fetch) {
@@ -175,10 +196,12 @@ impl Mirrors {
         }
         let (client, manifest) = (self.client.clone(), self.manifest.clone());
         let (throttle, key) = (self.throttle.clone(), fetch.clone());
+        let new = || Arc::new(Mirror::new(&fetch.url));
+        let mirror = self.known.entry(fetch.url.clone()).or_insert_with(new).clone();
         let task = self.tasks.spawn(async move {
             let result = match client.get().await {
                 Ok(client) => {
-                    client.generation(&manifest, &fetch.url, fetch.generation, &throttle).await
+                    client.generation(&manifest, &mirror, fetch.generation, &throttle).await
                 }
                 Err(error) => Err(error),
             };
@@ -186,4 +209,14 @@ impl Mirrors {
         });
         self.running.insert(key, task);
     }
+}
+
+fn failure(url: &str, error: &FetchError) -> Report {
+    let url = without_password(url);
+    let next = match error {
+        FetchError::Slow => "it is still waited for",
+        FetchError::IgnoresRanges => "if there is no other source, its file will be read through",
+        _ => "it will be tried again",
+    };
+    Report::MirrorFailed { message: format!("the mirror {url} {error}; {next}"), url }
 }

@@ -14,7 +14,7 @@ use crate::files::{self, FileContext};
 use crate::paths::as_url;
 
 /// Before a command begins. Later the protocol decides when to ask again.
-pub(crate) const FIRST_TRIES: u32 = 5;
+pub(crate) const FIRST_TRIES: u32 = 8;
 
 /// The list of servers only says where they are, so it is not worth a long wait.
 const SERVERS_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -75,7 +75,10 @@ pub(crate) async fn fetch(
         Ok(bytes) => bytes,
         Err(answer) => return Ok(answer),
     };
-    if !Statement::looks_like_file(&bytes) {
+    // A portal's page may be gone by the next request.
+    if bytes.trim_ascii_start().starts_with(b"<") {
+        return Ok(Answer::Refused);
+    } else if !Statement::looks_like_file(&bytes) {
         // Some sites send a page, or nothing, for any file that they lack. Does this one?
         match get(&with_suffix(&url, ".absent.statement")).await? {
             Ok(usual) if usual.is_empty() || !bytes.is_empty() => return Ok(Answer::Refused),

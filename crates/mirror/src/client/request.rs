@@ -7,41 +7,45 @@ use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, LOCATION, PRAGMA, RANGE};
 use reqwest::{Response, StatusCode, Url};
 use tokio::time::timeout;
 
-use crate::body::Body;
-use crate::{Client, FetchError};
+use super::Client;
+use crate::FetchError;
+use crate::body::{Body, STALL};
 
 /// More are taken for a loop.
 const REDIRECTS_MAX: usize = 10;
 
 /// What to ask a server for.
 #[derive(Clone)]
-pub(crate) struct Request {
-    pub(crate) url: Url,
-    pub(crate) range: Option<Range<u64>>,
+pub(super) struct Request {
+    pub(super) url: Url,
+    pub(super) range: Option<Range<u64>>,
     /// The file may change, so a cache must ask the server.
-    pub(crate) is_fresh: bool,
+    pub(super) is_fresh: bool,
     /// How long the answer may take to begin.
-    pub(crate) wait: Duration,
+    pub(super) wait: Duration,
 }
 
 impl Client {
-    pub(crate) async fn send(&self, request: &Request) -> Result<Body, FetchError> {
-        let answer = timeout(request.wait, self.follow(request)).await;
-        let (response, url) = answer.map_err(|_| FetchError::Stalled)??;
-        match response.status() {
-            // A proxy that has changed the headers may say 203 for 200.
-            StatusCode::OK
-            | StatusCode::NON_AUTHORITATIVE_INFORMATION
-            | StatusCode::PARTIAL_CONTENT => Body::new(response, url, request.wait),
-            status => Err(self.busy.note(&url, status, response.headers())),
-        }
+    /// Waits until the answer has [begun](Body::begin).
+    pub(super) async fn send(&self, request: &Request) -> Result<Body, FetchError> {
+        let begin = async {
+            let (response, url) = self.follow(request).await?;
+            match response.status() {
+                // A proxy that has changed the headers may say 203 for 200.
+                StatusCode::OK
+                | StatusCode::NON_AUTHORITATIVE_INFORMATION
+                | StatusCode::PARTIAL_CONTENT => Body::begin(response, url).await,
+                status => Err(self.busy.note(&url, status, response.headers())),
+            }
+        };
+        timeout(request.wait, begin).await.map_err(|_| FetchError::Stalled)?
     }
 
     /// The library would follow redirects too, but would log in to a proxy only for the first request.
     async fn follow(&self, request: &Request) -> Result<(Response, Url), FetchError> {
         let mut url = request.url.clone();
         for _ in 0..=REDIRECTS_MAX {
-            crate::proxy::check(&url)?;
+            self.proxies.choose(&url)?;
             self.busy.check(&url)?;
             // A range of a compressed copy would be of no use.
             let mut get = self.http.get(url.clone()).header(ACCEPT_ENCODING, "identity");
@@ -51,7 +55,7 @@ impl Client {
             if request.is_fresh {
                 get = get.header(CACHE_CONTROL, "no-cache").header(PRAGMA, "no-cache");
             }
-            let response = get.send().await?;
+            let response = get.send().await.map_err(|error| self.certificates.explain(&error))?;
             if !matches!(response.status().as_u16(), 301..=303 | 307 | 308) {
                 return Ok((response, url));
             }
@@ -60,6 +64,16 @@ impl Client {
         }
         Err(FetchError::Redirect("too many times"))
     }
+}
+
+/// Goes on waiting after it has told.
+pub(super) async fn tell_if_slow<T>(answer: impl Future<Output = T>, tell: impl FnOnce()) -> T {
+    let mut answer = std::pin::pin!(answer);
+    if let Ok(answer) = timeout(STALL, &mut answer).await {
+        return answer;
+    }
+    tell();
+    answer.await
 }
 
 fn redirected(from: &Url, location: Option<&str>) -> Result<Url, FetchError> {

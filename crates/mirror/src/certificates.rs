@@ -1,0 +1,94 @@
+//! Whom HTTPS trusts, and what to say when it does not trust a server.
+
+use std::error::Error;
+use std::sync::Arc;
+
+use rustls::pki_types::CertificateDer;
+use rustls::{CertificateError, ClientConfig, RootCertStore};
+use rustls_platform_verifier::Verifier;
+
+use crate::FetchError;
+
+/// What was seen while the trusted certificates were loaded.
+#[derive(Debug)]
+pub(crate) struct Certificates {
+    /// What is wrong with the file that `SSL_CERT_FILE` names.
+    file_fault: Option<String>,
+}
+
+impl Certificates {
+    #[allow(deprecated, reason = "the transport uses ring too, and nothing fetched is secret")]
+    pub(crate) fn load() -> (ClientConfig, Self) {
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider.clone());
+        let builder = builder.with_safe_default_protocol_versions().expect("ring has them all");
+        let named = named_by_variable();
+        let file_fault = named.as_ref().err().cloned();
+        let verifying = match Verifier::new_with_extra_roots(named.unwrap_or_default(), provider) {
+            Ok(verifier) => {
+                builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
+            }
+            // A system without certificates can still use plain HTTP.
+            Err(error) => {
+                tracing::warn!(%error, "found no certificates, so no HTTPS server will be trusted");
+                builder.with_root_certificates(RootCertStore::empty())
+            }
+        };
+        (verifying.with_no_client_auth(), Self { file_fault })
+    }
+
+    /// The outer errors only repeat the URL. The innermost says what happened.
+    pub(crate) fn explain(&self, error: &reqwest::Error) -> FetchError {
+        let outermost: &(dyn Error + 'static) = error;
+        let causes = std::iter::successors(Some(outermost), |&error| {
+            match error.downcast_ref::<std::io::Error>() {
+                Some(error) => error.get_ref().map(|inner| inner as _),
+                None => error.source(),
+            }
+        });
+        let cause = causes.last().unwrap_or(outermost);
+        let Some(rustls::Error::InvalidCertificate(why)) = cause.downcast_ref() else {
+            return FetchError::Unreachable(cause.to_string());
+        };
+        let advice = match (why, &self.file_fault) {
+            (CertificateError::UnknownIssuer, Some(fault)) => format!(", and {fault}"),
+            (CertificateError::UnknownIssuer, None) => {
+                ", so nobody whom this system trusts has signed it".into()
+            }
+            (CertificateError::Other(other), _) if other.to_string() == "CaUsedAsEndEntity" => {
+                ", so the server shows an authority's certificate as its own; it needs one with \
+                 CA:FALSE"
+                    .into()
+            }
+            _ => String::new(),
+        };
+        FetchError::Unreachable(format!("{cause}{advice}"))
+    }
+}
+
+/// The library reads the file too, but passes over a byte order mark's certificate and every fault,
+/// and takes an empty variable for a file.
+#[cfg(all(unix, not(target_vendor = "apple")))]
+fn named_by_variable() -> Result<Vec<CertificateDer<'static>>, String> {
+    use rustls::pki_types::pem::PemObject;
+
+    let path = match std::env::var_os("SSL_CERT_FILE") {
+        Some(path) if path.is_empty() => openssl_probe::probe().cert_file,
+        path => path.map(std::path::PathBuf::from),
+    };
+    let Some(path) = path else { return Ok(Vec::new()) };
+    let fault = |what| format!("{}, which SSL_CERT_FILE names, {what}", path.display());
+    let bytes = std::fs::read(&path).map_err(|error| fault(format!("cannot be read: {error}")))?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
+    let is_usable = |it: &CertificateDer| RootCertStore::empty().add(it.clone()).is_ok();
+    let found = CertificateDer::pem_slice_iter(text.as_bytes()).flatten().filter(is_usable);
+    Some(Vec::from_iter(found)).filter(|it| !it.is_empty()).ok_or_else(|| {
+        fault("holds no certificate in PEM form; `openssl x509 -inform der` converts one".into())
+    })
+}
+
+/// These systems judge certificates themselves.
+#[cfg(not(all(unix, not(target_vendor = "apple"))))]
+fn named_by_variable() -> Result<Vec<CertificateDer<'static>>, String> {
+    Ok(Vec::new())
+}
