@@ -7,6 +7,7 @@ import koffi from "koffi";
 
 const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended", "unconfirmed"];
 const PHASES = [null, "checking", "downloading", "applying", "rewriting", "committing"];
+const CONDITIONS = ["absent", "ready", "changed", "half_updated"];
 const POLL_MS = 50;
 
 // Where the archive has it, unless PATCHSWARM_LIBRARY says otherwise.
@@ -23,7 +24,7 @@ const OPTIONS = {
   ...all("uint64_t", "deadline_s least_bits_per_s disk_max_bytes"),
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
-  ...all("bool", "playing map_port correct_clock repair allow_older"),
+  ...all("bool", "playing map_port correct_clock repair allow_older replace"),
 };
 const Options = koffi.struct("Options", OPTIONS);
 koffi.struct("Event", {
@@ -46,6 +47,7 @@ const c = Object.fromEntries(
     "void patchswarm_free(Job *)",
     "int patchswarm_peer_key(const char *, void *)",
     "int patchswarm_installed(const char *, _Out_ Installed *)",
+    "int patchswarm_inspect(const char *, _Out_ Installed *, _Out_ int *)",
     "const char *patchswarm_last_error()",
     "void patchswarm_pause(Job *)",
     "void patchswarm_resume(Job *)",
@@ -171,7 +173,7 @@ export function peerKey(state) {
 }
 
 export function installed(path) {
-  const installed = {};
-  check(c.installed(text("path", path), installed));
-  return installed;
+  const [installed, condition] = [{}, [0]];
+  check(c.inspect(text("path", path), installed, condition));
+  return { ...installed, condition: CONDITIONS[condition[0]] };
 }

@@ -24,10 +24,25 @@ pub use job::Job;
 pub use options::Options;
 use options::Request;
 
-/// What the last update left on record in a game's folder.
+/// What a game's files say of it.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// No game is on record.
+    Absent = 0,
+    /// Every file has the length and the time with which it was verified.
+    Ready = 1,
+    /// A file is gone, has been written to or copied, or was found wrong. That may be a mod, and the
+    /// game may run. An update checks it, and repairs what is wrong.
+    Changed = 2,
+    /// An update was cut short. The game must not be started until one has ended.
+    HalfUpdated = 3,
+}
+
+/// What a game's folder holds.
 #[repr(C)]
 pub struct Installed {
-    /// Whether the game may be started. It may not if there is none, or it is half updated.
+    /// Whether the game is as it was verified. If not, `patchswarm_inspect` says why.
     pub ready: bool,
     /// The version's name, cut to fit. It is empty if nothing is on record.
     pub version: [c_char; 256],
@@ -137,13 +152,34 @@ pub unsafe extern "C" fn patchswarm_installed(
     path: *const c_char,
     installed: *mut Installed,
 ) -> Code {
+    // SAFETY: The caller promises the same, and the condition is ours.
+    unsafe { patchswarm_inspect(path, installed, &mut Condition::Absent) }
+}
+
+/// The same, and it also tells a game that has changed from one that is half updated.
+///
+/// # Safety
+///
+/// `path` must be a string, and `installed` and `condition` must have room for the answers.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn patchswarm_inspect(
+    path: *const c_char,
+    installed: *mut Installed,
+    condition: *mut Condition,
+) -> Code {
     answer(|| {
         // SAFETY: It is NULL or a string, as the caller promises.
         let path = unsafe { text::required("path", path) }?;
         let record = patchswarm_update::installed(path.as_ref())?;
+        let found = record.as_ref().map_or(Condition::Absent, |it| match it.condition {
+            patchswarm_update::Condition::Ready => Condition::Ready,
+            patchswarm_update::Condition::Changed => Condition::Changed,
+            patchswarm_update::Condition::HalfUpdated => Condition::HalfUpdated,
+        });
         let (ready, version) = record.map(|it| (it.ready, it.version)).unwrap_or_default();
-        // SAFETY: The caller has room for it there.
+        // SAFETY: The caller has room for them there.
         unsafe {
+            write("condition", condition, found)?;
             write("installed", installed, Installed { ready, version: text::to_array(&version) })
         }
     })

@@ -75,6 +75,11 @@ pub struct Options {
     // updater's design, but no entry weighs this switch.
     /// For an update: whether to go back to an older release.
     pub allow_older: bool,
+    // Gains a way to install a release that keeps little of the game. Off because an empty build, an
+    // add-on or the wrong folder would otherwise delete a game. Turn it on for the one run that is
+    // meant to. See journal/one-state-for-an-install.md.
+    /// For an update: whether to replace a game with which the release has little in common.
+    pub replace: bool,
 }
 
 /// [`Options`], checked and copied.
@@ -89,6 +94,7 @@ pub(crate) struct Request {
     pub(crate) disk_max: Option<u64>,
     pub(crate) repair: bool,
     pub(crate) allow_older: bool,
+    pub(crate) replace: bool,
     pub(crate) state: Option<PathBuf>,
     ticket: Option<Ticket>,
     listen: Option<SocketAddr>,
@@ -126,6 +132,7 @@ impl Request {
                 disk_max: unless_zero(options.disk_max_bytes),
                 repair: options.repair,
                 allow_older: options.allow_older,
+                replace: options.replace,
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials)?,
                 listen: parsed("listen", options.listen, Code::Usage)?,

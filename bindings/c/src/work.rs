@@ -46,9 +46,9 @@ pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure>
         };
     request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let defaults = update::Options::new(loaded.manifest, request.path.clone());
-    let Request { linger, allow_older, disk_max, .. } = request;
+    let Request { linger, allow_older, replace, disk_max, .. } = request;
     let peer = runtime::Options { found_at: loaded.found_at, ..request.over(defaults.peer) };
-    let options = update::Options { linger, allow_older, disk_max, peer, ..defaults };
+    let options = update::Options { linger, allow_older, replace, disk_max, peer, ..defaults };
     let mut updater = Updater::start(options)?;
     let controls = updater.controls().clone();
     owner.steer_by(&controls);

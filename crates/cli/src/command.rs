@@ -10,7 +10,7 @@ use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::statements::{AmendArgs, WithdrawArgs};
-use crate::update::{UpdateArgs, VerifyArgs};
+use crate::update::{InstalledArgs, UpdateArgs, VerifyArgs};
 
 /// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
 #[derive(Debug, Parser)]
@@ -28,6 +28,8 @@ pub(crate) enum Command {
     Update(UpdateArgs),
     /// Name each file of an installed game that is wrong or missing, and change nothing
     Verify(VerifyArgs),
+    /// Say at once which version of a game a folder holds, and whether it is ready to play
+    Installed(InstalledArgs),
     /// Hash and sign a patch, and make the keys for its launch
     Publish(PublishArgs),
     /// Run one of the servers that the manifest lists

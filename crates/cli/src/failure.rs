@@ -16,6 +16,8 @@ pub(crate) enum Failure {
         "{install} differs from the release at {paths} of its paths; `patchswarm update` repairs it"
     )]
     Differs { install: PathBuf, paths: usize },
+    #[error("{install} {problem}; `patchswarm update` makes it ready")]
+    NotReady { install: PathBuf, problem: String },
     #[error("cannot publish {path}: {reason}")]
     Publish { path: PathBuf, reason: ManifestError },
     #[error("{0} is not a file or a folder; give the patch as one of those")]
@@ -104,7 +106,7 @@ impl Failure {
         match self {
             Self::Runtime(error) => error.code(),
             Self::Update(error) => error.code(),
-            Self::Differs { .. } => Code::Conflict,
+            Self::Differs { .. } | Self::NotReady { .. } => Code::Conflict,
             Self::Publish {
                 reason: ManifestError::Read(_) | ManifestError::SizeChanged(_),
                 ..

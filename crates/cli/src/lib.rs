@@ -78,6 +78,7 @@ impl Cli {
             Command::Get(args) => Voice::of_player(&args.peer),
             Command::Update(args) => Voice::of_player(&args.peer),
             Command::Verify(args) => Voice::with_json(args.json),
+            Command::Installed(args) => Voice::with_json(args.json),
             _ => Voice::default(),
         };
         let result = match self.command {
@@ -100,6 +101,7 @@ impl Cli {
             Command::Release(args) => release::release(&args),
             Command::Update(args) => update::update(&args, voice),
             Command::Verify(args) => update::verify(&args),
+            Command::Installed(args) => update::installed(&args),
             Command::Identity { state } => offline::identity(&state),
             Command::Ticket { manifest, peer_key, key, seeder } => {
                 offline::ticket(&manifest, peer_key, &key, seeder)

@@ -1,4 +1,4 @@
-//! `patchswarm update` and `patchswarm verify`.
+//! `patchswarm update`, `verify` and `installed`.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use indicatif::HumanBytes;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
 use patchswarm_update::{
-    Error, Options, Phase, Problem, Release, Report, Updater, load_manifest_to_verify,
+    Condition, Error, Options, Phase, Problem, Release, Report, Updater, load_manifest_to_verify,
     load_manifest_unless_stopped,
 };
 use serde_json::json;
@@ -37,7 +37,7 @@ pub(crate) struct UpdateArgs {
     // an old signed manifest could otherwise undo a fix. Turn it on for the one run in which the
     // studio or the player means to go back. journal/updates.md has the updater's design, but no
     // entry weighs this switch.
-    /// Go back to an older release, which is otherwise refused once the publisher is pinned
+    /// Go back to an older release, which is otherwise refused
     #[arg(long)]
     allow_older: bool,
     // Gains an update while every origin and mirror is out of reach. Off because the release may have
@@ -50,6 +50,12 @@ pub(crate) struct UpdateArgs {
     /// --commands]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     ask_for: Option<Duration>,
+    // Gains a way to install a release that keeps little of the game. Off because an empty build, an
+    // add-on or the wrong folder would otherwise delete a game. Turn it on for the one run that is
+    // meant to (journal/one-state-for-an-install.md).
+    /// Replace the installed game even if the release has little in common with it
+    #[arg(long)]
+    replace: bool,
     /// The most extra disk to use, such as 1GB; large files are rewritten in place to keep to it
     /// [default: all that is free]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
@@ -78,8 +84,20 @@ pub(crate) struct VerifyArgs {
     pub(crate) json: bool,
 }
 
+#[derive(Debug, Args)]
+pub(crate) struct InstalledArgs {
+    /// The game's folder
+    #[arg(long, value_name = "DIR")]
+    install: PathBuf,
+    // Off as for the other commands: args.rs says what it gains and when to turn it on
+    // (journal/embedding.md).
+    /// Print lines of JSON on standard output
+    #[arg(long)]
+    pub(crate) json: bool,
+}
+
 pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
-    let UpdateArgs { install, linger, allow_older, max_disk: disk_max, .. } = args;
+    let &UpdateArgs { ref install, linger, allow_older, replace, max_disk: disk_max, .. } = args;
     args.peer.log.install();
     runtime::share_one_heap();
     runtime::reuse_freed_blocks();
@@ -92,15 +110,14 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let (controls, tell) = (steering.controls(), |report| args.peer.show_early(&report));
     let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &controls, &tell)
         .map_err(told)?;
-    let part = Part::Player { output: install.clone(), linger: *linger, repair: true };
+    let part = Part::Player { output: install.clone(), linger, repair: true };
     let mut peer = args.peer.options_for(loaded, part, Options::default_state(install))?;
     let monitor = args.peer.http.start(&mut peer)?;
     let mut screen = Screen::new(&peer, voice);
-    let (install, linger, allow_older, disk_max) =
-        (install.clone(), *linger, *allow_older, *disk_max);
     let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
-    let unconfirmed = args.unconfirmed;
-    let options = Options { install, linger, allow_older, unconfirmed, ask_for, disk_max, peer };
+    let (install, unconfirmed) = (install.clone(), args.unconfirmed);
+    let options =
+        Options { install, linger, allow_older, replace, unconfirmed, ask_for, disk_max, peer };
     let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
@@ -142,6 +159,33 @@ pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
         (paths, _) => return Err(Failure::Differs { install, paths }),
     };
     answer(line)
+}
+
+pub(crate) fn installed(InstalledArgs { install, json }: &InstalledArgs) -> Result<(), Failure> {
+    let found = patchswarm_update::installed(install)?;
+    let (version, condition) = found.map(|it| (it.version, it.condition)).unzip();
+    if *json {
+        let condition = condition.map_or(json!("absent"), |it| json!(it));
+        answer(
+            json!({ "event": "installed", "version": version, "condition": condition }).to_string(),
+        )?;
+    }
+    let version = version.unwrap_or_default();
+    let problem = match condition {
+        Some(Condition::Ready) if *json => return Ok(()),
+        Some(Condition::Ready) => {
+            return answer(format!(
+                "{} holds version {version}, and is ready to play",
+                install.display()
+            ));
+        }
+        Some(Condition::Changed) => {
+            format!("held version {version}, but its files have changed since")
+        }
+        Some(Condition::HalfUpdated) => format!("is half updated to version {version}"),
+        None => "has no game on record".into(),
+    };
+    Err(Failure::NotReady { install: install.clone(), problem })
 }
 
 fn show(screen: &mut Screen, report: &Report, install: &Path) {

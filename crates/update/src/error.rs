@@ -1,6 +1,6 @@
 //! Why a release or an update failed. Each message says what to do.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Code;
 use patchswarm_runtime::Error::{File, HeldOpen};
@@ -62,6 +62,17 @@ pub enum Error {
     )]
     OtherProduct { installed: String, offered: String },
     #[error(
+        "version {offered} has little in common with the game in {install}, and would delete most \
+         of it, so it seems to be another game or an add-on; choose another --install, or add \
+         --replace if it is to take that game's place"
+    )]
+    OtherGame { install: PathBuf, offered: String },
+    #[error(
+        "version {offered} is empty, and would delete the game in {install}; tell its publisher, \
+         or add --replace if that is what you mean"
+    )]
+    EmptyRelease { install: PathBuf, offered: String },
+    #[error(
         "version {offered} is older than the installed version {installed}; add --allow-older if \
          you mean to go back"
     )]
@@ -73,8 +84,8 @@ pub enum Error {
         "{path} is in use by {user}; close it and update again, which keeps what was downloaded"
     )]
     FileInUse { path: PathBuf, user: String },
-    #[error("the update that was to be finished had not changed the game; update again")]
-    NotBegun,
+    #[error("{0} was last updated by a newer patchswarm; use that one")]
+    NewerInstall(PathBuf),
     #[error(
         "cannot read {0}, since the disk fails there; check the disk and update again, and delete \
          that file only if it stays unreadable"
@@ -96,6 +107,12 @@ pub enum Error {
     )]
     InTheWay(PathBuf),
     #[error(
+        "the new version is installed, but {files} of the files that it drops, such as {first}, \
+         lie behind a link, where an update deletes nothing; `patchswarm verify` lists them; \
+         delete them or the link, and update again"
+    )]
+    BehindLink { first: PathBuf, files: usize },
+    #[error(
         "{0} is on another disk or mount than the rest of the game, so new files cannot be moved \
          into it; put the whole game on one, and update again"
     )]
@@ -110,11 +127,8 @@ pub enum Error {
          disk that has links, or on Windows turn on developer mode"
     )]
     NoLinks(PathBuf),
-    #[error(
-        "the update needs {needed_mib} MiB, but only {free_mib} MiB are free for it in {install}; \
-         free {} MiB more, and update again", needed_mib - free_mib
-    )]
-    NoSpace { install: PathBuf, needed_mib: u64, free_mib: u64 },
+    #[error("the update needs {needed_mib} MiB, but {}", shortage(install, (*needed_mib, *free_mib), *is_own_limit))]
+    NoSpace { install: PathBuf, needed_mib: u64, free_mib: u64, is_own_limit: bool },
     #[error(
         "the update needs room for {needed} more files and folders, but the disk of {install} has \
          only {free} inodes free; delete some files there, and update again"
@@ -146,9 +160,12 @@ impl Error {
             | Self::OtherPublisher { .. }
             | Self::PinDamaged(_)
             | Self::OtherProduct { .. }
+            | Self::OtherGame { .. }
+            | Self::EmptyRelease { .. }
             | Self::Older { .. } => Code::Manifest,
             Self::InTheWay(_)
-            | Self::NotBegun
+            | Self::BehindLink { .. }
+            | Self::NewerInstall(_)
             | Self::OtherOwner(_)
             | Self::OtherDisk(_)
             | Self::Immovable(_)
@@ -157,6 +174,10 @@ impl Error {
             Self::NoSpace { .. } | Self::NoInodes { .. } => Code::NoSpace,
             Self::Stopped | Self::CancelledMidway => Code::Stopped,
         }
+    }
+
+    pub(crate) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Runtime(patchswarm_runtime::Error::DiskFull { .. }))
     }
 
     /// Whether the disk has no links, or no modes.
@@ -177,5 +198,18 @@ impl Error {
             }
             (_, other) => other,
         }
+    }
+}
+
+fn shortage(install: &Path, (needed_mib, free_mib): (u64, u64), is_own_limit: bool) -> String {
+    match is_own_limit {
+        true => format!(
+            "--max-disk allows only {free_mib} MiB; raise that limit or leave it out, and update again"
+        ),
+        false => format!(
+            "only {free_mib} MiB are free for it in {}; free {} MiB more, and update again",
+            install.display(),
+            needed_mib - free_mib
+        ),
     }
 }

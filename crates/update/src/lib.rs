@@ -50,7 +50,7 @@ mod swarm;
 mod updater;
 
 pub use error::Error;
-pub use install::{Fault, Installed, Phase, Problem, Report, installed, verify};
+pub use install::{Condition, Fault, Installed, Phase, Problem, Report, installed, verify};
 pub use location::{load_manifest, load_manifest_to_verify, load_manifest_unless_stopped};
 pub use make::{Recipe, Watcher, name_of};
 pub use mistake::Mistake;

@@ -31,7 +31,7 @@ pub struct Options {
     // Gains a way back from a bad release; not measured. Off because a replayed manifest could undo
     // a fix. Turn it on for the one run that is meant to go back. journal/updates.md has the
     // updater's design, but no entry weighs this switch.
-    /// Whether to go back to an older release of a pinned publisher.
+    /// Whether to go back to an older release.
     pub allow_older: bool,
     // Gains an update while every origin and mirror is out of reach. Off because the release may have
     // been withdrawn meanwhile. Turn it on when the player has chosen that risk, or for a machine that
@@ -40,6 +40,11 @@ pub struct Options {
     pub unconfirmed: bool,
     /// How long to keep asking for a yes, before ending in [`runtime::Error::Unconfirmed`]. By default, for ever.
     pub ask_for: Duration,
+    // Gains a way to install a release that keeps little of the game. Off because an empty build, an
+    // add-on or the wrong folder would otherwise delete a game. Turn it on for the one run that is
+    // meant to (journal/one-state-for-an-install.md).
+    /// Whether the release may take the place of a game with which it has little in common.
+    pub replace: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
@@ -66,6 +71,7 @@ impl Options {
             allow_older: false,
             unconfirmed: false,
             ask_for: Duration::MAX,
+            replace: false,
             disk_max: None,
             peer,
         }
@@ -150,24 +156,20 @@ fn backlog_max(report: &Report) -> usize {
 /// A URL may have gone back to an older release, which is refused, while the game is half updated to
 /// the one that it gave before. That one must then be finished, as if the URL gave nothing.
 fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
-    let updated = update(options, false, pace);
+    let updated = update(options, pace);
     if let (Err(error @ Error::Older { .. }), Some(location)) = (&updated, &options.peer.location)
         && let Some(runtime::Loaded { manifest, found_at }) =
             kept_manifest(&options.install, location)?
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
         let peer = runtime::Options { manifest, found_at, ..options.peer.clone() };
-        return match update(&Options { peer, ..options.clone() }, true, pace) {
-            // The record is the old release's again.
-            Err(Error::NotBegun) => update(options, false, pace),
-            finished => finished,
-        };
+        return update(&Options { peer, ..options.clone() }, pace);
     }
     updated
 }
 
-fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Error> {
-    let Options { install, linger, allow_older, disk_max, peer, .. } = options;
+fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
+    let Options { install, linger, allow_older, replace, disk_max, peer, .. } = options;
     remember_pin(install, peer.publisher)?;
     let signer = peer.manifest.publisher();
     if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
@@ -180,12 +182,12 @@ fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Er
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
     let fetched_from = WebPlace::of(&peer);
     let wishes =
-        Wishes { is_pinned, allow_older: *allow_older, disk_max, fetched_from, only_to_finish };
-    let mut job = Job::new(&disk, &release, wishes, pace)?;
+        Wishes { is_pinned, allow_older: *allow_older, replace: *replace, disk_max, fetched_from };
+    let mut job = Job::new(&disk, &release, pace)?;
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     swarm.ask_for = options.ask_for;
 
-    let updated = job.run(&mut swarm).map_err(Error::told_as_in_use);
+    let updated = job.run(&wishes, &mut swarm).map_err(Error::told_as_in_use);
     let mut served = Ok(());
     if updated.is_ok() {
         let (version, (swarm_bytes, mirror_bytes)) =
@@ -194,7 +196,7 @@ fn update(options: &Options, only_to_finish: bool, pace: &Pace) -> Result<(), Er
         served = serve(&job, &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
-    if updated.is_ok() {
+    if matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.
         job.clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled()

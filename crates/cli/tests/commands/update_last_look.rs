@@ -247,7 +247,7 @@ fn an_update_reports_progress_while_it_has_no_peer() {
     assert!(can_run("strace true"), "known issue: no progress while an update has no peer");
     let launch = released("--open");
     fetch_everything(&launch, "");
-    let slow = ("openat", &[".patchswarm/before.new"][..], "delay_enter=4000000");
+    let slow = ("openat", &[".patchswarm/installed.new"][..], "delay_enter=4000000");
     let mut player = meddled(&launch, slow, "--json");
     let told = player.wait_until(|it| it["event"] == "progress");
     player.expect_success();

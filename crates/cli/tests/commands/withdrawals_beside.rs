@@ -115,7 +115,9 @@ fn goes_on_after_a_redirect_to(place: fn(std::net::SocketAddr) -> String) {
     let first = launch.command(&format!("{line} --listen 127.0.0.1:0"));
     under(&kill.split(' ').collect::<Vec<_>>(), &first).end();
     assert_holds(&launch, "game", "v1");
-    assert!(!String::from_utf8_lossy(&launch.read("game/.patchswarm/manifest")).contains("SECRET"));
+    assert!(
+        !String::from_utf8_lossy(&launch.read("game/.patchswarm/installed")).contains("SECRET")
+    );
 
     drop(origin);
     is_gone.store(true, Ordering::SeqCst);

@@ -1,5 +1,6 @@
 //! One version of a game: its files, folders and links.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use patchswarm_trust::{self as trust, Digest, EntryKind, Listing, ListingError, folded};
@@ -14,7 +15,8 @@ pub(crate) const OWN_FOLDER: &str = ".patchswarm";
 const LINKS_IN_A_ROW_MAX: usize = 40;
 
 /// Entries that stay inside the install, and name different things on any system.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "(u32, Vec<Arc<Entry>>)")]
 pub struct Build {
     /// Shared, since the builds of a release have most of their entries in common.
     entries: Vec<Arc<Entry>>,
@@ -107,6 +109,18 @@ impl Build {
         place.ok().map(|place| &*self.entries[place])
     }
 
+    /// The entries at these paths, and the folders that lead to them. `None` if there are none.
+    pub(crate) fn part<'p>(
+        &self,
+        paths: impl IntoIterator<Item = &'p str>,
+    ) -> Result<Option<Self>, FormatError> {
+        let way = |path: &'p str| path.match_indices('/').map(|(at, _)| &path[..at]).chain([path]);
+        let paths: BTreeSet<_> = paths.into_iter().flat_map(way).collect();
+        let entries = self.entries.iter().filter(|entry| paths.contains(&*entry.path));
+        let part = Self::new(entries.cloned().collect(), self.piece_len)?;
+        Ok(Some(part).filter(|part| !part.entries.is_empty()))
+    }
+
     /// What a link of this build leads to, through any further links, if that is listed.
     pub fn follow<'a>(&'a self, mut entry: &'a Entry) -> Option<&'a Entry> {
         for _ in 0..LINKS_IN_A_ROW_MAX {
@@ -136,6 +150,20 @@ impl Build {
             let offset = place * step;
             Piece { hash, len: (size - offset).min(step) as u32, entry, offset }
         })
+    }
+}
+
+impl Serialize for Build {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.piece_len, &self.entries).serialize(serializer)
+    }
+}
+
+impl TryFrom<(u32, Vec<Arc<Entry>>)> for Build {
+    type Error = FormatError;
+
+    fn try_from((piece_len, entries): (u32, Vec<Arc<Entry>>)) -> Result<Self, FormatError> {
+        Self::new(entries, piece_len)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Nothing is deleted or replaced at a listed path, where the player may write at any moment.
 //!
 //! It is moved to `set-aside/unjudged`, and hashed there once nobody has it open. Only what then
-//! proves to be the game's is deleted. The rest goes to a numbered shelf, and the player is told.
+//! proves to be the game's is deleted. The rest goes to a numbered folder, and the player is told.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -42,7 +42,7 @@ impl Disk {
 
     /// An earlier run may have died just after it moved a file aside. The new name must be safe
     /// before any sync of the game's folders makes the old one go.
-    pub(super) fn sync_shelves(&self) -> Result<(), Error> {
+    pub(super) fn sync_aside(&self) -> Result<(), Error> {
         let top = self.own(SET_ASIDE);
         if !is_present(&top)? {
             return Ok(());
@@ -67,7 +67,7 @@ impl Disk {
 
 impl Job<'_> {
     /// Empties `set-aside/unjudged`, of what this run or an earlier one took out.
-    pub(super) fn judge_taken(&self) -> Result<(), Error> {
+    pub(super) fn judge_taken(&mut self) -> Result<(), Error> {
         let (disk, top) = (self.disk, self.disk.own(UNJUDGED));
         if !is_present(&top)? {
             return Ok(());
@@ -98,19 +98,19 @@ impl Job<'_> {
         disk.sync_all(&folders.into_iter().chain([disk.own(SET_ASIDE), disk.own("")]).collect())
     }
 
-    /// Moves files to a new shelf, under their listed paths, and tells the player.
+    /// Moves files to a new numbered folder, under their listed paths, and tells the player.
     pub(super) fn set_aside(&self, files: Vec<(String, PathBuf)>) -> Result<(), Error> {
         if files.is_empty() {
             return Ok(());
         }
-        let (disk, shelf) = (self.disk, self.unused_shelf()?);
-        let mut shelved = BTreeSet::new();
+        let (disk, number) = (self.disk, self.unused_aside()?);
+        let mut filled = BTreeSet::new();
         for (path, file) in files {
             // Only a listed path is sure to be Unicode, so the rest keep their own last name.
-            let mut to = disk.own(&format!("{SET_ASIDE}/{shelf}/{path}"));
+            let mut to = disk.own(&format!("{SET_ASIDE}/{number}/{path}"));
             to.set_file_name(file.file_name().unwrap_or_default());
             let folder = to.parent().unwrap_or(disk.root());
-            if shelved.insert(folder.to_path_buf()) {
+            if filled.insert(folder.to_path_buf()) {
                 disk.make_own_folder(folder)?;
                 disk.sync_way_to(folder)?;
             }
@@ -118,10 +118,10 @@ impl Job<'_> {
             (self.pace.tell)(Report::SetAside { path, to });
         }
         // Before the old names are used again, or a power cut could leave these files with none.
-        disk.sync_all(&shelved)
+        disk.sync_all(&filled)
     }
 
-    pub(super) fn unused_shelf(&self) -> Result<u64, Error> {
+    pub(super) fn unused_aside(&self) -> Result<u64, Error> {
         let mut number = 1_u64;
         while is_present(&self.disk.own(&format!("{SET_ASIDE}/{number}")))? {
             number += 1;
@@ -148,7 +148,7 @@ impl Job<'_> {
 type Walked = (Vec<PathBuf>, Vec<(String, PathBuf)>);
 
 /// The folders from `top` down, each after its parent, and all else with its path from there.
-fn walk(top: &Path) -> Result<Walked, Error> {
+pub(super) fn walk(top: &Path) -> Result<Walked, Error> {
     let (mut folders, mut files) = (Vec::new(), Vec::new());
     let mut unread = vec![(String::new(), top.to_path_buf())];
     while let Some((prefix, folder)) = unread.pop() {

@@ -6,10 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use patchswarm_runtime::files::{FileContext, if_present};
+use patchswarm_trust::folded;
 
 use super::Job;
-use super::found::{self, Found};
+use super::found::Found;
+use super::obstacles::is_litter;
 use super::reading;
+use super::state::State;
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
@@ -24,6 +27,12 @@ pub(super) struct Changes<'a> {
     pub(super) marked: Vec<(&'a str, bool)>,
     /// All that is there and cannot stay. That leaves out the folders that are only dropped.
     pub(super) vacated: BTreeSet<&'a str>,
+    /// What a file manager has left in the folders that cannot stay. It is set aside.
+    pub(super) litter: BTreeSet<String>,
+    /// The placed files that the player had made executable, and that stay so.
+    pub(super) runnable: BTreeSet<&'a str>,
+    /// The placed folders that earlier builds spelled otherwise, with those spellings.
+    pub(super) respelled: BTreeMap<&'a str, BTreeSet<String>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,11 +48,14 @@ impl<'a> Job<'a> {
         'a: 's,
     {
         let build = &self.release.index().build;
-        let mut changes = Changes::default();
+        let (mut changes, earlier) = (Changes::default(), self.earlier_builds(survey));
+        let runnable = self.made_runnable(survey);
+        let is_runnable = |it: &Entry| !runnable.is_empty() && runnable.contains(&folded(&it.path));
         for entry in build.entries() {
             match (&entry.kind, survey.installed.get(&entry.path)) {
                 (Kind::File { executable, .. }, Some(Found::File(file))) if survey.has(entry) => {
-                    let is_wrong = file.executable == Some(!executable);
+                    let is_kept = !executable && is_runnable(entry);
+                    let is_wrong = file.executable == Some(!executable) && !is_kept;
                     changes.marked.extend(is_wrong.then_some((&*entry.path, *executable)));
                 }
                 _ if survey.has(entry) => {}
@@ -51,7 +63,9 @@ impl<'a> Job<'a> {
                 _ => changes.placed.push(entry),
             }
         }
+        changes.respelled = Self::respelled(&changes.placed, &earlier, survey);
         for entry in &changes.placed {
+            changes.runnable.extend(is_runnable(entry).then_some(&*entry.path));
             let Some(found) = survey.installed.get(&entry.path) else { continue };
             changes.vacated.insert(&entry.path);
             match (self.fate(&entry.path, survey)?, found, &entry.kind) {
@@ -60,8 +74,20 @@ impl<'a> Job<'a> {
                 (fate, ..) => _ = changes.cleared.insert(&entry.path, fate),
             }
         }
+        self.add_dropped(&mut changes, &earlier, survey)?;
+        self.add_litter(&mut changes, survey)?;
+        Ok(changes)
+    }
 
-        let earlier = self.earlier_builds(survey);
+    /// What is at the paths that the new build does not list.
+    fn add_dropped<'s>(
+        &self,
+        changes: &mut Changes<'s>,
+        earlier: &[&Build],
+        survey: &'s Survey,
+    ) -> Result<(), Error> {
+        let (build, leftovers) = (&self.release.index().build, &self.record.leftovers);
+        let linked: Vec<_> = earlier.iter().copied().chain(leftovers).collect();
         for (path, found) in survey.installed.iter().filter(|(path, _)| build.find(path).is_none())
         {
             let mut versions = earlier.iter().filter_map(|build| survey.entry_at(path, build));
@@ -72,17 +98,17 @@ impl<'a> Job<'a> {
                         | (Kind::File { .. } | Kind::Link { .. }, Found::File(_) | Found::Link(_))
                 )
             }) || (matches!(found, Found::Link(_))
-                && self.leads_only_to_the_game(path, &earlier)?);
+                && self.leads_only_to_the_game(path, &linked)?);
             let (fate, is_folder) = (self.fate(path, survey)?, matches!(found, Found::Folder));
             let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
             let is_in_the_way = way.any(|folder| changes.vacated.contains(folder));
             // With no record the version is a guess, and a wrong one must not make an obstacle.
             let lists_it =
                 |build: &&Build| survey.entry_at(path, build).is_some_and(|it| found.is(it));
-            let is_any_versions =
-                || self.record.is_none() && self.known_builds().iter().any(lists_it);
+            let is_unrecorded = matches!(self.record.state, State::Unrecorded(_));
+            let is_any_versions = || is_unrecorded && self.known_builds().iter().any(lists_it);
             if was_installed
-                || self.strays.iter().any(|build| lists_it(&build))
+                || leftovers.iter().any(|build| lists_it(&build))
                 || (fate == Fate::Delete && !is_folder)
                 || (is_in_the_way && is_any_versions())
             {
@@ -92,13 +118,45 @@ impl<'a> Job<'a> {
                 }
             }
         }
-        Ok(changes)
+        // A dropped folder that no record lists goes with the files that were in it.
+        let left = changes
+            .cleared
+            .keys()
+            .flat_map(|path| path.match_indices('/').map(|(at, _)| &path[..at]));
+        for folder in left.filter(|it| build.find(it).is_none()).collect::<BTreeSet<_>>() {
+            changes.cleared.entry(folder).or_insert(Fate::Delete);
+        }
+        Ok(())
+    }
+
+    /// The paths, folded, of the game's files that are executable though no build says so. A build
+    /// that was made on Windows has no such marks, and its players must set them.
+    fn made_runnable(&self, survey: &Survey) -> BTreeSet<String> {
+        let (state, new) = (&self.record.state, &self.release.index().build);
+        let builds = match state {
+            State::Unrecorded(_) => self.versions(),
+            _ => state.builds().into_iter().chain([new]).collect(),
+        };
+        let mut paths = state.commit().map(|commit| commit.runnable.clone()).unwrap_or_default();
+        for (path, found) in &survey.installed {
+            let marks =
+                builds.iter().filter_map(|build| match survey.entry_at(path, build)?.kind {
+                    Kind::File { executable, .. } => Some(executable),
+                    _ => None,
+                });
+            if found.as_file().is_some_and(|it| it.executable == Some(true))
+                && marks.max() == Some(false)
+            {
+                paths.insert(folded(path));
+            }
+        }
+        paths
     }
 
     /// The builds that may be installed: those on record, or else the one that the files are most like.
     pub(super) fn earlier_builds(&self, survey: &Survey) -> Vec<&Build> {
-        if let Some(record) = &self.record {
-            return record.builds.iter().collect();
+        if !matches!(self.record.state, State::Unrecorded(_)) {
+            return self.record.state.builds();
         }
         // Anybody may have made a folder, so those only break a tie, or count if they are all there is.
         let likeness = |build: &Build| {
@@ -107,23 +165,20 @@ impl<'a> Job<'a> {
             let files = present.count() - folders;
             (files > 0 || folders == build.entries().len()).then_some((files, folders))
         };
-        let versions = self.known_builds().into_iter().filter(|it| !self.strays.contains(it));
-        let builds = versions.filter_map(|it| Some((likeness(it)?, it)));
+        let builds = self.versions().into_iter().filter_map(|it| Some((likeness(it)?, it)));
         builds.max_by_key(|(likeness, _)| *likeness).into_iter().map(|(_, build)| build).collect()
     }
 
     /// Of a path at which the survey found something.
     fn fate(&self, path: &str, survey: &Survey) -> Result<Fate, Error> {
-        let (found, piece_len) = (&survey.installed[path], self.release.index().build.piece_len());
         for build in self.known_builds() {
-            let Some(entry) = survey.entry_at(path, build) else { continue };
-            let is_it = found.is(entry)
-                || (build.piece_len() != piece_len
-                    && found::holds(&self.disk.listed(path), entry, build.piece_len(), self.pace)?);
-            if is_it {
+            if let Some(entry) = survey.entry_at(path, build)
+                && survey.holds(entry, build, self.disk, self.pace)?
+            {
                 return Ok(Fate::Delete);
             }
         }
+        let found = &survey.installed[path];
         Ok(if matches!(found, Found::Folder) { Fate::Delete } else { Fate::SetAside })
     }
 
@@ -140,6 +195,7 @@ impl<'a> Job<'a> {
             if entry.kind == Kind::Folder {
                 let Ok(children) = reading::children(&listed) else { return Ok(false) };
                 let names = children.iter().filter_map(|child| child.file_name());
+                let names = names.filter(|name| !is_litter(name));
                 unread.extend(names.map(|name| format!("{path}/{}", name.display())));
             }
         }

@@ -108,11 +108,14 @@ impl FoundFile {
         self.pieces.contains(&UNREADABLE)
     }
 
+    /// When it was last written to, before it was hashed.
+    pub(super) fn time(&self) -> Option<Duration> {
+        self.stamp.1
+    }
+
     fn new(metadata: &Metadata, Marks { changed, names, .. }: Marks) -> Self {
         let mark = [platform::identity(metadata), changed.0 as u64, changed.1 as u64];
         let modified = metadata.modified().ok();
-        let time =
-            modified.map(|at| at.duration_since(UNIX_EPOCH).unwrap_or_else(|it| it.duration()));
         Self {
             len: metadata.len(),
             executable: files::is_executable(metadata),
@@ -121,7 +124,7 @@ impl FoundFile {
                 && platform::has_owners_rights(metadata),
             has_other_names: names > 1,
             pieces: Vec::new(),
-            stamp: (metadata.len(), time, mark),
+            stamp: (metadata.len(), time_of(metadata), mark),
             is_settled: modified.is_some_and(|at| at.elapsed().is_ok_and(|age| age > TIME_STEP)),
         }
     }
@@ -132,6 +135,12 @@ impl FoundFile {
         let written = |&(len, modified, [identity, ..]): &Stamp| (len, modified, identity);
         written(&self.stamp) == written(&earlier.stamp)
     }
+}
+
+/// A file's modification time.
+pub(super) fn time_of(metadata: &Metadata) -> Option<Duration> {
+    let since_1970 = metadata.modified().ok()?.duration_since(UNIX_EPOCH);
+    Some(since_1970.unwrap_or_else(|before| before.duration()))
 }
 
 /// Whether `path` holds `entry` of a build with pieces of this length.

@@ -3,17 +3,54 @@
 use std::collections::BTreeSet;
 
 use super::changes::Changes;
+use super::download::Supply;
 use super::rewrite::{self, Rewrite};
 use super::survey::Survey;
+use super::untouched::Finding;
 use super::{Job, found};
 use crate::Error;
 
 impl Job<'_> {
-    pub(super) fn is_rest_staged(
-        &self,
-        rewrite: &Rewrite,
-        changes: &Changes,
+    /// Returns false if it was only a pause that kept it from beginning. `bytes` is the room that it takes.
+    pub(super) fn rewrite(
+        &mut self,
+        (rewrite, bytes): (&Rewrite, u64),
+        (survey, finding): (&Survey, &Finding),
+        supply: &mut dyn Supply,
     ) -> Result<bool, Error> {
+        let disk = self.disk;
+        // Asked early too, so that the game stays playable while the next plan is made.
+        if !rewrite.may_begin(disk)? {
+            return Ok(true);
+        }
+        // Once a pak is out from under its name, a game that is running would stop the commit.
+        self.sync_staying(survey)?.keep([]);
+        let changes = self.changes(survey)?;
+        if !changes.marked.is_empty() && self.learn_modes()? {
+            self.check_markable(&changes)?;
+        }
+        let is_staged = self.is_rest_staged(rewrite, &changes)?;
+        let leave = self.take_a_last_look((&changes, survey, finding), supply)?;
+        // There is no way back, so the stage and the download must have been seen since.
+        if survey.is_stale(self.pace) {
+            return Ok(false);
+        }
+        // The game may have been played meanwhile, and no second download can be counted on.
+        if !is_staged || !self.is_rest_unchanged(rewrite, survey)? {
+            return Ok(true);
+        }
+        self.check_room_left(bytes)?;
+        self.announce(leave, &changes, &rewrite.paths().collect(), survey)?;
+        rewrite.begin(disk)?;
+        match rewrite.finish(disk, self.pace) {
+            Ok(_) => self.judge_taken().map(|()| true),
+            // The paks are back in their places, so the game is as playable as it was.
+            Err(error) if rewrite::is_refusal(&error) => self.turn_back().and(Err(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn is_rest_staged(&self, rewrite: &Rewrite, changes: &Changes) -> Result<bool, Error> {
         let (paks, pace) = (BTreeSet::from_iter(rewrite.paths()), self.pace.untold());
         let piece_len = self.release.index().build.piece_len();
         for entry in changes.placed.iter().filter(|it| it.size() > 0 && !paks.contains(&*it.path)) {
@@ -25,11 +62,7 @@ impl Job<'_> {
     }
 
     /// The files that stay, and those that the rewrite reads.
-    pub(super) fn is_rest_unchanged(
-        &self,
-        rewrite: &Rewrite,
-        survey: &Survey,
-    ) -> Result<bool, Error> {
+    fn is_rest_unchanged(&self, rewrite: &Rewrite, survey: &Survey) -> Result<bool, Error> {
         let staying = self.release.index().build.entries().iter().filter(|it| survey.has(it));
         for path in staying.map(|entry| &*entry.path).chain(rewrite.sources()) {
             if !self.is_unchanged(path, survey)? {
@@ -37,29 +70,5 @@ impl Job<'_> {
             }
         }
         Ok(true)
-    }
-
-    pub(super) fn rewrite(
-        &mut self,
-        rewrite: &Rewrite,
-        changes: &Changes,
-        survey: &Survey,
-    ) -> Result<(), Error> {
-        let (disk, before, installed) = (self.disk, self.record.clone(), self.last_installed());
-        self.mark_unready(changes, &Vec::from_iter(rewrite.paths()), survey)?;
-        rewrite.begin(disk)?;
-        let finished = rewrite.finish(disk, self.pace);
-        let is_refused = finished.as_ref().is_err_and(rewrite::is_refusal);
-        // Otherwise the journal still needs whatever lies unjudged.
-        let is_refused = is_refused && Rewrite::unfinished(disk)?.is_none();
-        if finished.is_ok() || is_refused {
-            self.judge_taken()?;
-        }
-        // The paks are back in their places, so the game is as playable as it was.
-        if (is_refused || matches!(finished, Ok(false))) && rewrite.is_undone(disk)? {
-            self.take_back_pin(installed)?;
-            self.set_record(before)?;
-        }
-        finished.map(drop)
     }
 }

@@ -3,54 +3,73 @@
 //! An update goes round one loop: survey the disk, plan for what is missing, and stage it. Once a
 //! survey finds every piece of the new build in place or in the stage, the update commits. A resumed
 //! update, a repair and a new install are that same loop, started from different disks.
+//!
+//! | step | hands on |
+//! | --- | --- |
+//! | [`admission`], [`recovery`] | |
+//! | [`survey`], [`untouched`] | a `Survey`, and a `Finding` of what a killed run has done |
+//! | [`plan`], [`room`], [`staging`] | a `Fitted` plan, and files in the stage |
+//! | [`verified`], [`last_look`] | `Verified` and `Leave`, which the [`commit`] takes |
 
+mod admission;
 mod aside;
 mod changes;
 mod commit;
+mod condition;
 mod deadline;
 mod disk;
 mod download;
 mod flushes;
 mod found;
 mod in_place;
-mod kept_manifest;
+mod last_look;
+mod linked;
 mod mapping;
-mod missing;
+mod migration;
 mod obstacles;
 mod pace;
 mod pin;
 mod plan;
 mod reading;
 mod record;
+mod recovery;
+mod respelling;
 mod rewrite;
 mod room;
 mod schedule;
 mod staging;
+mod state;
 mod step;
-mod strays;
 mod survey;
 mod taking;
 #[cfg(test)]
 mod tests;
 mod untouched;
+mod verified;
 mod verify;
+mod way_back;
+mod web_place;
 
 use std::collections::BTreeSet;
 
+pub(crate) use condition::recorded;
+pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
-pub(crate) use kept_manifest::{WebPlace, kept_manifest};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
+use patchswarm_runtime::Code;
+use patchswarm_trust::PeerId;
 use pin::Pin;
-pub(crate) use pin::pin_first;
-pub use record::Installed;
+pub(crate) use pin::{pin_first, pinned_publisher};
 use record::Record;
-use rewrite::Rewrite;
 use room::Fitted;
+use state::{State, Version};
 use survey::Survey;
-pub use verify::{Fault, Problem, installed, verify};
-pub(crate) use verify::{pinned_publisher, recorded};
+use untouched::Finding;
+use verified::Verified;
+pub use verify::{Fault, Problem, verify};
+pub(crate) use web_place::{WebPlace, kept_manifest};
 
 use crate::format::Build;
 use crate::{Error, Release};
@@ -63,14 +82,13 @@ const PLANS_MAX: usize = 3;
 pub(crate) struct Job<'a> {
     disk: &'a Disk,
     release: &'a Release,
-    wishes: Wishes,
     pace: &'a Pace,
-    record: Option<Record>,
-    strays: Vec<Build>,
-    /// The record says that a release has begun, and the disk cannot tell whether that is so.
-    is_in_doubt: bool,
+    record: Record,
     /// Read when the release is admitted.
-    pin: Option<Pin>,
+    pin: Option<PeerId>,
+    disk_max: u64,
+    /// What gave the manifest.
+    fetched_from: Option<WebPlace>,
     /// Where the segments start that have not made what they should.
     failed: BTreeSet<u64>,
     /// What the supply is fetching on a guess, before there is a plan.
@@ -82,79 +100,73 @@ pub(crate) struct Wishes {
     /// The caller has checked the release's publisher against a key of its own.
     pub(crate) is_pinned: bool,
     pub(crate) allow_older: bool,
-    /// The release is wanted only if it has begun to change the game.
-    pub(crate) only_to_finish: bool,
+    /// The release may take the place of a game that it has little in common with.
+    pub(crate) replace: bool,
     pub(crate) disk_max: u64,
-    /// What gave the manifest.
     pub(crate) fetched_from: Option<WebPlace>,
 }
 
 impl<'a> Job<'a> {
-    pub(crate) fn new(
-        disk: &'a Disk,
-        release: &'a Release,
-        wishes: Wishes,
-        pace: &'a Pace,
-    ) -> Result<Self, Error> {
-        let record = Record::read(disk)?;
+    pub(crate) fn new(disk: &'a Disk, release: &'a Release, pace: &'a Pace) -> Result<Self, Error> {
+        let record = match Record::read(disk)? {
+            Some(record) => record,
+            None => {
+                Record { state: State::Unrecorded(Pin::last_version(disk)?), leftovers: Vec::new() }
+            }
+        };
         Ok(Self {
             disk,
             release,
-            wishes,
             pace,
             record,
-            strays: strays::read(disk)?,
-            is_in_doubt: false,
             pin: None,
+            disk_max: u64::MAX,
+            fetched_from: None,
             failed: BTreeSet::new(),
             guess: None,
         })
     }
 
     /// Returns once the install is verified and synced. The supply may still be serving.
-    pub(crate) fn run(&mut self, supply: &mut dyn Supply) -> Result<(), Error> {
-        self.pace.heed_withdrawals(!self.has_begun());
+    pub(crate) fn run(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
+        (self.disk_max, self.fetched_from) = (wishes.disk_max, wishes.fetched_from.clone());
+        self.pace.heed_withdrawals(!self.is_committing());
         self.disk.check_own_folders()?;
-        self.disk.sync_shelves()?;
-        match self.admit() {
-            // The newer one may never have reached the game.
-            Err(Error::Older { .. }) if self.take_back_another()? => self.keep_pin()?,
-            admitted => _ = admitted.and_then(|()| self.take_back_another())?,
+        self.disk.sync_aside()?;
+        self.admit(wishes)?;
+        let result = self.recover(supply).and_then(|()| self.converge(wishes, supply));
+        if result.as_ref().is_err_and(|it| matches!(it.code(), Code::Withdrawn | Code::Unconfirmed))
+            && self.is_committing()
+            && let Err(error) = self.turn_back()
+        {
+            tracing::warn!(%error, "the game stays on record as half updated");
         }
-        if let Some(Err(error)) = self.record.as_ref().map(|record| record.mend(self.disk)) {
-            tracing::warn!(%error, "the record of what is installed is kept only once");
-        }
-        if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
-            self.finish_or_give_up(&rewrite, supply)?;
-        }
-        self.judge_taken()?;
-        if !self.is_in_doubt {
-            self.put_back_staged()?;
-        }
-        self.heed_withdrawal(supply)?;
-        self.fetch_ahead(supply)?;
+        result
+    }
 
+    fn converge(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
+        if !self.is_committing() {
+            self.heed_withdrawal(&Finding::Untouched, supply)?;
+        }
+        self.fetch_ahead(supply)?;
         let mut plans = 0;
         loop {
             found::settle_staged(self.disk)?;
             let mut survey = self.survey()?;
-            if self.take_back_if_untouched(&survey)? {
-                continue;
+            let Some(finding) = self.take_stock(&survey)? else { continue };
+            if matches!(self.record.state, State::Unrecorded(_)) {
+                self.check_kin(&self.earlier_builds(&survey), wishes)?;
             }
-            self.note_missing(&survey)?;
-            if self.wishes.only_to_finish && !self.has_begun() {
-                return Err(Error::NotBegun);
-            }
-            self.heed_withdrawal(supply)?;
+            self.heed_withdrawal(&finding, supply)?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;
-            let is_staged = |entry: &&crate::format::Entry| {
-                entry.size() == 0 || survey.staged.get(&entry.path).is_some_and(|it| it.is(entry))
-            };
-            let is_complete = changes.placed.iter().all(is_staged);
-            if is_complete {
-                if self.commit(changes, &survey, supply)? {
-                    break;
+            let verified = Verified::check(changes, &survey);
+            let is_complete = verified.is_some();
+            if let Some(verified) = verified {
+                if let Some(behind_links) = self.commit(verified, &finding, supply)? {
+                    // Not left for after the lingering. If it fails, `clear_away` tries again.
+                    self.disk.remove_own(&self.disk.stage()).ok();
+                    return behind_links.refuse_any(self.disk);
                 }
                 if survey.is_stale(self.pace) {
                     continue;
@@ -165,14 +177,10 @@ impl<'a> Job<'a> {
             }
             let counts = is_complete || {
                 let fitted = self.make_room(&mut survey)?;
-                self.carry_out(fitted, &survey, supply)?
+                self.carry_out(fitted, (&survey, &finding), supply)?
             };
             plans += usize::from(counts);
         }
-        // Not left for after the lingering. If it fails, `clear_away` tries again and says why.
-        self.disk.remove_own(&self.disk.stage()).ok();
-        self.disk.remove(&self.disk.own(strays::NAME)).ok();
-        Ok(())
     }
 
     /// The payload that an earlier run fetched for this release, and did not clear away.
@@ -182,61 +190,35 @@ impl<'a> Job<'a> {
     }
 
     pub(crate) fn clear_away(&self) -> Result<bool, Error> {
-        clear_away(self.disk, self.record.as_ref())
+        clear_away(self.disk, Some(&self.record))
     }
 
-    /// A withdrawn release is not installed, even if all of it is here. But once the game has begun
-    /// to change, finishing is the only way to a version that can be played.
-    fn heed_withdrawal(&self, supply: &dyn Supply) -> Result<(), Error> {
-        match supply.withdrawal()?.filter(|_| !self.must_finish()) {
-            Some(reason) => Err(patchswarm_runtime::Error::Withdrawn(reason).into()),
-            None => Ok(()),
-        }
+    /// Whether it is this release that is on record as committing.
+    fn is_committing(&self) -> bool {
+        let id = self.release.manifest().id();
+        self.record.state.commit().is_some_and(|commit| commit.to.version.release == id)
     }
 
-    fn must_finish(&self) -> bool {
-        self.has_begun() && !self.is_in_doubt
+    fn version(&self) -> Version {
+        Version::of(self.release, self.pin.is_some())
     }
 
-    fn has_begun(&self) -> bool {
-        let installed = self.record.as_ref().map(|record| &record.installed);
-        installed.is_some_and(|it| !it.ready && it.release == self.release.manifest().id())
+    fn set_state(&mut self, state: State) -> Result<(), Error> {
+        self.set_record(Record { state, leftovers: self.record.leftovers.clone() })
     }
 
-    /// Before the game begins to change. A repair asks too, since the player may have gone back to
-    /// another version by hand.
-    fn ask_about_withdrawal(
-        &self,
-        changes: &changes::Changes,
-        supply: &mut dyn Supply,
-    ) -> Result<(), Error> {
-        let installed = self.record.as_ref().map(|record| record.installed.release);
-        let is_new = installed != Some(self.release.manifest().id());
-        if !self.must_finish() && (is_new || self.is_in_doubt || changes.paths().next().is_some()) {
-            supply.clearance()?;
-        }
-        self.heed_withdrawal(supply)
-    }
-
-    /// For the last moment at which the game is playable. The download may have taken days.
-    fn take_a_last_look(
-        &self,
-        changes: &changes::Changes,
-        survey: &Survey,
-        supply: &mut dyn Supply,
-    ) -> Result<(), Error> {
-        self.pace.go_on_after(|| {
-            self.ask_about_withdrawal(changes, supply)?;
-            self.check_way(changes, survey)?;
-            self.check_unused(changes)
-        })
+    fn set_record(&mut self, record: Record) -> Result<(), Error> {
+        record.write(self.disk)?;
+        self.record = record;
+        self.pace.heed_withdrawals(!self.is_committing());
+        self.copy_version_to_pin()
     }
 
     /// Returns false if it was only a pause that kept a rewrite from beginning.
     fn carry_out(
         &mut self,
         Fitted { plan, schedule, download, disk_bytes, rewrite_bytes, .. }: Fitted,
-        survey: &Survey,
+        (survey, finding): (&Survey, &Finding),
         supply: &mut dyn Supply,
     ) -> Result<bool, Error> {
         let (disk, index) = (self.disk, self.release.index());
@@ -253,28 +235,8 @@ impl<'a> Job<'a> {
             .leave_time_after_download(deadline::time_after_download(&plan, survey, disk));
         self.trim_staged(&plan, survey)?;
         if self.stage(&plan, &download, supply)? && !plan.in_place.is_empty() {
-            let rewrite = Rewrite::new(&plan, schedule, (&index.build, survey), download);
-            // Asked early too, so that the game stays playable while the next plan is made.
-            if !rewrite.may_begin(disk)? {
-                return Ok(true);
-            }
-            // Once a pak is out from under its name, a game that is running would stop the commit.
-            self.sync_staying(survey)?.keep([]);
-            let changes = self.changes(survey)?;
-            if !changes.marked.is_empty() && self.learn_modes()? {
-                self.check_markable(&changes)?;
-            }
-            let is_staged = self.is_rest_staged(&rewrite, &changes)?;
-            self.take_a_last_look(&changes, survey, supply)?;
-            // There is no way back, so the stage and the download must have been seen since.
-            if survey.is_stale(self.pace) {
-                return Ok(false);
-            }
-            // The game may have been played meanwhile, and no second download can be counted on.
-            if is_staged && self.is_rest_unchanged(&rewrite, survey)? {
-                self.check_room_left(rewrite_bytes)?;
-                self.rewrite(&rewrite, &changes, survey)?;
-            }
+            let rewrite = rewrite::Rewrite::new(&plan, schedule, (&index.build, survey), download);
+            return self.rewrite((&rewrite, rewrite_bytes), (survey, finding), supply);
         }
         Ok(true)
     }
@@ -294,12 +256,17 @@ impl<'a> Job<'a> {
         Survey::take(self.disk, builds, self.pace)
     }
 
-    /// Every version of the game that our notes or the release describe.
-    fn known_builds(&self) -> Vec<&Build> {
+    /// Every version of the game that the record or the release describes.
+    fn versions(&self) -> Vec<&Build> {
         let index = self.release.index();
-        let recorded = self.record.iter().flat_map(|record| &record.builds);
         let older = index.payloads.iter().skip(1).map(|payload| &payload.from);
-        recorded.chain(&self.strays).chain(older).chain([&index.build]).collect()
+        self.record.state.builds().into_iter().chain(older).chain([&index.build]).collect()
+    }
+
+    /// Those, and the parts of others that may have left files here.
+    fn known_builds(&self) -> Vec<&Build> {
+        let parts = self.record.leftovers.iter().chain(&self.release.index().dropped);
+        self.versions().into_iter().chain(parts).collect()
     }
 }
 
@@ -311,13 +278,10 @@ pub(crate) fn cancel(disk: &Disk) -> Result<bool, Error> {
 /// Deletes the download and the stage, unless the game needs them to be whole again. Says
 /// whether it did.
 fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<bool, Error> {
-    let is_playable = record.is_none_or(|record| record.installed.ready);
+    let is_playable = record.is_none_or(|record| record.state.commit().is_none());
     if is_playable {
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
-        for note in [kept_manifest::NAME, untouched::NAME, untouched::COPY] {
-            disk.remove(&disk.own(note))?;
-        }
     }
     Ok(is_playable)
 }

@@ -1,10 +1,12 @@
 //! Finds out what would stop a commit halfway, before anything is fetched or changed.
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::FileContext;
+use patchswarm_trust::folded;
 
 use super::Job;
 use super::changes::{Changes, Fate};
@@ -22,20 +24,33 @@ pub(super) const TRIAL: &str = "stage/trial";
 /// system, so that it lapses when the install is copied to another.
 const MODELESS: &str = "modeless";
 
+/// Of the Finder, the Explorer and Dolphin.
+const LITTER: [&str; 8] = [
+    ".DS_Store",
+    ".localized",
+    "Icon\r",
+    "Thumbs.db",
+    "ehthumbs.db",
+    "ehthumbs_vista.db",
+    "desktop.ini",
+    ".directory",
+];
+
 impl Job<'_> {
     pub(super) fn check_way(&self, changes: &Changes, survey: &Survey) -> Result<(), Error> {
         let disk = self.disk;
         for entry in &changes.placed {
-            let is_obstacle = match (survey.installed.get(&entry.path), &entry.kind) {
-                (Some(Found::Folder), _) => !self.will_be_empty(&entry.path, changes, survey)?,
-                // The player has moved a folder to another disk, perhaps with saves in it.
-                (Some(Found::Link(_)), Kind::Folder) => {
-                    changes.cleared[&*entry.path] != Fate::Delete
-                }
-                _ => false,
-            };
-            if is_obstacle {
+            // The player has moved a folder to another disk, perhaps with saves in it.
+            if let Some(Found::Link(_)) = survey.installed.get(&entry.path)
+                && entry.kind == Kind::Folder
+                && changes.cleared[&*entry.path] != Fate::Delete
+            {
                 return Err(Error::InTheWay(disk.listed(&entry.path)));
+            }
+        }
+        for folder in self.folders_in_the_way(changes, survey)? {
+            if let Some(theirs) = self.first_that_stays(&folder, changes, survey)? {
+                return Err(Error::InTheWay(theirs));
             }
         }
         self.check_folders(changes)?;
@@ -150,23 +165,80 @@ impl Job<'_> {
         Ok(trial)
     }
 
-    /// The names are counted and not compared, since the disk may spell them otherwise.
-    fn will_be_empty(
+    /// The folders that have a path where the new build has a file or a link.
+    fn folders_in_the_way(&self, changes: &Changes, survey: &Survey) -> Result<Vec<String>, Error> {
+        let mut folders = Vec::new();
+        for entry in changes.placed.iter().filter(|entry| entry.kind != Kind::Folder) {
+            if let Some(Found::Folder) = survey.installed.get(&entry.path) {
+                folders.push(entry.path.clone());
+            }
+            // It comes into the way when its parent takes the new spelling.
+            let (parent, name) = entry.path.rsplit_once('/').unwrap_or_default();
+            for old in changes.respelled.get(parent).into_iter().flatten() {
+                let path = format!("{old}/{name}");
+                if is_folder(&self.disk.listed(&path))? && self.disk.reaches(&path)? {
+                    folders.push(path);
+                }
+            }
+        }
+        Ok(folders)
+    }
+
+    /// What lies in a folder and in its dropped subfolders, and is not cleared. The disk may spell
+    /// a name otherwise, so the names are counted, and the least alike are taken for the surplus.
+    fn uncleared(
         &self,
         folder: &str,
         changes: &Changes,
         survey: &Survey,
-    ) -> Result<bool, Error> {
+    ) -> Result<Vec<(String, PathBuf)>, Error> {
         let inside = format!("{folder}/");
         let after = changes.cleared.range(inside.as_str()..).map(|(path, _)| *path);
-        let cleared: Vec<_> = after.take_while(|path| path.starts_with(&inside)).collect();
+        let cleared: BTreeSet<_> = after.take_while(|path| path.starts_with(&inside)).collect();
         let is_folder = |path: &&str| matches!(survey.installed.get(*path), Some(Found::Folder));
-        let mut held = 0;
+        let mut held = Vec::new();
         for folder in cleared.iter().copied().filter(is_folder).chain([folder]) {
-            held += children(&self.disk.listed(folder))?.len();
+            for child in children(&self.disk.listed(folder))? {
+                let name = child.file_name().unwrap_or_default().display();
+                held.push((format!("{folder}/{name}"), child));
+            }
         }
-        Ok(held <= cleared.len())
+        let surplus = held.len().saturating_sub(cleared.len());
+        let cleared_folded: BTreeSet<_> = cleared.iter().map(|path| folded(path)).collect();
+        held.sort_by_cached_key(|(path, _)| {
+            (cleared.contains(&**path), cleared_folded.contains(&folded(path)), path.clone())
+        });
+        held.truncate(surplus);
+        Ok(held)
     }
+
+    pub(super) fn add_litter(&self, changes: &mut Changes, survey: &Survey) -> Result<(), Error> {
+        for folder in self.folders_in_the_way(changes, survey)? {
+            for (path, file) in self.uncleared(&folder, changes, survey)? {
+                if file.file_name().is_some_and(is_litter) && !is_folder(&file)? {
+                    changes.litter.insert(path);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn first_that_stays(
+        &self,
+        folder: &str,
+        changes: &Changes,
+        survey: &Survey,
+    ) -> Result<Option<PathBuf>, Error> {
+        let mut uncleared = self.uncleared(folder, changes, survey)?.into_iter();
+        Ok(uncleared.find(|(path, _)| !changes.litter.contains(path)).map(|(_, file)| file))
+    }
+}
+
+/// Whether a file manager makes a file of this name unasked, in any folder that it has shown.
+pub(super) fn is_litter(name: &OsStr) -> bool {
+    name.to_str().is_some_and(|name| {
+        name.starts_with("._") || LITTER.iter().any(|it| it.eq_ignore_ascii_case(name))
+    })
 }
 
 /// A folder that may only be entered can be changed, but not opened to be synced.

@@ -17,6 +17,9 @@ const REPORT_EVERY: Duration = Duration::from_millis(250);
 /// How soon a change to the controls is noticed while nothing else happens.
 pub(crate) const POLL: Duration = Duration::from_millis(20);
 
+/// A wait for a yes that takes longer than this counts as a pause, after which the game is hashed again.
+const WAIT_MAX: Duration = Duration::from_secs(600);
+
 /// Something that the owner of an update may want to show. As JSON, it is what `--json` prints.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -65,6 +68,7 @@ pub(crate) struct Pace {
     /// not have it.
     pub(crate) withdrawn: Arc<OnceLock<String>>,
     heeds_withdrawals: Arc<AtomicBool>,
+    long_waits: Arc<AtomicU64>,
 }
 
 /// One phase's progress, which any thread may add to.
@@ -78,7 +82,8 @@ pub(super) struct Meter<'a> {
 
 impl Pace {
     pub(crate) fn new(controls: Controls, tell: Arc<dyn Fn(Report) + Send + Sync>) -> Self {
-        Self { controls, tell, withdrawn: Arc::default(), heeds_withdrawals: Arc::default() }
+        let (withdrawn, heeds_withdrawals, long_waits) = Default::default();
+        Self { controls, tell, withdrawn, heeds_withdrawals, long_waits }
     }
 
     /// For work that nobody watches or stops.
@@ -115,19 +120,31 @@ impl Pace {
     }
 
     /// The same, after a check that a pause would make stale: a player may pause in order to play.
-    pub(super) fn go_on_after(
+    pub(super) fn go_on_after<T>(
         &self,
-        mut check: impl FnMut() -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        mut check: impl FnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
         loop {
             self.go_on()?;
             let pauses = self.controls.pauses_ended();
-            check()?;
+            let checked = check()?;
             let is_held = self.controls.is_paused() || self.controls.is_stopped();
             if !is_held && self.controls.pauses_ended() == pauses {
-                return Ok(());
+                return Ok(checked);
             }
         }
+    }
+
+    /// For an answer that may take as long as an outage does.
+    pub(super) fn wait_for<T>(&self, answer: impl FnOnce() -> T) -> T {
+        let (since, answer) = (Instant::now(), answer());
+        self.long_waits.fetch_add((since.elapsed() > WAIT_MAX).into(), Ordering::SeqCst);
+        answer
+    }
+
+    /// How many pauses and long waits have ended.
+    pub(super) fn waits_ended(&self) -> u64 {
+        self.controls.pauses_ended() + self.long_waits.load(Ordering::SeqCst)
     }
 
     pub(super) fn start(&self, phase: Phase, total_bytes: u64) -> Meter<'_> {

@@ -1,124 +1,97 @@
-//! What an install remembers of itself. It says which paths are the game's, and never that a file
-//! is right: only a hash says that.
+//! The note that holds an install's [state](super::state), and its copy.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use patchswarm_runtime::files::FileContext;
-use patchswarm_trust::{PatchId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
-use super::reading::{is_present, metadata};
-use crate::format::{Build, Entry};
-use crate::{Error, Release};
+use super::migration;
+use super::reading::metadata;
+use super::state::State;
+use crate::Error;
+use crate::format::Build;
 
 const NAME: &str = "installed";
 
-/// Nothing else knows which files are the old version's. This is written first, so it is the older
-/// only if an earlier program has updated the game since.
+/// Nothing else knows which files are the old version's. It is written first, and stands in for a
+/// note that is damaged or gone. If it is stale, the tree does not agree with it.
 const COPY: &str = "installed.copy";
+
+/// The note begins with these. In format 1, a release's id has the label's place.
+type Heading = ([u8; 32], u8);
+const HEADING: Heading = (*b"the state of a patchswarm folder", 2);
 
 /// A copy is not worth the room that the game may need for a save.
 const ROOM_LEFT_MIN: u64 = 16 << 20;
 
-/// The release that a folder holds, or was last being brought to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Installed {
-    /// Its manifest's id.
-    pub release: PatchId,
-    /// Who signed it.
-    pub publisher: PeerId,
-    /// Whether later releases must have the same signer.
-    pub pinned: bool,
-    /// See [`Index::product`](crate::format::Index::product).
-    pub product: String,
-    /// See [`Index::version`](crate::format::Index::version).
-    pub version: String,
-    /// See [`Index::number`](crate::format::Index::number).
-    pub number: u64,
-    /// False from before an update's first change to the game until after its last, and while
-    /// files that a repair has found to be missing are not back. The game must not be started meanwhile.
-    pub ready: bool,
-}
-
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
-    pub(super) installed: Installed,
-    /// The builds whose files may be here, oldest first. There is one if the install is ready.
-    pub(super) builds: Vec<Build>,
+    pub(super) state: State,
+    /// Parts of other builds that may still be here, for a later update to clear away: the empty
+    /// files and folders of a release that was taken back, and dropped files behind a link.
+    pub(super) leftovers: Vec<Build>,
 }
-
-pub(super) type Kept = (Installed, Vec<(u32, Vec<Arc<Entry>>)>);
 
 impl Record {
+    /// Fails if the disk gave an error, and no note could be read.
     pub(super) fn read(disk: &Disk) -> Result<Option<Self>, Error> {
-        let kept = match disk.recall_vital(NAME) {
-            Ok(None) if is_present(&Self::path(disk))? && disk.may_have_been(NAME, COPY)? => {
-                disk.recall_vital(COPY)?
+        match Self::read_from(disk, NAME) {
+            Ok(None) => Self::read_from(disk, COPY),
+            Err(error @ Error::NoteUnreadable(_)) => {
+                Self::read_from(disk, COPY)?.ok_or(error).map(Some)
             }
-            Err(error @ Error::NoteUnreadable(_)) => Some(disk.recall_vital(COPY)?.ok_or(error)?),
-            first => first?,
-        };
-        Ok(kept.and_then(Self::from_kept))
+            first => first,
+        }
     }
 
-    /// Replaces whichever of its two notes says something else, or nothing, if there is room to spare.
+    fn read_from(disk: &Disk, name: &str) -> Result<Option<Self>, Error> {
+        let Some(body) = disk.body_of(name)? else { return Ok(None) };
+        match postcard::take_from_bytes::<Heading>(&body) {
+            Ok((HEADING, rest)) => Ok(postcard::from_bytes(rest).ok()),
+            Ok(((label, _), _)) if label == HEADING.0 => {
+                Err(Error::NewerInstall(disk.root().into()))
+            }
+            _ => migration::read(disk, name, &body),
+        }
+    }
+
+    /// Rewrites whichever note is damaged, stale or of an older format, if there is room to spare.
     pub(super) fn mend(&self, disk: &Disk) -> Result<(), Error> {
-        let (kept, root) = (self.to_kept(), disk.root());
         let len = metadata(&Self::path(disk))?.map_or(0, |found| found.len());
-        if (disk.room)(root).to("read", root)? < len + ROOM_LEFT_MIN {
+        if (disk.room)(disk.root()).to("read", disk.root())? < len + ROOM_LEFT_MIN {
             return Ok(());
         }
         for name in [COPY, NAME] {
-            if disk.recall(name)?.as_ref() != Some(&kept) {
-                disk.keep(name, &kept)?;
+            let kept = disk.recall::<(Heading, Self)>(name)?;
+            if !kept.is_some_and(|(heading, kept)| heading == HEADING && kept == *self) {
+                disk.keep(name, &(HEADING, self))?;
             }
         }
-        Ok(())
+        migration::clear_away(disk)
     }
 
-    pub(super) fn path(disk: &Disk) -> PathBuf {
+    /// Whoever wrote the notes may have died before they reached the disk.
+    pub(super) fn sync(disk: &Disk) -> Result<(), Error> {
+        disk.sync_all(&[NAME, COPY].map(|name| disk.own(name)).into())?;
+        disk.sync_way_to(&disk.own(""))
+    }
+
+    fn path(disk: &Disk) -> PathBuf {
         disk.own(NAME)
     }
 
-    pub(super) fn write(record: Option<&Self>, disk: &Disk) -> Result<(), Error> {
-        let Some(kept) = record.map(Self::to_kept) else {
-            return [NAME, COPY].iter().try_for_each(|name| disk.forget(name));
-        };
-        match [COPY, NAME].iter().try_for_each(|name| disk.keep(name, &kept)) {
+    pub(super) fn write(&self, disk: &Disk) -> Result<(), Error> {
+        let note = (HEADING, self);
+        match [COPY, NAME].iter().try_for_each(|name| disk.keep(name, &note)) {
             // A half updated game must not stay so for want of a copy.
-            Err(Error::Runtime(patchswarm_runtime::Error::DiskFull { .. })) => {
+            Err(error) if error.is_disk_full() => {
                 disk.remove(&disk.own(&format!("{COPY}.new")))?;
                 disk.forget(COPY)?;
-                disk.keep(NAME, &kept)
+                disk.keep(NAME, &note)?;
             }
-            written => written,
+            written => written?,
         }
-    }
-
-    pub(super) fn from_kept((installed, builds): Kept) -> Option<Self> {
-        let checked = |(piece_len, entries)| Build::new(entries, piece_len).ok();
-        Some(Self { installed, builds: builds.into_iter().map(checked).collect::<Option<_>>()? })
-    }
-
-    pub(super) fn to_kept(&self) -> Kept {
-        let builds = self.builds.iter().map(|build| (build.piece_len(), build.entries().to_vec()));
-        (self.installed.clone(), builds.collect())
-    }
-}
-
-impl Installed {
-    pub(super) fn of(release: &Release, pinned: bool, ready: bool) -> Self {
-        let (manifest, index) = (release.manifest(), release.index());
-        Self {
-            release: manifest.id(),
-            publisher: manifest.publisher(),
-            pinned,
-            product: index.product.clone(),
-            version: index.version.clone(),
-            number: index.number,
-            ready,
-        }
+        migration::clear_away(disk)
     }
 }

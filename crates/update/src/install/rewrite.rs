@@ -115,22 +115,30 @@ impl Rewrite {
         self.paths().try_fold(true, |so_far, path| Ok(so_far && self.is_unchanged(disk, path)?))
     }
 
-    /// Whether none of the files has left its path for the stage.
-    pub(super) fn is_undone(&self, disk: &Disk) -> Result<bool, Error> {
-        self.paths().try_fold(true, |so_far, path| {
-            Ok(so_far
-                && reading::is_present(&disk.listed(path))?
-                && !reading::is_present(&disk.staged(path))?)
-        })
-    }
-
-    /// For one that [is undone](Self::is_undone). Returns false if it has overwritten something
-    /// all the same, and the paths hold somebody else's files.
-    pub(super) fn give_up(&self, disk: &Disk) -> Result<bool, Error> {
+    /// Whether nothing has been overwritten, and the game has each of the files: it never left, or
+    /// the player has put it back.
+    pub(super) fn has_spared_the_game(&self, disk: &Disk) -> Result<bool, Error> {
         if reading::is_present(&disk.own(POSITION))? {
             return Ok(false);
         }
-        Self::abandon(disk).map(|()| true)
+        for path in self.paths() {
+            let (is_staged, old) =
+                (reading::is_present(&disk.staged(path))?, self.surveyed.get(path));
+            if !reading::is_present(&disk.listed(path))?
+                || (is_staged && !found::is_unchanged(disk, (path, old), self.piece_len, false)?)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// For one that [has spared the game](Self::has_spared_the_game). A staged file may be a second
+    /// name of the game's own.
+    pub(super) fn give_up(&self, disk: &Disk) -> Result<(), Error> {
+        self.paths().try_for_each(|path| disk.remove(&disk.staged(path)))?;
+        disk.sync_all(&[disk.stage()].into())?;
+        Self::abandon(disk)
     }
 
     /// Whatever it has in the stage stays there, as the makings of the new files.

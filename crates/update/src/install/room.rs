@@ -12,6 +12,7 @@ use super::found::FoundFile;
 use super::plan::Plan;
 use super::reading;
 use super::schedule::Schedule;
+use super::state::State;
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
@@ -21,6 +22,9 @@ const MIB: u64 = 1 << 20;
 
 /// A file system gives each file whole blocks, and a name. Some have larger blocks.
 const FILE_OVERHEAD_MIN: u64 = 4096;
+
+/// For a file's time, and for what an update means to do there.
+const NOTED_PER_PATH: u64 = 16;
 
 /// For the updater's own notes and folders.
 const SPARE_INODES: u64 = 32;
@@ -47,7 +51,7 @@ impl Job<'_> {
     /// What was staged for another release is cleared out first. But while the game is half
     /// updated, that may be the only copy of a pak, so then it goes only if nothing else will do.
     pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
-        if self.record.as_ref().is_some_and(|record| !record.installed.ready) {
+        if self.record.state.commit().is_some() {
             match self.fit(survey) {
                 Err(Error::NoSpace { .. } | Error::NoInodes { .. }) => {}
                 fitted => return fitted,
@@ -80,7 +84,7 @@ impl Job<'_> {
         let mut in_place: BTreeSet<&str> =
             candidates.extract_if(.., is_barely_changed).map(|(entry, _)| &*entry.path).collect();
 
-        let (held, mut least) = (self.generations_held()?, (u64::MAX, 0));
+        let (held, mut least) = (self.generations_held()?, (u64::MAX, u64::MAX));
         loop {
             let fitted = self.measure(survey, &in_place, &held)?;
             // The limit is on the download and the game's files. The disk must hold the notes too.
@@ -92,9 +96,9 @@ impl Job<'_> {
             if needed <= free {
                 return self.check_inodes(fitted.inodes).map(|()| fitted);
             }
-            least = least.min((needed, free));
+            least = least.min((fitted.disk_bytes, notes));
             if candidates.is_empty() {
-                return Err(self.no_space(least.0, least.1));
+                return Err(self.too_little(least, room, allowed));
             }
             // At least doubling their number, since each try makes the whole plan again.
             let (mut short, twice) = (needed - free, 2 * in_place.len());
@@ -117,7 +121,7 @@ impl Job<'_> {
     }
 
     pub(super) fn free_bytes(&self) -> Result<u64, Error> {
-        Ok(self.room()?.saturating_sub(self.bytes_of_notes()).min(self.wishes.disk_max))
+        Ok(self.room()?.saturating_sub(self.bytes_of_notes()).min(self.disk_max))
     }
 
     fn room(&self) -> Result<u64, Error> {
@@ -127,34 +131,48 @@ impl Job<'_> {
     /// What this run has fetched ahead is part of what it may take.
     fn bytes_allowed(&self) -> Result<u64, Error> {
         let taken = if self.guess.is_some() { Download::bytes_held(self.disk)? } else { 0 };
-        Ok(self.wishes.disk_max.saturating_sub(taken))
+        Ok(self.disk_max.saturating_sub(taken))
     }
 
-    /// Both builds are listed in the record, its copy, their draft and the note of what was before,
-    /// whose copy lists the old one again. A game that is half updated has those already.
+    /// The record, its copy and their draft each list both builds, and each path once more. A game
+    /// that is half updated has those already.
     fn bytes_of_notes(&self) -> u64 {
-        if self.has_begun() {
+        if self.is_committing() {
             return 0;
         }
-        let (index, listed) = (self.release.index(), |it: &Build| note_len(&it.entries()));
-        let old = match &self.record {
-            Some(record) => record.builds.iter().map(listed).sum(),
-            None => index.payloads.iter().map(|payload| listed(&payload.from)).max().unwrap_or(0),
+        let listed = |build: &Build| {
+            let paths = build.entries().iter().map(|it| it.path.len() as u64 + NOTED_PER_PATH);
+            note_len(build) + paths.sum::<u64>()
         };
-        let kept = self.wishes.fetched_from.as_ref().map(|_| self.release.manifest().to_bytes());
-        4 * (old + listed(&index.build)) + old + 2 * kept.map_or(0, |bytes| bytes.len() as u64)
+        let index = self.release.index();
+        let old = match &self.record.state {
+            State::Unrecorded(_) => index.payloads.iter().map(|it| listed(&it.from)).max(),
+            state => Some(state.builds().into_iter().map(listed).sum()),
+        };
+        let kept = self.fetched_from.as_ref().map(|_| self.release.manifest().to_bytes().len());
+        3 * (old.unwrap_or(0) + listed(&index.build) + kept.unwrap_or(0) as u64)
     }
 
     /// Something else may have filled the disk during the download.
     pub(super) fn check_room_left(&self, rewrite_bytes: u64) -> Result<(), Error> {
         let (needed, free) = (rewrite_bytes + self.bytes_of_notes(), self.room()?);
-        if needed <= free { Ok(()) } else { Err(self.no_space(needed, free)) }
+        if needed <= free { Ok(()) } else { Err(self.no_space(needed, free, false)) }
     }
 
-    fn no_space(&self, needed: u64, free: u64) -> Error {
+    /// Names whichever is short: the disk, or else the player's own limit.
+    fn too_little(&self, (bytes, notes): (u64, u64), room: u64, allowed: u64) -> Error {
+        match bytes + notes > room {
+            true => self.no_space(bytes + notes, room, false),
+            // What was fetched ahead has been counted against the limit.
+            false => self.no_space(bytes + (self.disk_max - allowed), self.disk_max, true),
+        }
+    }
+
+    fn no_space(&self, needed: u64, free: u64, is_own_limit: bool) -> Error {
         // Some disks count their clusters as inodes, and would then be refused again.
         let needed_mib = (needed + SPARE_INODES * self.grain().bytes).div_ceil(MIB);
-        Error::NoSpace { install: self.disk.root().into(), needed_mib, free_mib: free / MIB }
+        let (install, free_mib) = (self.disk.root().into(), free / MIB);
+        Error::NoSpace { install, needed_mib, free_mib, is_own_limit }
     }
 
     /// A disk that does not answer is taken for a usual one.

@@ -6,6 +6,7 @@ use super::Job;
 use super::download::{Download, Supply};
 use super::pace::Phase;
 use super::plan::Plan;
+use super::state::{Held, State};
 use super::step::{Files, Step};
 use crate::Error;
 
@@ -14,8 +15,7 @@ impl Job<'_> {
     /// will need. So that one is fetched meanwhile, if the update is sure to fit the disk.
     pub(super) fn fetch_ahead(&mut self, supply: &mut dyn Supply) -> Result<(), Error> {
         let (disk, manifest, index) = (self.disk, self.release.manifest(), self.release.index());
-        let recorded = self.record.as_ref().filter(|record| record.installed.ready);
-        let Some([old]) = recorded.map(|record| &record.builds[..]) else { return Ok(()) };
+        let State::Holds(Held { build: old, .. }) = &self.record.state else { return Ok(()) };
         let fitting = index.payloads.iter().enumerate().find(|(_, payload)| payload.from == *old);
         let Some((place, delta)) = fitting else { return Ok(()) };
         let changed = index.build.entries().iter().filter(|it| old.find(&it.path) != Some(it));

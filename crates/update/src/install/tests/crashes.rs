@@ -3,11 +3,13 @@
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use rayon::prelude::*;
 
 use super::power::Image;
 use super::*;
+use crate::install::state::{Start, State};
 use crate::{installed, verify};
 
 struct Case {
@@ -67,8 +69,10 @@ impl Case {
             Err(error) if !error.to_string().contains("killed") => panic!("{error}"),
             result => result.is_ok(),
         };
+        assert!(!has_ended || player.condition() == Some(Condition::Ready));
         let is_new = |tree: &Tree| {
-            let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((tree, has_ended));
+            let hash = BuildHasherDefault::<DefaultHasher>::default()
+                .hash_one((timeless(tree), has_ended));
             self.tried.lock().unwrap().insert(hash)
         };
         let survivor = |tree: Tree| {
@@ -92,7 +96,7 @@ impl Case {
         for (path, node) in &self.edited {
             assert!([found.get(path), aside.get(path)].contains(&Some(node)), "{path} is lost");
         }
-        let record = installed(player.root()).unwrap().filter(|record| record.ready);
+        let record = player.called_whole();
         let is_new =
             record.as_ref().is_some_and(|it| it.release == self.made.release.manifest().id());
         assert!(is_new || !has_ended, "it ended before its record was synced");
@@ -136,6 +140,35 @@ impl Case {
     }
 }
 
+/// Without the files' times in the record, which differ from one run to the next.
+fn timeless(tree: &Tree) -> Tree {
+    let mut tree = tree.clone();
+    for (_, node) in tree.iter_mut().filter(|(path, _)| path.starts_with(".patchswarm/installed")) {
+        // It follows a hash and a heading.
+        if let Node::File(bytes) = node
+            && let Some(Ok(mut record)) = bytes.get(65..).map(postcard::from_bytes::<Record>)
+        {
+            let held = match &mut record.state {
+                State::Holds(held) => Some(held),
+                State::Committing(it) => {
+                    if let Start::Held(held) = &mut it.from {
+                        Some(held)
+                    } else {
+                        None
+                    }
+                }
+                State::Unrecorded(_) => None,
+            };
+            held.into_iter()
+                .flat_map(|it| &mut it.times)
+                .flatten()
+                .for_each(|it| *it = Duration::ZERO);
+            *bytes = postcard::to_stdvec(&record).unwrap();
+        }
+    }
+    tree
+}
+
 fn in_place(growth: isize) -> Case {
     Case::new(paks(100, growth), 100 * PIECE as u64)
 }
@@ -171,14 +204,18 @@ fn swapped_halves_are_rewritten_in_place_from_every_change_without_the_network()
 fn a_withdrawal_keeps_a_release_out_wherever_a_crash_has_left_the_game_untouched() {
     for (case, is_recorded) in [(in_place(0), true), (Case::new(versions(), u64::MAX), false)] {
         let case = Case { is_recorded, ..case };
-        let before = (read_tree(case.player().root()), installed(case.player().root()).unwrap());
+        let on_record = |player: &Player| {
+            let record = installed(player.root()).unwrap();
+            record.map(|it| (it.release, it.pinned, it.condition == Condition::HalfUpdated))
+        };
+        let before = (read_tree(case.player().root()), on_record(&case.player()));
         case.sweep(|mut player, _| {
             // A cut may leave the pak under both names, and that counts as its having left.
             let is_taken = Disk::new(player.root()).unwrap().staged("data/pak").exists();
             if read_tree(player.root()) == before.0 && !is_taken {
                 let error = player.refusal(&Made { is_withdrawn: true, ..case.made.clone() });
                 assert!(error.to_string().contains("withdrawn"), "{error}");
-                assert_eq!(installed(player.root()).unwrap(), before.1);
+                assert_eq!(on_record(&player), before.1);
             }
         });
     }
@@ -229,7 +266,7 @@ fn an_install_that_was_copied_with_its_record_is_synced_before_it_is_called_read
         for left in image.lock().unwrap().cuts(player.root()) {
             let survivor = Player::with(&left);
             survivor.assert_holds(&[wanted]);
-            assert!(installed(survivor.root()).unwrap().is_some_and(|record| record.ready));
+            assert!(survivor.called_whole().is_some());
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::pins::rot;
 use super::*;
-use crate::installed;
+use crate::{Fault, Problem, installed, verify};
 
 fn is_ready(player: &Player) -> bool {
     installed(player.root()).unwrap().unwrap().ready
@@ -50,19 +50,20 @@ fn a_repair_that_changes_the_game_asks_about_a_withdrawal_and_a_check_does_not()
 }
 
 #[test]
-fn a_game_in_which_a_repair_has_found_a_file_missing_is_not_ready_until_it_is_back() {
+fn a_game_with_a_file_missing_is_not_ready_until_it_is_back() {
     let game = tree([("game", file(1, 9)), ("pak", file(2, 9))]);
     let (mut player, made) = installed_as(&game);
     for is_put_back in [true, false] {
-        fs::remove_file(player.path("game")).unwrap();
+        fs::rename(player.path("game"), player.path("moved")).unwrap();
+        assert!(!is_ready(&player));
         player.is_offline = true;
         player.refusal(&made);
-        assert!(!is_ready(&player));
+        assert_eq!(player.condition(), Some(Condition::Changed));
         // It is not half updated, so a withdrawal still counts.
         let withdrawn = Made { is_withdrawn: true, ..made.clone() };
         assert!(player.refusal(&withdrawn).to_string().contains("withdrawn"));
         if is_put_back {
-            lay_out(player.root(), &game);
+            fs::rename(player.path("moved"), player.path("game")).unwrap();
             assert!(is_ready(&player));
         }
         player.is_offline = is_put_back;
@@ -72,15 +73,50 @@ fn a_game_in_which_a_repair_has_found_a_file_missing_is_not_ready_until_it_is_ba
 }
 
 #[test]
-fn an_update_to_another_release_says_so_only_of_a_game_that_is_gone() {
-    let (mut player, _) = installed_as(&tree([("game", file(1, 9)), ("intro", file(2, 9))]));
-    let next = release(&tree([("game", file(3, 9))]), &[]);
-    player.is_offline = true;
-    for (path, is_playable) in [("intro", true), ("game", false)] {
-        fs::remove_file(player.path(path)).unwrap();
-        player.refusal(&next);
-        assert_eq!(is_ready(&player), is_playable);
+fn any_change_to_a_listed_file_shows_at_once_and_a_save_does_not() {
+    let game = tree([("data/pak", file(1, 9)), ("link", Node::Link("data".into()))]);
+    let changes: [fn(&Player) -> io::Result<()>; 5] = [
+        |it| fs::write(it.path("data/pak"), ""),
+        |it| fs::write(it.path("data/pak"), noise(2, 9)),
+        |it| fs::remove_dir_all(it.path("data")),
+        |it| {
+            fs::remove_file(it.path("data/pak")).and_then(|()| fs::create_dir(it.path("data/pak")))
+        },
+        |it| fs::remove_file(it.path("link")),
+    ];
+    for change in changes {
+        let (player, _) = installed_as(&game);
+        fs::write(player.path("data/save"), "mine").unwrap();
+        assert!(is_ready(&player));
+        change(&player).unwrap();
+        assert_eq!(player.condition(), Some(Condition::Changed));
+        assert!(!is_ready(&player));
     }
+}
+
+#[test]
+fn rot_shows_once_any_update_has_seen_it_though_that_is_stopped() {
+    let game = tree([("game", file(1, 9)), ("pak", file(2, 9))]);
+    for next in [release(&game, &[]), release(&tree([("game", file(3, 9))]), &[])] {
+        let (mut player, _) = installed_as(&game);
+        super::outcomes::flip(&player.path("pak"), 0);
+        assert!(is_ready(&player));
+        player.is_offline = true;
+        player.refusal(&next);
+        assert_eq!(player.condition(), Some(Condition::Changed));
+    }
+}
+
+#[test]
+fn a_copy_with_new_times_is_ready_after_a_check_that_needs_nobody() {
+    let game = tree([("game", file(1, 9)), ("pak", file(2, 9))]);
+    let (mut player, made) = installed_as(&game);
+    lay_out(player.root(), &game);
+    assert_eq!(player.condition(), Some(Condition::Changed));
+    player.is_offline = true;
+    player.while_asking = Some(Box::new(|_| panic!("it has asked")));
+    player.update(&made).unwrap();
+    assert!(is_ready(&player));
 }
 
 /// The player has moved these paths of the game to another disk, and linked them.
@@ -113,39 +149,54 @@ fn the_link_to_a_dropped_file_or_folder_is_set_aside() {
     assert!(read_tree(away.path()) == dropped);
 }
 
-/// See journal/bugs/a-dropped-pak-stayed-behind-a-link.md.
 #[test]
-#[should_panic(expected = "known issue: a dropped file is still in reach")]
-fn a_dropped_file_leaves_a_linked_folder_that_holds_saves_too() {
+fn a_dropped_file_that_lies_with_saves_behind_a_link_is_named_until_it_is_gone() {
     let (mut player, away) = linked(&tree([("dlc/pak", file(1, 9))]), &["dlc"]);
     fs::write(away.path().join("dlc/save"), "mine").unwrap();
-    player.update(&release(&tree([("game", file(3, 9))]), &[])).unwrap();
-    assert!(player.path("dlc/save").exists());
-    assert!(!player.path("dlc/pak").exists(), "known issue: a dropped file is still in reach");
-}
-
-/// See journal/bugs/a-withdrawn-release-undid-a-restored-backup.md.
-#[test]
-#[should_panic(expected = "known issue: the record names a version that is not there")]
-fn a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record() {
-    let [old, new] = [1, 2].map(|seed| tree([("game", file(seed, 9))]));
-    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
-    player.update(&made).unwrap();
-    lay_out(player.root(), &old);
-    player.is_offline = true;
-    player.refusal(&made);
-    assert!(!is_ready(&player), "known issue: the record names a version that is not there");
-}
-
-#[test]
-fn nor_is_the_player_kept_from_it_because_it_has_fewer_files() {
-    let old = tree([("game", file(1, 9))]);
-    let new = tree([("game", file(2, 9)), ("more", file(3, 9))]);
-    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
-    player.update(&made).unwrap();
-    lay_out(player.root(), &old);
-    fs::remove_file(player.path("more")).unwrap();
-    player.is_offline = true;
-    player.refusal(&made);
+    let behind = read_tree(away.path());
+    // Neither release knows the file.
+    let [second, third] = [3, 4].map(|seed| release(&tree([("game", file(seed, 9))]), &[]));
+    for made in [&second, &second, &third] {
+        let error = player.update(made).unwrap_err();
+        assert!(error.to_string().contains("dlc/pak"), "{error}");
+        let fault = Fault { path: "dlc/pak".into(), problem: Problem::Dropped };
+        assert_eq!(verify(&made.release, player.root()).unwrap(), [fault]);
+        assert_eq!(player.condition(), Some(Condition::Changed));
+        assert!(read_tree(away.path()) == behind && player.path("dlc/save").exists());
+    }
+    fs::remove_file(player.path("dlc/pak")).unwrap();
     assert!(is_ready(&player));
+    player.update(&third).unwrap();
+    assert_eq!(player.record().leftovers, []);
+}
+
+#[test]
+fn so_is_one_whose_disk_was_away_during_the_update() {
+    let (mut player, away) = linked(&tree([("dlc/pak", file(1, 9))]), &["dlc"]);
+    fs::write(away.path().join("dlc/save"), "mine").unwrap();
+    fs::rename(away.path().join("dlc"), away.path().join("unplugged")).unwrap();
+    let made = release(&tree([("game", file(3, 9))]), &[]);
+    player.update(&made).unwrap();
+    assert!(is_ready(&player));
+    fs::rename(away.path().join("unplugged"), away.path().join("dlc")).unwrap();
+    assert!(!is_ready(&player));
+    assert_eq!(verify(&made.release, player.root()).unwrap().len(), 1);
+}
+
+#[test]
+fn a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record() {
+    let old = tree([("game", file(1, 9))]);
+    let changed = tree([("game", file(2, 9))]);
+    let longer = tree([("game", file(1, 9)), ("more", file(3, 9))]);
+    for new in [changed, longer] {
+        let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+        player.update(&made).unwrap();
+        lay_out(player.root(), &old);
+        _ = fs::remove_file(player.path("more"));
+        // It is not half updated, so a launcher may offer to start it.
+        assert_eq!(player.condition(), Some(Condition::Changed));
+        player.is_offline = true;
+        player.refusal(&made);
+        assert_eq!(player.condition(), Some(Condition::Changed));
+    }
 }

@@ -31,9 +31,9 @@ fn a_release_with_a_link_is_refused_whole_where_none_can_be_made() {
 
 #[test]
 fn modes_are_not_compared_for_as_long_as_the_disk_has_none() {
-    let new = tree([("readme", file(1, 9))]);
+    let new = tree([("tool", Node::Program(noise(1, 9)))]);
     let made = release(&new, &[]);
-    let mut player = Player::with(&tree([("readme", Node::Program(noise(1, 9)))]));
+    let mut player = Player::with(&tree([("tool", file(1, 9))]));
     assert_eq!(verify(&made.release, player.root()).unwrap().len(), 1);
     refuse_trial(&mut player, Change::Write, 1);
     player.update(&made).unwrap();

@@ -55,7 +55,7 @@ fn a_pak_that_is_modded_during_a_pause_leaves_the_update_unbegun() {
     player.wishes.disk_max = 150 * PIECE as u64;
     pause(&mut player, 1, |disk| fs::write(disk.listed("data/pak"), "a mod").unwrap());
     assert!(matches!(player.update(&made), Err(Error::NoSpace { .. })));
-    assert!(crate::installed(player.root()).unwrap().unwrap().ready);
+    assert_eq!(player.condition(), Some(Condition::Changed));
 
     player.wishes.disk_max = u64::MAX;
     let error = player.refusal(&Made { is_withdrawn: true, ..made });

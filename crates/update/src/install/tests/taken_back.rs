@@ -1,6 +1,6 @@
 //! What the next release finds, after an update that never reached the game.
 
-use super::untouched::{kill_after, killed_before_its_first_change};
+use super::untouched::{kill_after, killed_before_its_first_change, many_paks};
 use super::*;
 use crate::installed;
 
@@ -26,7 +26,7 @@ fn empty_files_and_folders_go_with_the_next_update_unless_the_player_has_filled_
     lay_out(player.root(), &log);
     player.update(&release(&next, &[&old])).unwrap();
     player.assert_holds(&[&next, &log]);
-    assert!(!player.path(".patchswarm/strays").exists());
+    assert_eq!(player.record().leftovers, []);
 }
 
 #[test]
@@ -72,7 +72,7 @@ fn but_it_is_once_the_newer_one_has_changed_the_game() {
     player.kill_at("unjudged/b");
     player.update(&numbered(10, &build(2))).unwrap_err();
     assert!(matches!(player.refusal(&numbered(9, &build(1))), Error::Older { .. }));
-    assert!(!installed(player.root()).unwrap().unwrap().ready);
+    assert_eq!(player.condition(), Some(Condition::HalfUpdated));
 }
 
 #[test]
@@ -95,7 +95,89 @@ fn empty_files_do_not_pass_for_the_version_that_a_game_with_no_record_holds() {
 #[test]
 fn a_withdrawn_release_stays_out_though_the_note_of_what_was_before_has_rotted() {
     let (mut player, withdrawn) = killed_before_its_first_change();
-    super::pins::rot(&player, "before");
+    super::pins::rot(&player, "installed");
     let is_out = player.update(&withdrawn).is_err();
     assert!(is_out);
+}
+
+/// Version 2 changes both files and adds one. It is killed when `b` is all that is left to change.
+fn killed_halfway(has_record: bool) -> (Player, Tree, Made) {
+    let old = tree([("a", file(1, 9)), ("b", file(2, 9))]);
+    let new = tree([("a", file(3, 9)), ("added/pak", file(4, 9)), ("b", file(5, 9))]);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    if has_record {
+        player.update(&numbered(9, &old)).unwrap();
+    }
+    player.kill_at("unjudged/b");
+    player.update(&made).unwrap_err();
+    assert!(player.path("added/pak").exists());
+    (player, old, made)
+}
+
+#[test]
+fn a_withdrawn_release_is_not_finished_over_a_version_that_the_player_has_put_back() {
+    for (has_record, was_resumed) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (mut player, old, made) = killed_halfway(has_record);
+        if was_resumed {
+            player.kill_at("unjudged/b");
+            player.update(&made).unwrap_err();
+        }
+        lay_out(player.root(), &old);
+        let error = player.update(&Made { is_withdrawn: true, ..made }).unwrap_err();
+        assert!(error.to_string().contains("withdrawn"), "{error}");
+        player.assert_holds(&[&old]);
+        assert_eq!(player.condition(), has_record.then_some(Condition::Ready));
+    }
+}
+
+#[test]
+fn nor_is_it_finished_without_a_yes() {
+    for is_put_back in [false, true] {
+        let (mut player, old, made) = killed_halfway(true);
+        if is_put_back {
+            lay_out(player.root(), &old);
+        }
+        player.while_asking = Some(Box::new(|controls| controls.stop()));
+        assert_eq!(player.update(&made).is_err(), is_put_back);
+    }
+}
+
+#[test]
+fn a_version_that_the_player_has_put_back_is_not_refused_as_older() {
+    let (mut player, old, _) = killed_halfway(true);
+    lay_out(player.root(), &old);
+    player.update(&numbered(9, &old)).unwrap();
+    player.assert_holds(&[&old]);
+}
+
+#[test]
+fn a_withdrawn_rewrite_takes_no_more_paks_from_a_game_that_the_player_has_put_back() {
+    let (old, new) = many_paks(2);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.update(&numbered(9, &old)).unwrap();
+    player.wishes.disk_max = 50 * PIECE as u64;
+    let second = Disk::new(player.root()).unwrap().staged("1");
+    player.gate = Some(Box::new(move |_, path| match path == second {
+        true => Err(io::Error::other("killed")),
+        false => Ok(()),
+    }));
+    player.update(&made).unwrap_err();
+    assert!(Disk::new(player.root()).unwrap().staged("0").exists());
+    lay_out(player.root(), &old);
+    player.refusal(&Made { is_withdrawn: true, ..made });
+    assert_eq!(player.condition(), Some(Condition::Ready));
+}
+
+#[test]
+fn a_withdrawn_release_that_only_adds_files_loses_those_that_it_has_added() {
+    let old = tree([("game", file(1, 9))]);
+    let new = tree([("game", file(1, 9)), ("x/first", file(2, 9)), ("x/second", file(3, 9))]);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.update(&numbered(9, &old)).unwrap();
+    player.kill_at("x/second");
+    player.update(&made).unwrap_err();
+    assert!(player.path("x/first").exists());
+    player.update(&Made { is_withdrawn: true, ..made }).unwrap_err();
+    player.assert_holds(&[&old]);
+    assert_eq!(player.condition(), Some(Condition::Ready));
 }

@@ -14,7 +14,7 @@ pub(super) fn kill_after(player: &mut Player, name: &str, made: &Made) {
         false => Ok(()),
     }));
     player.refusal(made);
-    assert!(!installed(player.root()).unwrap().unwrap().ready);
+    assert_eq!(player.condition(), Some(Condition::HalfUpdated));
 }
 
 #[test]
@@ -73,19 +73,22 @@ pub(super) fn killed_before_its_first_change() -> (Player, Made) {
     lay_out(player.root(), &tree([("settings", file(5, 20))]));
     fs::remove_file(player.path("music")).unwrap();
     let root = player.root().to_owned();
-    player.gate = Some(Box::new(move |_, _| match installed(&root).unwrap().unwrap().ready {
-        true => Ok(()),
-        false => Err(io::Error::other("killed")),
+    player.gate = Some(Box::new(move |_, _| match installed(&root).unwrap().unwrap().condition {
+        Condition::HalfUpdated => Err(io::Error::other("killed")),
+        _ => Ok(()),
     }));
     player.refusal(&made);
     (player, Made { is_withdrawn: true, ..made })
 }
 
+#[track_caller]
+fn assert_is_taken_back(player: &Player, made: &Made) {
+    assert_ne!(player.called_whole().unwrap().release, made.release.manifest().id());
+}
+
 #[test]
 fn a_file_that_the_player_deletes_does_not_let_a_withdrawn_release_in() {
-    for (path, is_ready) in
-        [("readme", true), ("settings", false), ("intro", false), ("pak", false)]
-    {
+    for path in ["readme", "settings", "intro", "pak"] {
         let (mut player, withdrawn) = killed_before_its_first_change();
         fs::remove_file(player.path(path)).unwrap();
         for _ in 0..2 {
@@ -93,7 +96,7 @@ fn a_file_that_the_player_deletes_does_not_let_a_withdrawn_release_in() {
             assert!(!player.path("bonus").exists());
             let record = installed(player.root()).unwrap().unwrap();
             assert_ne!(record.release, withdrawn.release.manifest().id());
-            assert_eq!(record.ready, is_ready, "{path}");
+            assert_eq!(record.condition, Condition::Changed, "{path}");
         }
     }
 }
@@ -111,7 +114,7 @@ fn nor_does_one_that_is_added_or_reset_or_given_another_mode() {
         let (mut player, withdrawn) = killed_before_its_first_change();
         lay_out(player.root(), &tree([meddling]));
         assert!(player.refusal(&withdrawn).to_string().contains("withdrawn"));
-        assert!(installed(player.root()).unwrap().unwrap().ready);
+        assert_is_taken_back(&player, &withdrawn);
     }
 }
 
@@ -164,7 +167,7 @@ fn an_empty_folder_that_is_missing_is_made_again() {
     fs::remove_dir(player.path("empty")).unwrap();
     assert!(player.update(&withdrawn).unwrap_err().to_string().contains("withdrawn"));
     player.assert_holds(&[&before]);
-    assert!(installed(player.root()).unwrap().unwrap().ready);
+    assert_is_taken_back(&player, &withdrawn);
 }
 
 #[test]
@@ -183,8 +186,8 @@ fn a_backup_that_is_put_over_a_half_rewritten_game_stays_whole_while_it_is_calle
 
     let root = player.root().to_owned();
     player.gate = Some(Box::new(move |_, _| {
-        let is_ready = installed(&root).unwrap().unwrap().ready;
-        assert!(!is_ready || ["0", "1"].iter().all(|pak| root.join(pak).exists()));
+        let is_whole = installed(&root).unwrap().unwrap().condition != Condition::HalfUpdated;
+        assert!(!is_whole || ["0", "1"].iter().all(|pak| root.join(pak).exists()));
         Ok(())
     }));
     player.update(&made).unwrap();
@@ -254,9 +257,10 @@ fn many_paks_are_taken_together() {
 }
 
 #[test]
-fn a_release_that_is_only_to_be_finished_is_not_begun() {
-    let (mut player, made) = killed_before_its_first_change();
-    player.wishes.only_to_finish = true;
-    assert!(matches!(player.refusal(&Made { is_withdrawn: false, ..made }), Error::NotBegun));
-    assert!(installed(player.root()).unwrap().unwrap().ready);
+fn an_older_release_does_not_have_an_untouched_games_update_finished() {
+    let (mut player, newer) = killed_before_its_first_change();
+    let older = release_as(&tree([("pak", file(9, 9))]), &[], 1, |recipe| recipe.number = 1);
+    assert!(matches!(player.refusal(&older), Error::Older { .. }));
+    // So its manifest is no longer kept either.
+    assert_is_taken_back(&player, &newer);
 }

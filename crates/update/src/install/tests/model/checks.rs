@@ -3,7 +3,7 @@
 use super::Story;
 use super::versions::bytes_of;
 use crate::install::tests::{Made, Node, Run, read_tree};
-use crate::{Error, installed, verify};
+use crate::{Error, verify};
 
 macro_rules! require {
     ($holds:expr, $($text:tt)*) => {
@@ -21,7 +21,9 @@ impl Story {
         for (bytes, path) in &own.kept {
             let is_it = |node: &Node| bytes_of(node) == Some(bytes);
             require!(found.values().chain(aside.values()).any(is_it), "own file lost: {path}");
-            let is_in_place = found.get(path).is_some_and(is_it);
+            // It follows a folder that a version only spells differently.
+            let is_its_path = |other: &String| other.eq_ignore_ascii_case(path);
+            let is_in_place = found.iter().any(|(at, node)| is_its_path(at) && is_it(node));
             require!(is_in_place || !path.contains("own"), "own file moved: {path}");
         }
         let is_the_games = |path: &str, bytes| {
@@ -60,7 +62,7 @@ impl Story {
         meddled: bool,
     ) -> Result<(), String> {
         let (found, own) = (read_tree(self.player.root()), self.own.lock().unwrap());
-        let record = installed(self.player.root()).unwrap().filter(|record| record.ready);
+        let record = self.player.called_whole();
         let ready = record.and_then(|record| {
             self.versions.iter().find(|(_, it)| it.release.manifest().id() == record.release)
         });

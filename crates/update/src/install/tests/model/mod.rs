@@ -107,6 +107,7 @@ impl Story {
         let versions: Vec<_> = trees.iter().enumerate().map(&mut make).collect();
         let (image, own, history) = Default::default();
         let mut player = Player::with(&if is_preloaded { trees[0].clone() } else { Tree::new() });
+        player.wishes.allow_older = true;
         player.sight = [Sight::All, Sight::AllButMappings][seed as usize % 2];
         Self { dice, scope, versions, player, image, own, is_touched: false, history }
     }
@@ -204,6 +205,10 @@ impl Story {
         let wishes = self.player.wishes.clone();
         let disk_max = wishes.disk_max;
         self.history.push(format!("to {version}, {disk_max} B, {trouble:?}: {outcome:?}"));
+        let is_undisturbed = result.is_ok() && !matches!(trouble, Trouble::Meddling(_));
+        if is_undisturbed && self.player.condition() != Some(Condition::Ready) {
+            return Err("done, but its files are called changed: ".into());
+        }
         if let Trouble::Cut(_, kind) = trouble {
             let left = self.image.lock().unwrap().cuts(self.player.root()).swap_remove(kind);
             self.player = Player { wishes, is_offline, sight, ..Player::with(&left) };

@@ -7,21 +7,16 @@ use patchswarm_runtime::{Loaded, Options, is_url};
 use patchswarm_trust::{Digest, Manifest};
 use serde::{Deserialize, Serialize};
 
-use super::Job;
+use super::disk::Disk;
 use super::record::Record;
-use super::verify::existing;
 use crate::Error;
-
-pub(super) const NAME: &str = "manifest";
 
 const SALT_CONTEXT: &str = "patchswarm kept manifest salt";
 const MASK_CONTEXT: &str = "patchswarm kept manifest mask";
 
-type Kept = (WebPlace, Vec<u8>);
-
 /// Where a manifest came from. A URL may hold a password or a token, and a game's folder may be
 /// read by anyone, or lie on a disk that has no modes.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WebPlace {
     /// The hash of the URL that was given.
     given: Digest,
@@ -29,7 +24,7 @@ pub(crate) struct WebPlace {
     led_to: LedTo,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum LedTo {
     Itself,
     /// Only earlier programs write this: so many bytes of the given URL, then these.
@@ -72,23 +67,14 @@ fn masked(bytes: &[u8], given: &str, salt: &[u8; 32]) -> Vec<u8> {
 
 /// What came from `location`, if the game is half updated to that release.
 pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
-    let Some(disk) = existing(install)? else { return Ok(None) };
-    let Some(record) = Record::read(&disk)?.filter(|it| !it.installed.ready) else {
-        return Ok(None);
-    };
-    let given = Digest::of(location.as_os_str().as_encoded_bytes());
-    let kept = disk.recall::<Kept>(NAME)?.filter(|(place, _)| place.given == given);
-    let loaded = kept.and_then(|(place, bytes)| {
-        let manifest = Manifest::from_bytes(&bytes).ok()?;
-        Some(Loaded { manifest, found_at: place.found_at(location) })
-    });
-    Ok(loaded.filter(|it| it.manifest.id() == record.installed.release))
-}
-
-impl Job<'_> {
-    pub(super) fn keep_manifest(&self) -> Result<(), Error> {
-        let Some(place) = self.wishes.fetched_from.clone() else { return Ok(()) };
-        let kept: Kept = (place, self.release.manifest().to_bytes());
-        self.disk.keep(NAME, &kept)
-    }
+    let Some(disk) = Disk::existing(install)? else { return Ok(None) };
+    let (record, given) =
+        (Record::read(&disk)?, Digest::of(location.as_os_str().as_encoded_bytes()));
+    Ok(record.as_ref().and_then(|record| {
+        let target = &record.state.commit()?.to;
+        let (place, bytes) = target.manifest.as_ref().filter(|(place, _)| place.given == given)?;
+        let manifest = Manifest::from_bytes(bytes).ok()?;
+        (manifest.id() == target.version.release)
+            .then(|| Loaded { manifest, found_at: place.found_at(location) })
+    }))
 }

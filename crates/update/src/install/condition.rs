@@ -1,0 +1,119 @@
+//! Whether a game may be started, as its files say. Nothing is hashed here.
+
+use std::fs::Metadata;
+use std::path::Path;
+use std::time::Duration;
+
+use patchswarm_runtime::files::{FileContext, if_present};
+use patchswarm_trust::{PatchId, PeerId};
+use serde::Serialize;
+
+use super::disk::Disk;
+use super::found;
+use super::reading::is_present;
+use super::record::Record;
+use super::state::{Held, State, Version};
+use crate::format::{Build, Entry, Kind};
+use crate::{Error, platform};
+
+/// The release that a folder holds, or was last being brought to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Installed {
+    /// Its manifest's id.
+    pub release: PatchId,
+    /// Who signed it.
+    pub publisher: PeerId,
+    /// Whether later releases must have the same signer.
+    pub pinned: bool,
+    /// See [`Index::product`](crate::format::Index::product).
+    pub product: String,
+    /// See [`Index::version`](crate::format::Index::version).
+    pub version: String,
+    /// See [`Index::number`](crate::format::Index::number).
+    pub number: u64,
+    /// Whether its condition is [`Condition::Ready`].
+    pub ready: bool,
+    /// What its files say.
+    pub condition: Condition,
+}
+
+/// See [`installed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    /// Every file has the length and the time with which it was verified.
+    Ready,
+    /// A file is gone, has been written to or copied, or was found wrong; or a dropped one is in reach.
+    /// That may be a mod, and the game may run. An update checks it, and repairs what is wrong.
+    Changed,
+    /// An update was cut short. The game must not be started until one has ended.
+    HalfUpdated,
+}
+
+/// Which release a folder holds, and whether its files are as they were verified. It takes one
+/// look at each file and reads none, so a launcher can ask at every start.
+pub fn installed(install: &Path) -> Result<Option<Installed>, Error> {
+    Ok(recorded(install)?.map(|(installed, _)| installed))
+}
+
+/// The same, with that release's build.
+pub(crate) fn recorded(install: &Path) -> Result<Option<(Installed, Build)>, Error> {
+    let Some(disk) = Disk::existing(install)? else { return Ok(None) };
+    let Some(Record { state, leftovers }) = Record::read(&disk)? else { return Ok(None) };
+    let (version, build, condition) = match state {
+        State::Unrecorded(_) => return Ok(None),
+        State::Committing(commit) => (commit.to.version, commit.to.build, Condition::HalfUpdated),
+        State::Holds(held) if is_as_verified(&disk, &held, &leftovers)? => {
+            (held.version, held.build, Condition::Ready)
+        }
+        State::Holds(held) => (held.version, held.build, Condition::Changed),
+    };
+    let Version { release, publisher, pinned, product, name: version, number } = version;
+    let ready = condition == Condition::Ready;
+    let installed =
+        Installed { release, publisher, pinned, product, version, number, ready, condition };
+    Ok(Some((installed, build)))
+}
+
+fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool, Error> {
+    for (place, entry) in held.build.entries().iter().enumerate() {
+        let is_there = match entry.kind {
+            // The game makes an empty one again, and any other shows in its files.
+            Kind::Folder => true,
+            Kind::Link { .. } => is_present(&disk.listed(&entry.path))?,
+            Kind::File { .. } => {
+                let then = held.times.get(place).copied().flatten();
+                then.is_some() && time_now(disk, entry)? == then
+            }
+        };
+        if !is_there {
+            return Ok(false);
+        }
+    }
+    for entry in leftovers.iter().flat_map(Build::entries).filter(|it| it.size() > 0) {
+        if time_now(disk, entry)?.is_some() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// For each entry, the time of the file at its path, if that has its length.
+pub(super) fn times_now(disk: &Disk, build: &Build) -> Result<Vec<Option<Duration>>, Error> {
+    build.entries().iter().map(|entry| time_now(disk, entry)).collect()
+}
+
+fn time_now(disk: &Disk, entry: &Entry) -> Result<Option<Duration>, Error> {
+    let Kind::File { len, .. } = entry.kind else { return Ok(None) };
+    let file = seen_by_the_game(disk, &entry.path)?.filter(|it| it.is_file() && it.len() == len);
+    Ok(file.and_then(|file| found::time_of(&file)))
+}
+
+/// The game follows links, though a survey does not.
+pub(super) fn seen_by_the_game(disk: &Disk, path: &str) -> Result<Option<Metadata>, Error> {
+    let path = disk.listed(path);
+    match path.metadata() {
+        Err(error) if platform::is_loop(&error) => Ok(None),
+        found => Ok(if_present(found).to("read", &path)?),
+    }
+}
