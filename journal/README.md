@@ -90,6 +90,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 
 - [Updating an installed game](updates.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
+- [One state for an install](one-state-for-an-install.md)
 - [The formats of a live game](formats-of-a-live-game.md), a design that is still to build
 - [A library for any launcher](embedding.md)
 - [How folders are laid out](how-folders-are-laid-out.md)

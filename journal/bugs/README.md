@@ -8,10 +8,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
-| S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | partly mended |
 | S1 | [A lone origin with an empty disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | open |
-| S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | partly mended |
-| S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -63,6 +60,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | severity | what went wrong | found as | state |
 | --- | --- | --- | --- |
 | S1 | [A damaged withdrawal beside the manifest passes for another patch's](a-damaged-withdrawal-passes-for-another-patchs.md) | new | mended |
+| S1 | [A dropped pak that the player had moved to another disk stayed in the game](a-dropped-pak-stayed-behind-a-link.md) | new | mended |
 | S1 | [A file that a killed `update` had just set aside could be lost in a power cut during the next](file-set-aside-was-lost-in-a-later-power-cut.md) | new | mended |
 | S1 | [A folder that the player made let a withdrawn release into an untouched game](a-folder-of-saves-let-a-withdrawn-release-in.md) | new | mended |
 | S1 | [A game that had been restored from a backup lost a pak while it was called ready](a-restored-game-was-rewritten-while-called-ready.md) | new | mended |
@@ -78,6 +76,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A planted `.patchswarm` made `update` write to any file outside the install](update-trusted-its-own-folder.md) | F7, O1 | mended |
 | S1 | [A quick mirror installed a release whose withdrawal lay on that mirror](a-mirror-outran-the-withdrawal.md) | O10 | mended |
 | S1 | [A read error made a half updated game ready as the old version](a-read-error-made-a-mixed-game-ready.md) | new | mended |
+| S1 | [A record that could not be read, or had rotted, left the old version's files in the game](an-unread-record-left-a-mixed-game.md) | new | mended |
 | S1 | [A release that came first and under `--also` too lost the withdrawal in its folder](a-release-listed-twice-lost-its-withdrawal.md) | new | mended |
 | S1 | [A release that was withdrawn between an update's download and its commit was installed](a-withdrawal-after-the-download-was-missed.md) | new | mended |
 | S1 | [A release that was withdrawn while its update was paused was installed](a-withdrawal-during-a-pause-was-missed.md) | new | mended |
@@ -99,6 +98,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A withdrawal that was made by URL was overwritten by an amendment by path](statements-by-url-and-by-path-did-not-meet.md) | new | mended |
 | S1 | [A withdrawal was missed if the manifest's URL redirected, or had a fragment](a-statement-behind-a-redirect-was-missed.md) | new | mended |
 | S1 | [A withdrawal whose upload was cut short passed for none](a-withdrawal-that-was-cut-short-passed-for-none.md) | new | mended |
+| S1 | [A withdrawn release was installed again over the version that the player had put back](a-withdrawn-release-undid-a-restored-backup.md) | new | mended |
 | S1 | [A withdrawn release was served again once its folder had been moved](a-moved-release-forgot-its-withdrawal.md) | new | mended |
 | S1 | [A write that kept a new file's times, just before its move, was called ready](a-write-just-before-a-files-move-was-called-ready.md) | new | mended |
 | S1 | [Adding the next release to a server brought a withdrawn one back](the-next-release-brought-a-withdrawn-one-back.md) | new | mended |

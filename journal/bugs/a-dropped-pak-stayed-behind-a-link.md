@@ -1,6 +1,6 @@
 # A dropped pak that the player had moved to another disk stayed in the game
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -18,5 +18,5 @@ Found as new. Severity S1. Partly mended.
 An independent tester reran the first case and tried six linked folders, and nothing behind a link was touched. A link was also set aside when a save
 behind it had the name of a shipped file, and one stayed for a stray `.DS_Store`.
 
-**Still open.** If the player has moved a folder elsewhere and linked it, and it holds both saves and files that a release drops, those files stay. Taking the link away would hide the saves from the game, and
-an update deletes nothing behind a link, where another install may need it. The player's data comes first. The expected failure is `a_dropped_file_leaves_a_linked_folder_that_holds_saves_too`.
+**The rest.** If saves lie behind the link too, it must stay, and an update deletes nothing behind a link. The dropped file now stays on record: `update` exits with 5, `verify` names it and
+`installed` says `changed`, until the player deletes it. The test is `a_dropped_file_that_lies_with_saves_behind_a_link_is_named_until_it_is_gone`. See [one state for an install](../one-state-for-an-install.md).

@@ -17,7 +17,7 @@ fix, and failed.
 **Cost.** None.
 
 **Independent check.** An independent tester showed that the first fix also began the newer release in a game that was still untouched. Now the old record is put back, and the URL's release is
-used: `a_release_that_is_only_to_be_finished_is_not_begun` in `crates/update/src/install/tests/untouched.rs`.
+used: `an_older_release_does_not_have_an_untouched_games_update_finished` in `crates/update/src/install/tests/untouched.rs`.
 An independent tester reran the first case, and the game was finished. But a game that was only marked as begun, and wholly old, was now updated to
 the release that had been taken back (4 of 4), even a withdrawn one whose origin was down.
 What that tester found was mended afterwards.

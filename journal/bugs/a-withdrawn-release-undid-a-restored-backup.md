@@ -1,6 +1,6 @@
 # A withdrawn release was installed again over the version that the player had put back
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -19,5 +19,5 @@ An independent tester reran the first case and a delta that only copies, and bot
 at all. If the withdrawn version has a file that the restored one lacks, the game is now called not ready.
 What broke there has since been mended.
 
-**Still open.** After a player has copied another version over the game, `installed` still names the one on record as ready, even once a repair has seen that and stopped. So it does if a release only added files, and those are gone. `verify` tells. There is no record of that other version
-to put back, and "not ready" would keep the player from the one version that works. The expected failure is `a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record`.
+**The rest.** After a player had copied another version over the game, `installed` still called the one on record ready. It now compares the files with the record, and says `changed`.
+The test is `a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record`. See [one state for an install](../one-state-for-an-install.md).

@@ -1,6 +1,6 @@
 # A record that could not be read, or had rotted, left the old version's files in the game
 
-Found as new. Severity S1. Partly mended.
+Found as new. Severity S1. Mended.
 
 **Found by.** An independent tester of the clients.
 
@@ -26,6 +26,6 @@ Another tester found that a record whose first sector was overwritten then left 
 An independent tester saw 58 killed updates on a nearly full disk end right, and the copy stand in after a flipped bit, a cut, zeros and, once that
 was mended, an overwritten first sector. A stale copy is refused, unless the two releases have different signers.
 
-**Still open.** If an install's record is deleted, or both its copies rot, files of the old version that the next release does not know stay in the game. A copy beside no record is not believed, since an earlier program
-may have left it there. And if such a program has installed a release of another signer, and the record then rots, its stale copy is believed, since that looks like an overwritten
-sector. The expected failures are `the_old_versions_files_go_though_the_record_is_lost` and `a_stale_copy_is_not_believed_though_the_signer_has_changed_since`.
+**The rest.** A deleted record left old files behind, and a stale copy could be believed. The copy now always stands in, since the files' lengths and times show whether it is stale.
+With both lost, the release's own list of dropped files is used. The tests are `the_old_versions_files_go_though_the_record_is_lost`,
+`with_both_lost_they_go_by_the_releases_list_and_the_players_own_stay` and `a_stale_copy_does_not_call_its_version_ready_whoever_signed_the_next`. See [one state for an install](../one-state-for-an-install.md).

@@ -76,6 +76,19 @@ typedef enum PatchswarmPhase {
   PATCHSWARM_PHASE_COMMITTING = 5,
 } PatchswarmPhase;
 
+// What a game's files say of it.
+typedef enum PatchswarmCondition {
+  // No game is on record.
+  PATCHSWARM_CONDITION_ABSENT = 0,
+  // Every file has the length and the time with which it was verified.
+  PATCHSWARM_CONDITION_READY = 1,
+  // A file is gone, has been written to or copied, or was found wrong. That may be a mod, and the
+  // game may run. An update checks it, and repairs what is wrong.
+  PATCHSWARM_CONDITION_CHANGED = 2,
+  // An update was cut short. The game must not be started until one has ended.
+  PATCHSWARM_CONDITION_HALF_UPDATED = 3,
+} PatchswarmCondition;
+
 // A running download or update. Any thread may use it.
 typedef struct PatchswarmJob PatchswarmJob;
 
@@ -124,6 +137,8 @@ typedef struct PatchswarmOptions {
   bool repair;
   // For an update: whether to go back to an older release.
   bool allow_older;
+  // For an update: whether to replace a game with which the release has little in common.
+  bool replace;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.
@@ -150,9 +165,9 @@ typedef struct PatchswarmEvent {
   const char *json;
 } PatchswarmEvent;
 
-// What the last update left on record in a game's folder.
+// What a game's folder holds.
 typedef struct PatchswarmInstalled {
-  // Whether the game may be started. It may not if there is none, or it is half updated.
+  // Whether the game is as it was verified. If not, `patchswarm_inspect` says why.
   bool ready;
   // The version's name, cut to fit. It is empty if nothing is on record.
   char version[256];
@@ -217,6 +232,15 @@ enum PatchswarmCode patchswarm_peer_key(const char *state, char *key);
 // `path` must be a string, and `installed` must have room for the answer.
 enum PatchswarmCode patchswarm_installed(const char *path,
                                          struct PatchswarmInstalled *installed);
+
+// The same, and it also tells a game that has changed from one that is half updated.
+//
+// # Safety
+//
+// `path` must be a string, and `installed` and `condition` must have room for the answers.
+enum PatchswarmCode patchswarm_inspect(const char *path,
+                                       struct PatchswarmInstalled *installed,
+                                       enum PatchswarmCondition *condition);
 
 // Why the last call on this thread that returns a `PatchswarmCode` failed, and what to do. The
 // string lasts until the next such call.

@@ -282,6 +282,7 @@ fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<bool, Error> {
     if is_playable {
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
+        rewrite::Rewrite::clear_away(disk)?;
     }
     Ok(is_playable)
 }

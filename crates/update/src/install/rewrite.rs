@@ -147,6 +147,12 @@ impl Rewrite {
         drop_journal(disk)
     }
 
+    /// A run may have died before it wrote the journal, or after it deleted that.
+    pub(super) fn clear_away(disk: &Disk) -> Result<(), Error> {
+        let is_left = reading::is_present(&disk.own(FOLDER))?;
+        if is_left && Self::unfinished(disk)?.is_none() { drop_journal(disk) } else { Ok(()) }
+    }
+
     pub(super) fn begin(&self, disk: &Disk) -> Result<(), Error> {
         disk.remove_own(&disk.own(FOLDER))?;
         disk.make_own_folder(&disk.own(FOLDER))?;
