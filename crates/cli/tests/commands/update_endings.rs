@@ -89,7 +89,7 @@ fn a_withdrawal_ends_a_paused_update() {
 /// The record says `v1`, so the delta is fetched ahead. The check then finds that none of it is needed.
 fn updated_by_hand() -> Launch {
     let launch = released("--open");
-    updates::release(&launch, "v1", "--out pub1 --open");
+    updates::release(&launch, "v1", "--out pub1 --open --number 1");
     launch.start("update pub1/public/release.manifest --install game").expect_success();
     copy(&launch, "v2/data", "game/data");
     copy(&launch, "v2/added", "game/added");

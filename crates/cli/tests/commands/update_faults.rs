@@ -322,7 +322,9 @@ fn a_half_updated_game_whose_files_cannot_be_read_is_not_called_ready() {
     assert!(!record.ready || launch.read("game/b") == b"bnew");
 
     // What the killed update has placed is still known for its work.
-    launch.start("update pub1/public/release.manifest --install game").expect_success();
+    launch
+        .start("update pub1/public/release.manifest --install game --allow-older")
+        .expect_success();
     assert!(!launch.has("game/added") && !launch.has("game/.patchswarm/set-aside"));
     drop(origin);
 }

@@ -310,3 +310,38 @@ fn a_copy_of_a_game_is_another_peer_and_the_game_itself_stays_the_same() {
     assert!(asked != first && fetch("asked") == asked);
     assert!(key("game") == first && fetch("game") == first);
 }
+
+#[test]
+fn installed_tells_a_ready_game_from_a_changed_one_and_from_none() {
+    let launch = released("--open");
+    let ask = |code| {
+        let mut asked = Process::spawn(launch.command("installed --install game --json"));
+        let answer = asked.expect("installed");
+        assert_eq!(asked.end().0, Some(code));
+        (answer["version"].as_str().map(String::from), answer["condition"].clone())
+    };
+    assert_eq!(ask(5), (None, "absent".into()));
+    let _origin = origin(&launch, "");
+    launch.start(&format!("update {MANIFEST} --install game")).expect_success();
+    assert_eq!(ask(0), (Some("v2".into()), "ready".into()));
+    launch.write("game/added", "a mod");
+    assert_eq!(ask(5), (Some("v2".into()), "changed".into()));
+    launch.fail("installed --install game", 5, "changed");
+}
+
+#[test]
+fn another_game_takes_an_installed_ones_place_only_on_request() {
+    let launch = released("--open");
+    let first = origin(&launch, "");
+    launch.start(&format!("update {MANIFEST} --install game")).expect_success();
+    drop(first);
+    fs::create_dir(launch.path("other")).unwrap();
+    launch.write("other/addon.pak", "more levels");
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    release(&launch, "other", "--out pub2 --open");
+    let (_origin, line) = (origin(&launch, ""), format!("update {MANIFEST} --install game"));
+    launch.start(&line).expect_failure(3, "--replace");
+    assert_holds(&launch, "game", "v2");
+    launch.start(&format!("{line} --replace")).expect_success();
+    assert!(launch.has("game/addon.pak") && launch.has("game/save") && !launch.has("game/data"));
+}

@@ -22,7 +22,8 @@ impl Stored {
         let tar = Command::new("tar").args(["-xzf", &archive]).current_dir(&folder).status();
         assert!(tar.unwrap().success());
         let read = |name| fs::read(folder.path().join("r2").join(name)).unwrap();
-        let release = Release::new(Manifest::from_bytes(&read(Release::MANIFEST)).unwrap()).unwrap();
+        let release =
+            Release::new(Manifest::from_bytes(&read(Release::MANIFEST)).unwrap()).unwrap();
         let made = Made { release, payloads: read(Release::PAYLOADS).into(), is_withdrawn: false };
         let [old, new] = ["v1", "v2"].map(|build| {
             let mut tree = read_tree(&folder.path().join(build));
