@@ -26,7 +26,8 @@ pub struct Wanted {
     /// Whether its first 64 bytes, or all if it has fewer, are those of such a file. If they are not,
     /// the answer is somebody's page.
     pub begins_right: fn(&[u8]) -> bool,
-    /// Whether nothing is missing at its end. Asked only if the server has not marked the end.
+    /// Whether nothing is missing at its end. Asked only if the server has not marked the end, or if
+    /// the file is put together from ranges.
     pub is_whole: fn(&[u8]) -> bool,
     /// A failure that may pass is followed by another try, up to this many in all. One that has added
     /// to the file, or was told to come back later, does not count.
@@ -118,7 +119,7 @@ impl Download<'_> {
             let known = self.version.as_ref().filter(|_| start > 0);
             let end = known.map_or(self.wanted.len_max as u64, |it| it.0);
             if start >= end {
-                return Ok(true);
+                return Ok((self.wanted.is_whole)(&self.bytes));
             }
             self.request.range = Some(start..end);
             match self.take_range(client).await {
@@ -149,7 +150,12 @@ impl Download<'_> {
         if len > self.wanted.len_max as u64 {
             return Err(FetchError::TooLong);
         }
-        self.append(&mut body, prepaid).await?;
+        let appended = self.append(&mut body, prepaid).await;
+        // So little is not worth the risk that it is a proxy's last words.
+        if appended.is_err() && self.bytes.len() < start as usize + TRICKLE_BYTES {
+            self.bytes.truncate(start as usize);
+        }
+        appended?;
         self.request.url = body.url;
         Ok((self.bytes.len() as u64 != range.end || range.end > len).then_some(false))
     }
