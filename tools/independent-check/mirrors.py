@@ -102,7 +102,7 @@ def withdrawal():
     players.pop("killed").kill()
     origin.kill()
     order = Run(f"withdraw a/patch.manifest --publisher-key a/publisher.key --reason bad {seeder.contact()}")
-    expect(order.code() == 0, "it is withdrawn through a seeder while the origin is down", order)
+    expect(order.code() == 7, "withdrawing through a seeder fails while the origin is down", order)
     time.sleep(3)
     players["paused"].process.send_signal(signal.SIGCONT)
     players["killed"] = Run(f"get m --output killed --down-mbit 2 {seeder.contact()}")

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use patchswarm_protocol::statements::{Answer, Meaning, Place};
 use patchswarm_runtime::files::{self, FileContext, Readers};
 use patchswarm_runtime::{
     Controls, Error, Loaded, Manifest, Options, Part, amended_manifest, is_url,
@@ -109,11 +110,10 @@ fn as_written(options: &Options) -> Vec<PathBuf> {
 /// manifest that has its name.
 fn refuse_damaged(path: PathBuf, options: &Options) -> Result<(), Error> {
     let bytes = files::read_small(&path).unwrap_or_default();
-    let is_damaged = match Statement::from_file(&bytes) {
-        Ok(unsigned) => unsigned.iter().any(|it| it.seems_to_withdraw(options.manifest.id())),
-        Err(_) => Statement::begins_as_withdrawal(&bytes) && !path.with_extension("").exists(),
-    };
-    if is_damaged {
+    let is_anothers = Statement::from_file(&bytes).is_err() && path.with_extension("").exists();
+    let answer = Answer::File { bytes, servers: Vec::new(), path: None };
+    let meaning = answer.read(&options.manifest, &Place::File(path.with_extension("")), 0).meaning;
+    if meaning == Meaning::DamagedWithdrawal && !is_anothers {
         Err(Error::Statement { path, reason: StatementError::Malformed })
     } else {
         Ok(())

@@ -192,7 +192,11 @@ fn stamp_and_nonce_path() {
 #[test]
 fn statement_file() {
     let (origins, mirrors) = (vec!["a:1".into(), "b:2".into()], vec!["http://c/d".into()]);
+    let current =
+        Change::Current { serial: 3, expires_ms: Some(5), home: patchswarm_trust::Digest([9; 32]) };
     for (change, bytes) in [
+        (current, &[&[2, 3, 1, 5][..], &[9; 32]].concat()[..]),
+        (Change::Other { kind: 4, body: vec![6, 7] }, &[3, 4, 2, 6, 7]),
         (
             Change::Servers { serial: 9, origins, mirrors },
             &b"\0\x09\x02\x03a:1\x03b:2\x01\x0ahttp://c/d"[..],

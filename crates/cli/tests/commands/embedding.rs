@@ -164,6 +164,17 @@ impl Launcher {
         run.expect_success();
         updates::assert_holds(launch, "game", "v2");
     }
+
+    fn assert_waits_for_a_yes_until_it_is_told_to_go_on(&self) {
+        let launch = updates::released("--open");
+        launch.write("copy", launch.read(updates::MANIFEST));
+        let line = format!("update copy {} v2", publisher(&launch, "copy"));
+        let (mut run, mut keyboard) = self.start(&launch, &line);
+        run.expect_line("waiting to hear that this release has not been withdrawn");
+        writeln!(keyboard, "anyway").unwrap();
+        run.expect_line("ready to play");
+        run.expect_success();
+    }
 }
 
 fn fetched(run: &mut Process) -> usize {
@@ -191,6 +202,7 @@ fn the_c_launcher_works_from_the_archive() {
     );
     launcher.assert_gets_a_patch_and_obeys_the_keyboard();
     launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
+    launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
 
     // A write past this limit raises a signal, which ends any program that has not dealt with it.
     let limited =
@@ -217,6 +229,7 @@ fn the_node_launcher_works_from_the_archive() {
         succeed(Command::new("node").arg(worker).current_dir(launch.path("")));
         launcher.assert_gets_a_patch_and_obeys_the_keyboard();
         launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
+        launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
     }
 }
 

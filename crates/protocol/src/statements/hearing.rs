@@ -64,7 +64,7 @@ impl Cleared {
 
 pub(super) enum Purpose {
     Act(Act),
-    /// An origin has started or woken, and says no yes until it has heard the others and the web.
+    /// An origin has started or woken, and says no yes until it has heard the others, a seeder and the web.
     CatchUp,
     /// The publisher's.
     Tell {
@@ -254,8 +254,14 @@ impl Statements {
             self.draw_nonce(hearing);
         }
         let is_silent = |it: &Origin| self.says.has_been_silent(&self.cx, &it.key, has_yes);
-        let is_late = age >= HEAD_START || unheard.iter().all(is_silent);
-        let wanted = self.wanted(hearing, &unheard, has_yes, is_late && !is_catching_up);
+        // Seeders hear of a withdrawal from each other, so one of those that it remembers will do.
+        let seeders = || self.cx.contacts.iter().filter(|it| it.seeder && is_catching_up);
+        let awaits_seeder =
+            seeders().count() > 0 && !seeders().any(|it| hearing.greeted.contains(&it.peer));
+        let is_late = age >= HEAD_START || (unheard.iter().all(is_silent) && !awaits_seeder);
+        let mut wanted = self.wanted(hearing, &unheard, has_yes, is_late && !is_catching_up);
+        wanted
+            .extend(seeders().filter(|_| awaits_seeder).map(|&it| (Target::Known(it), DIAL_TIME)));
         let (cx, links) = (&mut self.cx, &self.links);
         let uplink = cx.uplink.clamp(UPLINKS.0, UPLINKS.1);
         let gap = Duration::from_millis(2000 * DEAD_DIAL_BITS / uplink);

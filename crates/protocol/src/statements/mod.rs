@@ -132,7 +132,10 @@ impl Statements {
 
     pub(crate) fn of_peer(settings: &Settings, now: Now) -> Self {
         let (manifest, places) = (Manifest::clone(&settings.manifest), settings.places.clone());
-        let mut machine = Self::asker(manifest, places, &settings.contacts, settings.seed, now);
+        let mut contacts = settings.contacts.clone();
+        // An origin remembers thousands of players, who leave once they know of a withdrawal.
+        contacts.sort_by_key(|it| settings.role == Role::Origin && !it.seeder);
+        let mut machine = Self::asker(manifest, places, &contacts, settings.seed, now);
         machine.cx.peer = Some((settings.role, settings.identity.id()));
         // They may have come from a file or a URL that the next run does not find.
         if machine.cx.manifest.statement().is_some() {

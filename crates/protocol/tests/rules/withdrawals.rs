@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use patchswarm_protocol::statements::{Answer, Heard, Order};
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Address, Contact, Message};
 use patchswarm_protocol::{Fault, Input, Role};
 use patchswarm_trust::{Digest, Statement};
 
@@ -46,6 +46,23 @@ fn an_origin_says_no_yes_until_it_has_heard_the_other_origins_and_the_mirrors() 
     assert_eq!(rig.speaks_for(), Some(0));
     rig.drive(A_ROUND, |_| Answer::Absent);
     assert_eq!(rig.speaks_for(), Some(OWN));
+}
+
+#[test]
+fn nor_until_a_seeder_that_it_remembers_has_spoken_or_has_had_its_time() {
+    for answers in [false, true] {
+        let mut rig = started(Role::Origin, &[]);
+        let address = Address { direct: Some(([127, 0, 0, 1], HONEST).into()), home: None };
+        rig.restart_with(&[Contact { peer: id(HONEST), address, seeder: true }]);
+        rig.link(ORIGIN);
+        rig.wait(INTERVAL * 3);
+        assert_eq!(rig.speaks_for(), Some(0));
+        match answers {
+            true => assert!(rig.link(HONEST)),
+            false => rig.wait(INTERVAL * 2),
+        }
+        assert_eq!(rig.speaks_for(), Some(BOTH));
+    }
 }
 
 #[test]

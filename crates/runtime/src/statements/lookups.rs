@@ -82,7 +82,7 @@ impl Lookups {
             self.troubled.remove(place);
         } else if self.troubled.insert(place.clone()) {
             let error = damage_at(place);
-            tracing::warn!(%error, "still serving, though this may be a withdrawal");
+            tracing::warn!(%error, "this may be a withdrawal; an origin that has it beside its manifest confirms no update");
         }
     }
 }
