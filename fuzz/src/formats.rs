@@ -11,8 +11,8 @@ use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_trust::{
-    Change, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, PeerId, Proof, Standing,
-    Statement, Survey, Ticket,
+    Change, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, PeerId,
+    Proof, Standing, Statement, Survey, Ticket,
 };
 
 use crate::rig::{Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
@@ -176,7 +176,11 @@ fn statement(bytes: &[u8]) {
     let statement = all.pop().unwrap();
     let manifest = &LAUNCH.manifest;
     let signed = Statement::issue(manifest, &identity(PUBLISHER), statement.change.clone());
-    assert!(statement == signed || manifest.amended(&statement).is_err());
+    assert!(statement == signed || !manifest.is_signed(&statement));
+    // The other kinds amend nothing, and are passed over unchecked.
+    assert!(
+        statement == signed || !statement.outranks(None) || manifest.amended(&statement).is_err()
+    );
     let Ok(amended) = manifest.amended(&signed) else { return };
     assert!(Statement::to_file([&signed]).len() <= Statement::LEN_MAX);
     assert!(!signed.outranks(amended.statement()));
