@@ -77,25 +77,16 @@ impl Host {
             .unwrap_or(&manifests[0])
     }
 
-    /// The first peer binds the port, with room for all, and the others join it.
-    pub(crate) async fn bind(&self, config: Config) -> Result<(Network, Events), BindError> {
-        let mut shared = self.0.network.lock().await;
-        if let Some(network) = &*shared {
-            self.0.joined.fetch_add(1, Ordering::Relaxed);
-            return Ok(network.join(config.alpn));
-        }
+    /// With room for all the patches.
+    fn widen(&self, config: Config) -> Config {
         let manifests = &self.0.manifests;
         let largest = |lane: Lane| manifests.iter().map(|it| lane.frame_max(it)).max();
         let frame_max = [Lane::Control, Lane::Evidence, Lane::Bulk].map(largest);
-        let (network, events) = Network::bind(Config {
+        Config {
             frame_max: frame_max.map(Option::unwrap_or_default),
             links_max: config.links_max * manifests.len(),
             ..config
-        })
-        .await?;
-        *shared = Some(network.clone());
-        self.0.joined.fetch_add(1, Ordering::Relaxed);
-        Ok((network, events))
+        }
     }
 
     /// The last to leave closes the port, but not while a peer is still opening its patch.
@@ -106,6 +97,27 @@ impl Host {
             false => network.shutdown().await,
         }
     }
+}
+
+/// Opens a port. Of the peers that share a `host`, the first does that, and the others join it.
+pub(crate) async fn bind(
+    mut config: Config,
+    host: Option<&Host>,
+) -> Result<(Network, Events), BindError> {
+    let mut shared = None;
+    if let Some(host) = host {
+        config = host.widen(config);
+        shared = Some(host.0.network.lock().await);
+    }
+    let (network, events) = match shared.as_deref() {
+        Some(Some(network)) => network.join(config.alpn),
+        _ => Network::bind(config).await?,
+    };
+    if let (Some(host), Some(shared)) = (host, &mut shared) {
+        shared.get_or_insert_with(|| network.clone());
+        host.0.joined.fetch_add(1, Ordering::Relaxed);
+    }
+    Ok((network, events))
 }
 
 impl std::fmt::Debug for Host {

@@ -207,6 +207,8 @@ fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     }
     updated?;
     match served.and(ended) {
+        // The peer was there only to ask, and this came too late to keep the release out.
+        Err(error) if error.code() == runtime::Code::Withdrawn && linger.is_zero() => Ok(()),
         Err(error) if error.code() != runtime::Code::Withdrawn => {
             tracing::warn!(%error, "the game is ready, but is not served to others");
             Ok(())

@@ -88,6 +88,21 @@ fn a_release_that_is_withdrawn_after_its_download_is_not_installed() {
 }
 
 #[test]
+fn one_that_is_withdrawn_in_the_middle_of_its_commit_is_finished_with_no_error() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "--no-http");
+    let mut player = held_at(&launch, "renameat2", &["data"], "--json");
+    withdraw_elsewhere(&launch, "");
+    player.expect("withdrawn");
+    player.kill().end();
+    assert_eq!((player.count("saved"), player.count("error")), (1, 0));
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
 fn a_withdrawal_that_the_peer_cannot_store_is_heeded_all_the_same() {
     if !can_run("strace true") {
         return;

@@ -215,7 +215,7 @@ impl Statements {
         }
         let has_ended = match hearing.purpose {
             Purpose::Tell { .. } => self.tell_peers(&mut hearing),
-            // A caller has no more to do. A node never gets here.
+            // A caller may have been given the withdrawal to begin with. A node never gets here.
             _ if self.cx.manifest.withdrawal().is_some() => {
                 self.cx.order(Order::Withdrawn);
                 true

@@ -49,7 +49,7 @@ pub enum Order {
     Keep(Manifest),
     /// A better statement has come.
     Changed(Manifest),
-    /// Tell the user. The withdrawal is kept by now, unless the disk has failed.
+    /// Tell the user. The withdrawal is kept by now, unless the disk has failed. It ends a caller's question.
     Withdrawn,
     /// A player has passed the withdrawal on, and ends.
     Leave,

@@ -278,6 +278,11 @@ impl Statements {
     fn keep(&mut self) {
         let cx = &mut self.cx;
         if cx.peer.is_none() {
+            // Even if the question has just been cleared, since the caller may not have acted yet.
+            if cx.manifest.withdrawal().is_some() && self.exchange.is_none() {
+                self.hearing = None;
+                cx.order(Order::Withdrawn);
+            }
             return;
         }
         self.links.writing();

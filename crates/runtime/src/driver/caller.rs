@@ -16,7 +16,7 @@ use crate::clock::Clock;
 use crate::report::Tell;
 use crate::state::{amended_manifest, remembered_contacts};
 use crate::statements::{Lookups, damage_at, unconfirmed};
-use crate::{Controls, Error, Options};
+use crate::{Controls, Error, Options, host};
 
 /// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
 /// pass it on to the whole swarm. Blocks for some seconds; not for asynchronous code.
@@ -71,7 +71,7 @@ struct Caller<'a> {
     clock: Clock,
     inputs: Vec<Input>,
     owner: (&'a Controls, Tell<'a>, &'a dyn Fn() -> bool),
-    /// What has ended the calls.
+    /// What has ended the calls. Of two such orders in one turn, the later stands.
     last: Option<Order>,
 }
 
@@ -81,7 +81,7 @@ fn call(
     owner: (&Controls, Tell, &dyn Fn() -> bool),
 ) -> Result<(Manifest, Option<Order>), Error> {
     let work = async {
-        let (bound, mut clock) = (Links::open(config, None).await?, Clock::new(None)?);
+        let (bound, mut clock) = (host::bind(config, None).await?, Clock::new(None)?);
         let machine = machine(clock.read().now);
         let links = Links::new(bound, machine.manifest().clone());
         let lookups = Lookups::new(LazyClient::default());
@@ -126,12 +126,6 @@ impl Turns for Caller<'_> {
                 Output::Statements(last) => self.last = Some(last),
                 _ => {}
             }
-        }
-        // A withdrawal may have come in the very turn that cleared the act.
-        if matches!(self.last, Some(Order::Cleared(_)))
-            && self.machine.manifest().withdrawal().is_some()
-        {
-            self.last = Some(Order::Withdrawn);
         }
         self.links.flush();
         let has_ended = self.last.is_some() || controls.is_stopped() || give_up();

@@ -20,7 +20,7 @@ use super::backlog::Backlog;
 use super::seeders::is_seeder;
 use super::{BATCH_MAX, joined};
 use crate::workers::cores;
-use crate::{Error, Host, Options, places};
+use crate::{Error, Host, Options, host, places};
 
 /// In the order of [`net::Lane::ALL`].
 const LANES: [Lane; 3] = [Lane::Control, Lane::Evidence, Lane::Bulk];
@@ -99,7 +99,7 @@ impl Links {
                 .map(|banned| relay_service(is_origin, banned, options.relay_limit)),
             ..base_config(&manifest, settings.identity.to_bytes())
         };
-        let (network, events) = Self::open(config, options.host.as_ref()).await?;
+        let (network, events) = host::bind(config, options.host.as_ref()).await?;
         if settings.role != Role::Player {
             network.assume_uplink(SOURCE_UPLINK);
         }
@@ -111,16 +111,6 @@ impl Links {
         }
         let (host, backlog) = (options.host.clone(), is_origin.then(Backlog::default));
         Ok(Self { host, backlog, banned_from_relay, ..Self::new((network, events), manifest) })
-    }
-
-    pub(super) async fn open(
-        config: Config,
-        host: Option<&Host>,
-    ) -> Result<(Network, Events), Error> {
-        Ok(match host {
-            Some(host) => host.bind(config).await?,
-            None => Network::bind(config).await?,
-        })
     }
 
     pub(super) fn new((network, events): (Network, Events), manifest: Manifest) -> Self {
