@@ -104,8 +104,13 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.links.get(&link).map_or((0, 0), |it| (it.delivered, it.first.len() + it.owed.len()))
     }
 
+    /// Oldest first.
+    pub(super) fn owed_by(&self, link: LinkId) -> &[K] {
+        self.links.get(&link).map_or(&[], |supplier| &supplier.owed)
+    }
+
     pub(super) fn is_owed_by(&self, link: LinkId, key: &K) -> bool {
-        self.links.get(&link).is_some_and(|supplier| supplier.owed.contains(key))
+        self.owed_by(link).contains(key)
     }
 
     /// The neighbour has answered its oldest request that `matches`: with the thing, or without.

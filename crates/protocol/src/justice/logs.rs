@@ -3,7 +3,7 @@
 //! A peer tells each neighbour how long its copies are, and one that is behind asks for the pages
 //! that it lacks. A few new entries take no more room than that news, so they are sent in its place.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId};
@@ -22,6 +22,12 @@ const PUSHED_MAX: u32 = 8;
 /// How often in an interval news goes to those who rely on us: children, and all neighbours of a
 /// source. And how often to the others, who need it only if their parents hold it back.
 const NEWS_PER_INTERVAL: (u32, u32) = (64, 4);
+
+/// News takes at most one part in so many of the uplink, at about so many bytes for each message and its
+/// packet, until it goes as seldom as to the others. It goes ahead of proofs and leaves handshakes no
+/// room, so an origin that filled its line with it would answer no newcomer.
+const LINE_PER_NEWS: u32 = 8;
+const NEWS_LEN: usize = 240;
 
 /// Logs that one neighbour may tell us of, beyond as many as we have. There is one for each start of an origin.
 const LOGS_MAX: usize = 1024;
@@ -122,10 +128,14 @@ impl Logs {
             cx.blame(link, Fault::Forgery);
             return Vec::new();
         }
-        let is_asked = |&(it, end): &(LogId, u32)| it == log && (end - 1) / LOG_PAGE_LEN == page;
-        self.fetcher.answered(cx, link, is_asked, self.has(log, end));
+        // A part that we cannot use yet is news that has overtaken the answer.
         if self.has(log, end) {
-            self.fetcher.settled(link, |key| is_asked(key) && key.1 <= end);
+            let is_met = |key: &(LogId, u32)| page_of(key) == (log, page) && key.1 <= end;
+            self.fetcher.answered(cx, link, is_met, true);
+            self.fetcher.settled(link, is_met);
+            if self.fetcher.owed_by(link).iter().any(|key| page_of(key) == (log, page)) {
+                self.ask(cx, link, (log, page));
+            }
         }
         self.heard_length(link, log, end);
         if added.is_some() { self.keep(cx, part) } else { Vec::new() }
@@ -150,11 +160,13 @@ impl Logs {
     pub(crate) fn advance(&mut self, cx: &mut Context, routes: &Routes, patience: Duration) {
         let mut fetcher = std::mem::take(&mut self.fetcher);
         for (link, wanted) in fetcher.poll(cx, patience, |&(log, end)| !self.has(log, end)) {
-            for (log, end) in wanted {
-                cx.send(
-                    link,
-                    Message::GetLog(log, self.end_of_page(log, (end - 1) / LOG_PAGE_LEN)),
-                );
+            // A page that grows while it is on its way is asked for again once it has come. On a full
+            // line, each further answer would repeat all the earlier ones, and make the rest later.
+            let owed = fetcher.owed_by(link);
+            let mut pages =
+                BTreeSet::from_iter(owed[..owed.len() - wanted.len()].iter().map(page_of));
+            for page in wanted.iter().map(page_of).filter(|&page| pages.insert(page)) {
+                self.ask(cx, link, page);
             }
         }
         self.fetcher = fetcher;
@@ -166,11 +178,18 @@ impl Logs {
             *is_due && allowance.take(cx.now, burst, period) && std::mem::take(is_due)
         });
         if to_children || to_all {
+            let mut messages = 0;
             for link in self.links.keys().copied().collect::<Vec<_>>() {
-                if to_all || cx.is_source() || routes.is_child(cx, link) {
+                if cx.is_source() || routes.is_child(cx, link) {
+                    messages += self.tell(cx, link);
+                } else if to_all {
                     self.tell(cx, link);
                 }
             }
+            let time = cx.upload_time(messages * NEWS_LEN).unwrap_or_default();
+            let gap = (time * LINE_PER_NEWS).min(cx.interval / NEWS_PER_INTERVAL.1);
+            self.news[0].1.charge(cx.now, gap.saturating_sub(cx.interval / NEWS_PER_INTERVAL.0));
+            self.news[0].1.forgive_beyond(cx.now, cx.interval / 2);
         }
     }
 
@@ -178,8 +197,13 @@ impl Logs {
         self.fetcher.forget_silent(cx);
     }
 
-    fn tell(&mut self, cx: &mut Context, link: LinkId) {
-        let mut lengths = Vec::new();
+    fn ask(&self, cx: &mut Context, link: LinkId, (log, page): (LogId, u32)) {
+        cx.send(link, Message::GetLog(log, self.end_of_page(log, page)));
+    }
+
+    /// Returns how many messages that took.
+    fn tell(&mut self, cx: &mut Context, link: LinkId) -> usize {
+        let (mut lengths, before) = (Vec::new(), cx.outputs.len());
         for (&log, &len) in &self.lengths {
             let position = self.links.entry(link).or_default().entry(log).or_default();
             let from = position.theirs.max(std::mem::replace(&mut position.told, len));
@@ -191,6 +215,7 @@ impl Logs {
             }
         }
         lengths.chunks(LIST_MAX).for_each(|it| cx.send(link, Message::LogLengths(it.to_vec())));
+        cx.outputs.len() - before
     }
 
     /// Says whether the part is true. `None` if it adds nothing, or if we lack the entries before it.
@@ -223,4 +248,9 @@ impl Logs {
     fn end_of_page(&self, log: LogId, page: u32) -> u32 {
         page * LOG_PAGE_LEN + self.pages.entries(log, page).len() as u32
     }
+}
+
+/// The page in which a log's entries end, if there are so many.
+fn page_of(&(log, end): &(LogId, u32)) -> (LogId, u32) {
+    (log, (end - 1) / LOG_PAGE_LEN)
 }

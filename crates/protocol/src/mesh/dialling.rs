@@ -7,6 +7,7 @@ use patchswarm_trust::PeerId;
 use rand::seq::IteratorRandom;
 
 use super::book::Entry;
+use super::full_seeders::{FullSeeders, Shortage};
 use super::gossip::DIAL_BYTES;
 use super::history::{Outcome, Urgency};
 use super::introductions::NEAR_NAMED;
@@ -65,6 +66,8 @@ pub(crate) struct Needs {
     pub(crate) starved: bool,
     /// It is downloading, and its downlink could carry more.
     pub(crate) speed: bool,
+    /// It is downloading, and its downlink is not full, whether or not blocks come.
+    pub(crate) shortage: Option<Shortage>,
     /// Its direct links bring so little that it takes blocks through relays too.
     pub(crate) relays: bool,
     /// Its neighbours bring it no stamps, or no proofs.
@@ -101,9 +104,7 @@ pub(super) struct Dialler {
     /// The swarm is small, we lack players, and we know of none to dial. A peer that is far from the
     /// origins cannot call one behind a NAT, so we may be its only way in, and keep calling it.
     is_lonely: bool,
-    /// How often seeders have had no room for us, and when we next look for more of them.
-    seeders_full: u32,
-    seeders_at: Time,
+    full_seeders: FullSeeders,
     ask_at: Time,
     ask_pause: Duration,
 }
@@ -116,8 +117,7 @@ impl Dialler {
             pace: Allowance::default(),
             turn: 0,
             is_lonely: false,
-            seeders_full: 0,
-            seeders_at: Time::ZERO,
+            full_seeders: FullSeeders::default(),
             ask_at: Time::ZERO,
             ask_pause: ASK_PAUSE_MIN,
         }
@@ -153,13 +153,10 @@ impl Dialler {
         self.pending.remove(peer);
     }
 
-    /// One full seeder is chance. Several mean that seeders are scarce, and that dialling more
-    /// would only cost them handshakes.
     pub(super) fn found_full(&mut self, cx: &Context, role: Option<Role>) {
         self.pace.spend(cx.now, period(cx) / DIALS, period(cx));
         if role == Some(Role::Seeder) {
-            self.seeders_full += 1;
-            self.seeders_at = cx.now + cx.interval * ((1 << self.seeders_full.min(8)) / 4);
+            self.full_seeders.refused(cx);
         }
     }
 }
@@ -258,11 +255,12 @@ impl Mesh {
         match want {
             // Peers that have another origin are in no hurry to call one that has come back.
             Want::Seeder if cx.role == Role::Origin => seeders(false) < SEEDERS_WANTED,
-            Want::Seeder => {
-                (cx.role == Role::Seeder || needs.blocks)
-                    && cx.now >= self.dialler.seeders_at
-                    && seeders(true) < self.seeders_wanted(needs)
+            Want::Seeder if cx.role == Role::Seeder || needs.blocks => {
+                let held = seeders(true);
+                held < self.seeders_wanted(needs)
+                    && self.dialler.full_seeders.may_call(cx, needs.shortage, held)
             }
+            Want::Seeder => false,
             Want::Player if needs.starved => players(true) < PLAYERS_WANTED_STARVED,
             Want::Player if needs.blocks => {
                 players(true) < PLAYERS_WANTED || players(false) < needs.takers
@@ -341,6 +339,9 @@ impl Mesh {
         let drawn = match want {
             Want::Route => self.book.draw_in_turn(cx, urgency.max(Urgency::Urgent), suits),
             Want::Stranded => self.book.draw_best(cx, Urgency::Urgent, suits, order),
+            Want::Seeder if self.dialler.full_seeders.is_pressing(needs.shortage) => {
+                self.book.draw_best(cx, Urgency::Urgent, suits, order)
+            }
             _ => self.book.draw_best(cx, Urgency::Calm, suits, order),
         };
         let Some(contact) = drawn else { return false };

@@ -87,6 +87,11 @@ impl Directory {
         });
     }
 
+    /// How many have called, whether or not they are still there.
+    pub(super) fn len(&self) -> usize {
+        self.seeders.entries.len() + self.players.entries.len()
+    }
+
     pub(super) fn left(&mut self, peer: &PeerId) {
         let entries = self.seeders.get_mut(peer).into_iter().chain(self.players.get_mut(peer));
         entries.for_each(|entry| entry.has_left = true);

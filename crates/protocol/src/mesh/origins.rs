@@ -85,12 +85,16 @@ impl Mesh {
     ///
     /// Such a peer cannot tell whether it has an honest way to one: colluders forward stamps, and only
     /// keep back the evidence. So it links to everyone in reach before it needs them.
+    ///
+    /// One that has found everyone full is no better off. It hears of no culprit until it has a neighbour.
     pub(super) fn is_isolated(&self, cx: &Context) -> bool {
         let is_live_origin = |link: &Link| link.role == Some(Role::Origin) && link.is_live(cx);
         let origins = cx.manifest.terms().origins.iter();
+        let has_tried =
+            self.origins.first_answer_at.is_some_and(|at| cx.now - at > cx.interval / 2);
         cx.role != Role::Origin
             && cx.now - self.origins.started_at > cx.interval / 8
-            && !self.origins.any_is_full()
+            && (!self.origins.any_is_full() || (has_tried && self.count() == 0))
             && !origins.flat_map(|it| self.links_to(&it.key)).any(|(_, link)| is_live_origin(link))
     }
 

@@ -41,6 +41,11 @@ const QUEUE_INTERVALS: u32 = 16;
 /// A newcomer on a long path needs this long to make its first request.
 const IDLE_GRACE: Duration = Duration::from_secs(2);
 
+/// In a large swarm an origin keeps one player for so many bits a second of its uplink, and at least so
+/// many. When a crowd is convicted each takes the log and proofs from it, and if they fill its line, the
+/// tag pages come late that the whole swarm needs to catch the next culprits.
+const ORIGIN_PLAYERS: (u64, usize) = (250_000, 64);
+
 /// A ticket's claim to a place at one source. The lowest is the best.
 ///
 /// It follows from the ticket's signature, which its holder can neither choose nor foresee. Origins
@@ -114,8 +119,14 @@ impl Mesh {
             self.guests.insert(new);
             return true;
         }
-        if self.count() - guests < self.places + self.extra_links {
+        let spare = self.places_for_players(cx).filter(|_| role == Role::Player);
+        if self.count() - guests < self.places + self.extra_links && spare.is_none_or(|it| it > 0) {
             return true;
+        }
+        if spare.is_some_and(|it| it < 0)
+            && let Some((&id, _)) = self.may_give_way(cx, self.line.spared).max_by_key(uselessness)
+        {
+            self.close(cx, id, CloseReason::Full);
         }
         let mut leaver = self.who_gives_way(cx, new, role);
         if leaver.is_none() && wants_guest_place {
@@ -134,22 +145,36 @@ impl Mesh {
         leaver.inspect(|&id| self.close(cx, id, CloseReason::Full)).is_some()
     }
 
+    /// How many more players an origin has the uplink for, or how many too many it has. There is no such
+    /// limit while it has places for all who have called, since a small swarm relies on that.
+    fn places_for_players(&self, cx: &Context) -> Option<isize> {
+        let speed = cx.uplink_speed.filter(|_| self.directory.len() > self.places)?;
+        let most = ORIGIN_PLAYERS.1.max((speed / ORIGIN_PLAYERS.0) as usize);
+        Some(most as isize - self.may_give_way(cx, None).count() as isize)
+    }
+
     /// A link that we chose is never given up for one that we did not, so dialling us is no way to
     /// surround us.
-    fn who_gives_way(&mut self, cx: &Context, new: LinkId, role: Role) -> Option<LinkId> {
-        let caller = &self.links[&new];
-        let is_first = self.is_first_in_line(new);
-        let spared = self.line.spared.filter(|_| !is_first && role != Role::Origin);
-        let may_go = |id, link: &Link| match link.role {
+    fn may_give_way(
+        &self,
+        cx: &Context,
+        spared: Option<LinkId>,
+    ) -> impl Iterator<Item = (&LinkId, &Link)> {
+        self.links.iter().filter(move |&(id, link)| match link.role {
             _ if link.chosen || self.guests.contains(id) => false,
             _ if spared == Some(*id) => false,
             Some(Role::Player) => true,
             // An origin's links are the top of every route, so it keeps most of them for seeders.
             Some(Role::Seeder) => cx.role != Role::Origin,
             _ => false,
-        };
-        let candidates = || self.links.iter().filter(|(id, link)| may_go(*id, link));
-        let uselessness = |&(&id, link): &(&LinkId, &Link)| (link.idle, link.priority, Reverse(id));
+        })
+    }
+
+    fn who_gives_way(&mut self, cx: &Context, new: LinkId, role: Role) -> Option<LinkId> {
+        let caller = &self.links[&new];
+        let is_first = self.is_first_in_line(new);
+        let spared = self.line.spared.filter(|_| !is_first && role != Role::Origin);
+        let candidates = || self.may_give_way(cx, spared);
         let (&idlest, Link { idle, .. }) = candidates().max_by_key(uselessness)?;
 
         let seeders =
@@ -186,6 +211,11 @@ impl Mesh {
             };
         }
     }
+}
+
+/// The greatest gives way first.
+fn uselessness(&(&id, link): &(&LinkId, &Link)) -> impl Ord + use<> {
+    (link.idle, link.priority, Reverse(id))
 }
 
 impl Link {

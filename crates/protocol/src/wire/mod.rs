@@ -172,7 +172,7 @@ pub struct Hello {
     pub ticket: Option<Ticket>,
     /// Whether it says that it is a seeder. Unless the patch is open, its ticket must say so too.
     pub seeder: bool,
-    /// No origin answers it, so we may be its only way to one.
+    /// No origin answers it, or it has found no place anywhere. So we may be its only way to an origin.
     pub isolated: bool,
     /// Which of a release's payloads it fetches, or 0 if it wants the whole patch.
     pub payload: u8,

@@ -278,8 +278,23 @@ fn one_answer_settles_all_the_requests_that_were_made_for_its_page() {
     assert!(rig.link(HONEST));
     let parts = rig.sign_log(CROWD);
     (1..=8).for_each(|len| rig.say(HONEST, Message::LogLengths(vec![(LOG, len * 10)])));
-    assert_eq!(rig.pages_asked_of(HONEST), [0; 4]);
+    assert_eq!(rig.pages_asked_of(HONEST), [0]);
     rig.say(HONEST, Message::Log(parts[0].clone()));
     (1..=4).for_each(|more| rig.say(HONEST, Message::LogLengths(vec![(LOG, LOG_PAGE_LEN + more)])));
-    assert_eq!(rig.pages_asked_of(HONEST), [LOG_PAGE_LEN; 4]);
+    assert_eq!(rig.pages_asked_of(HONEST), [LOG_PAGE_LEN]);
+}
+
+#[test]
+fn a_page_that_grows_on_its_way_is_asked_for_again_only_once_it_has_come() {
+    let mut rig = keyed_player(1);
+    assert!(rig.link(HONEST));
+    let [first, second, news] = [100..140, 140..180, 180..182].map(|it| rig.sign_log(it).remove(0));
+    rig.say(HONEST, Message::LogLengths(vec![(LOG, first.end())]));
+    rig.say(HONEST, Message::LogLengths(vec![(LOG, second.end())]));
+    rig.say(HONEST, Message::Log(news));
+    assert_eq!(rig.pages_asked_of(HONEST), [0]);
+    rig.say(HONEST, Message::Log(first));
+    assert_eq!(rig.pages_asked_of(HONEST), [40]);
+    rig.say(HONEST, Message::Log(second));
+    assert_eq!(rig.pages_asked_of(HONEST), [80]);
 }
