@@ -169,6 +169,28 @@ impl Proofs {
     }
 }
 
+/// What came of the publisher's statements (8). Only a simulation has these figures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Withdrawal {
+    /// Honest peers that heard of a withdrawal.
+    pub peers_heard: u64,
+    /// Origins that gave the publisher a receipt for it.
+    pub origins_confirmed: u64,
+    /// Times that a player wanted to change its game.
+    pub commits_asked: u64,
+    /// Times that one did.
+    pub commits: u64,
+    /// Those of them that had only a mirror's yes.
+    pub commits_by_mirror: u64,
+    /// Saves after the withdrawal was signed, by players that it had not reached.
+    pub saves_unaware: u64,
+    /// The same for commits.
+    pub commits_unaware: u64,
+    /// Yeses to nonces that were sent after the origin had confirmed. It had lost its disk since, and
+    /// nobody who knew was in its reach.
+    pub excused_nobody_to_ask: u64,
+}
+
 /// Whom honest peers cut off for one kind of fault.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Bans {

@@ -1,11 +1,14 @@
 //! One peer's course through a launch, as the harness saw it.
 
-use patchswarm_scenario::timeline::{Bytes32, Ending, Event};
+use patchswarm_scenario::timeline::{Bytes32, Ending, Event, Seen};
 use patchswarm_scenario::{Peer, PeerIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::name::Name;
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, since};
+
+/// In which a withdrawal must have been synced.
+const WRITE_TIME: Time = 1_000_000;
 
 /// When a peer ran, under which keys, and how wrong its clock was.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,7 +16,15 @@ pub(crate) struct Life {
     pub(crate) names: Vec<Name>,
     pub(crate) processes: Vec<Process>,
     /// Its processes, less their pauses, up to the end of the launch.
+    pub(crate) awake: Spans,
+    /// The same until each was handed a withdrawal. From then on only promise 8 binds it.
     pub(crate) running: Spans,
+    /// The pauses in which its clocks stood still.
+    pub(crate) frozen: Spans,
+    /// When it knew of a withdrawal, or its disk did.
+    pub(crate) knows: Spans,
+    /// Its dealings with statements.
+    pub(crate) seen: Vec<(Time, Seen)>,
     /// For each wipe or rollback, the span whose writes it undid. The span ends when that was done.
     pub(crate) erasures: Vec<Span>,
     /// When the harness made its data rot.
@@ -48,9 +59,11 @@ impl Life {
     /// From the peer's part of the timeline, in a launch that lasted until `end`.
     pub(crate) fn new(peer: &Peer, events: &[(Time, Event)], release_us: u64, end: Time) -> Self {
         let mut life = Self { clock: vec![(DAWN, peer.clock_offset_us)], ..Self::default() };
-        let mut pauses: Vec<Span> = Vec::new();
+        let mut pauses: Vec<(Span, bool)> = Vec::new();
         for &(time, event) in events {
-            if let (Event::Resumed | Event::Down { .. }, Some(pause)) = (event, pauses.last_mut()) {
+            if let (Event::Resumed | Event::Down { .. }, Some((pause, _))) =
+                (event, pauses.last_mut())
+            {
                 pause.until = pause.until.min(time);
             }
             match event {
@@ -74,7 +87,8 @@ impl Life {
                 Event::RolledBack { to_us } => {
                     life.erasures.push(Span::new(since(release_us, to_us), time));
                 }
-                Event::Paused { .. } => pauses.push(Span::new(time, NEVER)),
+                Event::Paused { frozen } => pauses.push((Span::new(time, NEVER), frozen)),
+                Event::Statements { seen } => life.seen.push((time, seen)),
                 Event::Clock { error_us } => life.clock.push((time, error_us)),
                 Event::Usage { peak_rss_bytes, cpu_us } => {
                     life.peak_rss_bytes = life.peak_rss_bytes.max(Some(peak_rss_bytes));
@@ -84,9 +98,32 @@ impl Life {
             }
         }
         life.names.dedup();
-        pauses.push(Span::new(end, NEVER));
-        life.running = life.alive().minus(&pauses.into_iter().collect());
+        life.frozen = pauses.iter().filter(|&&(_, frozen)| frozen).map(|&(span, _)| span).collect();
+        let stopped = pauses.into_iter().map(|(span, _)| span).chain([Span::new(end, NEVER)]);
+        life.awake = life.alive().minus(&stopped.collect());
+        life.note_withdrawal();
         life
+    }
+
+    /// When the harness saw this.
+    pub(crate) fn times_of(&self, what: Seen) -> impl Iterator<Item = Time> + Clone + '_ {
+        self.seen.iter().filter(move |&&(_, seen)| seen == what).map(|&(time, _)| time)
+    }
+
+    /// Whether it was handed a withdrawal at one of these times, or between them.
+    pub(crate) fn has_heard(&self, from: Time, to: Time) -> bool {
+        self.times_of(Seen::Heard).any(|time| (from..=to).contains(&time))
+    }
+
+    /// A process knows from when it is told. Its disk must know a moment later, and before a receipt.
+    fn note_withdrawal(&mut self) {
+        let to_its_end = |time| Some(Span::new(time, self.process_at(time)?.span.until));
+        let told: Spans = self.times_of(Seen::Heard).filter_map(to_its_end).collect();
+        let written = (self.times_of(Seen::Heard).map(|time| (time, time + WRITE_TIME)))
+            .filter_map(|(time, by)| (self.awake.lasts_from(time) > by).then_some(by));
+        let on_disk = written.chain(self.times_of(Seen::Confirmed)).map(|time| self.keeps(time));
+        self.knows = on_disk.fold(told.clone(), |all, kept| all.or(&kept));
+        self.running = self.awake.minus(&told);
     }
 
     /// When it had a process, paused or not.

@@ -51,7 +51,8 @@ pub(crate) struct Conduct {
     pub(crate) blocks: Blocks,
     /// When it was refused or, if it is an origin, doubted its own clock.
     pub(crate) refusals: Spans,
-    /// When it was linked to each neighbour. Only origins keep these, for the vote on their clocks.
+    /// When it was linked to each neighbour. Origins keep these for the vote on their clocks, and
+    /// others only if the launch has a withdrawal.
     pub(crate) links: BTreeMap<Name, Vec<Span>>,
     pub(crate) neighbours: BTreeMap<Name, Dealings>,
     pub(crate) injections: Vec<Injection>,

@@ -86,6 +86,27 @@ pub enum Promise {
     /// Unchecked bytes stay under the declared cap.
     #[serde(rename = "6b")]
     UncheckedIsCapped,
+    /// A game is changed only on a fresh yes.
+    #[serde(rename = "8a")]
+    CommitsOnlyOnAYes,
+    /// An origin that knows of a withdrawal, or could ask one who does, says no yes.
+    #[serde(rename = "8b")]
+    YesIsTrue,
+    /// A peer that has heard of a withdrawal does nothing more with the patch.
+    #[serde(rename = "8c")]
+    HeedsAWithdrawal,
+    /// Whoever is in reach is heard out before a save or a commit, and neighbours are told.
+    #[serde(rename = "8d")]
+    HearsOut,
+    /// Only the publisher's withdrawal stops a peer.
+    #[serde(rename = "8e")]
+    StopsOnlyIfWithdrawn,
+    /// A peer that has heard of a withdrawal falls quiet.
+    #[serde(rename = "8f")]
+    FallsQuiet,
+    /// A player that reaches an origin gets its yes.
+    #[serde(rename = "8g")]
+    GetsItsYes,
 }
 
 impl fmt::Display for Promise {

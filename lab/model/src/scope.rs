@@ -22,6 +22,9 @@ pub(crate) fn check(plan: &Plan) -> Result<(), Unmodelled> {
     if plan.peers.iter().any(|peer| !plan.clock_in_bounds(peer.clock_offset_us)) {
         return refuse("wrong clocks");
     }
+    if let Some(key) = plan.simulator_keys().pop() {
+        return refuse(key);
+    }
     if plan.is_update() {
         return refuse("installs");
     }

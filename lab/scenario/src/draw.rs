@@ -30,6 +30,7 @@ impl Plan {
             links: scenario.links.clone(),
             cuts: Vec::new(),
             starvations: Vec::new(),
+            withdrawals: scenario.withdrawals.clone(),
             steps: Vec::new(),
         };
         schedule(&mut plan, &scenario.faults, &mut rng);
@@ -60,6 +61,8 @@ impl Peer {
             arrive_us: micros(first + share * (last - first)),
             changed_percent: group.changed_percent,
             linger_us: group.linger_s.map(micros),
+            commits: group.commits,
+            upload_copies: group.upload_copies,
             goal_us: group.goal_s.map(micros),
             min_mbit: group.min_mbit,
             clock_offset_us: signed_micros(group.clock_offset_s),

@@ -34,6 +34,9 @@ pub struct Scenario {
     /// What goes wrong.
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    /// Each time that the publisher takes the patch back, or somebody pretends to.
+    #[serde(default, rename = "withdrawal")]
+    pub withdrawals: Vec<Withdrawal>,
 }
 
 impl Scenario {
@@ -68,6 +71,11 @@ pub struct Group {
     pub changed_percent: Option<f64>,
     /// How long a player stays after saving; by default, to the end.
     pub linger_s: Option<f64>,
+    /// Whether players go on to change their game once they have saved, which takes a yes.
+    #[serde(default)]
+    pub commits: bool,
+    /// Players stop serving once they have sent the patch this many times over. At zero they never serve.
+    pub upload_copies: Option<f64>,
     /// Mirrors make up what the swarm would not deliver within this long of each start.
     pub goal_s: Option<f64>,
     /// Mirrors make up what the swarm falls short of this rate.
@@ -137,6 +145,21 @@ pub struct Fault {
     pub groups: Vec<String>,
     /// The group that the victims of an `unlink` cannot reach.
     pub from: Option<String>,
+}
+
+/// A withdrawal of the patch.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Withdrawal {
+    /// When it is signed.
+    pub at_s: f64,
+    /// The publisher calls this many origins, from the first on, until each has confirmed; by default, all.
+    pub origins: Option<usize>,
+    /// When it replaces the current statement on the mirrors; by default, never.
+    pub upload_s: Option<f64>,
+    /// Whether a stranger has signed it, and shows it to every peer that is running.
+    #[serde(default)]
+    pub forged: bool,
 }
 
 /// A peer's part in the launch.

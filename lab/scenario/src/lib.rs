@@ -26,6 +26,7 @@ pub use bound::{Bound, Jump};
 pub use cut::Cut;
 pub use file::{
     ArriveShape, AttackKind, Fault, FaultKind, Group, Link, Nat, PortMapping, Role, Scenario,
+    Withdrawal,
 };
 pub use fleet::{Fleet, Partition};
 pub use folder::RunFolder;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttackKind, Cut, Link, Nat, Patch, PeerIndex, Role, Scenario, Step};
+use crate::{AttackKind, Cut, Link, Nat, Patch, PeerIndex, Role, Scenario, Step, Withdrawal};
 
 /// Everything that a harness must do. Times are microseconds from release.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,9 @@ pub struct Plan {
     /// When peers are short of processor time.
     #[serde(default)]
     pub starvations: Vec<Starvation>,
+    /// As the scenario has them.
+    #[serde(default)]
+    pub withdrawals: Vec<Withdrawal>,
     /// Arrivals, faults and their undoing before the deadline, in order.
     pub steps: Vec<Step>,
 }
@@ -73,6 +76,12 @@ pub struct Peer {
     pub changed_percent: Option<f64>,
     /// How long it stays after saving; `None` is to the end.
     pub linger_us: Option<u64>,
+    /// Whether it changes its game once it has saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub commits: bool,
+    /// Its `--upload-budget`, in patches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub upload_copies: Option<f64>,
     /// Its `--deadline`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub goal_us: Option<u64>,
@@ -134,6 +143,27 @@ impl Plan {
     /// The players that must finish.
     pub fn scored(&self) -> impl Iterator<Item = PeerIndex> + '_ {
         (0..self.peers.len()).filter(|&i| self.peers[i].scored)
+    }
+
+    /// The withdrawals that the publisher has signed.
+    pub fn true_withdrawals(&self) -> impl Iterator<Item = &Withdrawal> {
+        self.withdrawals.iter().filter(|it| !it.forged)
+    }
+
+    /// When the mirrors get a withdrawal, if they do.
+    pub fn upload_us(&self) -> Option<u64> {
+        self.true_withdrawals().filter_map(|it| it.upload_s).map(crate::micros).min()
+    }
+
+    /// The keys in use that only the simulator can carry out.
+    pub fn simulator_keys(&self) -> Vec<&'static str> {
+        let any = |has: fn(&Peer) -> bool| self.peers.iter().any(has);
+        let keys = [
+            ("withdrawal", !self.withdrawals.is_empty()),
+            ("commits", any(|peer| peer.commits)),
+            ("upload_copies", any(|peer| peer.upload_copies.is_some())),
+        ];
+        keys.into_iter().filter_map(|(key, is_used)| is_used.then_some(key)).collect()
     }
 
     /// Whether a wall clock that is wrong by `error_us` must be served.

@@ -99,6 +99,11 @@ pub enum Event {
         /// That peer's key.
         culprit: Bytes32,
     },
+    /// Something that bears on a withdrawal. Only the simulator sees this.
+    Statements {
+        /// What it was.
+        seen: Seen,
+    },
     /// The harness looked at a player's output path.
     Output {
         /// Why it looked.
@@ -115,6 +120,41 @@ pub enum Event {
     },
 }
 
+/// What the simulator sees of a peer's dealings with the publisher's statements.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Seen {
+    /// This process was handed the true withdrawal: by a peer, by a mirror, or from its disk.
+    Heard,
+    /// It, an origin, gave the publisher a receipt for that.
+    Confirmed,
+    /// It has heard, and dialled somebody.
+    Dialled,
+    /// It has heard, and sent a message that is no statement and no receipt.
+    Spoke,
+    /// It was asked whether this may be done.
+    Question(Act),
+    /// It was cleared, and this was done.
+    Did(Act),
+    /// It was handed a yes.
+    Yes {
+        /// Who signed the stamp. `None` for a mirror's current statement.
+        origin: Option<PeerIndex>,
+        /// How long before that it first sent the nonce, or the request.
+        age_us: u64,
+    },
+}
+
+/// What a player does only once it is cleared to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Act {
+    /// Make the download appear.
+    Save,
+    /// Make the first change to its game.
+    Commit,
+}
+
 /// Why a process ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -129,6 +169,11 @@ pub enum Ending {
     Exited(i32),
     /// It died of this signal, which the harness did not send.
     Signalled(i32),
+}
+
+impl Ending {
+    /// How a player ends that has heard of a withdrawal.
+    pub const WITHDRAWN: Self = Self::Exited(11);
 }
 
 /// When the harness looks at an output.

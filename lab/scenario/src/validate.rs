@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use crate::{Fault, FaultKind, Group, Link, Nat, Role, Scenario};
+use crate::{Fault, FaultKind, Group, Link, Nat, Role, Scenario, Withdrawal};
 
 /// A fault that repeats more often than this is a typing mistake, and would
 /// fill memory when its repeats are expanded.
@@ -49,6 +49,9 @@ impl Scenario {
         for (i, fault) in self.faults.iter().enumerate() {
             self.check_fault(fault).map_err(at(format!("fault {} ({})", i + 1, fault.kind)))?;
         }
+        for (i, withdrawal) in self.withdrawals.iter().enumerate() {
+            self.check_withdrawal(withdrawal).map_err(at(format!("withdrawal {}", i + 1)))?;
+        }
         Ok(())
     }
 
@@ -88,6 +91,11 @@ impl Scenario {
             "changed_percent is for honest players, and must be above 0 and at most 100",
         )?;
         self.check_mirrors(group)?;
+        not_negative("upload_copies", group.upload_copies)?;
+        require(
+            is_honest_player || !(group.commits || group.upload_copies.is_some()),
+            "commits and upload_copies are for honest players",
+        )?;
         require(group.clock_offset_s.is_finite(), "clock_offset_s must be finite")?;
         not_negative("attack_from_s", group.attack_from_s)?;
         positive("attack_per_s", group.attack_per_s)?;
@@ -200,6 +208,22 @@ impl Scenario {
         )
     }
 
+    fn check_withdrawal(&self, withdrawal: &Withdrawal) -> Check {
+        let Withdrawal { at_s, origins, upload_s, forged } = *withdrawal;
+        let count = |role| self.groups.iter().filter(|g| g.role == role).map(|g| g.count).sum();
+        not_negative("at_s", at_s)?;
+        require(at_s < self.deadline_s, "at_s must be before deadline_s")?;
+        require(origins <= Some(count(Role::Origin)), "the launch has fewer origins than that")?;
+        require(
+            upload_s.is_none_or(|it| it.is_finite() && it >= at_s && count(Role::Mirror) > 0_usize),
+            "upload_s cannot be before at_s, and needs a group with role = \"mirror\"",
+        )?;
+        require(
+            !forged || (origins.is_none() && upload_s.is_none()),
+            "a forged withdrawal goes to every peer, so it takes no origins and no upload_s",
+        )
+    }
+
     fn group_named(&self, name: &str) -> Result<&Group, String> {
         self.groups.iter().find(|g| g.name == name).ok_or_else(|| {
             let names: Vec<_> = self.groups.iter().map(|g| g.name.as_str()).collect();
@@ -264,6 +288,10 @@ mod tests {
             (fault("kind = 'crash'\ngroup = 'home'\ncount = 11"), "the 10 peers"),
             (fault("kind = 'clock_step'\ngroup = 'home'"), "fault 1 (clock_step): a clock_step"),
             (fault("kind = 'unlink'\ngroup = 'home'"), "needs from"),
+            ("upload_copies = -1".into(), "upload_copies must be"),
+            ("attack = 'flood'\ncommits = true".into(), "for honest players"),
+            ("[[withdrawal]]\nat_s = 1\norigins = 2".into(), "withdrawal 1: the launch has fewer"),
+            ("[[withdrawal]]\nat_s = 1\nupload_s = 2".into(), "role = \"mirror\""),
         ] {
             let error = example(&rest).parse::<Scenario>().unwrap_err().to_string();
             assert!(error.contains(expected), "{rest}: {error}");

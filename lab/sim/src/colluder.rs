@@ -6,17 +6,8 @@
 use std::sync::{Arc, Mutex, MutexGuard, RwLockReadGuard};
 
 use patchswarm_attack::{Coven, Lore, MemoryCoven, Note};
-use patchswarm_scenario::Plan;
 
 use crate::launch::Launch;
-
-/// Up to here a launch takes minutes anyway, and attackers keep their small advantage.
-const IN_TURN_PEERS_MAX: usize = 2500;
-
-/// Whether this launch's attackers run one after another.
-pub(crate) fn take_turns(plan: &Plan) -> bool {
-    plan.peers.len() <= IN_TURN_PEERS_MAX
-}
 
 pub(crate) struct Colluder {
     all: Arc<MemoryCoven>,
@@ -26,7 +17,7 @@ pub(crate) struct Colluder {
 
 impl Colluder {
     pub(crate) fn new(launch: &Launch) -> Self {
-        let (all, tells_at_once) = (launch.coven.clone(), take_turns(&launch.plan));
+        let (all, tells_at_once) = (launch.coven.clone(), launch.attackers_take_turns());
         Self { all, tells_at_once, untold: Mutex::default() }
     }
 

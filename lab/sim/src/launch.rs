@@ -15,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::file::File;
 use crate::net::Map;
+use crate::publisher::Publisher;
 use crate::scale::Scale;
 use crate::{Options, keys};
 
@@ -30,6 +31,7 @@ pub(crate) struct Launch {
     pub(crate) patch: Vec<u8>,
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) admission: Identity,
+    pub(crate) publisher: Publisher,
     /// Each peer's first identity.
     pub(crate) identities: Vec<Identity>,
     /// The patch as a file, for colluders and for those who have left with it.
@@ -90,6 +92,7 @@ impl Launch {
             !plan.cuts.is_empty() || first.is_some_and(|host| plan.loses_all_origins(host));
         Ok(Self {
             whole_file: Arc::new(File::new(patch.clone())),
+            publisher: Publisher::new(&manifest, &publisher),
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
@@ -104,6 +107,10 @@ impl Launch {
             admission,
             identities,
         })
+    }
+
+    pub(crate) fn attackers_take_turns(&self) -> bool {
+        self.plan.peers.len() < self.options.large_from
     }
 
     pub(crate) fn share(&self, proof: &Proof) -> Arc<Proof> {

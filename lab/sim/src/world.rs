@@ -7,21 +7,22 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use patchswarm_scenario::{ORPHAN_INTERVALS, PeerIndex, Timeline};
+use patchswarm_scenario::{ORPHAN_INTERVALS, PeerIndex, Plan, Timeline};
 use patchswarm_trust::PeerSet;
 use rayon::prelude::*;
 
-use crate::colluder;
 use crate::host::{Host, Remains};
 use crate::launch::Launch;
 use crate::net::Packets;
 use crate::progress::Progress;
-use crate::time::{MICROSECOND, NEVER, Nanos, SECOND};
+use crate::time::{MICROSECOND, NEVER, Nanos, SECOND, nanos};
 
 /// With fewer hosts at work in a slice, waking other threads costs more than it saves.
 const PARALLEL_HOSTS_MIN: usize = 24;
 /// Hosts differ widely in their work, so an idle thread must always find some to take over.
 const HOSTS_PER_TASK: usize = 16;
+/// Long enough for the checker to see that servers fall quiet.
+const AFTER_A_WITHDRAWAL: Nanos = 90 * SECOND;
 const SHOW_EVERY: Nanos = SECOND / 4;
 
 struct World {
@@ -61,6 +62,7 @@ pub(crate) fn run(launch: &Arc<Launch>) -> (Timeline, Vec<Remains>) {
     let plan = &launch.plan;
     let deadline = plan.deadline_us * MICROSECOND;
     let aftermath = 2 * plan.key_interval_us * MICROSECOND + SECOND;
+    let earliest_end = deadline.min(earliest_end(plan));
     let mut world = World::new(launch);
     let (slice, mut end) = (launch.map.shortest_delay(), deadline);
     let progress = launch.options.show_progress.then(Progress::new);
@@ -83,9 +85,16 @@ pub(crate) fn run(launch: &Arc<Launch>) -> (Timeline, Vec<Remains>) {
         if world.run_slice(slice_end) {
             let all_saved = !world.waiting.contains(&true);
             end = if all_saved { deadline.min(slice_end + aftermath) } else { deadline };
-            end = end.max(orphans_end);
+            end = end.max(orphans_end).max(earliest_end);
         }
     }
+}
+
+/// A withdrawal ends every download, but those who lose their disks or come later have yet to hear of it.
+fn earliest_end(plan: &Plan) -> Nanos {
+    let made = plan.true_withdrawals().map(|it| nanos(it.upload_s.unwrap_or(it.at_s))).max();
+    let last_step = plan.steps.last().map_or(0, |step| step.at_us * MICROSECOND);
+    made.map_or(0, |made| made.max(last_step) + AFTER_A_WITHDRAWAL)
 }
 
 impl World {
@@ -116,7 +125,7 @@ impl World {
         let due = self.seats.iter_mut().zip(&self.next_at).filter(|(_, at)| **at < end);
         let mut work: Vec<_> = due.map(|(seat, _)| seat).collect();
         if self.launch.options.parallel && work.len() >= PARALLEL_HOSTS_MIN {
-            let attackers_take_turns = colluder::take_turns(&self.launch.plan);
+            let attackers_take_turns = self.launch.attackers_take_turns();
             let (mut in_turn, mut others): (Vec<_>, Vec<_>) =
                 work.iter_mut().partition(|seat| attackers_take_turns && !seat.honest);
             rayon::join(

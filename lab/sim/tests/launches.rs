@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
-use patchswarm_scenario::{Plan, RunFolder, Scenario};
+use patchswarm_scenario::{Plan, Role, RunFolder, Scenario};
 use patchswarm_sim::random::{self, Summary};
 use patchswarm_sim::{Options, simulate};
 use rayon::prelude::*;
@@ -122,9 +122,9 @@ fn busy_scenario(seed: u64) -> Scenario {
 }
 
 /// The report, and a hash of every peer's record.
-fn outcome(scenario: &Scenario, parallel: bool) -> (String, BTreeMap<String, blake3::Hash>) {
+fn outcome(scenario: &Scenario, options: Options) -> (String, BTreeMap<String, blake3::Hash>) {
     let kept = tempfile::tempdir().unwrap();
-    let options = Options { parallel, keep: Some(kept.path().into()), ..Options::default() };
+    let options = Options { keep: Some(kept.path().into()), ..options };
     let report = simulate(scenario, options).unwrap();
     assert!(report.blocks.received_bad > 0 && report.players_saved > 0);
     let folder = RunFolder::new(kept.path());
@@ -136,10 +136,35 @@ fn outcome(scenario: &Scenario, parallel: bool) -> (String, BTreeMap<String, bla
 
 #[test]
 fn a_seed_decides_the_run_on_any_number_of_threads() {
-    let alone = outcome(&busy_scenario(1), false);
+    let run =
+        |seed, parallel| outcome(&busy_scenario(seed), Options { parallel, ..Options::default() });
+    let alone = run(1, false);
     let threads = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
-    assert_eq!(alone, threads.install(|| outcome(&busy_scenario(1), true)));
-    assert_ne!(alone.1, outcome(&busy_scenario(2), false).1);
+    assert_eq!(alone, threads.install(|| run(1, true)));
+    assert_ne!(alone.1, run(2, false).1);
+}
+
+#[test]
+fn so_it_does_when_attackers_run_side_by_side() {
+    let large = Options { large_from: 0, ..Options::default() };
+    let run = |parallel| outcome(&busy_scenario(1), Options { parallel, ..large.clone() });
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
+    assert_eq!(run(false), threads.install(|| run(true)));
+}
+
+#[test]
+fn players_upload_no_more_than_the_scenario_lets_them() {
+    let players_share = |upload_copies| {
+        let mut scenario = Scenario { patch_mib: 4.0, ..load("steady.toml") }.without_attacks();
+        let players = scenario.groups.iter_mut().filter(|group| group.role == Role::Player);
+        players.for_each(|group| group.upload_copies = upload_copies);
+        let report = simulate(&scenario, Options::default()).unwrap();
+        assert!(report.held(), "{report}");
+        assert!((report.studio_share + report.players_share - 1.0).abs() < 1e-9);
+        report.players_share
+    };
+    let shares = [Some(0.0), Some(0.05), None].map(players_share);
+    assert!(shares[0] == 0.0 && (0.01..0.07).contains(&shares[1]) && shares[2] > 0.1, "{shares:?}");
 }
 
 /// Among these launches' attackers are some who forge, replay and damage signatures.

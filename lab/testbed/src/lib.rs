@@ -52,7 +52,9 @@ pub struct Programs {
 }
 
 impl Programs {
-    fn check(&self) -> Result<()> {
+    fn check(&self, plan: &Plan) -> Result<()> {
+        let keys = plan.simulator_keys().join(" or ");
+        ensure!(keys.is_empty(), "a run of real processes cannot impose {keys}; use `sim`");
         ensure!(
             self.peer.is_file(),
             "{} is missing; build both programs with `cargo build --release`",
@@ -67,7 +69,7 @@ impl Programs {
 /// Call it before starting any thread (see [`net::KernelNet::build`]). It handles
 /// Ctrl-C itself while the launch lasts.
 pub fn run(plan: &Plan, programs: &Programs, options: &Options) -> Result<WorkFolder> {
-    programs.check()?;
+    programs.check(plan)?;
     sys::raise_open_file_limit()?;
     let network = options.net.build(&plan.hosts())?;
     let folder = WorkFolder::create(options.keep.as_deref(), stage::disk_needed(plan, &*network))?;

@@ -47,7 +47,7 @@ pub enum Begin {
 ///
 /// Like [`run`](crate::run), it must be called before any thread is started.
 pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunFolder> {
-    programs.check()?;
+    programs.check(plan)?;
     sys::raise_open_file_limit()?;
     let (machines, own) = (machines_of(&share.fleet)?, share.machine);
     ensure!(own < machines.len(), "--machine must be from 0 to {}", machines.len() - 1);

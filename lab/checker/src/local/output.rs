@@ -30,6 +30,7 @@ pub(super) fn judge(case: &Case, out: &mut Findings, saves: &[Time]) {
             (case.plan.peers[case.peer].role == Role::Player, process.span.until);
         match process.ending {
             Ending::Left | Ending::Killed | Ending::RunOver => {}
+            Ending::WITHDRAWN if is_player && case.life.has_heard(process.span.from, time) => {}
             Ending::Exited(0) if is_player => {
                 if !saves.iter().any(|save| (process.span.from..=time).contains(save)) {
                     out.breach(Promise::SavedFileIsRight, time, "exited with 0 without saving");

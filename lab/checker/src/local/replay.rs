@@ -109,7 +109,9 @@ impl Replay<'_> {
             Event::Corrected { .. } => {
                 self.out.breach(Promise::WrongClockIsRefused, time, "corrected its clock unasked");
             }
-            Event::Withdrawn | Event::Cleared { .. } => {}
+            Event::Withdrawn => self.withdraw(time),
+            // Only what the harness saw it being handed counts as a yes.
+            Event::Cleared { .. } => {}
             Event::Saved { received_bytes } => self.save(time, received_bytes),
             Event::Control { sent_bytes, received_bytes } => {
                 self.out.conduct.control_sent_bytes += sent_bytes;
@@ -169,7 +171,7 @@ impl Replay<'_> {
     fn link(&mut self, time: Time, peer: PeerId) {
         self.expulsions.forbid(&mut self.out, time, peer, "let in");
         self.out.conduct.neighbour(peer).links.push(time);
-        if self.is_origin() {
+        if self.is_origin() || !self.case.plan.withdrawals.is_empty() {
             let links = self.out.conduct.links.entry(peer.into()).or_default();
             close(links, time);
             links.push(Span::new(time, NEVER));
@@ -195,6 +197,7 @@ impl Replay<'_> {
     fn ask(&mut self, time: Time, peer: PeerId, generation: u32, blocks: u8) {
         self.expulsions.forbid(&mut self.out, time, peer, "asked for blocks from");
         self.forbid_while_refused(time, "asked for blocks");
+        self.forbid_once_withdrawn(time, "asked for blocks");
         self.flow.ask(peer, generation, blocks);
     }
 
@@ -225,6 +228,7 @@ impl Replay<'_> {
     fn send(&mut self, time: Time, to: PeerId, inputs: &[Arrival], blocks: &[BlockId]) {
         self.expulsions.forbid(&mut self.out, time, to, "served");
         self.forbid_while_refused(time, "sent blocks");
+        self.forbid_once_withdrawn(time, "sent blocks");
         if self.is_origin() && self.is_long_refused(time) {
             self.out.conduct.sent_in_doubt += blocks.len() as u64;
         }
@@ -248,6 +252,22 @@ impl Replay<'_> {
     fn forbid_while_refused(&mut self, time: Time, did: &str) {
         if self.is_long_refused(time) && !self.is_origin() {
             self.out.breach(Promise::WrongClockIsRefused, time, format!("{did} while refused"));
+        }
+    }
+
+    /// A line of the very microsecond in which it heard may have come first.
+    fn forbid_once_withdrawn(&mut self, time: Time, did: &str) {
+        if self.case.life.knows.lasts_from(time - 1) > time {
+            let what = format!("{did} after it had heard of the withdrawal");
+            self.out.breach(Promise::HeedsAWithdrawal, time, what);
+        }
+    }
+
+    fn withdraw(&mut self, time: Time) {
+        let life = self.case.life;
+        if !life.process_at(time).is_some_and(|it| life.has_heard(it.span.from, time)) {
+            let what = "stopped for a withdrawal, though it had been handed no true one";
+            self.out.breach(Promise::StopsOnlyIfWithdrawn, time, what);
         }
     }
 

@@ -41,6 +41,13 @@ impl Verdicts {
         if report.clocks.peers_wrong == 0 && report.clocks.refusals == 0 {
             verdicts.untried.extend([Promise::WrongClockIsRefused, Promise::RefusalEnds]);
         }
+        if report.withdrawal.peers_heard == 0 {
+            use Promise::{FallsQuiet, HearsOut, HeedsAWithdrawal, YesIsTrue};
+            verdicts.untried.extend([YesIsTrue, HeedsAWithdrawal, HearsOut, FallsQuiet]);
+        }
+        if report.withdrawal.commits_asked == 0 {
+            verdicts.untried.extend([Promise::CommitsOnlyOnAYes, Promise::GetsItsYes]);
+        }
         verdicts
     }
 
@@ -73,7 +80,7 @@ impl Verdicts {
     }
 }
 
-const STATEMENTS: [(Promise, &str); 25] = [
+const STATEMENTS: [(Promise, &str); 32] = [
     (Promise::Record, "Each record is whole, and agrees with itself and the neighbours'."),
     (Promise::SavedFileIsRight, "A saved file has the publisher's hash."),
     (Promise::OutputIsRightOrAbsent, "The output is absent or right at all times."),
@@ -99,6 +106,13 @@ const STATEMENTS: [(Promise, &str); 25] = [
     (Promise::RightClockIsServed, "A right clock is not refused."),
     (Promise::RefusalEnds, "A refusal ends once the clock is right."),
     (Promise::UncheckedIsCapped, "Unchecked bytes stay under the declared cap."),
+    (Promise::CommitsOnlyOnAYes, "A game is changed only on a fresh yes."),
+    (Promise::YesIsTrue, "No origin says yes that knows of a withdrawal, or could ask."),
+    (Promise::HeedsAWithdrawal, "Nobody fetches, serves or saves once it has heard of one."),
+    (Promise::HearsOut, "Whoever knows of one and is in reach is heard."),
+    (Promise::StopsOnlyIfWithdrawn, "Only the publisher's withdrawal stops a peer."),
+    (Promise::FallsQuiet, "Peers fall quiet after it."),
+    (Promise::GetsItsYes, "A player that reaches an origin gets its yes."),
 ];
 
 #[cfg(test)]

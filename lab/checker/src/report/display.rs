@@ -4,7 +4,7 @@ use std::fmt::{self, Formatter};
 
 use patchswarm_scenario::timeline::Machine;
 
-use super::{Excuses, Proofs, Report};
+use super::{Excuses, Proofs, Report, Withdrawal};
 
 /// The JSON report has the rest.
 const VIOLATIONS_SHOWN: usize = 10;
@@ -68,6 +68,14 @@ impl Report {
             self.injectors_expelled, self.injectors, self.expel_max_intervals, self.honest_expelled
         )?;
         self.proofs.write(f)?;
+        if let Withdrawal { peers_heard: peers @ 1.., saves_unaware, commits_unaware, .. } =
+            self.withdrawal
+        {
+            writeln!(
+                f,
+                "  withdrawn  {peers} peers heard; {saves_unaware} saves and {commits_unaware} commits came before that"
+            )?;
+        }
         let excuses = self.expulsion_excuses.in_words();
         if !excuses.is_empty() {
             writeln!(f, "  excused    {}", excuses.join(", "))?;

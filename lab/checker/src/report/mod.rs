@@ -15,7 +15,9 @@ use patchswarm_scenario::{AttackKind, Bound, Jump, Plan, Role};
 use patchswarm_trust::Manifest;
 use serde::Serialize;
 
-pub use crate::figures::{Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs};
+pub use crate::figures::{
+    Attack, Bans, Blocks, Clocks, Excuses, Injector, LatePair, Proofs, Withdrawal,
+};
 pub use excused::Excused;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
@@ -24,7 +26,7 @@ pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
 use crate::summary::Keys;
-use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs};
+use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs, withdrawal};
 use crate::violation::Breaches;
 use crate::{Summary, Violation};
 
@@ -110,6 +112,8 @@ pub struct Report {
     pub expulsion_excuses: Excuses,
     /// Links that honest peers ended for a fault, by the fault.
     pub link_faults: BTreeMap<String, Bans>,
+    /// What came of a withdrawal, and of the questions before commits.
+    pub withdrawal: Withdrawal,
     /// Wrong clocks and refusals.
     pub clocks: Clocks,
     /// What each attack did, as honest peers recorded it.
@@ -163,6 +167,7 @@ impl Report {
             key_margin_min_s: keys::judge(manifest, &all_keys, time_error, out).map(seconds),
             expulsion_excuses,
             link_faults: tally::link_faults(swarm),
+            withdrawal: withdrawal::judge(swarm, out),
             clocks: clocks::judge(swarm, out),
             attacks: tally::attacks(swarm, &injectors),
             origins: origins::loads(swarm),

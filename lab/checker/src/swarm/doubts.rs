@@ -126,7 +126,10 @@ impl Poll<'_> {
             return Voter::unknown(linked.clone(), &linked);
         };
         let (planned, life) = (&self.swarm.plan.peers[index], &self.swarm.peers[&index].life);
-        let audible = life.running.and(&self.life.running).minus(&self.cuts(index));
+        let audible = life
+            .running
+            .and(&self.life.running)
+            .minus(&self.swarm.cuts_between(self.origin, index));
         // The time by which a word that is newer than `from` has surely come.
         let heard = |from: Time, wait: Time| {
             let long_enough = audible.within(Span::new(from, NEVER)).find(|s| s.len() >= wait);
@@ -169,12 +172,5 @@ impl Poll<'_> {
             }
         }
         voter
-    }
-
-    /// When a cut lay between the origin and this neighbour.
-    fn cuts(&self, neighbour: PeerIndex) -> Spans {
-        let cuts = self.swarm.plan.cuts.iter();
-        let between = cuts.filter(|cut| cut.separates(self.origin, neighbour));
-        between.map(super::network::cut_span).collect()
     }
 }

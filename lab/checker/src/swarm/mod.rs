@@ -11,12 +11,13 @@ pub(crate) mod keys;
 mod network;
 pub(crate) mod proofs;
 mod reach;
+pub(crate) mod withdrawal;
 
 use std::collections::{BTreeMap, HashMap};
 
 use patchswarm_scenario::{Attack, Peer, PeerIndex, Plan, Role};
 
-use crate::spans::{Spans, Time, seconds};
+use crate::spans::{NEVER, Spans, Time, seconds};
 use crate::summary::{Conduct, Expulsion, Name, PeerSummary};
 use crate::violation::Breaches;
 use crate::{Promise, Summary, parallel};
@@ -32,6 +33,8 @@ pub(crate) struct Swarm<'a> {
     /// Those of them that are honest.
     honest: Vec<(PeerIndex, &'a PeerSummary)>,
     owners: HashMap<Name, PeerIndex>,
+    /// When any honest peer first heard of a withdrawal.
+    first_heard: Time,
     /// For each peer of the plan, when it was running, honest and unrefused.
     present: Vec<Spans>,
     reach: Reach,
@@ -73,9 +76,20 @@ impl<'a> Swarm<'a> {
                 _ => peer.life.running.minus(&peer.conduct.refusals),
             };
         }
+        let first_heard = honest.iter().map(|(_, it)| it.life.knows.start()).min().unwrap_or(NEVER);
         let (reach, (allowed, findable)) = (Reach::new(plan, &present), Default::default());
-        let mut swarm =
-            Self { plan, end, peers, honest, owners, present, reach, allowed, findable };
+        let mut swarm = Self {
+            plan,
+            end,
+            peers,
+            honest,
+            owners,
+            first_heard,
+            present,
+            reach,
+            allowed,
+            findable,
+        };
         (swarm.allowed, swarm.findable) = Islands::of(&swarm);
         swarm
     }
@@ -116,22 +130,28 @@ impl<'a> Swarm<'a> {
         }
     }
 
-    /// Promise 5a, and that no honest peer's machine has left it out.
+    /// Promise 5a, and that no honest peer's machine has left it out. Nobody must finish a withdrawn patch.
     pub(crate) fn judge_finishing(&self, out: &mut Breaches) {
         let deadline = self.plan.deadline_us as Time;
+        let is_withdrawn = self.first_heard != NEVER;
         for (index, planned) in self.plan.peers.iter().enumerate() {
             let (conduct, arrival) = (self.conduct(index), planned.arrive_us as Time);
             if planned.honest() && conduct.is_none() && arrival + self.key_interval() < self.end {
                 out.add(Promise::Record, index, arrival, "no timeline has it starting".into());
             }
             let what = match conduct.and_then(|conduct| conduct.saved) {
-                _ if !planned.scored => continue,
+                _ if !planned.scored || is_withdrawn => continue,
                 Some(saved) if saved <= deadline => continue,
                 Some(saved) => format!("saved at {} s, after the deadline", seconds(saved)),
                 None => "never saved the patch".into(),
             };
             out.add(Promise::Finishes, index, deadline.min(self.end), what);
         }
+    }
+
+    /// When a cut lay between these two hosts.
+    fn cuts_between(&self, a: PeerIndex, b: PeerIndex) -> Spans {
+        self.plan.cuts.iter().filter(|cut| cut.separates(a, b)).map(network::cut_span).collect()
     }
 
     fn key_interval(&self) -> Time {

@@ -13,6 +13,7 @@ mod launch;
 mod output;
 mod story;
 mod suspensions;
+mod withdrawals;
 
 use launch::{ANN, Launch};
 use patchswarm_protocol::Event;
@@ -29,6 +30,7 @@ fn the_clean_launch_keeps_every_promise_and_its_figures_are_right() {
     assert_eq!((report.bad_blocks_received, report.bad_blocks_forwarded), (1, 0));
     assert_eq!((report.injectors, report.injectors_expelled, report.honest_expelled), (1, 1, 0));
     assert_eq!((report.mac_gate_share, report.partial_recode_share), (0.75, 1.0));
+    assert_eq!((report.studio_share, report.players_share), (0.75, 0.25));
     assert!((report.overhead - 0.25).abs() < 1e-3);
     assert_eq!(report.key_margin_min_s, Some(0.8));
 
@@ -41,6 +43,15 @@ fn the_clean_launch_keeps_every_promise_and_its_figures_are_right() {
     assert_eq!((attack.identities, attack.bad_blocks, attack.wasted_bytes), (1, 1, 64));
     assert_eq!(report.link_faults["failed_check"].attackers, 1);
     assert!(report.to_string().ends_with("Every promise held."));
+}
+
+#[test]
+fn a_block_crosses_sites_if_its_sender_is_at_another() {
+    let mut launch = Launch::clean();
+    assert_eq!(launch.report().cross_site_share, 0.0);
+    // Ann has two blocks from the origin, and Bob has one of hers and one of the seeder's.
+    launch.plan.peers[ANN].site = "far".into();
+    assert_eq!(launch.report().cross_site_share, 0.75);
 }
 
 #[test]

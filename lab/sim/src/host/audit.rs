@@ -82,7 +82,7 @@ impl Host {
         !orphans.is_empty()
     }
 
-    fn give(&mut self, inputs: Vec<Input>) {
+    pub(super) fn give(&mut self, inputs: Vec<Input>) {
         let Some(mut process) = self.process.take() else { return };
         process.net.inputs.extend(inputs);
         self.feed(process);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_protocol::Memo;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_trust::{LogPages, PeerId, Proof, Register, Ticket};
+use patchswarm_trust::{LogPages, Manifest, PeerId, Proof, Register, Ticket};
 
 use crate::time::Nanos;
 
@@ -16,6 +16,11 @@ pub(super) struct State {
     pub(super) begun: Option<Nanos>,
     /// Whether the copy is at the output path.
     pub(super) saved: bool,
+    /// Whether the game has been changed.
+    pub(super) committed: bool,
+    /// With the statements that it has kept, if it has kept any.
+    pub(super) manifest: Option<Arc<Manifest>>,
+    pub(super) uploaded_bytes: u64,
     pub(super) proofs: BTreeMap<PeerId, Arc<Proof>>,
     logs: LogPages,
     /// All but the logs.
@@ -26,10 +31,27 @@ pub(super) struct State {
 }
 
 impl State {
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.manifest.as_ref().is_some_and(|it| it.withdrawal().is_some())
+    }
+
     pub(super) fn empty(register: &Register) -> Self {
         let (begun, saved, proofs, memos, contacts, unproven_contacts, ticket) = Default::default();
+        let (committed, manifest, uploaded_bytes) = Default::default();
         let logs = LogPages::new(register);
-        Self { begun, saved, proofs, logs, memos, contacts, unproven_contacts, ticket }
+        Self {
+            begun,
+            saved,
+            committed,
+            manifest,
+            uploaded_bytes,
+            proofs,
+            logs,
+            memos,
+            contacts,
+            unproven_contacts,
+            ticket,
+        }
     }
 
     /// The parts of a log are joined into pages, which peers share.

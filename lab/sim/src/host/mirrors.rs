@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use patchswarm_mirror::{Action, Fetch, Goal, Planner, View};
+use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::{Input, Node, Time};
 use patchswarm_scenario::{AttackKind, PeerIndex, Plan};
 use patchswarm_trust::Generation;
@@ -86,6 +87,7 @@ impl Mirrors {
             let (layout, index) = (launch.scale.small, fetch.generation);
             let bytes = &launch.patch[layout.offset(index) as usize..][..layout.file_len(index)];
             let generation = Generation::check(&launch.manifest, index, bytes.into());
+            inputs.extend(is_good.then(|| Input::Statements(Heard::Used(fetch.url.clone()))));
             inputs.extend(generation.filter(|_| is_good).map(Input::Import));
         }
         inputs

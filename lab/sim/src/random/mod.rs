@@ -6,6 +6,7 @@ mod fair;
 mod faults;
 mod summary;
 mod swarm;
+mod withdrawals;
 
 use std::ops::Range;
 
@@ -63,6 +64,11 @@ pub struct Variant {
     /// With --random, draw only launches that end with several wrong origins, or no right one
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     wrong_origins: bool,
+    // Gains promise 8. Off because a withdrawal cuts a launch short. Turn it on after changing
+    // `protocol::statements`. See journal/simulating-withdrawals.md.
+    /// With --random, add withdrawals, true and forged, and players who change their games
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    withdrawals: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -78,6 +84,11 @@ pub fn scenario_with_rotting_carriers(seed: u64) -> Scenario {
 /// The scenario that belongs to `seed` with `--wrong-origins`.
 pub fn scenario_with_wrong_origins(seed: u64) -> Scenario {
     Variant { wrong_origins: true, ..Variant::default() }.scenario(seed)
+}
+
+/// The scenario that belongs to `seed` with `--withdrawals`.
+pub fn scenario_with_withdrawals(seed: u64) -> Scenario {
+    Variant { withdrawals: true, ..Variant::default() }.scenario(seed)
 }
 
 /// The scenario that belongs to `seed` with every attack and `--rotting-carriers`.
@@ -105,6 +116,9 @@ impl Variant {
                 }
                 if self.mirrors {
                     add_mirrors(&mut dice, &mut scenario, busy_s);
+                }
+                if self.withdrawals {
+                    withdrawals::add(&mut scenario, busy_s);
                 }
                 return scenario;
             }
@@ -136,6 +150,7 @@ impl Variant {
         line.extend(self.mirrors.then_some(" --mirrors"));
         line.extend(self.rotting_carriers.then_some(" --rotting-carriers"));
         line.extend(self.wrong_origins.then_some(" --wrong-origins"));
+        line.extend(self.withdrawals.then_some(" --withdrawals"));
         line
     }
 }

@@ -75,6 +75,12 @@ impl Summary {
             ("suspensions_lapsed", report.proofs.lapses),
             ("last_copy_erased", report.proofs.last_copy_erased),
             ("honest_expelled", report.honest_expelled as u64),
+            ("heard_of_withdrawal", report.withdrawal.peers_heard),
+            ("commits", report.withdrawal.commits),
+            ("commits_by_mirror", report.withdrawal.commits_by_mirror),
+            ("commits_unaware", report.withdrawal.commits_unaware),
+            ("saves_unaware", report.withdrawal.saves_unaware),
+            ("yes_of_a_lone_origin", report.withdrawal.excused_nobody_to_ask),
         ];
         let attacks = scenario.groups.iter().filter_map(|group| group.attack);
         let excused = report.excused();

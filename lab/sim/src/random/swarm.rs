@@ -55,6 +55,7 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         groups: Vec::new(),
         links: Vec::new(),
         faults: Vec::new(),
+        withdrawals: Vec::new(),
     };
     let busy_s = patch_bytes as f64 * 8e-6 / up_mbit_min / 2.0 + 3.0 * key_interval_s;
     let sites = &SITES[..dice.count(1, SITES.len())];
@@ -85,6 +86,8 @@ pub(super) fn plain_group(
         arrive_shape: ArriveShape::Uniform,
         changed_percent: None,
         linger_s: None,
+        commits: false,
+        upload_copies: None,
         goal_s: None,
         min_mbit: None,
         clock_offset_s: 0.0,

@@ -56,6 +56,7 @@ pub(super) fn scenario(seed: u64) -> Scenario {
         groups: Vec::new(),
         links: Vec::new(),
         faults: Vec::new(),
+        withdrawals: Vec::new(),
     };
     let regions = &REGIONS[..dice.pick(&[1, 2, 2, 3, 3])];
     let wait_s = patch_mbit / (scale * SUPPLY_MBIT);

@@ -1,0 +1,154 @@
+//! The runtime's part in the publisher's statements: the disk, the web, and the questions that go
+//! before a save and a commit.
+
+use std::sync::Arc;
+
+use patchswarm_protocol::Input;
+use patchswarm_protocol::statements::{self, Answer, Heard, Order, Place};
+use patchswarm_scenario::AttackKind;
+use patchswarm_scenario::timeline::{Act, Ending, Seen};
+use patchswarm_trust::{Manifest, Statement};
+use rand::RngExt;
+
+use super::Host;
+use super::process::Process;
+use super::withdrawals::Watch;
+use crate::time::{Agenda, MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND};
+
+/// How long a statement takes to be synced.
+const SYNC_TIME: std::ops::Range<Nanos> = 5 * MILLISECOND..300 * MILLISECOND;
+/// From a save to the question before the commit.
+const UNPACK_TIME: std::ops::Range<Nanos> = 0..4 * SECOND;
+/// A request that gets no answer fails after this long.
+const FETCH_MAX: Nanos = 3 * SECOND;
+/// A connection, TLS and the request.
+const FETCH_ROUND_TRIPS: f64 = 3.0;
+
+pub(super) struct Statements {
+    agenda: Agenda<Due>,
+    /// What waits for the machine to clear it.
+    question: Option<Act>,
+    /// Set when the process is to end.
+    pub(super) ending: Option<Ending>,
+    pub(super) watch: Watch,
+}
+
+enum Due {
+    Synced(Manifest),
+    /// The answer to a request of this time.
+    Fetched(Place, Box<Answer>, Nanos),
+    Unpacked,
+}
+
+impl Default for Statements {
+    fn default() -> Self {
+        Self { agenda: Agenda::new(), question: None, ending: None, watch: Watch::default() }
+    }
+}
+
+impl Statements {
+    pub(super) fn next_at(&self) -> Nanos {
+        self.agenda.next_at()
+    }
+
+    pub(super) fn forget_save(&mut self) {
+        self.question.take_if(|act| *act == Act::Save);
+    }
+}
+
+impl Host {
+    pub(super) fn ask(&mut self, process: &mut Process, act: Act) {
+        self.see(Seen::Question(act));
+        process.statements.question = Some(act);
+        let act = if act == Act::Save { statements::Act::Save } else { statements::Act::Commit };
+        process.net.inputs.push_back(Input::Statements(Heard::Question(act)));
+    }
+
+    pub(super) fn unpack(&mut self, process: &mut Process) {
+        process.statements.agenda.add(self.now + self.rng.random_range(UNPACK_TIME), Due::Unpacked);
+    }
+
+    pub(super) fn obey_order(&mut self, process: &mut Process, order: Order) {
+        let Statements { agenda, question, ending, .. } = &mut process.statements;
+        match order {
+            Order::Fetch(place) => {
+                let (time, answer) = self.fetch(&place);
+                agenda.add(self.now + time, Due::Fetched(place, Box::new(answer), self.now));
+            }
+            Order::LookUp(origin) => {
+                let (map, index) =
+                    (&self.launch.map, self.launch.manifest.origin_index(&origin.key));
+                let found = Vec::from_iter(index.map(|it| map.address(map.origin_host(it))));
+                process.net.inputs.push_back(Input::Statements(Heard::Addresses(origin, found)));
+            }
+            Order::Keep(manifest) => {
+                agenda.add(self.now + self.rng.random_range(SYNC_TIME), Due::Synced(manifest));
+            }
+            Order::Cleared(_) => match question.take() {
+                Some(Act::Save) => self.end_save(process),
+                Some(Act::Commit) => {
+                    self.state.committed = true;
+                    self.see(Seen::Did(Act::Commit));
+                    self.linger(process);
+                }
+                None => {}
+            },
+            Order::Leave if self.peer().honest() => *ending = Some(Ending::WITHDRAWN),
+            Order::Halt(_) => *ending = Some(Ending::Exited(1)),
+            // A player that lingers stays until it has passed the withdrawal on.
+            Order::Changed(manifest) if manifest.withdrawal().is_some() => process.exit_at = NEVER,
+            Order::Changed(_)
+            | Order::Withdrawn
+            | Order::Leave
+            | Order::Unconfirmed(_)
+            | Order::Exchanged(_) => {}
+        }
+    }
+
+    pub(super) fn step_statements(&mut self, process: &mut Process) {
+        let heard = match process.statements.agenda.pop().map(|(_, due)| due) {
+            Some(Due::Synced(manifest)) => {
+                self.state.manifest = Some(Arc::new(manifest.clone()));
+                Heard::Kept(manifest)
+            }
+            Some(Due::Fetched(place, answer, asked_at)) => {
+                if *answer == file_of(&self.launch.publisher.current) {
+                    self.see(Seen::Yes {
+                        origin: None,
+                        age_us: self.now / MICROSECOND - asked_at / MICROSECOND,
+                    });
+                } else if *answer == file_of(&self.launch.publisher.withdrawal) {
+                    self.note_heard(process);
+                }
+                Heard::Answer(place, *answer)
+            }
+            Some(Due::Unpacked) => return self.ask(process, Act::Commit),
+            None => return,
+        };
+        process.net.inputs.push_back(Input::Statements(heard));
+    }
+
+    /// How long a request takes, and what it brings. A corrupt mirror has a page for every URL.
+    fn fetch(&self, place: &Place) -> (Nanos, Answer) {
+        let (plan, urls) = (&self.launch.plan, &self.launch.manifest.terms().mirrors);
+        let is_it = |url: &String| matches!(place, Place::Mirror(it) if it == url);
+        let index = urls.iter().position(is_it).expect("peers are given no other place");
+        let mirror = &plan.mirrors[index];
+        let rtt_ms = plan.link_between(&self.peer().site, &mirror.site).map_or(0.0, |it| it.rtt_ms);
+        let time = (FETCH_ROUND_TRIPS * rtt_ms.max(2.0) * MILLISECOND as f64) as Nanos;
+        let read_us = (self.now + time) / MICROSECOND;
+        let is_withdrawn = plan.upload_us().is_some_and(|at_us| at_us <= read_us);
+        let answer = match mirror.attack.map(|attack| attack.kind) {
+            _ if !plan.uncut(self.index, plan.peers.len() + index, read_us) => Answer::Silent,
+            Some(AttackKind::Withhold) => Answer::Silent,
+            Some(_) => Answer::Refused,
+            None if is_withdrawn => file_of(&self.launch.publisher.withdrawal),
+            None => file_of(&self.launch.publisher.current),
+        };
+        (if answer == Answer::Silent { FETCH_MAX } else { time }, answer)
+    }
+}
+
+fn file_of(statement: &Statement) -> Answer {
+    Answer::File { bytes: Statement::to_file([statement]), servers: Vec::new(), path: None }
+}

@@ -1,0 +1,167 @@
+//! Brings the plan's withdrawals to a peer, and writes down for the checker what goes into its
+//! process and what comes out.
+
+use std::collections::BTreeMap;
+
+use patchswarm_protocol::statements::{Answer, Heard};
+use patchswarm_protocol::wire::{Message, StampReply};
+use patchswarm_protocol::{Input, LinkId, Output};
+use patchswarm_scenario::timeline::{Event, Seen};
+use patchswarm_scenario::{PeerIndex, Plan, Role};
+use patchswarm_trust::Digest;
+
+use super::Host;
+use super::process::Process;
+use crate::time::{Agenda, MICROSECOND, Nanos, SECOND, nanos};
+
+/// The publisher hangs up after this long, and calls again unless it has its receipt.
+const CALL_TIME: Nanos = SECOND;
+
+/// The calls that a host is to get from the publisher, and from forgers.
+pub(super) struct Visits {
+    agenda: Agenda<Visit>,
+    /// The publisher's, while it waits for a receipt.
+    link: Option<LinkId>,
+    has_confirmed: bool,
+    /// Whether the checker needs to hear of all this.
+    is_watched: bool,
+}
+
+enum Visit {
+    Forger,
+    /// Says whether the publisher is trying again.
+    Publisher(bool),
+}
+
+/// What has been seen of one process.
+#[derive(Default)]
+pub(super) struct Watch {
+    has_heard: bool,
+    /// When each of its seals was first sent.
+    seals: BTreeMap<Digest, Nanos>,
+}
+
+impl Visits {
+    pub(super) fn new(plan: &Plan, host: PeerIndex) -> Self {
+        let (mut agenda, peer) = (Agenda::new(), &plan.peers[host]);
+        let place = || plan.origins().position(|origin| origin == host);
+        for withdrawal in &plan.withdrawals {
+            let is_told = || {
+                peer.role == Role::Origin && withdrawal.origins.is_none_or(|it| place() < Some(it))
+            };
+            match withdrawal.forged {
+                true => agenda.add(nanos(withdrawal.at_s), Visit::Forger),
+                false if is_told() => agenda.add(nanos(withdrawal.at_s), Visit::Publisher(false)),
+                false => {}
+            }
+        }
+        let is_watched = peer.honest() && (peer.commits || !plan.withdrawals.is_empty());
+        Self { agenda, link: None, has_confirmed: false, is_watched }
+    }
+
+    pub(super) fn next_at(&self) -> Nanos {
+        self.agenda.next_at()
+    }
+}
+
+impl Host {
+    /// Like a challenge, the call meets nothing on its way.
+    pub(super) fn visit(&mut self) {
+        let Some((_, visit)) = self.visits.agenda.pop() else { return };
+        let publisher = &self.launch.publisher;
+        // The network never gives out a number this high, and no challenge has it.
+        let (link, peer) = (LinkId(u64::MAX / 2 - self.now), publisher.stranger.id());
+        let call = |statement| {
+            let linked = Input::Linked { link, peer, seen_at: None, dialled: false };
+            [linked, Input::Message(link, Message::Statement(Box::new(statement)))]
+        };
+        let is_running = self.process.as_ref().is_some_and(|process| process.halt.is_none());
+        let mut inputs = Vec::new();
+        match visit {
+            Visit::Forger => inputs
+                .extend(call(publisher.forgery.clone()).into_iter().chain([Input::Closed(link)])),
+            Visit::Publisher(is_again) => {
+                inputs.extend(self.visits.link.take().map(Input::Closed));
+                self.visits.has_confirmed &= is_again;
+                if !self.visits.has_confirmed {
+                    self.visits.agenda.add(self.now + CALL_TIME, Visit::Publisher(true));
+                    self.visits.link = is_running.then_some(link);
+                    inputs.extend(
+                        call(publisher.withdrawal.clone()).into_iter().filter(|_| is_running),
+                    );
+                }
+            }
+        }
+        match &mut self.process {
+            Some(_) if is_running => self.give(inputs),
+            Some(halted) => halted.net.inputs.extend(inputs),
+            None => {}
+        }
+    }
+
+    /// An attacker that has turned wants the patch installed, so it passes on no withdrawal and goes
+    /// on serving.
+    pub(super) fn hides(&self, input: &Input) -> bool {
+        matches!(
+            input,
+            Input::Message(_, Message::Statement(_))
+                | Input::Statements(Heard::Answer(_, Answer::File { .. }))
+        ) && self.peer().attack.is_some_and(|attack| attack.from_us * MICROSECOND <= self.now)
+    }
+
+    pub(super) fn see(&mut self, seen: Seen) {
+        if self.visits.is_watched {
+            self.witness(Event::Statements { seen });
+        }
+    }
+
+    pub(super) fn note_heard(&mut self, process: &mut Process) {
+        if !std::mem::replace(&mut process.statements.watch.has_heard, true) {
+            self.see(Seen::Heard);
+        }
+    }
+
+    pub(super) fn watch_input(&mut self, process: &mut Process, input: &Input) {
+        match input {
+            _ if !self.visits.is_watched => {}
+            Input::Message(_, Message::Statement(it))
+                if **it == self.launch.publisher.withdrawal =>
+            {
+                self.note_heard(process);
+            }
+            Input::Message(_, Message::Stamp(reply)) => self.watch_stamp(process, reply),
+            _ => {}
+        }
+    }
+
+    /// A stamp is a yes if it speaks for its own origin.
+    fn watch_stamp(&mut self, process: &Process, StampReply { seal, path, stamp }: &StampReply) {
+        if let Some(sent_at) = process.statements.watch.seals.get(seal)
+            && stamp.verify(&self.launch.manifest, seal, path).is_ok()
+            && stamp.speaks_for >> stamp.chain.origin & 1 == 1
+        {
+            let origin = Some(self.launch.map.origin_host(stamp.chain.origin));
+            self.see(Seen::Yes { origin, age_us: self.now / MICROSECOND - sent_at / MICROSECOND });
+        }
+    }
+
+    pub(super) fn watch_output(&mut self, process: &mut Process, output: &Output) {
+        let Watch { has_heard, seals } = &mut process.statements.watch;
+        match output {
+            _ if !self.visits.is_watched => {}
+            Output::Send(link, Message::Receipt) if self.visits.link == Some(*link) => {
+                self.visits.has_confirmed = true;
+                self.see(Seen::Confirmed);
+            }
+            Output::Send(_, Message::Statement(_) | Message::Receipt) => {}
+            Output::Send(..) | Output::SendProof(..) | Output::SendUrgentProof(..)
+                if *has_heard =>
+            {
+                self.see(Seen::Spoke);
+            }
+            Output::Dial(..) | Output::DialOrigin(_) if *has_heard => self.see(Seen::Dialled),
+            Output::Send(_, Message::Seal(seal)) => _ = seals.entry(*seal).or_insert(self.now),
+            _ => {}
+        }
+    }
+}
