@@ -36,13 +36,6 @@ pub struct LogPart {
     pub signature: Signature,
 }
 
-/// A page as far as it had been filled, and the signature that covers that much.
-#[derive(PartialEq)]
-pub(crate) struct SignedPage {
-    pub(crate) culprits: Box<[PeerId]>,
-    pub(crate) signature: Signature,
-}
-
 impl LogPart {
     /// Signs `culprits` as the entries from position `from` on. `earlier` is the page up to there.
     pub fn issue(

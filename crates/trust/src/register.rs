@@ -10,20 +10,26 @@ use std::sync::{Arc, Weak};
 use fixedbitset::FixedBitSet;
 use papaya::HashMap;
 
-use crate::log::SignedPage;
 use crate::{PeerId, Signature};
 
 /// Names and pages of logs, each kept once. Clones share them.
 #[derive(Clone, Default)]
 pub struct Register(Arc<Tables>);
 
-/// A node's threads read these far more often than they write, so reading takes no lock.
+/// A simulation's threads read these far more often than they write, so reading takes no lock.
 #[derive(Default)]
 struct Tables {
     numbers: HashMap<PeerId, u32>,
     names: HashMap<u32, PeerId>,
     issued: AtomicU32,
     pages: HashMap<Signature, Weak<SignedPage>>,
+}
+
+/// A page of a log as far as it had been filled, and the signature that covers that much.
+#[derive(PartialEq)]
+pub(crate) struct SignedPage {
+    pub(crate) culprits: Box<[PeerId]>,
+    pub(crate) signature: Signature,
 }
 
 impl Register {

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{LOG_PAGE_LEN, LogId, LogPart, SignedPage};
+use super::{LOG_PAGE_LEN, LogId, LogPart};
+use crate::register::SignedPage;
 use crate::{PeerId, Register};
 
 /// The pages that somebody has of any log. It verifies nothing.
