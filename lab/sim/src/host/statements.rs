@@ -7,13 +7,13 @@ use patchswarm_protocol::Input;
 use patchswarm_protocol::statements::{self, Answer, Heard, Order, Place};
 use patchswarm_scenario::AttackKind;
 use patchswarm_scenario::timeline::{Act, Ending, Seen};
-use patchswarm_trust::{Manifest, Statement};
+use patchswarm_trust::Statement;
 use rand::RngExt;
 
 use super::Host;
+use super::pending::{Due, Statements};
 use super::process::Process;
-use super::withdrawals::Watch;
-use crate::time::{Agenda, MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND};
+use crate::time::{MICROSECOND, MILLISECOND, NEVER, Nanos, SECOND};
 
 /// How long a statement takes to be synced.
 const SYNC_TIME: std::ops::Range<Nanos> = 5 * MILLISECOND..300 * MILLISECOND;
@@ -23,38 +23,6 @@ const UNPACK_TIME: std::ops::Range<Nanos> = 0..4 * SECOND;
 const FETCH_MAX: Nanos = 3 * SECOND;
 /// A connection, TLS and the request.
 const FETCH_ROUND_TRIPS: f64 = 3.0;
-
-pub(super) struct Statements {
-    agenda: Agenda<Due>,
-    /// What waits for the machine to clear it.
-    question: Option<Act>,
-    /// Set when the process is to end.
-    pub(super) ending: Option<Ending>,
-    pub(super) watch: Watch,
-}
-
-enum Due {
-    Synced(Manifest),
-    /// The answer to a request of this time.
-    Fetched(Place, Box<Answer>, Nanos),
-    Unpacked,
-}
-
-impl Default for Statements {
-    fn default() -> Self {
-        Self { agenda: Agenda::new(), question: None, ending: None, watch: Watch::default() }
-    }
-}
-
-impl Statements {
-    pub(super) fn next_at(&self) -> Nanos {
-        self.agenda.next_at()
-    }
-
-    pub(super) fn forget_save(&mut self) {
-        self.question.take_if(|act| *act == Act::Save);
-    }
-}
 
 impl Host {
     pub(super) fn ask(&mut self, process: &mut Process, act: Act) {

@@ -1,16 +1,14 @@
 //! Brings the plan's withdrawals to a peer, and writes down for the checker what goes into its
 //! process and what comes out.
 
-use std::collections::BTreeMap;
-
 use patchswarm_protocol::statements::{Answer, Heard};
 use patchswarm_protocol::wire::{Message, StampReply};
 use patchswarm_protocol::{Input, LinkId, Output};
 use patchswarm_scenario::timeline::{Event, Seen};
 use patchswarm_scenario::{PeerIndex, Plan, Role};
-use patchswarm_trust::Digest;
 
 use super::Host;
+use super::pending::Watch;
 use super::process::Process;
 use crate::time::{Agenda, MICROSECOND, Nanos, SECOND, nanos};
 
@@ -31,14 +29,6 @@ enum Visit {
     Forger,
     /// Says whether the publisher is trying again.
     Publisher(bool),
-}
-
-/// What has been seen of one process.
-#[derive(Default)]
-pub(super) struct Watch {
-    has_heard: bool,
-    /// When each of its seals was first sent.
-    seals: BTreeMap<Digest, Nanos>,
 }
 
 impl Visits {
