@@ -28,7 +28,6 @@ pub enum Step {
     /// The victim sends so many packets of a lane.
     Turn(u8, u8),
     Wait(u16),
-    ChangePath(u16, u16),
     HasMemory(bool),
     StopReceiving,
 }
@@ -78,10 +77,6 @@ pub fn run(steps: Vec<Step>) {
             }
             Step::Turn(number, packets) => take_turn(&mut victim, lane(number), packets, now),
             Step::Wait(ms) => now += Duration::from_millis(ms.into()) / 16,
-            Step::ChangePath(ms, size) => {
-                let round_trip = Duration::from_millis(ms.into());
-                victim.change_path(PathFacts { round_trip, packet_max: size.into() }, now);
-            }
             Step::HasMemory(has_memory) => victim.set_has_memory(has_memory),
             Step::StopReceiving => victim.stop_receiving(),
         }

@@ -2,9 +2,9 @@
 
 pub mod channel;
 pub mod formats;
+pub mod handshake;
 pub mod node;
 pub mod proof;
-pub mod quic;
 pub mod release;
 #[path = "../../crates/protocol/tests/rules/rig/mod.rs"]
 #[allow(dead_code, reason = "the rules' tests use the rest")]

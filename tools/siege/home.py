@@ -11,7 +11,7 @@ from random import Random
 
 from nacl.signing import SigningKey
 
-from wire import CONFIRMS, FROM_RELAY, PONG, answer, frame, mutate, read_head
+from wire import PING, SWITCHING, call, frame, mutate, read_head
 from world import GATEWAY, OUTSIDE
 
 FALSE_SEEDER, ACCOMPLICE, DEVICE = (GATEWAY, 7402), (OUTSIDE, 7403), "10.0.1.77"
@@ -42,34 +42,33 @@ def calls_offered_by_a_false_seeder():
                     yield 1
 
 
-def answers_of_a_hostile_relay(listener, player):
+def answers_of_a_hostile_relay(listener, player, owner):
     """Every other connection is whole enough for the player to call again at once."""
-    rng, probe = Random(), b"\0\x0b\x04" + bytes(8) + player[:8]
+    rng, probe = Random(), b"\x0b\x04" + bytes(8) + player[:8]
 
     def new_senders():
         for _ in range(50):
-            yield b"".join(frame(FROM_RELAY + bytes(SigningKey.generate().verify_key) + b"\0\0", False) for _ in range(200))
+            yield b"".join(frame(rng.randbytes(32) + call(rng)) for _ in range(200))
             time.sleep(0.03)
 
     def mutated():
-        yield mutate(rng, frame(b"\x07" + player + b"\0\0\x09" + rng.randbytes(1300), False) * 20)
+        yield mutate(rng, frame(player + rng.choice([call(rng), b"\x20" + rng.randbytes(1300)])) * 20)
 
-    def unread_pings():
-        return [b"\x89\x7d" + bytes(125)] * 20_000
+    def unread_answers():
+        return [(frame(player + probe) + PING) * 10] * 5_000
 
-    spoiled = cycle([lambda it: answer(it, b"A" * 64), lambda it: answer(it)[:-2] + b"a" * (4 << 20), lambda it: mutate(rng, answer(it))])
-    for messages in cycle([new_senders, mutated, new_senders, unread_pings]):
+    answer = SWITCHING + frame(owner + bytes(16))
+    spoiled = cycle([lambda: SWITCHING + frame(bytes(48)), lambda: SWITCHING[:-2] + b"a" * (4 << 20), lambda: mutate(rng, answer)])
+    for messages in cycle([new_senders, mutated, new_senders, unread_answers]):
         for is_whole in True, False:
             with listener.accept()[0] as stream, suppress(OSError, EOFError):
                 stream.settimeout(3)
-                request = read_head(stream)
+                read_head(stream)
                 yield 1
                 if not is_whole:
-                    stream.sendall(next(spoiled)(request))
+                    stream.sendall(next(spoiled)())
                     continue
-                stream.sendall(
-                    answer(request) + b"".join(frame(it, False) for it in (CONFIRMS, PONG + bytes(8), FROM_RELAY + player + probe))
-                )
+                stream.sendall(answer + frame(player + probe))
                 for bytes_ in messages():
                     stream.sendall(bytes_)
 

@@ -13,13 +13,15 @@ from pathlib import Path
 
 import home
 import strangers
-from world import DEEDS, ORIGIN, OUTSIDE, PLAYER, PROGRAMS, SEEDER, Process, launch, lay_out, sh, text
+from world import DEEDS, ORIGIN, PLAYER, PROGRAMS, SEEDER, Process, launch, lay_out, sh, text
 
 SECONDS, PATCH_MIB = int(sys.argv[1]), 32
 MANIFEST = "launch/patch.manifest"
 # docs/capacity.md has the first two. A player's limits in docs/protocol/policy.md add up to more than the third.
 MEMORY_MIB = {"origin": 512, "seeder": 1024, "player": 512}
 NEWCOMER_GAP_S, NEWCOMER_LIMIT_S = 15, 120
+AT_SOURCES = ["malformed_requests", "mutated_frames", "unread_pings", "unfinished_frames", "frames_for_slow_readers"]
+AT_SOURCES += ["registrations", "calls_that_prove_no_address"]
 # The lab's attackers: the attack, its tickets, and its calls or messages a second.
 NEIGHBOURS = [("flood", 1, 200), ("nag", 1, 200), ("frame", 1, 20), ("squat", 1, 50), ("rejoin", 1, 2)]
 NEIGHBOURS += [("hoard", 100, 20), ("inquire", 200, 10), ("redial", 2000, 10), ("burn", 5000, 5)]
@@ -42,7 +44,7 @@ def start_victims(at_home, servers):
     launch(home.leases_of_a_second_with_options)
     launch(home.costly_descriptions, *home.device_sockets())
     key = sh(f"{PROGRAMS}/patchswarm identity --state player.state")
-    launch(home.answers_of_a_hostile_relay, socket.create_server(home.FALSE_SEEDER), bytes.fromhex(key))
+    launch(home.answers_of_a_hostile_relay, socket.create_server(home.FALSE_SEEDER), bytes.fromhex(key), bytes.fromhex(accomplice.started()))
     # Its line lets it download for the first part of the siege, and it serves for the rest.
     options = f"--listen 0.0.0.0:{PLAYER[1]} --map-port --down-mbit {max(4, PATCH_MIB * 32 / SECONDS)} --linger 24h"
     options += f" --peer {accomplice.started()}@{text(home.FALSE_SEEDER)}"
@@ -50,12 +52,12 @@ def start_victims(at_home, servers):
     return re.search(r"patch\s+([0-9a-f]{64})", said)[1], origin, seeder, player
 
 
-def start_strangers(patch, origin, seeder):
-    for victim, at in (origin, ORIGIN), (seeder, SEEDER):
-        launch(strangers.mutated_messages, at, bytes.fromhex(victim.started()))
-        for attack in "malformed_requests", "unread_pings", "unfinished_messages", "frames_for_slow_readers", "registrations":
+def start_strangers(patch, *victims):
+    for at in ORIGIN, SEEDER:
+        for attack in AT_SOURCES:
             launch(getattr(strangers, attack), at)
-    return [Process(f"callers-{text(at)}", f"examples/callers {patch} {text(at)} {OUTSIDE}:9") for at in (ORIGIN, SEEDER, PLAYER)]
+    places = zip(victims, (ORIGIN, SEEDER, PLAYER))
+    return [Process(f"callers-{text(at)}", f"examples/callers {patch} {text(at)} {victim.started()}") for victim, at in places]
 
 
 def start_neighbour(number, player, attack, tickets, per_s):
@@ -115,7 +117,7 @@ def count_deeds(callers, neighbours):
     deeds = Counter({name: count.value for name, count in DEEDS.items()})
     for run, victim in zip(callers, MEMORY_MIB):
         lines = run.log.read_text().splitlines()
-        for deed in "stalled handshakes", "links closed with a long goodbye", "pings with gaps, and addresses to probe":
+        for deed in "stalled handshakes", "calls that are repeated", "links closed at once", "pings with gaps":
             deeds[f"{deed}, at the {victim}"] = lines.count(deed)
     for run in neighbours:
         counts = [json.loads(it.read_text()) for it in Path(run.name).glob("*deeds*")]
@@ -146,7 +148,7 @@ def main():
     # Until IPv6 has settled, which a peer would take for a change of network.
     time.sleep(2.5)
     patch, *victims = start_victims(at_home, servers)
-    callers, player = start_strangers(patch, *victims[:2]), victims[2].started()
+    callers, player = start_strangers(patch, *victims), victims[2].started()
     neighbours = [start_neighbour(number, player, *it) for number, it in enumerate(NEIGHBOURS)]
     most = watch(victims, newcomers := Newcomers(machines))
     return judge(victims, most, newcomers, count_deeds(callers, neighbours))

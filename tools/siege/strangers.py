@@ -1,4 +1,4 @@
-"""What anybody can do to a source's relay and register, with no ticket. Each yields how often it has struck."""
+"""What anybody can do to a source's TCP port, handshake and register, with no ticket. Each yields how often it has struck."""
 
 import os
 import socket
@@ -10,7 +10,7 @@ from random import Random
 
 from nacl.signing import SigningKey
 
-from wire import PING, PONG, TO_RELAY, connect, frame, join, mutate, read_frame, request, upgrade
+from wire import CALL, DATAGRAM_MAX, PING, call, connect, frame, join, mutate, read_frame, request, tunnel
 from world import any_address
 
 HOARDER = "10.9.0.1"
@@ -25,22 +25,33 @@ def malformed_requests(relay):
         time.sleep(0.02)
 
 
-def mutated_messages(relay, owner):
-    """Each comes under a new key, and is for the relay's owner."""
+def mutated_frames(relay):
+    """Half are in a tunnel. Half are at the relay, each under a new key."""
     rng = Random()
     while True:
-        with join(relay, any_address(rng))[0] as stream:
-            datagram = rng.choice([b"\x0b\x04", b"\xc0\0\0\0\x01\x08", b"\x40", b"\x20"]) + rng.randbytes(rng.choice([16, 1300]))
-            messages = TO_RELAY + owner + b"\0" + datagram, b"\x05" + owner + b"\0\0\x09" + datagram, PING + bytes(8)
-            stream.sendall(mutate(rng, b"".join(frame(it, True) for it in messages)))
+        stream, key = rng.choice([join, lambda *it: (tunnel(*it), b"")])(relay, any_address(rng))
+        with stream:
+            noise = rng.choice([b"\x0b\x04", CALL, b"\xc0\0\0\0\x01\x08", b"\x20"]) + rng.randbytes(rng.choice([16, 1300]))
+            stream.sendall(mutate(rng, frame(key + noise) + frame(key + call(rng)) + PING))
         yield 1
         time.sleep(0.02)
 
 
-def unread_pings(relay):
-    held, pings = deque(maxlen=200), (b"\x89\x80" + bytes(4)) * 4096
+def calls_that_prove_no_address(source):
+    rng = Random()
     while True:
-        held.append(upgrade(relay, HOARDER))
+        with socket.socket(type=socket.SOCK_DGRAM) as line:
+            line.bind((any_address(rng), 0))
+            for _ in range(40):
+                line.sendto(rng.choice([bytes, lambda it: mutate(rng, it)])(call(rng)).ljust(1200, b"\0"), source)
+        yield 40
+        time.sleep(0.02)
+
+
+def unread_pings(relay):
+    held, pings = deque(maxlen=200), PING * 12_000
+    while True:
+        held.append(tunnel(relay, HOARDER))
         held[-1].setblocking(False)
         for stream in list(held):
             try:
@@ -53,14 +64,14 @@ def unread_pings(relay):
         time.sleep(0.04)
 
 
-def unfinished_messages(relay):
-    """Half are in fragments, and half lack their last byte. Half come from one address."""
-    rng, held, whole = Random(), deque(maxlen=4000), frame(bytes(65_000), True)
+def unfinished_frames(relay):
+    """Half are far too long, and all lack their last byte. Half come from one address."""
+    rng, held, whole = Random(), deque(maxlen=4000), frame(bytes(32 + DATAGRAM_MAX))
     while True:
         with suppress(OSError, EOFError):
             held.append(join(relay, rng.choice([HOARDER, any_address(rng)]))[0])
             held[-1].setblocking(False)
-            held[-1].send(rng.choice([whole, b"\x02" + whole[1:] + b"\0" + whole[1:]])[:-1])
+            held[-1].send(rng.choice([whole, frame(bytes(65_000))])[:-1])
             yield 1
         time.sleep(0.004)
 
@@ -71,18 +82,17 @@ def frames_for_slow_readers(relay):
     def sip(stream):
         with suppress(OSError, EOFError):
             while True:
-                message = read_frame(stream)
-                stream.sendall(frame(PONG + (message[1:] if message[:1] == PING else bytes(8)), True))
+                read_frame(stream)
+                stream.sendall(PING)
                 time.sleep(0.5)
 
     readers, writers = [join(relay, HOARDER) for _ in range(40)], [join(relay, HOARDER)[0] for _ in range(100)]
     for stream, _ in readers:
         stream.settimeout(30)
         threading.Thread(target=sip, args=[stream], daemon=True).start()
-    # The writers answer no pings, so they are replaced before the relay would miss those.
     for _ in range(60):
         for number, stream in enumerate(writers):
-            stream.sendall(frame(TO_RELAY + readers[number % 40][1] + bytes(60_001), True))
+            stream.sendall(frame(readers[number % 40][1] + bytes(DATAGRAM_MAX)) * 40)
         yield len(writers)
         time.sleep(0.25)
     for stream, _ in readers:

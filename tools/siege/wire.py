@@ -1,17 +1,16 @@
-"""A relay's connection, byte by byte."""
+"""A connection to a source's TCP port, byte by byte."""
 
-import base64
-import hashlib
 import socket
-import struct
 
-from blake3 import blake3
 from nacl.signing import SigningKey
 
 from world import text
 
-TO_RELAY, FROM_RELAY, PING, PONG = b"\x04", b"\x06", b"\x09", b"\x0a"
-CONFIRMS = b"\x02"
+PING = bytes(2)
+SWITCHING = b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: patchswarm/3\r\n\r\n"
+# How a call begins, up to its number.
+CALL = b"\xc0ps\0\x03\x08"
+DATAGRAM_MAX = 1472
 TELLING = b"\0\r\n :/<>&=\x7e\x7f\x80\x82\x88\x89\xfe\xff"
 
 
@@ -25,11 +24,13 @@ def mutate(rng, data):
     return bytes(data)
 
 
-def frame(payload, is_clients):
-    """A binary message. A client's has a mask, of zeros."""
-    mask = 0x80 * is_clients
-    length = bytes([mask | len(payload)]) if len(payload) < 126 else struct.pack(">BH", mask | 126, len(payload))
-    return b"\x82" + length + bytes(4 * is_clients) + payload
+def frame(payload):
+    return len(payload).to_bytes(2, "big") + payload
+
+
+def call(rng):
+    """Well formed, but its flight is noise."""
+    return CALL + rng.randbytes(8) + bytes(10) + frame(b"\x16\x03\x01" + frame(rng.randbytes(200)))
 
 
 def read(stream, count):
@@ -49,21 +50,11 @@ def read_head(stream):
 
 
 def read_frame(stream):
-    """From a relay, which masks nothing."""
-    length = read(stream, 2)[1]
-    return read(stream, length if length < 126 else int.from_bytes(read(stream, 2), "big"))
+    return read(stream, int.from_bytes(read(stream, 2), "big"))
 
 
-def request(relay, path="/tunnel/relay"):
-    headers = f"Host: {text(relay)}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: x"
-    return f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode()
-
-
-def answer(request, accept=None):
-    key = request.lower().index(b"sec-websocket-key: ") + 19
-    digest = hashlib.sha1(request[key : key + 24] + b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11").digest()
-    head = b"HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Protocol: iroh-relay-v3\r\n"
-    return head + b"Sec-WebSocket-Accept: " + (accept or base64.b64encode(digest)) + b"\r\n\r\n"
+def request(relay, path="/3/relay"):
+    return f"GET {path} HTTP/1.1\r\nHost: {text(relay)}\r\nConnection: Upgrade\r\nUpgrade: patchswarm/3\r\n\r\n".encode()
 
 
 def connect(relay, source):
@@ -75,19 +66,21 @@ def connect(relay, source):
     return stream
 
 
-def upgrade(relay, source):
+def upgrade(relay, source, path):
     stream = connect(relay, source)
-    stream.sendall(request(relay))
+    stream.sendall(request(relay, path))
     read_head(stream)
     return stream
 
 
+def tunnel(relay, source):
+    return upgrade(relay, source, "/3/tunnel")
+
+
 def join(relay, source):
     """Takes a seat under a new key, and returns the connection and the key."""
-    stream, secret = upgrade(relay, source), SigningKey.generate()
-    challenge = read_frame(stream)[1:] + f"http://{text(relay)}/tunnel/".encode()
-    signed, key = blake3(challenge, derive_key_context="iroh-relay handshake v3 challenge signature").digest(), bytes(secret.verify_key)
-    stream.sendall(frame(b"\x01" + key + b"\x40" + secret.sign(signed).signature, True))
-    if read_frame(stream) != CONFIRMS:
-        raise EOFError
+    stream, secret = upgrade(relay, source, "/3/relay"), SigningKey.generate()
+    key = bytes(secret.verify_key)
+    stream.sendall(frame(key + secret.sign(b"patchswarm relay\0" + read_frame(stream)).signature) + PING)
+    read_frame(stream)
     return stream, key

@@ -78,6 +78,11 @@ pub(crate) enum Failure {
     )]
     NotAllTold(String, PathBuf),
     #[error(
+        "these speak another version of the protocol, and so have not heard: {0}; run this again \
+         with the version of this program that they run, or once they have been upgraded"
+    )]
+    OtherVersion(String),
+    #[error(
         "an origin was told only at an address from which it has been moved; if it runs at its new one \
          too, it has not heard, so run this again once that answers"
     )]
@@ -122,6 +127,7 @@ impl Failure {
             Self::OriginKeyTaken(_) | Self::Outranked | Self::ReplacedAnother => Code::Conflict,
             Self::NobodyTold(_)
             | Self::NotAllTold(..)
+            | Self::OtherVersion(_)
             | Self::NobodySaved
             | Self::OnlyFormerTold
             | Self::NotAsked(_) => Code::Network,

@@ -82,7 +82,11 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     let silent = Vec::from_iter(exchange.uninformed_origins().map(|it| it.address.as_str()));
     match silent.is_empty() {
         true => Ok(()),
-        false => Err(Failure::NotAllTold(silent.join(", "), args.common.statement_path(&manifest))),
+        false => {
+            Err(other_version(&exchange, &exchange.manifest.terms().origins).unwrap_or_else(|| {
+                Failure::NotAllTold(silent.join(", "), args.common.statement_path(&manifest))
+            }))
+        }
     }
 }
 
@@ -110,7 +114,8 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
     // One receipt confirms an amendment, so any one origin may be alone in holding the latest.
     let silent = old.terms().origins.iter().find(|it| !before.answered.contains(&it.key));
     if let Some(silent) = silent.filter(|_| !args.origins_down) {
-        return Err(Failure::NotAsked(silent.address.clone()));
+        let unasked = || Failure::NotAsked(silent.address.clone());
+        return Err(other_version(&before, &old.terms().origins).unwrap_or_else(unasked));
     }
     earlier.note(old, &unmoved, &new);
 
@@ -141,6 +146,13 @@ pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
         true => Err(Failure::ReplacedAnother),
         false => Ok(()),
     }
+}
+
+/// Names those of these `peers` that could not be told for that reason, if there are any.
+fn other_version(exchange: &Exchange, peers: &[Origin]) -> Option<Failure> {
+    let others = peers.iter().filter(|it| exchange.other_version.contains(&it.key));
+    let addresses = Vec::from_iter(others.map(|it| it.address.as_str()));
+    (!addresses.is_empty()).then(|| Failure::OtherVersion(addresses.join(", ")))
 }
 
 impl AmendArgs {
@@ -317,6 +329,7 @@ impl StatementArgs {
             let outcome = match (informed.contains(key), answered.contains(key)) {
                 (true, _) => "told      ",
                 (false, true) => "not saved ",
+                (false, false) if exchange.other_version.contains(key) => "mismatch  ",
                 (false, false) => "no answer ",
             };
             print(format_args!("{outcome} {address}"));
@@ -336,7 +349,9 @@ impl StatementArgs {
             (false, _) => Ok(exchange),
             (true, _) if !unmoved.is_empty() => Err(Failure::OnlyFormerTold),
             (true, false) => Err(Failure::NobodySaved),
-            (true, true) => Err(Failure::NobodyTold(path)),
+            (true, true) => {
+                Err(other_version(&exchange, &peers).unwrap_or(Failure::NobodyTold(path)))
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! Targets that reach a whole running transport through its real sockets.
 //!
-//! Each victim lives as long as the fuzzer, on a thread of its own. An input ends once the victim has
+//! Each victim has a thread of its own. An input ends once the victim has
 //! shown that it has read it, so one that stops answering is a finding too.
 
 pub mod client;
@@ -10,24 +10,42 @@ pub mod server;
 pub mod signals;
 
 use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::{Shutdown, TcpStream, UdpSocket};
+use std::ops::Deref;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use patchswarm_net::handshake::{Caller, Identity};
 use patchswarm_net::{Config, Network, RelayService};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::oneshot;
 
-fn origin() -> Network {
+/// Its thread ends when it is dropped.
+struct Victim {
+    network: Network,
+    _power: oneshot::Sender<()>,
+}
+
+impl Deref for Victim {
+    type Target = Network;
+
+    fn deref(&self) -> &Network {
+        &self.network
+    }
+}
+
+fn origin() -> Victim {
     let service =
         RelayService { is_origin: true, client_limit: 1 << 40, allow: Arc::new(|_| true) };
     start(Some(service), Vec::new())
 }
 
-fn player(origin: String) -> Network {
+fn player(origin: String) -> Victim {
     start(None, vec![origin])
 }
 
-fn start(serve_relay: Option<RelayService>, relays: Vec<String>) -> Network {
+fn start(serve_relay: Option<RelayService>, relays: Vec<String>) -> Victim {
     // A victim probes the addresses that an input names.
     let interfaces = fs::read_to_string("/proc/net/route").expect("this needs Linux");
     assert_eq!(interfaces.lines().skip(1).count(), 0, "run this where fuzz/run does: see there");
@@ -43,14 +61,17 @@ fn start(serve_relay: Option<RelayService>, relays: Vec<String>) -> Network {
         relays,
         serve_relay,
     };
-    let (started, network) = mpsc::channel();
+    let ((started, network), (_power, cut)) = (mpsc::channel(), oneshot::channel());
     let serve = async move {
         let (network, mut events) = Network::bind(config).await.unwrap();
         started.send(network).unwrap();
-        while events.recv().await.is_some() {}
+        tokio::select! {
+            () = async { while events.recv().await.is_some() {} } => {}
+            _ = cut => {}
+        }
     };
     thread::spawn(|| runtime().block_on(serve));
-    network.recv().unwrap()
+    Victim { network: network.recv().unwrap(), _power }
 }
 
 /// The transport's own naps between packets, which would allow only a few inputs a second.
@@ -65,9 +86,28 @@ fn say(mut stream: TcpStream, bytes: &[u8]) {
     stream.read_to_end(&mut Vec::new()).ok();
 }
 
-/// The start of a QUIC handshake, in a datagram that is too short for one and in one that is not.
-fn initials() -> [Vec<u8>; 2] {
-    [40, 1200].map(|len| {
-        [&[0xc0, 0, 0, 0, 1, 8][..], &[7; 8], &[0, 0, 0x44, 0x00], &vec![0; len]].concat()
-    })
+/// Signals are read in order.
+fn await_echo(victim: &Network) {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    ask(&socket, victim, &raw::probe(victim.id()), |answer| answer == raw::ECHO);
+}
+
+/// Asks until it is answered. The fuzzer's own limit on time ends that.
+fn ask(socket: &UdpSocket, to: &Network, signal: &[u8], is_answer: fn(&[u8]) -> bool) -> Vec<u8> {
+    let mut answer = [0; 256];
+    socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    loop {
+        socket.send_to(signal, to.local_addr()).unwrap();
+        if let Some(len) = socket.recv(&mut answer).ok().filter(|&len| is_answer(&answer[..len])) {
+            return answer[..len].into();
+        }
+    }
+}
+
+/// A call for the victims' swarm, without padding and with it.
+fn calls() -> [Vec<u8>; 2] {
+    let (identity, now) = (Identity::new(&[2; 32]), Instant::now());
+    let caller =
+        |by_udp| Caller::new(&identity, ([0; 32], b"fuzz".into()), 7, by_udp, now).unwrap();
+    [false, true].map(|by_udp| caller(by_udp).poll(now).unwrap().unwrap())
 }

@@ -5,12 +5,12 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
-use std::time::Duration;
 
+use ed25519_dalek::Signer;
 use patchswarm_net::Network;
 
 use super::raw::{self, ECHO, secret};
-use super::{origin, player};
+use super::{Victim, ask, await_echo, origin, player};
 
 /// The rest of a request, after its token and cookie.
 const REQUEST: u8 = 0;
@@ -25,10 +25,10 @@ const BARE: u8 = 3;
 const SIGNALS_MAX: usize = 32;
 const TOKEN: [u8; 8] = [7; 8];
 
-static ORIGIN: LazyLock<Network> = LazyLock::new(origin);
+static ORIGIN: LazyLock<Victim> = LazyLock::new(origin);
 
 /// With the socket of its origin, which we play, and its token there.
-static PLAYER: LazyLock<(Network, UdpSocket, [u8; 8])> = LazyLock::new(|| {
+static PLAYER: LazyLock<(Victim, UdpSocket, [u8; 8])> = LazyLock::new(|| {
     let (socket, mut request) = (raw::sockets().0, [0; 256]);
     let player = player(socket.local_addr().unwrap().to_string());
     socket.recv(&mut request).unwrap();
@@ -50,7 +50,7 @@ pub fn run(mut input: &[u8]) {
             (REGISTRATION, [name, reach @ ..]) => {
                 let key = secret((*name).into());
                 let signed = [b"patchswarm registration\0", &TOKEN[..], &cookie, reach].concat();
-                let (public, signature) = (key.public(), key.sign(&signed).to_bytes());
+                let (public, signature) = (key.verifying_key(), key.sign(&signed).to_bytes());
                 send(&ORIGIN, &[&[0], &TOKEN, &cookie, &[1], public.as_bytes(), reach, &signature]);
             }
             (INTRODUCTION, [number, fields @ ..]) => {
@@ -60,7 +60,7 @@ pub fn run(mut input: &[u8]) {
             _ => {}
         }
     }
-    [&*ORIGIN, player].into_iter().for_each(await_echo);
+    [&*ORIGIN, player].into_iter().for_each(|it| await_echo(it));
 }
 
 /// Each has another address, since an origin rations what one may ask. Also returns its cookie.
@@ -73,28 +73,10 @@ fn stranger() -> (UdpSocket, [u8; 8]) {
     (socket, *sighting[10..].first_chunk().unwrap())
 }
 
-/// Signals are read in order.
-fn await_echo(victim: &Network) {
-    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-    ask(&socket, victim, &raw::probe(victim.id()), |answer| answer == ECHO);
-}
-
-/// Asks until it is answered. The fuzzer's own limit on time ends that.
-fn ask(socket: &UdpSocket, to: &Network, signal: &[u8], is_answer: fn(&[u8]) -> bool) -> Vec<u8> {
-    let mut answer = [0; 256];
-    socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-    loop {
-        socket.send_to(signal, to.local_addr()).unwrap();
-        if let Some(len) = socket.recv(&mut answer).ok().filter(|&len| is_answer(&answer[..len])) {
-            return answer[..len].into();
-        }
-    }
-}
-
 pub fn seeds() -> Vec<Vec<u8>> {
     let signal =
         |kind, parts: &[&[u8]]| [vec![kind, parts.concat().len() as u8], parts.concat()].concat();
-    let (nonce, key, seen) = (&[2; 8][..], secret(0).public(), &[0, 127, 0, 0, 9, 80][..]);
+    let (nonce, key, seen) = (&[2; 8][..], secret(0).verifying_key(), &[0, 127, 0, 0, 9, 80][..]);
     let ipv6 = [&[1, 0, 0, 1, 0x20][..], &[1; 16]].concat();
     let reaches = [&[1, 0, 0, 0][..], &[2, 0, 0, 0], &[2, 1, 80, 1, 10, 0, 0, 1, 80, 0], &ipv6];
     let mut seeds = vec![signal(BARE, &[&ECHO[1..]])];

@@ -1,7 +1,7 @@
 //! A download that stands still says why, keeps trying, and finishes once the cause has gone.
 
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 
 use crate::harness::{Launch, MIB, Process};
 
@@ -54,6 +54,24 @@ fn another_patchs_origin_on_the_port() {
     let _origin = launch.origin();
     let mut player = launch.start("get other/patch.manifest --output out");
     expect_stall(&mut player, "other_patch", "get it again");
+}
+
+/// It answers each call as RFC 8999 has it.
+#[test]
+fn an_origin_of_another_version_is_named_as_such_to_a_player_and_to_the_publisher() {
+    let launch = Launch::new(MIB, "--open");
+    let origin = UdpSocket::bind(("127.0.0.1", launch.port)).unwrap();
+    std::thread::spawn(move || {
+        let mut call = [0; 1500];
+        while let Ok((_, caller)) = origin.recv_from(&mut call) {
+            origin.send_to(&[b"\x80\0\0\0\0\0", &call[5..14], b"ps\0\x63"].concat(), caller).ok();
+        }
+    });
+    expect_stall(&mut launch.get("out", ""), "other_patch", "another version of the protocol");
+    for command in ["amend --add-mirror http://localhost/patch", "withdraw"] {
+        let line = format!("{command} pub/patch.manifest --publisher-key pub/publisher.key");
+        launch.fail(&line, 7, "another version of the protocol");
+    }
 }
 
 /// As behind a proxy that lets through web pages, but neither UDP nor the relay's connection.

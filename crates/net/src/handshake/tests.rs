@@ -1,93 +1,12 @@
-//! Both ends, on a clock and a path of the test's own.
+mod rig;
+mod spoiling;
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::*;
-
-const ALPN: &[u8] = b"a swarm";
-
-/// What became of a handshake.
-struct Outcome {
-    caller: Result<Agreement, Failure>,
-    callee: Option<Agreement>,
-    /// The bytes that each has sent.
-    sent: [usize; 2],
-}
-
-/// The callee, with what a peer keeps around it.
-struct Door {
-    identity: Identity,
-    cookies: Cookies,
-    callee: Option<Callee>,
-    agreement: Option<Agreement>,
-}
-
-impl Door {
-    fn receive(&mut self, bytes: &[u8], now: Instant) -> Option<Vec<u8>> {
-        let (datagram, from) = (Datagram::decode(bytes)?, SocketAddr::from(([192, 0, 2, 1], 1)));
-        let Body::Call(_, hello) = datagram.body else {
-            self.agreement = self.callee.take()?.finish(&datagram, now);
-            return None;
-        };
-        if let Err(cookie) = ask_for_proof(&self.cookies, (&datagram, bytes.len()), from, now) {
-            return cookie;
-        }
-        self.callee = self
-            .callee
-            .take()
-            .or_else(|| Callee::new(&self.identity, vec![ALPN.into()], hello, true, now));
-        match &mut self.callee {
-            Some(callee) => callee.answer(&datagram, now),
-            None => Some(datagram.reply(Body::Refusal(Refusal::OtherSwarm)).encode()),
-        }
-    }
-}
-
-/// Each datagram takes `one_way`, and first goes through `path`, which may change it or lose it.
-fn shake(
-    [caller, identity]: [Identity; 2],
-    dialled: ([u8; 32], &[u8]),
-    one_way: Duration,
-    mut path: impl FnMut(Vec<u8>) -> Option<Vec<u8>>,
-) -> Outcome {
-    let start = Instant::now();
-    let cookies = Cookies::new([9; 32], COOKIE_PERIOD, start);
-    let mut door = Door { identity, cookies, callee: None, agreement: None };
-    let mut caller = Caller::new(&caller, (dialled.0, dialled.1.into()), 7, true, start).unwrap();
-    let (mut ended, mut last_flight, mut sent) = (None, None::<LastFlight>, [0; 2]);
-    let mut on_the_way: Vec<(Instant, usize, Vec<u8>)> = Vec::new();
-    for now in (0..10_000).map(|ms| start + Duration::from_millis(ms)) {
-        let mut written = Vec::new();
-        for (_, sender, bytes) in on_the_way.extract_if(.., |(at, ..)| *at <= now) {
-            if sender == 0 {
-                written.extend(door.receive(&bytes, now).map(|it| (1, it)));
-            } else if let Some(datagram) = Datagram::decode(&bytes).filter(|_| ended.is_none()) {
-                let outcome = caller.receive(&datagram, now);
-                ended = outcome
-                    .map(|it| it.map(|(agreement, last)| (last_flight = Some(last), agreement).1));
-            }
-        }
-        let due = match &mut last_flight {
-            Some(last) => last.poll(now).filter(|_| door.agreement.is_none()),
-            None if ended.is_some() => None,
-            None => caller.poll(now).unwrap_or_else(|failure| (ended = Some(Err(failure)), None).1),
-        };
-        for (sender, bytes) in written.into_iter().chain(due.map(|it| (0, it))) {
-            sent[sender] += bytes.len();
-            on_the_way.extend(path(bytes).map(|it| (now + one_way, sender, it)));
-        }
-    }
-    Outcome { caller: ended.expect("it never ended"), callee: door.agreement, sent }
-}
-
-fn ends() -> [Identity; 2] {
-    [1, 2].map(|it| Identity::new(&[it; 32]))
-}
+use self::rig::{ALPN, Outcome, ends, shake};
+use super::{tls::SUITE, *};
 
 fn honest(one_way_ms: u64, path: impl FnMut(Vec<u8>) -> Option<Vec<u8>>) -> Outcome {
     shake(ends(), (ends()[1].key(), ALPN), Duration::from_millis(one_way_ms), path)
@@ -155,11 +74,19 @@ fn another_key_or_another_swarm_is_a_stranger_and_learns_no_name() {
 fn nobody_can_show_a_key_that_it_does_not_hold() {
     let ([caller, callee], one_way) = (ends().map(|it| it.key()), Duration::from_millis(1));
     let [honest_caller, honest_callee] = ends();
-    let outcome =
-        shake([Identity::showing(caller, &[3; 32]), honest_callee], (callee, ALPN), one_way, Some);
+    let outcome = shake(
+        [Identity::showing(caller, &[3; 32], SUITE), honest_callee],
+        (callee, ALPN),
+        one_way,
+        Some,
+    );
     assert!(outcome.caller.is_ok() && outcome.callee.is_none());
-    let outcome =
-        shake([honest_caller, Identity::showing(callee, &[3; 32])], (callee, ALPN), one_way, Some);
+    let outcome = shake(
+        [honest_caller, Identity::showing(callee, &[3; 32], SUITE)],
+        (callee, ALPN),
+        one_way,
+        Some,
+    );
     assert_eq!(outcome.caller.err(), Some(Failure::Stranger));
 }
 
@@ -181,6 +108,21 @@ fn a_changed_bit_never_leaves_the_ends_with_other_keys_or_two_secrets() {
             );
         }
     }
+}
+
+/// Its flight is spoiled before it is sealed, so that the other end reads all of it.
+#[test]
+fn no_mutated_flight_from_an_end_that_holds_the_keys_causes_a_panic_or_changes_its_name() {
+    let (keys, mut failures) = (ends().map(|it| it.key()), 0);
+    for hostile in [0, 1].into_iter().cycle().take(2_000) {
+        let mut ends = ends();
+        ends[hostile] =
+            Identity::showing(keys[hostile], &[hostile as u8 + 1; 32], spoiling::suite());
+        let outcome = shake(ends, (keys[1], ALPN), Duration::from_millis(1), Some);
+        assert!(outcome.callee.iter().all(|it| it.peer == keys[0]));
+        failures += u32::from(outcome.callee.is_none());
+    }
+    assert!(failures > 1_900, "the flights were not spoiled");
 }
 
 #[test]

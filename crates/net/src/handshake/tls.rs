@@ -6,6 +6,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use rustls::{
     CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+    SupportedCipherSuite,
     client::{
         AlwaysResolvesClientRawPublicKeys, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -22,6 +23,7 @@ use rustls::{
 
 use crate::channel::Secret;
 
+pub(super) static SUITE: SupportedCipherSuite = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 /// Names the keys that a channel takes from TLS, as RFC 5705 asks.
 const KEY_LABEL: &[u8] = b"EXPORTER-patchswarm-channel";
 /// What precedes an Ed25519 key in DER (RFC 8410): a secret one, and a public one.
@@ -57,11 +59,11 @@ struct AnyProvenKey;
 impl Identity {
     /// Takes an Ed25519 secret key.
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self::showing(SigningKey::from_bytes(secret).verifying_key().to_bytes(), secret)
+        Self::showing(SigningKey::from_bytes(secret).verifying_key().to_bytes(), secret, SUITE)
     }
 
-    /// Only tests show a `key` that is not the secret's.
-    pub(super) fn showing(key: [u8; 32], secret: &[u8; 32]) -> Self {
+    /// Only tests show a `key` that is not the secret's, or use another suite.
+    pub(super) fn showing(key: [u8; 32], secret: &[u8; 32], suite: SupportedCipherSuite) -> Self {
         let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, secret].concat());
         let signer = ring::sign::any_eddsa_type(&secret).expect("any 32 bytes are a secret key");
         let shown =
@@ -73,7 +75,7 @@ impl Identity {
         )]
         let provider = Arc::new(CryptoProvider {
             kx_groups: vec![ring::kx_group::X25519],
-            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            cipher_suites: vec![suite],
             ..ring::default_provider()
         });
         let mut client = ClientConfig::builder_with_provider(provider.clone())

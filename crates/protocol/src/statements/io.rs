@@ -88,11 +88,14 @@ pub struct Exchange {
     pub answered: BTreeSet<PeerId>,
     /// Those who have synced our statement, or one that outranks it.
     pub informed: BTreeSet<PeerId>,
+    /// Those who could not be told, since they speak another version of the protocol. Only the transport knows that.
+    pub other_version: BTreeSet<PeerId>,
 }
 
 impl Exchange {
     pub(super) fn new(manifest: Manifest) -> Self {
-        Self { manifest, replaced: None, answered: BTreeSet::new(), informed: BTreeSet::new() }
+        let (answered, informed, other_version) = Default::default();
+        Self { manifest, replaced: None, answered, informed, other_version }
     }
 
     /// Whether the peer has shown its statement, and confirmed any that we `brought`.

@@ -24,7 +24,7 @@ pub fn exchange_statements(manifest: &Manifest, peers: &[Origin]) -> Result<Exch
     let mut config = base_config(manifest, rand::random());
     config.links_max += peers.len();
     let machine = |now| Statements::teller(manifest.clone(), peers, rand::random(), now);
-    match call(config, machine, (&Controls::default(), &drop, &|| false))? {
+    match call((config, peers), machine, (&Controls::default(), &drop, &|| false))? {
         (_, Some(Order::Exchanged(exchange))) => Ok(exchange),
         _ => unreachable!("nothing else ends a publisher's calls"),
     }
@@ -41,6 +41,7 @@ pub fn ask_without_a_peer(
     let (mut config, limits) = (base_config(&manifest, rand::random()), controls.wishes().limits);
     config.listen = options.listen.map_or(config.listen, |it| SocketAddr::new(it.ip(), 0));
     (config.up_limit, config.down_limit) = (limits.up, limits.down);
+    let origins = manifest.terms().origins.clone();
     let machine = |now| {
         let (places, contacts) = (options.places(), known_peers(options));
         let mut machine = Statements::asker(manifest, places, &contacts, rand::random(), now);
@@ -48,7 +49,7 @@ pub fn ask_without_a_peer(
         machine.take(now, Input::Statements(Heard::Question(act)));
         machine
     };
-    match call(config, machine, (controls, tell, give_up))? {
+    match call((config, &origins), machine, (controls, tell, give_up))? {
         (_, Some(Order::Halt(place))) => Err(damage_at(&place)),
         (manifest, Some(Order::Cleared(cleared))) => Ok((manifest, Some(cleared))),
         (manifest, _) => Ok((manifest, None)),
@@ -76,7 +77,7 @@ struct Caller<'a> {
 }
 
 fn call(
-    config: Config,
+    (config, called): (Config, &[Origin]),
     machine: impl FnOnce(Now) -> Statements,
     owner: (&Controls, Tell, &dyn Fn() -> bool),
 ) -> Result<(Manifest, Option<Order>), Error> {
@@ -88,6 +89,7 @@ fn call(
         let mut caller =
             Caller { machine, links, lookups, clock, inputs: Vec::new(), owner, last: None };
         caller.take_turns().await?;
+        caller.name_other_versions(called);
         caller.links.shutdown().await;
         Ok((caller.machine.manifest().clone(), caller.last))
     };
@@ -97,6 +99,22 @@ fn call(
     // A name that is still being looked up is of no more use.
     runtime.shutdown_background();
     result
+}
+
+impl Caller<'_> {
+    /// To the machine, such a peer's answer is only a dial that has failed.
+    fn name_other_versions(&mut self, called: &[Origin]) {
+        for Origin { key, address } in
+            called.iter().filter(|it| self.links.speaks_another_version(&it.key))
+        {
+            match &mut self.last {
+                Some(Order::Exchanged(exchange)) => _ = exchange.other_version.insert(*key),
+                _ => tracing::warn!(
+                    "the origin at {address} speaks another version of the protocol, and so could not be asked"
+                ),
+            }
+        }
+    }
 }
 
 impl Turns for Caller<'_> {

@@ -153,6 +153,10 @@ impl Links {
         self.network.local_addr()
     }
 
+    pub(super) fn speaks_another_version(&self, peer: &PeerId) -> bool {
+        self.network.speaks_another_version(peer.0)
+    }
+
     /// The bytes of every frame so far.
     pub(super) fn sent(&self) -> u64 {
         self.sent

@@ -133,7 +133,7 @@ pub(super) fn is_served(stream: &mut TcpStream) -> bool {
         && std::iter::from_fn(|| read_frame(stream)).any(|it| it.is_empty())
 }
 
-fn secret(number: u32) -> SigningKey {
+pub(super) fn secret(number: u32) -> SigningKey {
     SigningKey::from_bytes(blake3::hash(&number.to_le_bytes()).as_bytes())
 }
 
