@@ -3,24 +3,27 @@
 //! A caller gets here only once it has proved its address, so a forger cannot keep another's out.
 
 use std::{
-    num::NonZero,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::Instant,
 };
 
-use lru::LruCache;
 use patchswarm_pacing::{Bucket, HandshakePrice};
 
-use crate::path::Source;
+use crate::{
+    fair::{Debts, Holdings},
+    locks::lock,
+    path::Source,
+};
 
 /// What we repeat for a caller that falls silent once it is linked, in handshakes.
 const REPEATS: u32 = 2;
 
 pub(crate) struct Callers {
-    sources: LruCache<Source, (Share, Bucket<Instant>)>,
+    places: Arc<Mutex<Holdings<Source>>>,
+    turns: Debts<Source>,
     uplink: Bucket<Instant>,
     extras: Extras,
 }
@@ -44,8 +47,8 @@ impl Extras {
     }
 }
 
-/// Each handshake under way holds a clone of its address's.
-pub(crate) type Share = Arc<()>;
+/// Counts a handshake against its address, until it is dropped.
+pub(crate) struct Share(Arc<Mutex<Holdings<Source>>>, Source);
 
 /// What there is to share.
 #[derive(Clone, Copy)]
@@ -59,28 +62,34 @@ pub(crate) struct Room {
 impl Callers {
     pub(crate) fn new(links_max: usize, extras: Extras, now: Instant) -> Self {
         Self {
-            sources: LruCache::sparse(NonZero::<usize>::MIN.saturating_add(4 * links_max)),
+            places: Arc::default(),
+            turns: Debts::new(4 * links_max),
             uplink: Bucket::new(now),
             extras,
         }
     }
 
-    /// An address may hold no more places than are left, so it leaves half for the next.
     pub(crate) fn admit(&mut self, source: Source, room: Room, now: Instant) -> Option<Share> {
         let repeats = self.extras.0.swap(0, Relaxed);
         if let Some(price) = room.price {
             (0..repeats).for_each(|_| price.charge(&mut self.uplink, now));
         }
-        let fresh = || (Share::default(), Bucket::new(now));
-        let (share, turns) = self.sources.get_or_insert_mut(source, fresh);
-        let has_room = held(share) < room.places
-            && room.price.is_none_or(|price| price.take(&mut self.uplink, turns, now));
-        has_room.then(|| share.clone())
+        let mut places = lock(&self.places);
+        let has_room = places.has_room(&source, 1, room.places)
+            && room
+                .price
+                .is_none_or(|price| price.take(&mut self.uplink, self.turns.of(source, now), now));
+        has_room.then(|| {
+            places.add(source, 1);
+            Share(self.places.clone(), source)
+        })
     }
 }
 
-fn held(share: &Share) -> usize {
-    Arc::strong_count(share) - 1
+impl Drop for Share {
+    fn drop(&mut self) {
+        lock(&self.0).remove(&self.1, 1);
+    }
 }
 
 #[cfg(test)]

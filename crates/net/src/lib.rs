@@ -14,6 +14,7 @@ mod cookies;
 mod descriptors;
 mod error;
 mod event;
+mod fair;
 mod feedback;
 pub mod handshake;
 mod host;

@@ -15,7 +15,9 @@ use tokio::{
 use super::{HANDSHAKE_WAIT_MAX, room_for_handshake};
 use crate::{
     callers::{Callers, Room, Share},
-    handshake::{self, Body, COOKIE_PERIOD, Callee, Cookies, Datagram, HANDSHAKE_MAX, Refusal},
+    handshake::{
+        self, Body, COOKIE_PERIOD, Callee, Cookies, Datagram, HANDSHAKE_MAX, PADDED_LEN, Refusal,
+    },
     host::Host,
     linked::{self, Opened},
     locks::lock,
@@ -58,8 +60,6 @@ impl Door {
         Arc::new(Self { host, cookies, state, turns: Semaphore::new(1) })
     }
 
-    /// What a stranger is sent from here is far shorter than what it sent. Like signals without a limit,
-    /// that is not counted, or forged calls could silence the links.
     pub(crate) fn receive(self: &Arc<Self>, from: &Path, bytes: &[u8]) -> Option<()> {
         let Some(datagram) = Datagram::decode(bytes) else {
             return handshake::answer_to_another_version(bytes)
@@ -90,9 +90,9 @@ impl Door {
             return Some(());
         }
         let proof = proof.map_or_else(|cookie| cookie.map(Err), |()| Some(Ok(())))?;
-        let room = self.room(from, call, now)?;
+        let room = self.room(from, (call, bytes.len()), now)?;
         if let Err(cookie) = proof {
-            host.transport.send(from, &cookie);
+            self.send_away(from, bytes.len(), &cookie);
             return None;
         }
         let mut state = lock(&self.state);
@@ -115,8 +115,17 @@ impl Door {
         Some(())
     }
 
+    /// The answer to a padded call is a small part of it. That is not counted, or a flood of signals or
+    /// of forged calls could keep all newcomers out. Any other shares the signals' part of a limit.
+    fn send_away(&self, from: &Path, call_len: usize, answer: &[u8]) {
+        match call_len >= PADDED_LEN {
+            true => self.host.transport.send(from, answer),
+            false => self.host.nat.send_within_answers(from, answer),
+        }
+    }
+
     /// What callers may still have. If that is nothing, this one is sent away.
-    fn room(&self, from: &Path, call: &Datagram, now: Instant) -> Option<Room> {
+    fn room(&self, from: &Path, (call, len): (&Datagram, usize), now: Instant) -> Option<Room> {
         let host = &self.host;
         let (is_swamped, price) = {
             let mut pacer = host.pacer();
@@ -133,7 +142,7 @@ impl Door {
         // An ignored caller tries again in a moment. Most of an origin's callers leave at once, so it
         // will have room by then. Refused, the caller would stay away for half a key interval.
         if !is_swamped && !host.config.is_origin() {
-            host.transport.send(from, &call.reply(Body::Refusal(Refusal::Full)).encode());
+            self.send_away(from, len, &call.reply(Body::Refusal(Refusal::Full)).encode());
         }
         None
     }

@@ -26,7 +26,7 @@ use super::{
     },
     subscriber,
 };
-use crate::cookies::Cookies;
+use crate::{cookies::Cookies, fair::Holdings};
 
 /// Registered peers at an origin, which can hold a whole launch in about 50 MB, at a seeder, and at a player.
 const ENTRIES_MAX: (usize, usize, usize) = (256 * 1024, 8 * 1024, 1024);
@@ -63,7 +63,7 @@ pub(super) struct Rendezvous {
     cookies: Cookies,
     swept_at: Instant,
     entries: HashMap<Key, (Party, Instant)>,
-    entries_at: HashMap<IpAddr, usize>,
+    entries_at: Holdings<IpAddr>,
     /// The most entries that one address may now have.
     share: usize,
     calls: HashMap<Nonce, Call>,
@@ -103,7 +103,7 @@ impl Rendezvous {
             cookies: Cookies::new(secret, COOKIE_PERIOD, now),
             swept_at: now,
             entries: HashMap::new(),
-            entries_at: HashMap::new(),
+            entries_at: Holdings::default(),
             share: keeper.entries_max() / ADDRESS_SHARE,
             calls: HashMap::new(),
             rations: Rations::new(keeper.entries_max() * 2),
@@ -160,9 +160,10 @@ impl Rendezvous {
             && self.rations.take(now, place, Cost::Small)
             && signal::is_signed(&party.key, (party.token, cookie, party.reach), signature);
         is_true.then(|| {
-            // An entry that has moved counts at both addresses until the next sweep.
-            self.entries.insert(party.key, (party, now));
-            *self.entries_at.entry(place).or_default() += 1;
+            if let Some((moved, _)) = self.entries.insert(party.key, (party, now)) {
+                self.entries_at.remove(&moved.subscriber(), 1);
+            }
+            self.entries_at.add(place, 1);
         })
     }
 
@@ -172,13 +173,19 @@ impl Rendezvous {
         let most = self.keeper.entries_max();
         while self.entries.len() >= most && self.share > 1 {
             self.share /= 2;
-            self.entries_at.clear();
-            self.entries.retain(|_, (party, _)| {
-                let count = self.entries_at.entry(party.subscriber()).or_default();
-                (*count < self.share).then(|| *count += 1).is_some()
-            });
+            let share = self.share;
+            self.remove_entries(|held_there, _| held_there > share);
         }
-        self.entries.len() < most && self.entries_at.get(&place).is_none_or(|&it| it < self.share)
+        self.entries.len() < most && self.entries_at.of(&place) < self.share
+    }
+
+    /// `must_go` is told how many entries the address has left, and when this one was renewed.
+    fn remove_entries(&mut self, must_go: impl Fn(usize, Instant) -> bool) {
+        self.entries.retain(|_, (party, renewed_at)| {
+            let goes = must_go(self.entries_at.of(&party.subscriber()), *renewed_at);
+            self.entries_at.remove(&party.subscriber(), goes.into());
+            !goes
+        });
     }
 
     /// The callee's permit is charged to the caller's address, which the callee will probe.
@@ -233,16 +240,11 @@ impl Rendezvous {
         }
         self.swept_at = now;
         self.calls.retain(|_, call| now - call.at < CALL_LIFE);
-        self.entries.retain(|_, (_, renewed_at)| now - *renewed_at < ENTRY_LIFE);
-        self.entries_at.clear();
-        for (party, _) in self.entries.values() {
-            *self.entries_at.entry(party.subscriber()).or_default() += 1;
-        }
+        self.remove_entries(|_, renewed_at| now - renewed_at >= ENTRY_LIFE);
         let most = self.keeper.entries_max();
         if self.entries.len() < most / 2 {
             self.share = (self.share * 2).min(most / ADDRESS_SHARE);
         }
-        self.rations.sweep(now);
     }
 }
 

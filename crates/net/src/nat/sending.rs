@@ -42,6 +42,19 @@ pub(super) fn send_answer(nat: &Nat, asked: &Path, path: &Path, signal: &Signal)
     }
 }
 
+impl Nat {
+    /// The same for an answer that is no signal.
+    pub(crate) fn send_within_answers(&self, asked: &Path, answer: &[u8]) {
+        let (size, now) = (answer.len() + PACKET_HEADERS, Instant::now());
+        if self.shares().may_answer(asker(asked), size, now) {
+            if self.shares().has_limit() {
+                self.lines.pacer(Line::Internet).count_signal(size, now);
+            }
+            self.transport.send(asked, answer);
+        }
+    }
+}
+
 fn asker(asked: &Path) -> Asker {
     match asked.source() {
         Source::Address(address) if asked.is_tcp() => Asker::Relayed(Some(address)),

@@ -6,14 +6,12 @@
 
 use std::{
     net::IpAddr,
-    num::NonZero,
     time::{Duration, Instant},
 };
 
-use lru::LruCache;
 use patchswarm_pacing::Bucket;
 
-use crate::{budget::bytes_per_second, handshake::PADDED_LEN, wire::PACKET_HEADERS};
+use crate::{budget::bytes_per_second, fair::Debts, handshake::PADDED_LEN, wire::PACKET_HEADERS};
 
 /// Calls get one part in so many of the limit, and answers another.
 const LIMIT_PARTS: f64 = 4.0;
@@ -22,7 +20,7 @@ const PART_SAVED: Duration = Duration::from_millis(400);
 /// Once half of that is spent, one address gets one part in so many of the answers.
 const ASKER_PARTS: u32 = 4;
 /// The addresses that we remember having answered meanwhile.
-const ASKERS_MAX: NonZero<usize> = NonZero::new(256).unwrap();
+const ASKERS_MAX: usize = 256;
 /// What is sent for a dial that gets no answer.
 const REPEAT_BYTES: f64 = 5.0 * (PADDED_LEN + PACKET_HEADERS) as f64;
 /// Those get one part in so many of the limit, and may save up this much of it.
@@ -44,15 +42,15 @@ pub(crate) struct Shares {
     calls: Bucket<Instant>,
     answers: Bucket<Instant>,
     repeats: Bucket<Instant>,
-    askers: LruCache<IpAddr, Bucket<Instant>>,
+    askers: Debts<IpAddr>,
     /// The part of the answers that is kept for those who ask through relays, and each one's of that.
     relayed: Bucket<Instant>,
-    relayed_askers: LruCache<Option<IpAddr>, Bucket<Instant>>,
+    relayed_askers: Debts<Option<IpAddr>>,
 }
 
 impl Shares {
     pub(super) fn new(now: Instant) -> Self {
-        let (askers, relayed_askers) = (LruCache::sparse(ASKERS_MAX), LruCache::sparse(ASKERS_MAX));
+        let (askers, relayed_askers) = (Debts::new(ASKERS_MAX), Debts::new(ASKERS_MAX));
         let [calls, answers, repeats, relayed] = [Bucket::new(now); 4];
         Self { limit: None, calls, answers, repeats, askers, relayed, relayed_askers }
     }
@@ -82,8 +80,7 @@ impl Shares {
             _ if debt <= PART_SAVED / 2 => true,
             Asker::ByUdp(_) if debt > PART_SAVED => false,
             Asker::ByUdp(address) => {
-                let own = self.askers.get_or_insert_mut(address, || Bucket::new(now));
-                own.spend(now, cost * ASKER_PARTS, Duration::ZERO)
+                self.askers.of(address, now).spend(now, cost * ASKER_PARTS, Duration::ZERO)
             }
             // A tunnel opens only with an answer, so no flood by UDP may take the relays' own part.
             Asker::Relayed(address) => self.spend_relayed(address, cost * ASKER_PARTS, now),
@@ -97,15 +94,13 @@ impl Shares {
     /// The more addresses keep asking, the longer each must wait. Together they take little over half
     /// of the part, so a newcomer finds room.
     fn spend_relayed(&mut self, address: Option<IpAddr>, cost: Duration, now: Instant) -> bool {
-        let is_waiting = |own: &Bucket<Instant>| !own.debt(now).is_zero();
-        if self.relayed_askers.get(&address).is_some_and(is_waiting)
+        if !self.relayed_askers.of(address, now).debt(now).is_zero()
             || !self.relayed.spend(now, cost, PART_SAVED)
         {
             return false;
         }
-        let others = self.relayed_askers.iter().filter(|(_, own)| is_waiting(own)).count() as u32;
-        let own = self.relayed_askers.get_or_insert_mut(address, || Bucket::new(now));
-        own.charge(now, cost * (2 * others + 1));
+        let others = self.relayed_askers.count(now) as u32;
+        self.relayed_askers.of(address, now).charge(now, cost * (2 * others + 1));
         true
     }
 

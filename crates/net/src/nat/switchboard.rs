@@ -22,7 +22,7 @@ use super::{
     signal::{Nonce, Permit, Request, Signal, Way},
     subscriber,
 };
-use crate::path::Path;
+use crate::{fair::Holdings, path::Path};
 
 /// Calls that we probe for at once. The oldest gives way, so a crowd cannot hold the places.
 const OFFERS_MAX: usize = 64;
@@ -40,6 +40,7 @@ struct Switchboard {
     settled: LruCache<Nonce, Settled>,
     /// Who was behind each offer that we have lately taken.
     taken: VecDeque<(IpAddr, Instant)>,
+    taken_from: Holdings<IpAddr>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,9 +58,9 @@ pub(super) async fn run(nat: Arc<Nat>, mut signals: mpsc::Receiver<(Path, Signal
         None => Keeper::Player,
     };
     let rendezvous = Rendezvous::new(keeper, rand::random(), Instant::now());
-    let (offers, taken) = Default::default();
+    let (offers, taken, taken_from) = Default::default();
     let settled = LruCache::sparse(SETTLED_MAX);
-    let mut board = Switchboard { nat, rendezvous, offers, settled, taken };
+    let mut board = Switchboard { nat, rendezvous, offers, settled, taken, taken_from };
     while let Some((path, signal)) = signals.recv().await {
         board.handle(path, signal);
     }
@@ -138,13 +139,18 @@ impl Switchboard {
             Introducer::Origin(_) => permit.seen.ip(),
             Introducer::Seeder(at) | Introducer::Player(at) => at.ip(),
         });
-        self.taken.retain(|&(_, at)| now - at < TAKEN_MAX.0);
-        let from_there = self.taken.iter().filter(|(other, _)| *other == source).count();
-        let accepts = from_there < TAKEN_MAX.1
-            && self.taken.len() < TAKEN_MAX.2
+        while let Some(&(old, _)) = self.taken.front().filter(|(_, at)| now - *at >= TAKEN_MAX.0) {
+            self.taken.pop_front();
+            self.taken_from.remove(&old, 1);
+        }
+        let accepts = self.taken_from.of(&source) < TAKEN_MAX.1
+            && self.taken_from.total() < TAKEN_MAX.2
             && !self.nat.shunned().holds(permit.seen, now)
             && (permit.way != Way::Scan || Side::Callee.may_scan(&self.nat));
-        self.taken.extend(accepts.then_some((source, now)));
+        if accepts {
+            self.taken.push_back((source, now));
+            self.taken_from.add(source, 1);
+        }
         accepts
     }
 

@@ -5,7 +5,6 @@
 //! find no room are dropped, as a full link would drop them.
 
 use std::{
-    collections::HashMap,
     net::IpAddr,
     sync::{
         Arc, Mutex,
@@ -18,7 +17,7 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::{locks::lock, path::subscriber};
+use crate::{fair::Holdings, locks::lock, path::subscriber};
 
 /// Bytes that all of a server's connections may hold, and likewise all of a client's.
 const HELD_MAX: usize = 64 << 20;
@@ -28,13 +27,7 @@ const QUEUE_MAX: usize = 4 << 20;
 const ENTRY_COST: usize = 128;
 
 #[derive(Default)]
-pub(super) struct Ledger(Mutex<Held>);
-
-#[derive(Default)]
-struct Held {
-    total: usize,
-    by_address: HashMap<IpAddr, usize>,
-}
+pub(super) struct Ledger(Mutex<Holdings<IpAddr>>);
 
 /// The way in to one connection's queue.
 #[derive(Clone)]
@@ -69,7 +62,7 @@ impl Ledger {
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        lock(&self.0).total == 0
+        lock(&self.0).total() == 0
     }
 }
 
@@ -78,11 +71,10 @@ impl Queue {
     pub(super) fn push(&self, frames: Vec<u8>) -> Option<()> {
         let Account { ledger, address, held: own } = &*self.account;
         let (mut held, cost) = (lock(&ledger.0), frames.len() + ENTRY_COST);
-        let (at_address, own_after) =
-            (held.by_address.get(address).copied().unwrap_or(0), own.load(Relaxed) + cost);
-        (own_after <= QUEUE_MAX && own_after + at_address <= HELD_MAX - held.total).then_some(())?;
-        held.total += cost;
-        held.by_address.insert(*address, at_address + cost);
+        let own_after = own.load(Relaxed) + cost;
+        (own_after <= QUEUE_MAX && held.has_room(address, own_after, HELD_MAX - held.total()))
+            .then_some(())?;
+        held.add(*address, cost);
         own.store(own_after, Relaxed);
         drop(held);
         self.sender.send(Entry { frames, account: self.account.clone() }).ok()
@@ -115,10 +107,8 @@ impl Drop for Entry {
     fn drop(&mut self) {
         let Account { ledger, address, held: own } = &*self.account;
         let (mut held, cost) = (lock(&ledger.0), self.frames.len() + ENTRY_COST);
-        held.total -= cost;
+        held.remove(address, cost);
         own.fetch_sub(cost, Relaxed);
-        let left = held.by_address.remove(address).unwrap_or(0).saturating_sub(cost);
-        held.by_address.extend((left > 0).then_some((*address, left)));
     }
 }
 
@@ -143,7 +133,7 @@ mod tests {
         for (crowd, honest) in [(one_nat, [192, 0, 2, 1]), (many, [192, 0, 2, 2])] {
             let ledger = Arc::<Ledger>::default();
             let _crowd = hoard(&ledger, crowd.into_iter());
-            assert!((HELD_MAX / 3..HELD_MAX).contains(&lock(&ledger.0).total));
+            assert!((HELD_MAX / 3..HELD_MAX).contains(&lock(&ledger.0).total()));
             let (queue, _backlog) = ledger.open(honest.into());
             assert!(queue.push(vec![0; 15_000]).is_some());
         }
@@ -153,6 +143,6 @@ mod tests {
     fn nothing_is_kept_of_clients_that_have_gone() {
         let ledger = Arc::<Ledger>::default();
         drop(hoard(&ledger, (0..10).map(|it| [192, 0, 2, it % 3])));
-        assert!(ledger.is_empty() && lock(&ledger.0).by_address.is_empty());
+        assert!(ledger.is_empty());
     }
 }

@@ -13,7 +13,7 @@ use std::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use crate::{locks::lock, path::subscriber};
+use crate::{fair::Holdings, locks::lock, path::subscriber};
 
 pub(super) struct Seats {
     free: Arc<Semaphore>,
@@ -30,7 +30,7 @@ pub(super) struct Seat {
 }
 
 /// Of two equally large groups, the one that has sent no frame gives way.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Group {
     unproven: bool,
     address: IpAddr,
@@ -39,7 +39,8 @@ struct Group {
 #[derive(Default)]
 struct Taken {
     /// Each group's seats, oldest first.
-    groups: BTreeMap<Group, BTreeMap<u64, CancellationToken>>,
+    seats: BTreeMap<(Group, u64), CancellationToken>,
+    sizes: Holdings<Group>,
     by_size: BTreeSet<(usize, Group)>,
     count: u64,
 }
@@ -59,33 +60,33 @@ impl Seats {
         let (mut taken, evicted) = (lock(&self.taken), CancellationToken::new());
         taken.count += 1;
         let number = taken.count;
-        taken.change(group, |seats| seats.insert(number, evicted.clone()));
+        taken.add(group, number, evicted.clone());
         Seat { seats: self.clone(), group, number, evicted, _descriptor: descriptor }
     }
 }
 
 impl Taken {
-    fn evict(&mut self) {
-        if let Some(&(_, largest)) = self.by_size.last()
-            && let Some((_, evicted)) = self.change(largest, BTreeMap::pop_first)
-        {
-            evicted.cancel();
-        }
+    fn evict(&mut self) -> Option<()> {
+        let &(_, largest) = self.by_size.last()?;
+        let (&(group, oldest), _) = self.seats.range((largest, 0)..).next()?;
+        self.remove(group, oldest).map(|evicted| evicted.cancel())
     }
 
-    fn change<T>(
-        &mut self,
-        group: Group,
-        change: impl FnOnce(&mut BTreeMap<u64, CancellationToken>) -> T,
-    ) -> T {
-        let mut seats = self.groups.remove(&group).unwrap_or_default();
-        self.by_size.remove(&(seats.len(), group));
-        let outcome = change(&mut seats);
-        if !seats.is_empty() {
-            self.by_size.insert((seats.len(), group));
-            self.groups.insert(group, seats);
-        }
-        outcome
+    fn add(&mut self, group: Group, number: u64, evicted: CancellationToken) {
+        self.seats.insert((group, number), evicted);
+        self.resize(group, |sizes| sizes.add(group, 1));
+    }
+
+    fn remove(&mut self, group: Group, number: u64) -> Option<CancellationToken> {
+        self.seats
+            .remove(&(group, number))
+            .inspect(|_| self.resize(group, |sizes| sizes.remove(&group, 1)))
+    }
+
+    fn resize(&mut self, group: Group, change: impl FnOnce(&mut Holdings<Group>)) {
+        self.by_size.remove(&(self.sizes.of(&group), group));
+        change(&mut self.sizes);
+        self.by_size.extend(Some((self.sizes.of(&group), group)).filter(|&(size, _)| size > 0));
     }
 }
 
@@ -101,16 +102,16 @@ impl Seat {
             return;
         }
         let mut taken = lock(&self.seats.taken);
-        if let Some(evicted) = taken.change(self.group, |seats| seats.remove(&self.number)) {
+        if let Some(evicted) = taken.remove(self.group, self.number) {
             self.group.unproven = false;
-            taken.change(self.group, |seats| seats.insert(self.number, evicted));
+            taken.add(self.group, self.number, evicted);
         }
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
-        lock(&self.seats.taken).change(self.group, |seats| seats.remove(&self.number));
+        lock(&self.seats.taken).remove(self.group, self.number);
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use patchswarm_net::{Config, wire::Part};
+use patchswarm_net::{Config, Lane, wire::Part};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
     internet::{Internet, Nat, PORT, ip, skip},
-    nat::{at_origin, member, origin, serving},
+    nat::{at_origin, member, origin, player, serving, transfer},
+    peer::pattern,
 };
 
 /// Whether the origin answers a request for a sighting from host 3, within so many tenths of a second.
@@ -43,6 +44,30 @@ async fn udp_returns_after_a_bind_that_failed() {
     sleep(Duration::from_secs(2)).await;
     drop(squatter);
     assert!(answers(&internet, 200).await);
+}
+
+#[tokio::test]
+async fn links_follow_a_peer_that_is_given_a_new_address_whichever_end_has_dialled() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut mover, address, _mover_power) = player(&mut internet, 3, Nat::None, &mut origin).await;
+    let (mut caller, _, _caller_power) = player(&mut internet, 4, Nat::None, &mut origin).await;
+    caller.network.dial(mover.network.id(), address);
+    let (link, _) = (caller.linked().await, mover.linked().await);
+    transfer(&caller, link, &mut mover).await;
+    let new = format!(
+        "ip addr flush dev wan; ip addr add {}/24 dev wan; ip route add default dev wan",
+        ip(33)
+    );
+    internet.at_edge(3, &new);
+    for (sender, link) in [(&origin, 0), (&caller, link)] {
+        sender.network.send(link, Lane::Control, pattern(7));
+        assert_eq!(mover.frame().await, (Lane::Control, pattern(7)));
+        assert_eq!(
+            sender.network.connection(link).unwrap().udp_address,
+            Some((ip(33), PORT).into())
+        );
+    }
 }
 
 #[tokio::test]

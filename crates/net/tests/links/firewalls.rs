@@ -77,6 +77,21 @@ async fn a_player_turns_to_tcp_if_only_the_links_own_packets_are_dropped() {
     ends_on_tcp("@th,64,3 1").await;
 }
 
+#[tokio::test]
+async fn a_link_by_tcp_outlives_its_connection_and_the_players_address() {
+    let Some(mut internet) = Internet::new() else { return };
+    let (mut origin, _power) = origin(&mut internet, 1, true).await;
+    let (mut player, _player_power) = internet.start(3, Nat::None, member(3)).await;
+    drop_udp(&internet, "");
+    let link = link_by_tcp(&mut player, &mut origin).await;
+    let new = format!(
+        "ip addr flush dev wan; ip addr add {}/24 dev wan; ip route add default dev wan",
+        ip(33)
+    );
+    internet.at_edge(3, &new);
+    transfer(&player, link, &mut origin).await;
+}
+
 /// The player then has two connections to the origin's TCP port, under one key.
 #[tokio::test]
 async fn a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_alone() {

@@ -162,6 +162,21 @@ async fn an_address_that_is_not_proved_costs_no_memory_and_gets_under_a_third_of
     assert!(gauge.kib() < 16 && gauge.peak_mib() == 0, "{} KiB", gauge.kib());
 }
 
+#[tokio::test]
+async fn cookies_for_short_calls_keep_to_the_limit_on_what_is_sent() {
+    const LIMIT: u64 = 32_000;
+    let (start, victim) =
+        (Instant::now(), Peer::start(Config { up_limit: Some(LIMIT), ..config(1) }).await);
+    let (forger, mut bytes) = (tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap(), 0);
+    while bytes < 2_000 {
+        let call = Datagram { call: rand::random(), count: 0, body: Body::Call([0; 8], &[0; 200]) };
+        forger.send_to(&call.encode(), victim.network.local_addr()).await.unwrap();
+        let answer = timeout(Duration::from_millis(1), forger.recv(&mut [0; 1500])).await;
+        bytes += answer.map_or(0, |len| len.unwrap() + 42);
+    }
+    assert!(8.0 * bytes as f64 / start.elapsed().as_secs_f64() < LIMIT as f64);
+}
+
 /// Only Linux has more than one address on loopback.
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -4,14 +4,11 @@
 //! it. Without a ration it could have every player in the swarm scan that address.
 
 use std::{
-    collections::HashMap,
     net::IpAddr,
     time::{Duration, Instant},
 };
 
-use patchswarm_pacing::Bucket;
-
-use crate::{nat::probing::SCANNED_MAX, socket::PORTS};
+use crate::{fair::Debts, nat::probing::SCANNED_MAX, socket::PORTS};
 
 /// The time that one probe uses up: a thousand a second, or half a megabit.
 const PROBE_TIME: Duration = Duration::from_millis(1);
@@ -30,43 +27,32 @@ pub(super) enum Cost {
     Scanned,
 }
 
-/// The addresses that are in debt.
-pub(super) struct Rations {
-    debts: HashMap<IpAddr, Bucket<Instant>>,
-    /// Beyond so many, new ones are refused until the next sweep.
-    most: usize,
-}
+pub(super) struct Rations(Debts<IpAddr>);
 
 impl Rations {
+    /// For so many addresses.
     pub(super) fn new(most: usize) -> Self {
-        Self { debts: HashMap::new(), most }
+        Self(Debts::new(most))
     }
 
-    pub(super) fn has_room(&self, now: Instant, address: IpAddr, cost: Cost) -> bool {
-        self.after(now, address, cost).is_some()
+    pub(super) fn has_room(&mut self, now: Instant, address: IpAddr, cost: Cost) -> bool {
+        let (time, saved) = cost.time_and_saved();
+        self.0.of(address, now).debt(now) + time <= saved
     }
 
     pub(super) fn take(&mut self, now: Instant, address: IpAddr, cost: Cost) -> bool {
-        self.after(now, address, cost).map(|bucket| self.debts.insert(address, bucket)).is_some()
+        let (time, saved) = cost.time_and_saved();
+        self.0.of(address, now).spend(now, time, saved - time)
     }
+}
 
-    pub(super) fn sweep(&mut self, now: Instant) {
-        self.debts.retain(|_, bucket| !bucket.debt(now).is_zero());
-    }
-
-    /// The address's bucket once it has been charged, if it can be.
-    fn after(&self, now: Instant, address: IpAddr, cost: Cost) -> Option<Bucket<Instant>> {
-        let (probes, saved) = match cost {
-            Cost::Small => (16, SMALL_SAVED),
-            Cost::Opened => (PORTS, SCANS_SAVED),
-            Cost::Scanned => (SCANNED_MAX, SCANS_SAVED),
+impl Cost {
+    fn time_and_saved(self) -> (Duration, Duration) {
+        let (probes, saved) = match self {
+            Self::Small => (16, SMALL_SAVED),
+            Self::Opened => (PORTS, SCANS_SAVED),
+            Self::Scanned => (SCANNED_MAX, SCANS_SAVED),
         };
-        let mut bucket = match self.debts.get(&address) {
-            Some(&bucket) => bucket,
-            None if self.debts.len() < self.most => Bucket::new(now),
-            None => return None,
-        };
-        bucket.charge(now, PROBE_TIME * probes as u32);
-        (bucket.debt(now) <= saved).then_some(bucket)
+        (PROBE_TIME * probes as u32, saved)
     }
 }

@@ -160,7 +160,7 @@ fn a_peer_that_stops_renewing_is_forgotten() {
     assert_eq!(rig.meet(&caller, &callee), Some(Way::Punch));
     rig.now += ENTRY_LIFE;
     assert_eq!(rig.meet(&caller, &callee), None);
-    assert!(rig.rendezvous.entries_at.is_empty());
+    assert_eq!(rig.rendezvous.entries_at.total(), 0);
 }
 
 #[test]
