@@ -15,6 +15,7 @@ mod datagram;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod version_two;
 
 pub use self::{
     callee::{COOKIE_PERIOD, Callee, ask_for_proof},

@@ -5,6 +5,7 @@
 
 use bytes::{Buf, BufMut};
 
+use super::version_two::{self, INITIAL, QUIC_1};
 use crate::{cookies::Cookie, wire::DATAGRAM_MAX};
 
 /// The version of the wire protocol.
@@ -167,10 +168,17 @@ impl<'a> Datagram<'a> {
     }
 }
 
-/// If this is a padded call of another version, the shorter answer that names ours.
+/// If this is a padded call of another version, the far shorter answer that says so.
 pub fn answer_to_another_version(mut bytes: &[u8]) -> Option<Vec<u8>> {
     (bytes.len() >= PADDED_LEN).then_some(())?;
     let Header { version, ids, .. } = Header::decode(&mut bytes)?;
-    let is_short = ids.iter().all(|id| id.len() <= ID_MAX);
-    (is_short && version != VERSION_FIELD && version != NO_VERSION).then(|| Header::negotiate(ids))
+    match version {
+        VERSION_FIELD | NO_VERSION => None,
+        _ if ids.iter().any(|id| id.len() > ID_MAX) => None,
+        QUIC_1 => version_two::close(
+            Header { first: INITIAL, version, ids: [ids[1], ids[0]] }.encode(),
+            ids[0],
+        ),
+        _ => Some(Header::negotiate(ids)),
+    }
 }

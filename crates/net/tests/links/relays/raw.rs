@@ -32,7 +32,8 @@ pub(super) fn sockets() -> (UdpSocket, TcpListener) {
 /// Plays the player's introducer, and offers it a call through our relay.
 pub(super) fn lure(signals: &UdpSocket) {
     let mut request = [0; 256];
-    let (_, player) = signals.recv_from(&mut request).unwrap();
+    // A fuzzer's own timer interrupts the call.
+    let (_, player) = (0..10).find_map(|_| signals.recv_from(&mut request).ok()).unwrap();
     signals.send_to(&offer(&request), player).unwrap();
 }
 
