@@ -15,13 +15,27 @@ The README's commands give no `--product`, no `--keys` and no pin, so two releas
 
 `release` and `update` call one function, `Index::follows`, so a release that passes at the studio does not fail at a player who has the build that it was compared with.
 A player may have a much older one. So a file that the index lists as dropped counts as kept: `release` lists it only after that loss has passed its guard.
-The first idea was to carry the override on from release to release. That would have switched off the players' guard for good. Now `replaces` is set only in a release
-whose files failed the comparison, and `--force` for a lower number does not set it.
+The first version also had a flag in the index, set by `--force`, that let a release replace anything. An independent tester showed that a forced release of one game then deleted
+any other. The list of dropped files says the same for just the builds that were compared, so the flag is gone. If that list is cut at its limit, players may need `update --replace`.
+The same tester got a large add-on and a folder of one changed pak past the shares. Hence the rule that a build with no program follows none that has one.
 
 The comparison runs after the deltas are made, since a small delta shows kinship where every file was renamed. A refusal then wastes the work, but only a mistake pays that.
 All that shows in the listings is told before any hashing.
 
-Not caught: two games whose files have the same names, and a folder of only the changed files that holds over half of the game's bytes. The `drops` lines show the second.
+Shares alone proved too strict for small games. Take three random versions of a game of up to nine files, each of which has its program, and lacks any other path one time in four.
+A model of the rule refused a release in 359 of 1,000 such histories, mostly since one pak is nearly all of the bytes.
+
+| rule | histories with a refusal | what else it lets in |
+| --- | --- | --- |
+| shares of bytes and files | 359 | |
+| the same, without asking that names be known | 253 | |
+| or with over half as many files | 141 | |
+| any file in common | 0 | an add-on with the game's licence file, and any two games on one engine |
+
+The choice is shares, except that a game of ten files or fewer need only keep a program. `release` alone still refuses a program that is left with no other file.
+
+Not caught: two games whose files have the same names, two tiny ones whose programs have, and a folder of only the changed files that holds a program, and either over half of the game's bytes or part of a
+tiny game. The `drops` lines show the last.
 
 ## Old builds
 

@@ -43,7 +43,7 @@ pub(crate) struct ReleaseArgs {
     #[arg(long, value_name = "GLOB")]
     executable: Vec<String>,
     // `Recipe::force` says why this is off.
-    /// Release even an empty build, another game, a missing --product or a lower --number
+    /// Release even what looks like a mistake, such as an empty build or another game
     #[arg(long)]
     force: bool,
     /// zstd's level for the whole build; deltas always get 19

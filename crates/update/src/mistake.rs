@@ -6,6 +6,11 @@
 pub enum Mistake {
     #[error("the build has no files, or only empty ones; check the job that made it")]
     EmptyBuild,
+    #[error(
+        "the build is an install, and these would replace players' own files if they are saves; leave \
+         them out with --exclude: {}", .0.join(", ")
+    )]
+    Played(Vec<String>),
     #[error("the old build {0} has no files, so nobody could use a delta from it; check --from")]
     EmptyOldBuild(String),
     #[error(
@@ -18,6 +23,8 @@ pub enum Mistake {
         "{earlier} has --product {product:?}, and its players would refuse a release without it"
     )]
     NoProduct { earlier: String, product: String },
-    #[error("{earlier} has the number {number}, and its players would refuse a lower --number")]
-    LowerNumber { earlier: String, number: u64 },
+    #[error(
+        "{earlier} has the number {number}, and its players tell a newer release by a higher --number"
+    )]
+    NumberDoesNotRise { earlier: String, number: u64 },
 }

@@ -79,7 +79,7 @@ fn an_add_on_or_another_game_is_refused_however_the_last_release_is_known() {
     }
     release(&launch, "french", "--keys r1 --product french --out pack");
     let pack = index_in(&launch, "pack");
-    assert!(pack.dropped.is_empty() && !pack.replaces);
+    assert!(pack.dropped.is_empty());
 }
 
 #[test]
@@ -92,22 +92,35 @@ fn a_forced_release_replaces_the_game_also_for_players_who_skip_it() {
     let printed = release(&launch, "v2", "--open --keys r1 --out r2 --force");
     assert!(GAME.iter().all(|path| printed.contains(&format!("drops      {path} "))), "{printed}");
     release(&launch, "v3", "--open --keys r2 --out r3");
-    assert_eq!(["r2", "r3"].map(|out| index_in(&launch, out).replaces), [true, false]);
     install(&launch, "r3", "game");
     assert_holds(&launch, "game", "v3");
 }
 
 #[test]
-fn a_forgotten_product_and_a_lower_number_are_refused() {
+fn a_forced_release_replaces_no_game_but_its_own() {
+    let launch = released("");
+    install(&launch, "r1", "game");
+    build(&launch, "other-1", &["x"]);
+    build(&launch, "other-2", &["y"]);
+    release(&launch, "other-2", "--open --from other-1 --force --out other");
+    let mut update = launch.start("update other/public/release.manifest --install game");
+    update.expect_failure(3, "another game");
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn a_forgotten_product_and_a_number_that_does_not_rise_are_refused() {
     let launch = released("--product kestrel --number 20");
     install(&launch, "r1", "fetched");
     for known_by in ["--keys r1", "--from fetched"] {
         refused(&launch, &format!("v1 {known_by}"), "has --product \"kestrel\"");
-        refused(&launch, &format!("v1 {known_by} --product kestrel --number 19"), "number 20");
+        for number in [19, 20] {
+            let options = format!("v1 {known_by} --product kestrel --number {number}");
+            refused(&launch, &options, "number 20");
+        }
     }
     release(&launch, "v1", "--keys r1 --product kestrel --number 21 --out next");
     release(&launch, "v1", "--keys r1 --product kestrel --number 19 --out branch --force");
-    assert!(!index_in(&launch, "branch").replaces);
 }
 
 #[test]
@@ -167,13 +180,14 @@ fn a_played_copy_gives_only_what_its_record_lists_and_takes_no_save_away() {
 }
 
 #[test]
-fn a_played_copy_is_warned_of_as_a_build_and_needs_its_record_as_an_old_one() {
+fn a_played_copy_is_refused_as_a_build_and_needs_its_record_as_an_old_one() {
     let launch = released("");
     install(&launch, "r1", "studio");
     launch.write("studio/slot1", "a new game");
-    let (_, said) =
-        Process::spawn(launch.command("release studio --origin localhost:1 --out r2")).end();
-    assert!(said.contains("slot1 may be a save") && !said.contains("game.exe"), "{said}");
+    refused(&launch, "studio", "with --exclude: slot1\n");
+    launch.write("studio/game.exe", "a hotfix");
+    release(&launch, "studio", "--exclude slot1 --out r2");
+    assert_eq!(index_in(&launch, "r2").build.find("game.exe").unwrap().size(), 8);
 
     fs::remove_dir_all(launch.path("studio/.patchswarm")).unwrap();
     fs::create_dir(launch.path("studio/.patchswarm")).unwrap();

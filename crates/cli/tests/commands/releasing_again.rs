@@ -8,7 +8,7 @@ use patchswarm_runtime::read_statements;
 use crate::harness::Launch;
 use crate::withdrawals::withdrawal_of;
 
-const RELEASE: &str = "release build --origin localhost:1 --open --number 7";
+const RELEASE: &str = "release build --origin localhost:1 --open --number 7 --force";
 
 fn released() -> Launch {
     let launch = Launch::new(1, "");

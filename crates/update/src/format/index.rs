@@ -44,8 +44,6 @@ pub struct Index {
     /// What earlier releases had at paths that `build` lacks, newest first, each with the folders
     /// that lead to it. By these an install that has lost its record tells the game's old files.
     pub dropped: Vec<Build>,
-    /// The studio's word that this may replace an installed game of which it keeps little.
-    pub replaces: bool,
 }
 
 /// What makes the pieces of the new build that `from` lacks.
@@ -95,7 +93,6 @@ struct PackedHistory<'a> {
     /// Those builds' entries, end to end, so that one limit holds for all.
     #[serde(deserialize_with = "at_most::<ENTRIES_MAX, _, _>")]
     entries: Vec<Arc<Entry>>,
-    replaces: bool,
     /// One may give a value for each of the new build's entries, such as its part.
     #[serde(borrow, deserialize_with = "at_most::<{ u8::MAX as usize }, _, _>")]
     additions: Additions<'a>,
@@ -129,7 +126,7 @@ impl Index {
         };
         let Ok((history, [])) = history else { return Err(garbled()) };
         ensure(history.additions.is_empty(), NEWER)?;
-        let (replaces, dropped) = (history.replaces, history.into_builds()?);
+        let dropped = history.into_builds()?;
         drop(unpacked);
 
         let Packed { product, version, number, piece_len, entries, whole, deltas, .. } = packed;
@@ -143,7 +140,7 @@ impl Index {
             others.sort_by(|a, b| a.path.cmp(&b.path));
             payloads.push(Payload { name, from: Build::new(others, piece_len)?, offset, segments });
         }
-        let index = Self { product, version, number, build, payloads, dropped, replaces };
+        let index = Self { product, version, number, build, payloads, dropped };
         let names = index.payloads.iter().map(|payload| &payload.name);
         let are_short_texts =
             names.chain([&index.product, &index.version]).all(|it| Self::is_name(it));
@@ -195,7 +192,6 @@ impl Index {
         let history = PackedHistory {
             builds: self.dropped.iter().map(|it| (it.piece_len(), it.entries().len())).collect(),
             entries: self.dropped.iter().flat_map(Build::entries).cloned().collect(),
-            replaces: self.replaces,
             additions: Additions::new(),
         };
         postcard::to_stdvec(&(packed, history)).expect("an index is plain data")

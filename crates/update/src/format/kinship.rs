@@ -8,7 +8,10 @@ use std::ops::AddAssign;
 
 use patchswarm_trust::folded;
 
-use super::{Build, Entry, Index};
+use super::{Build, Entry, Index, Kind};
+
+/// A game of so few files can lose most of them in one ordinary release, so shares say little.
+const FEW_FILES: usize = 10;
 
 /// Some of a game's files. Empty ones say nothing, and are left out.
 #[derive(Clone, Copy, Default)]
@@ -19,10 +22,22 @@ struct Share {
 
 impl Index {
     /// Whether this release may take the place of a game with these entries, unasked.
-    ///
+    pub fn follows<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
+        let installed = Vec::from_iter(installed.into_iter().filter(|it| it.size() > 0));
+        let stays = |old: &&Entry| self.build.find(&old.path).is_some_and(|it| it.size() > 0);
+        self.keeps_most_of(installed.iter().copied())
+            || installed.len() <= FEW_FILES && installed.into_iter().filter(stays).any(may_be_run)
+    }
+
+    /// The same for a studio, which can afford a doubt: a program that is left all alone looks like
+    /// a build whose data failed.
+    pub(crate) fn is_next_after(&self, old: &Build) -> bool {
+        self.keeps_most_of(files(old)) || files(&self.build).count() > 1 && self.follows(files(old))
+    }
+
     /// It must know of most of that game's files, and must itself be about as much of a game. A file
     /// that it lists as dropped counts as kept, since `release` has weighed that loss already.
-    pub fn follows<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
+    fn keeps_most_of<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
         let listed = self.dropped.iter().chain([&self.build]).flat_map(files);
         let paths: HashSet<_> = listed.map(|it| folded(&it.path)).collect();
         let contents: HashSet<_> = files(&self.build).map(Entry::hashes).collect();
@@ -30,9 +45,12 @@ impl Index {
         let names: HashSet<_> = builds.flat_map(files).map(|it| unnumbered(&it.path)).collect();
 
         let [mut all, mut kept, mut known] = [Share::default(); 3];
+        let (mut has_program, mut keeps_program) = (false, false);
         for entry in installed.into_iter().filter(|it| it.size() > 0) {
             all += entry;
             let is_kept = paths.contains(&folded(&entry.path)) || contents.contains(entry.hashes());
+            has_program |= is_program(entry);
+            keeps_program |= is_program(entry) && is_kept;
             if is_kept {
                 kept += entry;
             }
@@ -44,8 +62,9 @@ impl Index {
         if all.files == 0 || size == 0 {
             return all.files == 0;
         }
-        if self.replaces {
-            return true;
+        // An add-on, or a folder of only the changed files, may be as large as the game.
+        if has_program && !keeps_program && !files(&self.build).any(may_be_run) {
+            return false;
         }
         let is_half = |part: u64, whole: u64| part >= whole.div_ceil(2);
         let is_renamed = is_half(size, all.bytes) && (kept.files > 0 || self.has_a_small_delta());
@@ -72,6 +91,18 @@ fn files(build: &Build) -> impl Iterator<Item = &Entry> {
     build.entries().iter().map(|entry| &**entry).filter(|entry| entry.size() > 0)
 }
 
+/// Unlike a licence or a library, a program is seldom shared with another game or an add-on.
+fn is_program(file: &Entry) -> bool {
+    matches!(file.kind, Kind::File { executable: true, .. })
+        || file.path.rsplit_once('.').is_some_and(|(_, end)| end.eq_ignore_ascii_case("exe"))
+}
+
+/// A program for Linux that was built on Windows has no bit, and no extension. Nor has a README.
+fn may_be_run(file: &Entry) -> bool {
+    let name = file.path.rsplit('/').next().unwrap_or_default();
+    is_program(file) || !name.contains('.') && name.contains(char::is_lowercase)
+}
+
 /// A player may have skipped the versions between `data-1.0.pak` and `data-1.3.pak`.
 fn unnumbered(path: &str) -> String {
     folded(path).replace(|c: char| c.is_ascii_digit(), "")
@@ -84,7 +115,6 @@ mod tests {
     use patchswarm_trust::Digest;
 
     use super::*;
-    use crate::format::Kind;
 
     fn build(paths: &[&str]) -> Build {
         let file = |path: &&str| {
@@ -95,18 +125,40 @@ mod tests {
         Build::new(paths.iter().map(file).collect(), 1024).unwrap()
     }
 
+    fn index(paths: &[&str]) -> Index {
+        let (product, version, payloads, dropped) = Default::default();
+        Index { product, version, number: 0, build: build(paths), payloads, dropped }
+    }
+
     #[test]
-    fn a_game_is_replaced_if_its_files_are_listed_as_dropped_or_by_the_studios_word() {
-        let game = build(&["a", "b", "c"]);
-        let follows = |new: &[&str], dropped: &[&str], replaces| {
-            let (product, version, payloads) = Default::default();
-            let (build, dropped) = (build(new), vec![build(dropped)]);
-            let index = Index { product, version, number: 0, build, payloads, dropped, replaces };
-            index.follows(game.entries().iter().map(|entry| &**entry))
+    fn a_game_is_replaced_if_its_own_files_are_listed_as_dropped() {
+        let game = build(&["a", "b", "game.exe"]);
+        let follows = |new: &[&str], dropped: &[&str]| {
+            Index { dropped: vec![build(dropped)], ..index(new) }.follows(files(&game))
         };
-        assert!(!follows(&["x"], &["y"], false));
-        assert!(follows(&["x"], &["a", "b"], false));
-        assert!(follows(&["x"], &[], true));
-        assert!(!follows(&[], &["a", "b", "c"], true), "an empty build replaces nothing");
+        assert!(!follows(&["x.pak"], &["another.exe", "y"]));
+        assert!(follows(&["x.pak"], &["a", "game.exe"]));
+        assert!(!follows(&[], &["a", "b", "game.exe"]), "an empty build replaces nothing");
+    }
+
+    #[test]
+    fn a_build_with_no_program_does_not_follow_one_that_has_one() {
+        let game = build(&["eula.txt", "game.exe", "pak0.pak", "pak1.pak"]);
+        assert!(!index(&["eula.txt", "pak2.pak"]).follows(files(&game)));
+        assert!(!index(&["eula.txt", "pak0.pak", "pak1.pak"]).follows(files(&game)));
+        assert!(index(&["eula.txt", "pak0.pak", "pak1.pak", "renamed.exe"]).follows(files(&game)));
+    }
+
+    #[test]
+    fn a_game_of_few_files_need_only_keep_a_program() {
+        let mut paths = vec!["LICENSE", "a.pak", "b.pak", "c.pak", "game.exe", "steam.dll"];
+        let small = build(&paths);
+        assert!(index(&["all.pak", "game.exe"]).is_next_after(&small));
+        assert!(!index(&["LICENSE", "steam.dll"]).follows(files(&small)));
+        assert!(index(&["game.exe"]).follows(files(&small)));
+        assert!(!index(&["game.exe"]).is_next_after(&small));
+
+        paths.extend(["v.pak", "w.pak", "x.pak", "y.pak", "z.pak"]);
+        assert!(!index(&["all.pak", "game.exe"]).follows(files(&build(&paths))));
     }
 }

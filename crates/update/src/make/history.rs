@@ -25,6 +25,7 @@ impl Recipe {
     /// Those that show before anything is hashed.
     pub(super) fn plain_mistakes(&self, new: &Unhashed, old: &[Unhashed]) -> Vec<Mistake> {
         let mut mistakes = Vec::from_iter((new.size() == 0).then_some(Mistake::EmptyBuild));
+        mistakes.extend(Some(new.strays()).filter(|it| !it.is_empty()).map(Mistake::Played));
         let empty = old.iter().filter(|it| it.size() == 0);
         mistakes.extend(empty.map(|it| Mistake::EmptyOldBuild(it.root.display().to_string())));
 
@@ -36,7 +37,8 @@ impl Recipe {
             let earlier = format!("the earlier release {version}");
             if *product == self.product {
                 mistakes.extend(
-                    (self.number < number).then_some(Mistake::LowerNumber { earlier, number }),
+                    (self.number <= number)
+                        .then_some(Mistake::NumberDoesNotRise { earlier, number }),
                 );
             } else if self.product.is_empty() {
                 mistakes.push(Mistake::NoProduct { earlier, product: product.clone() });
@@ -55,10 +57,8 @@ impl Recipe {
             self.predecessor().map(|it| (format!("the earlier release {}", it.version), &it.build));
         let old =
             old.iter().map(|it| (format!("the old build {}", name_of(&it.root)), it.released()));
-        let unrelated = earlier
-            .into_iter()
-            .chain(old)
-            .filter(|(_, build)| !index.follows(build.entries().iter().map(|it| &**it)));
+        let unrelated =
+            earlier.into_iter().chain(old).filter(|(_, build)| !index.is_next_after(build));
         unrelated.map(|(name, _)| Mistake::Unrelated(name)).collect()
     }
 

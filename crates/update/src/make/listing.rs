@@ -17,7 +17,7 @@ pub(super) struct Unhashed {
     pub(super) entries: Vec<Entry>,
     /// Why it cannot be released, a line for each path.
     pub(super) objections: Vec<String>,
-    /// If it is an install that serves as an old build: what its record says.
+    /// If it is an install, what its record says.
     pub(super) record: Option<(Installed, Build)>,
     /// Programs that no player could start.
     pub(super) unrunnable: Vec<String>,
@@ -36,7 +36,8 @@ impl Lister {
     }
 
     pub(super) fn list_new(&self, root: &Path) -> Result<Unhashed, Error> {
-        self.list(root, |path| path != OWN_FOLDER && !self.exclude.cover(path))
+        let listed = self.list(root, |path| path != OWN_FOLDER && !self.exclude.cover(path))?;
+        Ok(Unhashed { record: recorded(root)?, ..listed })
     }
 
     /// Lists only what players can have been given. The rest, such as a tester's saves, would count
@@ -106,6 +107,13 @@ impl Lister {
 }
 
 impl Unhashed {
+    /// If it is an install, the files that no release gave it.
+    pub(super) fn strays(&self) -> Vec<String> {
+        let Some((_, given)) = &self.record else { return Vec::new() };
+        let is_stray = |it: &&Entry| it.kind != Kind::Folder && given.find(&it.path).is_none();
+        self.entries.iter().filter(is_stray).map(|it| it.path.clone()).collect()
+    }
+
     pub(super) fn size(&self) -> u64 {
         self.entries.iter().map(Entry::size).sum()
     }

@@ -18,7 +18,7 @@ use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::{Identity, Layout, Manifest, PatchKind, Salt, Terms};
 
 use crate::format::segment::MADE_MAX;
-use crate::format::{Build, DELTAS_MAX, Entry, Index, Payload, Piece, UNPACKED_MAX};
+use crate::format::{Build, DELTAS_MAX, Index, Payload, Piece, UNPACKED_MAX};
 use crate::{Error, Release};
 use anchors::Anchors;
 use listing::{Lister, Unhashed};
@@ -129,7 +129,8 @@ impl Recipe {
 
         let total = old.iter().chain([&new]).map(Unhashed::size).sum();
         let progress = Progress::new("hashing the builds".into(), total, watcher);
-        let new = new.hash(piece_len, &progress)?;
+        // An install's files are released as they are now, whatever its record says.
+        let new = Unhashed { record: None, ..new }.hash(piece_len, &progress)?;
         let old = old.into_iter().map(|it| it.hash(piece_len, &progress));
         let old: Vec<_> = old.collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
@@ -170,12 +171,6 @@ impl Recipe {
         reasons.extend(overlong(Index::least_len(&new.entries, &entries, piece_len)));
         refuse(&self.build, reasons)?;
         self.refuse_unless_forced(self.plain_mistakes(new, old))?;
-        if let Some((_, given)) = crate::install::recorded(&self.build).ok().flatten() {
-            for Entry { path, .. } in new.entries.iter().filter(|it| given.find(&it.path).is_none())
-            {
-                tracing::warn!("the build is an install, and {path} may be a save; see --exclude");
-            }
-        }
         for path in &new.unrunnable {
             tracing::warn!(
                 "{path} is a program, but players could not start it; name it with --executable"
@@ -191,11 +186,8 @@ impl Recipe {
     /// Whether the build follows the earlier ones shows only now, since a small delta speaks for it.
     fn index(&self, build: Build, payloads: Vec<Payload>, old: &[Tree]) -> Result<Index, Error> {
         let (product, version, number) = (self.product.clone(), self.version.clone(), self.number);
-        let (dropped, replaces) = (Vec::new(), false);
-        let mut index = Index { product, version, number, build, payloads, dropped, replaces };
-        let unrelated = self.unrelated(&index, old);
-        index.replaces = !unrelated.is_empty();
-        self.refuse_unless_forced(unrelated)?;
+        let mut index = Index { product, version, number, build, payloads, dropped: Vec::new() };
+        self.refuse_unless_forced(self.unrelated(&index, old))?;
         let len = index.unpacked().len();
         self.check_index_len(len)?;
         // Half, since an entry may take a little more than `Entry::packed_len`.

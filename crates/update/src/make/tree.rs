@@ -94,7 +94,7 @@ impl Tree {
     ) -> Result<(), Error> {
         let now = lister.list_new(&self.root)?;
         super::refuse(&now.root, now.objections.clone())?;
-        let now = now.hash(self.build.piece_len(), progress)?.build;
+        let now = Unhashed { record: None, ..now }.hash(self.build.piece_len(), progress)?.build;
         let differs = |one: &Build, other: &Build| {
             let entry = one.entries().iter().find(|it| other.find(&it.path) != Some(it))?;
             Some(self.root.join(&entry.path))

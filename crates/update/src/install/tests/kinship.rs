@@ -17,7 +17,7 @@ fn unnamed(new: &Tree, from: &[&Tree], signer: u8, number: u64) -> Made {
         release_as(new, from, signer, |it| (it.product, it.number) = (String::new(), number));
     // As in an index of format 1, which a program with no guard has made.
     if signer == 1 {
-        made.reindex(|index| (index.dropped, index.replaces) = (Vec::new(), false));
+        made.reindex(|index| index.dropped.clear());
     }
     made
 }
