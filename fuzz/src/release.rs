@@ -47,7 +47,9 @@ fn update(manifest: Manifest) {
     let install = outer.path().join("game");
     write_build(&install, 0);
     fs::write(install.join(SAVE), "mine").unwrap();
-    let options = Options { disk_max: Some(0), ..Options::new(manifest.clone(), install.clone()) };
+    let options = Options::new(manifest.clone(), install.clone());
+    // No origin runs, and a refusal would leave the rest untried.
+    let options = Options { disk_max: Some(0), unconfirmed: true, replace: true, ..options };
     match Updater::start(options).and_then(Updater::wait) {
         Ok(()) => assert_eq!(verify(&Release::new(manifest).unwrap(), &install).unwrap(), []),
         Err(Error::NoSpace { .. } | Error::InTheWay(_)) => {}
