@@ -32,7 +32,7 @@ A model of the rule refused a release in 359 of 1,000 such histories, mostly sin
 | or with over half as many files | 141 | |
 | any file in common | 0 | an add-on with the game's licence file, and any two games on one engine |
 
-The choice is shares, except that a game of ten files or fewer need only keep a program. `release` alone still refuses a program that is left with no other file.
+The choice is shares, except that a game of ten files or fewer need only keep a program, and have some other file. The real `release` then refused 3 of 200 such histories, each for a version that was only its program.
 
 Not caught: two games whose files have the same names, two tiny ones whose programs have, and a folder of only the changed files that holds a program, and either over half of the game's bytes or part of a
 tiny game. The `drops` lines show the last.

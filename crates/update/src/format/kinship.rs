@@ -25,14 +25,10 @@ impl Index {
     pub fn follows<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
         let installed = Vec::from_iter(installed.into_iter().filter(|it| it.size() > 0));
         let stays = |old: &&Entry| self.build.find(&old.path).is_some_and(|it| it.size() > 0);
+        // A program that is left all alone looks like a build whose data failed.
+        let is_small_game = installed.len() <= FEW_FILES && files(&self.build).count() > 1;
         self.keeps_most_of(installed.iter().copied())
-            || installed.len() <= FEW_FILES && installed.into_iter().filter(stays).any(may_be_run)
-    }
-
-    /// The same for a studio, which can afford a doubt: a program that is left all alone looks like
-    /// a build whose data failed.
-    pub(crate) fn is_next_after(&self, old: &Build) -> bool {
-        self.keeps_most_of(files(old)) || files(&self.build).count() > 1 && self.follows(files(old))
+            || is_small_game && installed.into_iter().filter(stays).any(may_be_run)
     }
 
     /// It must know of most of that game's files, and must itself be about as much of a game. A file
@@ -153,10 +149,9 @@ mod tests {
     fn a_game_of_few_files_need_only_keep_a_program() {
         let mut paths = vec!["LICENSE", "a.pak", "b.pak", "c.pak", "game.exe", "steam.dll"];
         let small = build(&paths);
-        assert!(index(&["all.pak", "game.exe"]).is_next_after(&small));
+        assert!(index(&["all.pak", "game.exe"]).follows(files(&small)));
         assert!(!index(&["LICENSE", "steam.dll"]).follows(files(&small)));
-        assert!(index(&["game.exe"]).follows(files(&small)));
-        assert!(!index(&["game.exe"]).is_next_after(&small));
+        assert!(!index(&["game.exe"]).follows(files(&small)));
 
         paths.extend(["v.pak", "w.pak", "x.pak", "y.pak", "z.pak"]);
         assert!(!index(&["all.pak", "game.exe"]).follows(files(&build(&paths))));

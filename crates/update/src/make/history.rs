@@ -57,8 +57,10 @@ impl Recipe {
             self.predecessor().map(|it| (format!("the earlier release {}", it.version), &it.build));
         let old =
             old.iter().map(|it| (format!("the old build {}", name_of(&it.root)), it.released()));
-        let unrelated =
-            earlier.into_iter().chain(old).filter(|(_, build)| !index.is_next_after(build));
+        let unrelated = earlier
+            .into_iter()
+            .chain(old)
+            .filter(|(_, build)| !index.follows(build.entries().iter().map(|it| &**it)));
         unrelated.map(|(name, _)| Mistake::Unrelated(name)).collect()
     }
 
