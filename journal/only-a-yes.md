@@ -32,6 +32,12 @@ An update's peer now stays until the game is ready, even with no `--linger`, so 
 - While one origin of several is down, a player that has not just dialled it waits up to 4.5 s before its save or commit.
 - A stamp is one byte longer. Where no statement exists and stamps come, a node sends no other message and draws no other random number than before.
 
+## What an attack on it found
+
+An independent attack got a withdrawn release installed in seven more ways, each now mended with a test. nginx's cache ignored `no-cache`, so a URL is asked again with a random query. A machine that an origin had left said yes, so `withdraw`
+calls former addresses. An origin took its own damaged copies for none, passed over a cut withdrawal on a mirror, and took 20 s to ask again a mirror that was down at its start. `amend --origins-down` signed "current" without
+reading the mirrors. `withdraw` named no mirror if it could not write its file. We had wrongly thought that `no-cache` was enough.
+
 ## What is left
 
 - [A lone origin with an empty disk](bugs/a-lone-origin-with-an-empty-disk-says-yes.md), and a mirror whose file nobody replaces, say yes for ever. The statement has an expiry, which readers already heed, and a channel will renew it.

@@ -81,6 +81,26 @@ impl Earlier {
         Ok((all, found))
     }
 
+    /// Tells the machines that these origins have left, since one that still runs would say yes. Returns
+    /// each address, and whether it has confirmed.
+    pub(crate) fn tell_formers(
+        &self,
+        manifest: &Manifest,
+        origins: &[Origin],
+    ) -> Result<Vec<(String, bool)>, Failure> {
+        let mut told = Vec::new();
+        for round in 0..2 {
+            let formers =
+                origins.iter().filter_map(|it| self.formers(manifest, it).into_iter().nth(round));
+            let formers = Vec::from_iter(formers);
+            if !formers.is_empty() {
+                let informed = exchange_statements(manifest, &formers)?.informed;
+                told.extend(formers.into_iter().map(|it| (it.address, informed.contains(&it.key))));
+            }
+        }
+        Ok(told)
+    }
+
     /// The last address and the published one. Each that is dead costs a command 7 s.
     fn formers(&self, manifest: &Manifest, origin: &Origin) -> Vec<Origin> {
         let prefix = format!("{} ", origin.key);

@@ -337,7 +337,28 @@ impl StatementArgs {
         for Origin { address, .. } in &unmoved {
             print(format_args!("told       {address}, from which that origin has been moved"));
         }
+        if latest.withdrawal().is_some() {
+            // The others have been called there already.
+            let origins = latest.terms().origins.iter().filter(|it| answered.contains(&it.key));
+            for (address, is_told) in
+                earlier.tell_formers(latest, &Vec::from_iter(origins.cloned()))?
+            {
+                match is_told {
+                    true => print(format_args!(
+                        "told       {address}, from which that origin has been moved"
+                    )),
+                    false => print(format_args!(
+                        "still yes  {address}, if an origin was left running there"
+                    )),
+                }
+            }
+        }
         if let Err(error) = written {
+            for url in
+                self.urls(old, latest, &earlier).iter().filter(|_| latest.withdrawal().is_some())
+            {
+                print(format_args!("still yes  {}", statement_location(url.as_ref()).display()));
+            }
             if informed.is_empty() {
                 return Err(error.into());
             }

@@ -176,7 +176,10 @@ impl Options {
     /// Where statements may lie, besides on the publisher's mirrors.
     pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
         let manifests = self.location.iter().chain(&self.found_at).chain(&self.also_at);
-        statements::places(manifests, &self.mirrors)
+        // What an origin has kept may be the only sign of a withdrawal, even if it is damaged.
+        let kept = (self.part.role() == Role::Origin)
+            .then(|| self.state.join(self.manifest.id().to_string()));
+        statements::places(manifests.chain(&kept), &self.mirrors)
     }
 
     /// How the state folder or the output is reached.

@@ -242,6 +242,75 @@ fn a_mirror_that_was_removed_with_another_copy_of_the_key_says_no_yes() {
     assert_holds(&launch, "game", "v1");
 }
 
+#[test]
+fn a_cache_that_ignores_no_cache_says_no_yes_once_the_withdrawal_is_behind_it() {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let cached = launch.read(CURRENT);
+    launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
+    let behind = launch.read(CURRENT);
+    let url = scripted(move |path, caller| {
+        reply(caller, 200, if path.contains('?') { &behind } else { &cached })
+    });
+    launch.start(&format!("update copy --install v2 --mirror {url}")).expect_failure(11, "crashes");
+}
+
+#[test]
+fn withdraw_also_tells_a_machine_that_an_origin_has_left() {
+    let (launch, port) = (released("--open"), free_port());
+    let mut left_running = origin_apart(&launch, 0, launch.port);
+    launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 0=localhost:{port}"));
+    let line = format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
+    let mut moved = Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{port}")));
+    moved.expect("started");
+    assert!(launch.succeed(&format!("withdraw {AS_PUBLISHER}")).contains("from which that origin"));
+    left_running.expect("withdrawn");
+}
+
+#[test]
+fn withdraw_names_the_mirrors_though_it_has_no_file_for_them() {
+    let launch = released("--open --mirror http://localhost:1/a");
+    let _origin = origin_apart(&launch, 0, launch.port);
+    fs::create_dir_all(launch.path(&format!("{CURRENT}.new/in-the-way"))).unwrap();
+    let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    assert!(said.contains("still yes  http://localhost:1/a/release.payloads.statement"), "{said}");
+}
+
+#[test]
+fn an_amendment_that_no_origin_hears_signs_no_current_statement_over_a_mirrors_withdrawal() {
+    let upload = std::sync::Arc::new(std::sync::OnceLock::<Vec<u8>>::new());
+    let file = upload.clone();
+    let url = scripted(move |_, caller| reply(caller, 200, file.get().unwrap()));
+    let launch = released(&format!("--open --mirror {url}"));
+    upload
+        .get_or_init(|| crate::withdrawals::withdrawal_of(&launch, MANIFEST, "pub2/publisher.key"));
+    launch.fail(
+        &format!("amend {AS_PUBLISHER} --origins-down --move-origin 0=localhost:1"),
+        11,
+        "crashes",
+    );
+}
+
+#[test]
+fn an_origin_whose_kept_copies_are_all_damaged_says_no_yes() {
+    let launch = released("--open");
+    copy_manifest(&launch);
+    let mut origin = origin_apart(&launch, 0, launch.port);
+    launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
+    origin.terminate().expect_success();
+    for folder in ["server-0", "server-0/public", "server-0/state"] {
+        let files = fs::read_dir(launch.path(folder)).unwrap().map(|it| it.unwrap().path());
+        let is_copy = |it: &std::ffi::OsStr| {
+            ["statement", "statement-spare", "withdrawn"].iter().any(|kind| it == *kind)
+        };
+        files
+            .filter(|it| it.extension().is_some_and(is_copy))
+            .for_each(|it| fs::write(it, "").unwrap());
+    }
+    let _origin = origin_apart(&launch, 0, launch.port);
+    assert_eq!(waits(launch.start("update copy --install v2 --ask-for 1s")), "origin_unsure");
+}
+
 /// We stand in for the origin, and never answer.
 #[test]
 fn an_update_that_is_serving_asks_from_its_peers_own_port() {

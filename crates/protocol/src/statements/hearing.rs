@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::answers::read_stamp;
 use super::calls::{Calls, Target};
-use super::{Act, Meaning, Order, Place, Shared, Statements, Why};
+use super::{Act, Exchange, Meaning, Order, Place, Shared, Statements, Why};
 use crate::wire::{Message, StampReply};
 use crate::{Event, LinkId, Output, Time};
 
@@ -234,9 +234,15 @@ impl Statements {
         let untold = peers.iter().filter(|it| !exchange.is_done_with(brought, &it.key));
         let wanted = Vec::from_iter(untold.map(|it| (Target::Named(it.clone()), ORIGINS_TIME)));
         let is_linked = |peer: &_| self.links.is_linked(peer, Time::ZERO);
-        let has_ended = hearing.calls.step(&mut self.cx, &wanted, PUBLISHERS_GAP, is_linked);
+        let mut has_ended = hearing.calls.step(&mut self.cx, &wanted, PUBLISHERS_GAP, is_linked);
+        // An amendment's file says "current", and must not be uploaded over a withdrawal from elsewhere.
+        let is_in_doubt = !wanted.is_empty() && self.cx.manifest.withdrawal().is_none();
+        if is_in_doubt && self.cx.now - hearing.began_at >= HEAD_START {
+            has_ended &= self.places.hear_out(&mut self.cx, hearing.began_at, true);
+        }
         if has_ended {
-            self.cx.order(Order::Exchanged(exchange.clone()));
+            let manifest = self.cx.manifest.clone();
+            self.cx.order(Order::Exchanged(Exchange { manifest, ..exchange.clone() }));
         }
         has_ended
     }

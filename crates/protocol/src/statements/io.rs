@@ -110,9 +110,8 @@ impl Exchange {
         self.manifest.terms().origins.iter().filter(|it| !self.informed.contains(&it.key))
     }
 
-    /// `manifest` has taken `theirs` into account.
+    /// The `manifest` has taken `theirs` into account.
     pub(super) fn shown(&mut self, manifest: &Manifest, theirs: &Statement) {
-        self.manifest = manifest.clone();
         if manifest.statement() != Some(theirs)
             && theirs.outranks(self.replaced.as_ref())
             && manifest.is_signed(theirs)

@@ -204,7 +204,7 @@ impl Statements {
     /// For an origin's next [stamp](Stamp::speaks_for). It speaks for those that it is linked to,
     /// since they would have told it. So one stamp is every origin's say while all is well.
     pub(crate) fn speaks_for(&self) -> u16 {
-        if self.hearing.is_some() || self.places.has_trouble_at_home() {
+        if self.hearing.is_some() || self.places.has_trouble(&self.cx) {
             return 0;
         }
         let origins = self.links.live_origins(&self.cx).chain(self.cx.peer.map(|(_, id)| id));

@@ -34,6 +34,8 @@ struct Spot {
     last: Option<Last>,
     /// When the first request of its present run of failures was made.
     failing_since: Option<Time>,
+    /// It has given a clear answer in this run.
+    was_clear: bool,
     /// It has supplied part of the patch.
     is_used: bool,
 }
@@ -63,7 +65,7 @@ impl Places {
         let (meaning, asked_at) = (reading.meaning, asked_at.unwrap_or_default());
         let last = Last { asked_at, came_at: cx.now, answer: answer.clone(), meaning };
         let is_unchanged = spot.last.replace(last).is_some_and(|it| it.answer == *answer);
-        spot.is_awaited = false;
+        (spot.is_awaited, spot.was_clear) = (false, spot.was_clear || meaning.is_final());
         spot.failing_since = spot.failing_since.or(Some(asked_at)).filter(|_| !meaning.is_final());
 
         let is_file = matches!(place, Place::File(_));
@@ -107,6 +109,9 @@ impl Places {
             };
             let first = matches!(place, Place::File(_)).then_some(self.started_at);
             let spot = self.spots.entry(place.clone()).or_default();
+            // An origin says yes meanwhile, so it must soon hear a place that was down when it started.
+            let eager = (RETRY_PAUSE + (cx.now - self.started_at) / 16).min(every);
+            let every = if role == Role::Origin && !spot.was_clear { eager } else { every };
             if spot.asked_at.or(first).is_none_or(|at| cx.now - at >= every) {
                 spot.ask(cx, &place);
             }
@@ -145,12 +150,18 @@ impl Places {
         self.present(cx).into_iter().filter_map(meaning).collect()
     }
 
-    /// Whether what lies beside our own manifest may be a withdrawal that we cannot read.
-    pub(super) fn has_trouble_at_home(&self) -> bool {
+    /// Whether an origin has seen what may be a withdrawal that it cannot read. A mirror counts only
+    /// with the stump of one that was there from the start. Or it could stop a running launch at will.
+    pub(super) fn has_trouble(&self, cx: &Shared) -> bool {
         self.spots.iter().any(|(place, spot)| match (place, &spot.last) {
             (Place::File(_), Some(last)) => last.meaning.stops_a_start(),
             (Place::Site(_), Some(last)) => last.meaning.is_damaged(),
-            _ => false,
+            (Place::Mirror(_), Some(last)) => {
+                last.meaning == Meaning::DamagedWithdrawal
+                    && !spot.was_clear
+                    && self.present(cx).contains(place)
+            }
+            (_, None) => false,
         })
     }
 

@@ -74,6 +74,29 @@ fn an_origin_with_an_empty_disk_learns_of_a_withdrawal_from_a_mirror() {
 }
 
 #[test]
+fn it_soon_asks_again_a_mirror_that_was_down_when_it_started() {
+    let mut rig = started(Role::Origin, &[mirror()]);
+    rig.link(ORIGIN);
+    rig.drive(Duration::from_millis(4200), |_| Answer::Silent);
+    assert_eq!(rig.speaks_for(), Some(BOTH));
+    let upload = file(Statement::to_file([&rig.withdrawal()]));
+    rig.drive(INTERVAL, |_| upload.clone());
+    assert!(rig.node.is_withdrawn());
+}
+
+#[test]
+fn a_cut_withdrawal_on_a_mirror_silences_an_origin_that_starts_and_none_that_runs() {
+    for is_there_at_the_start in [false, true] {
+        let mut rig = started(Role::Origin, &[mirror()]);
+        let cut = file(Statement::to_file([&rig.withdrawal()])[..60].into());
+        rig.link(ORIGIN);
+        rig.drive(INTERVAL, |_| if is_there_at_the_start { cut.clone() } else { Answer::Absent });
+        rig.drive(A_ROUND, |_| cut.clone());
+        assert_eq!(rig.speaks_for(), Some(if is_there_at_the_start { 0 } else { BOTH }));
+    }
+}
+
+#[test]
 fn an_origin_stops_speaking_for_one_that_falls_silent_and_for_anyone_after_a_sleep() {
     let mut rig = started(Role::Origin, &[]);
     rig.link(ORIGIN);
