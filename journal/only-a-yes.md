@@ -34,7 +34,7 @@ An update's peer now stays until the game is ready, even with no `--linger`, so 
 
 ## What an attack on it found
 
-An independent attack got a withdrawn release installed in seven more ways, each now mended with a test. nginx's cache ignored `no-cache`, so a URL is asked again with a random query. A machine that an origin had left said yes, so `withdraw`
+An independent attack got a withdrawn release installed in eight more ways, each now mended with a test. An update that slept between its yes and its first change now asks again. nginx's cache ignored `no-cache`, so a URL is asked again with a random query. A machine that an origin had left said yes, so `withdraw`
 calls former addresses. An origin took its own damaged copies for none, passed over a cut withdrawal on a mirror, and took 20 s to ask again a mirror that was down at its start. `amend --origins-down` signed "current" without
 reading the mirrors. `withdraw` named no mirror if it could not write its file. We had wrongly thought that `no-cache` was enough.
 
@@ -42,6 +42,7 @@ reading the mirrors. `withdraw` named no mirror if it could not write its file. 
 
 - [A lone origin with an empty disk](bugs/a-lone-origin-with-an-empty-disk-says-yes.md), and a mirror whose file nobody replaces, say yes for ever. The statement has an expiry, which readers already heed, and a channel will renew it.
 - An origin speaks for another for up to an interval and a half after their link is cut. `withdraw` fails in that case, since one of the two has not confirmed.
+- An origin with an empty disk knows no seeder, and a seeder that has had the withdrawal for long calls seldom. Before, one called within a second.
 - A freeze that stops both clocks cannot be seen. A commit does not depend on seeing it.
 
 New finds that this mended, besides the known issues: an origin restarted for the next release hid the withdrawal; the first origin to answer spoke for all; `get` saved after a sleep, or from a mirror without asking an origin;

@@ -295,7 +295,7 @@ impl StatementArgs {
         &self,
         (old, manifest): (&Manifest, &Manifest),
         publisher: &Identity,
-        peers: Vec<Origin>,
+        mut peers: Vec<Origin>,
     ) -> Result<Exchange, Failure> {
         let path = self.statement_path(manifest);
         let copies = saying_yes(&self.manifest, &self.publisher_key, manifest, &path);
@@ -317,7 +317,14 @@ impl StatementArgs {
         }
 
         let earlier = Earlier::read(&self.publisher_key, manifest);
-        let (exchange, unmoved) = earlier.exchange(manifest, &peers)?;
+        let (mut exchange, mut unmoved) = earlier.exchange(manifest, &peers)?;
+        // A receipt from a machine that an origin has left is not that origin's.
+        while manifest.withdrawal().is_some()
+            && exchange.manifest.terms().origins.iter().any(|it| !peers.contains(it))
+        {
+            peers = self.peers(&exchange.manifest.terms().origins);
+            (exchange, unmoved) = earlier.exchange(&exchange.manifest, &peers)?;
+        }
         let Exchange { manifest: latest, answered, informed, .. } = &exchange;
         if !latest.statements().eq(manifest.statements()) {
             written = write(latest);
@@ -325,34 +332,7 @@ impl StatementArgs {
         if latest.statement() != manifest.statement() {
             return Err(Failure::Outranked);
         }
-        for Origin { key, address } in &peers {
-            let outcome = match (informed.contains(key), answered.contains(key)) {
-                (true, _) => "told      ",
-                (false, true) => "not saved ",
-                (false, false) if exchange.other_version.contains(key) => "mismatch  ",
-                (false, false) => "no answer ",
-            };
-            print(format_args!("{outcome} {address}"));
-        }
-        for Origin { address, .. } in &unmoved {
-            print(format_args!("told       {address}, from which that origin has been moved"));
-        }
-        if latest.withdrawal().is_some() {
-            // The others have been called there already.
-            let origins = latest.terms().origins.iter().filter(|it| answered.contains(&it.key));
-            for (address, is_told) in
-                earlier.tell_formers(latest, &Vec::from_iter(origins.cloned()))?
-            {
-                match is_told {
-                    true => print(format_args!(
-                        "told       {address}, from which that origin has been moved"
-                    )),
-                    false => print(format_args!(
-                        "still yes  {address}, if an origin was left running there"
-                    )),
-                }
-            }
-        }
+        tell_the_rest(&exchange, (&peers, &unmoved), &earlier)?;
         if let Err(error) = written {
             for url in
                 self.urls(old, latest, &earlier).iter().filter(|_| latest.withdrawal().is_some())
@@ -398,6 +378,42 @@ impl StatementArgs {
             ));
         }
     }
+}
+
+/// Prints who has been told, and takes a withdrawal to the machines that origins have left.
+fn tell_the_rest(
+    exchange: &Exchange,
+    (peers, unmoved): (&[Origin], &[Origin]),
+    earlier: &Earlier,
+) -> Result<(), Failure> {
+    let Exchange { manifest: latest, answered, informed, .. } = exchange;
+    for Origin { key, address } in peers {
+        let outcome = match (informed.contains(key), answered.contains(key)) {
+            (true, _) => "told      ",
+            (false, true) => "not saved ",
+            (false, false) if exchange.other_version.contains(key) => "mismatch  ",
+            (false, false) => "no answer ",
+        };
+        print(format_args!("{outcome} {address}"));
+    }
+    for Origin { address, .. } in unmoved {
+        print(format_args!("told       {address}, from which that origin has been moved"));
+    }
+    if latest.withdrawal().is_some() {
+        // The others have been called there already.
+        let origins = latest.terms().origins.iter().filter(|it| answered.contains(&it.key));
+        for (address, is_told) in earlier.tell_formers(latest, &Vec::from_iter(origins.cloned()))? {
+            match is_told {
+                true => print(format_args!(
+                    "told       {address}, from which that origin has been moved"
+                )),
+                false => {
+                    print(format_args!("still yes  {address}, if an origin was left running there"))
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 fn sign(manifest: &Manifest, publisher: &Identity, change: Change) -> Result<Manifest, Failure> {

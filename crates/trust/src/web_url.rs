@@ -90,13 +90,6 @@ impl WebUrl {
         self.with_path(&format!("{name}{suffix}"))
     }
 
-    /// The same file, under a name that no cache has seen if the `number` is new.
-    pub fn uncached(&self, number: u64) -> Self {
-        let mut url = self.0.clone();
-        url.query_pairs_mut().append_pair("fresh", &format!("{number:016x}"));
-        Self(url)
-    }
-
     fn folder(&self) -> &str {
         self.0.path().trim_end_matches('/')
     }

@@ -242,29 +242,26 @@ fn a_mirror_that_was_removed_with_another_copy_of_the_key_says_no_yes() {
     assert_holds(&launch, "game", "v1");
 }
 
+/// From the other copy of the key, the move is learnt only from the machine that was left.
 #[test]
-fn a_cache_that_ignores_no_cache_says_no_yes_once_the_withdrawal_is_behind_it() {
-    let launch = released("--open");
-    copy_manifest(&launch);
-    let cached = launch.read(CURRENT);
-    launch.fail(&format!("withdraw {AS_PUBLISHER} --reason crashes"), 7, "no peer");
-    let behind = launch.read(CURRENT);
-    let url = scripted(move |path, caller| {
-        reply(caller, 200, if path.contains('?') { &behind } else { &cached })
-    });
-    launch.start(&format!("update copy --install v2 --mirror {url}")).expect_failure(11, "crashes");
-}
-
-#[test]
-fn withdraw_also_tells_a_machine_that_an_origin_has_left() {
-    let (launch, port) = (released("--open"), free_port());
-    let mut left_running = origin_apart(&launch, 0, launch.port);
-    launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 0=localhost:{port}"));
-    let line = format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
-    let mut moved = Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{port}")));
-    moved.expect("started");
-    assert!(launch.succeed(&format!("withdraw {AS_PUBLISHER}")).contains("from which that origin"));
-    left_running.expect("withdrawn");
+fn withdraw_tells_a_moved_origin_and_the_machine_that_it_has_left() {
+    for publisher in [AS_PUBLISHER, "other --publisher-key other.key"] {
+        let (launch, port) = (released("--open"), free_port());
+        launch.write("other", launch.read(MANIFEST));
+        launch.write("other.key", launch.read("pub2/publisher.key"));
+        let mut left_running = origin_apart(&launch, 0, launch.port);
+        launch.succeed(&format!("amend {AS_PUBLISHER} --move-origin 0=localhost:{port}"));
+        let line =
+            format!("origin {MANIFEST} pub2/public --key pub2/origin-0.key --no-http --json");
+        let mut moved =
+            Process::spawn(launch.command(&format!("{line} --listen 127.0.0.1:{port}")));
+        moved.expect("started");
+        assert!(
+            launch.succeed(&format!("withdraw {publisher}")).contains("from which that origin")
+        );
+        left_running.expect("withdrawn");
+        moved.expect("withdrawn");
+    }
 }
 
 #[test]

@@ -87,6 +87,26 @@ fn a_release_that_is_withdrawn_after_its_download_is_not_installed() {
     assert_holds(&launch, "game", "v1");
 }
 
+/// It is held as it looks for open files, with its yes in hand, and has no peer that could be told.
+#[test]
+fn nor_is_one_that_is_withdrawn_during_a_sleep_after_the_yes() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    fetch_everything(&launch, "");
+    let _origin = updates::origin(&launch, "--no-http");
+    let (path, delay) =
+        (["-P", "/proc", "-e", "openat"], "inject=openat:delay_enter=600000000:when=1");
+    let strace = [&["strace", "-f", "-o", "trace", "-e", delay][..], &path].concat();
+    let mut player = crate::update_faults::under(&strace, &update(&launch, "--json"));
+    player.wait_until(|it| it["phase"] == "committing");
+    std::thread::sleep(Duration::from_secs(4));
+    withdraw_elsewhere(&launch, "");
+    assert_eq!(player.kill().expect("error")["code"], 11);
+    assert_holds(&launch, "game", "v1");
+}
+
 #[test]
 fn one_that_is_withdrawn_in_the_middle_of_its_commit_is_finished_with_no_error() {
     if !can_run("strace true") {

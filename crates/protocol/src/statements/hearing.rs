@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::answers::read_stamp;
 use super::calls::{Calls, Target};
-use super::{Act, Exchange, Meaning, Order, Place, Shared, Statements, Why};
+use super::{Act, Exchange, Meaning, Order, Place, SLEEP, Shared, Statements, Why};
 use crate::wire::{Message, StampReply};
 use crate::{Event, LinkId, Output, Time};
 
@@ -47,6 +47,7 @@ const COMPANY_LASTS: Duration = Duration::from_secs(60);
 #[derive(Debug)]
 pub struct Cleared {
     is_confirmed: bool,
+    wall_ms: u64,
 }
 
 impl Cleared {
@@ -55,10 +56,15 @@ impl Cleared {
         self.is_confirmed
     }
 
+    /// Whether the machine may have slept since, by this Unix time. It must then ask again.
+    pub fn is_stale(&self, wall_ms: u64) -> bool {
+        Duration::from_millis(wall_ms.saturating_sub(self.wall_ms)) > SLEEP
+    }
+
     /// For tests that have nobody to ask.
     #[cfg(feature = "testing")]
     pub fn unasked() -> Self {
-        Self { is_confirmed: false }
+        Self { is_confirmed: false, wall_ms: u64::MAX }
     }
 }
 
@@ -358,7 +364,7 @@ impl Statements {
             _ => {
                 let is_confirmed = lacks_yes.is_none();
                 cx.outputs.push_back(Output::Event(Event::Cleared { act, is_confirmed }));
-                cx.order(Order::Cleared(Cleared { is_confirmed }));
+                cx.order(Order::Cleared(Cleared { is_confirmed, wall_ms: cx.wall_ms }));
             }
         }
         true

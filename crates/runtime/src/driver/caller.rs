@@ -135,7 +135,7 @@ impl Turns for Caller<'_> {
             match output {
                 Output::Dial(peer, address) => self.links.dial(peer, address),
                 Output::Send(link, message) => self.links.send(link, &message),
-                Output::Statements(Order::Fetch(place)) => self.lookups.fetch(place, true),
+                Output::Statements(Order::Fetch(place)) => self.lookups.fetch(place),
                 Output::Statements(Order::LookUp(origin)) => {
                     self.lookups.look_up(origin, self.links.local_addr());
                 }

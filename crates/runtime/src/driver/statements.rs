@@ -2,8 +2,8 @@
 
 use std::sync::mpsc::Sender;
 
+use patchswarm_protocol::Input;
 use patchswarm_protocol::statements::{Cleared, Heard, Order, Place};
-use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::{Change, Manifest};
 
 use super::Driver;
@@ -35,12 +35,10 @@ impl Driver {
     pub(super) fn obey(&mut self, order: Order) -> Result<(), Error> {
         match order {
             Order::Fetch(place) => {
-                let rests = self.role == Role::Origin || matches!(self.stage, Stage::Asked(_));
                 if let Place::Site(url) | Place::Mirror(url) = &place {
-                    (0..=u8::from(rests))
-                        .for_each(|_| self.mirrors.throttle.uplink.count_request(url));
+                    self.mirrors.throttle.uplink.count_request(url);
                 }
-                self.lookups.fetch(place, rests);
+                self.lookups.fetch(place);
             }
             Order::LookUp(origin) => self.lookups.look_up(origin, self.links.local_addr()),
             Order::Keep(manifest) => self.keeper.statements.keep(manifest),

@@ -55,31 +55,7 @@ pub(crate) async fn fetch(
     throttle: &Throttle,
     tries: u32,
 ) -> Result<Answer, Error> {
-    fetch_at(statement_location(beside.as_ref()), client, throttle, tries).await
-}
-
-/// The same, past a cache that ignores `no-cache`, as most CDNs do. That takes a query, which some
-/// servers know no file by and some signed links refuse. For those the plain URL's answer stands.
-pub(super) async fn fetch_uncached(beside: &str, client: &Client) -> Result<Answer, Error> {
-    let (url, throttle) = (statement_location(beside.as_ref()), Throttle::default());
-    let plain = fetch_at(url.clone(), client, &throttle, 1).await?;
-    let is_last =
-        matches!(&plain, Answer::File { bytes, .. } if Statement::begins_as_withdrawal(bytes));
-    let Some(Ok(url)) = as_url(&url).filter(|_| !is_last).map(WebUrl::parse) else {
-        return Ok(plain);
-    };
-    match fetch_at(url.uncached(rand::random()).to_string().into(), client, &throttle, 1).await? {
-        file @ Answer::File { .. } => Ok(file),
-        _ => Ok(plain),
-    }
-}
-
-async fn fetch_at(
-    url: PathBuf,
-    client: &Client,
-    throttle: &Throttle,
-    tries: u32,
-) -> Result<Answer, Error> {
+    let url = statement_location(beside.as_ref());
     let (any, within) = (|_: &[u8]| true, Duration::from_secs(90));
     let wanted =
         Wanted { len_max: Statement::LEN_MAX, begins_right: any, is_whole: any, tries, within };

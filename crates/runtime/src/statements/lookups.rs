@@ -13,7 +13,6 @@ use tokio::net::lookup_host;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::fetch::fetch_uncached;
 use super::{damage_at, fetch, read_beside};
 use crate::workers::joined;
 
@@ -37,18 +36,13 @@ impl Lookups {
         Self { client, running: JoinSet::new(), troubled: BTreeSet::new() }
     }
 
-    /// An answer that something `rests` on is fetched past any cache. A whole launch that is cut off and
-    /// only keeps looking would swamp the server behind it.
-    pub(crate) fn fetch(&mut self, place: Place, rests: bool) {
+    pub(crate) fn fetch(&mut self, place: Place) {
         let client = self.client.clone();
         self.running.spawn(async move {
             let answer = async {
                 match place.clone() {
                     Place::File(path) => {
                         joined(spawn_blocking(move || read_beside(&path)).await).ok()
-                    }
-                    Place::Site(url) | Place::Mirror(url) if rests => {
-                        fetch_uncached(&url, client.get().await.ok()?).await.ok()
                     }
                     Place::Site(url) | Place::Mirror(url) => {
                         fetch(&url, client.get().await.ok()?, &Throttle::default(), 1).await.ok()

@@ -54,7 +54,7 @@ impl Job<'_> {
         let id = self.release.manifest().id();
         let is_installed =
             matches!(&self.record.state, State::Holds(it) if it.version.release == id);
-        self.pace.go_on_after(|| {
+        let mut look = || {
             let leave = match is_installed && changes.paths().next().is_none() {
                 true => Leave(Ground::Installed),
                 false => self.leave_to_change(finding, supply)?,
@@ -63,6 +63,17 @@ impl Job<'_> {
             self.check_way(changes, survey)?;
             self.check_unused(changes)?;
             Ok(leave)
-        })
+        };
+        // Only once more, since those checks may always be slow.
+        match self.pace.go_on_after(&mut look)? {
+            Leave(Ground::Cleared(cleared)) if cleared.is_stale(unix_ms()) => {
+                self.pace.go_on_after(look)
+            }
+            leave => Ok(leave),
+        }
     }
+}
+
+fn unix_ms() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
