@@ -8,8 +8,8 @@ use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder, ZlibDecoder,
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use reqwest::header::{
-    CONNECTION, CONTENT_ENCODING, CONTENT_RANGE, ETAG, HeaderMap, HeaderName, HeaderValue,
-    LAST_MODIFIED, TRANSFER_ENCODING,
+    AGE, CACHE_CONTROL, CONNECTION, CONTENT_ENCODING, CONTENT_RANGE, DATE, ETAG, HeaderMap,
+    HeaderName, HeaderValue, LAST_MODIFIED, TRANSFER_ENCODING,
 };
 use reqwest::{Response, StatusCode, Url, Version};
 use tokio::time::{Instant, timeout};
@@ -107,6 +107,19 @@ impl Body {
 
     pub(crate) fn is_encoded(&self) -> bool {
         self.encoding.is_some()
+    }
+
+    /// Whether a cache may have kept it. One that does must add a date.
+    pub(crate) fn may_be_cached(&self) -> bool {
+        let said = self.headers.get_all(CACHE_CONTROL).iter().filter_map(|it| it.to_str().ok());
+        let mut orders = said.flat_map(|it| it.split(',')).map(|it| it.trim().to_ascii_lowercase());
+        let is_forbidden = orders.any(|it| ["no-cache", "no-store", "private"].contains(&&*it));
+        let is_aged = self.header(AGE).is_some_and(|age| age != "0");
+        is_aged || (self.headers.contains_key(DATE) && !is_forbidden)
+    }
+
+    pub(crate) fn tag(&self) -> Option<HeaderValue> {
+        self.headers.get(ETAG).cloned()
     }
 
     /// Whether an early end would be an error. It is not if only the connection's close marks the end.

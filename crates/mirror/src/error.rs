@@ -103,6 +103,8 @@ impl FetchError {
                 | Self::OtherLength(..)
                 | Self::TooLong
         );
+        let is_lasting =
+            is_lasting || matches!(self, Self::Status(status) if status.as_u16() < 400);
         !is_lasting && matches!(self.miss(), Miss::Garbled | Miss::NoAnswer)
     }
 }

@@ -14,6 +14,9 @@ const WAIT: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs
 /// A cache or a scanner that takes a whole file first is expected to get it at least so fast.
 const WHOLE_FILE_BYTES_PER_S: u64 = 1 << 20;
 
+/// So many in a row show nothing about a mirror that fails now and then.
+const CHANCE_FAILURES_MAX: u32 = 2;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Fit {
     pub(crate) len: u64,
@@ -21,12 +24,22 @@ pub(crate) struct Fit {
     pub(crate) wait: Duration,
     /// A range of one file has taken more than one request, so others may.
     pub(crate) splits_pieces: bool,
+    /// The last file was stored compressed, so a range of the next may be of no use either.
+    pub(crate) was_encoded: bool,
+    has_answered: bool,
     failures_in_a_row: u32,
 }
 
 impl Default for Fit {
     fn default() -> Self {
-        Self { len: LEN.1, wait: WAIT.0, splits_pieces: false, failures_in_a_row: 0 }
+        Self {
+            len: LEN.1,
+            wait: WAIT.0,
+            splits_pieces: false,
+            was_encoded: false,
+            has_answered: false,
+            failures_in_a_row: 0,
+        }
     }
 }
 
@@ -36,10 +49,15 @@ impl Fit {
         WAIT.1.min(self.wait + Duration::from_secs(file_len / WHOLE_FILE_BYTES_PER_S))
     }
 
+    /// Whether its last failures may well be chance.
+    pub(crate) fn seems_sound(&self) -> bool {
+        self.has_answered && self.failures_in_a_row <= CHANCE_FAILURES_MAX
+    }
+
     /// The answer to a request for `len` bytes began after this long. The length grows slowly, so that
     /// few requests are lost in finding a path's limit again.
     pub(crate) fn answered(&mut self, len: u64, took: Duration) {
-        self.failures_in_a_row = 0;
+        (self.has_answered, self.failures_in_a_row) = (true, 0);
         self.wait = (self.wait * 7 / 8).max(took * 2).clamp(WAIT.0, WAIT.1);
         if len >= self.len {
             self.len = LEN.1.min(self.len + self.len / 8);
@@ -56,8 +74,10 @@ impl Fit {
             _ => {}
         }
         self.failures_in_a_row += 1;
-        // A failure that takes long is too dear to wait for a second.
-        if len > LEN.0 && (self.failures_in_a_row > 1 || took > crate::body::STALL) {
+        // A failure that takes long is too dear to wait for more.
+        if len > LEN.0
+            && (self.failures_in_a_row > CHANCE_FAILURES_MAX || took > crate::body::STALL)
+        {
             self.len = (len / 2).clamp(LEN.0, self.len);
         }
     }

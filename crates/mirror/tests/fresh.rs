@@ -105,3 +105,50 @@ async fn a_file_comes_through_connections_that_all_break_and_is_no_mix_of_two_ve
         assert!(fetch(&server, &THRICE).await.unwrap() == file(u8::from(replaced_at == 2)));
     }
 }
+
+/// A cache with an old copy. Past it, the server answers as `beyond` does.
+fn stale_cache(beyond: impl Fn(&web::Asked) -> Vec<u8> + Send + Sync + 'static) -> Server {
+    Server::start(move |asked| match asked.lines[0].contains("fresh=") {
+        true => beyond(asked),
+        false => answer("200 \r\nDate: Sun, 06 Nov 1994 08:49:00 GMT\r\nETag: \"0\"", &file(0)),
+    })
+}
+
+#[tokio::test]
+async fn a_cache_that_ignores_our_wish_is_gone_past_unless_the_server_will_not_have_that() {
+    for (beyond, version) in [
+        (answer("200 ", &file(1)), Some(1)),
+        (answer("403 ", b""), Some(0)),
+        (answer("200 ", b"<html>No queries"), Some(0)),
+        (answer("502 ", b""), None),
+    ] {
+        let server = stale_cache(move |_| beyond.clone());
+        assert!(fetch(&server, &ONCE).await.ok() == version.map(file), "{version:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_copy_that_is_current_is_not_sent_twice_and_one_that_nobody_keeps_is_asked_for_once() {
+    let server = stale_cache(|asked| match asked.lines.contains(&"if-none-match: \"0\"".into()) {
+        true => answer("304 ", b""),
+        false => answer("500 ", b""),
+    });
+    assert!(fetch(&server, &THRICE).await.unwrap() == file(0) && server.requests().len() == 2);
+    let head = "200 \r\nDate: Sun, 06 Nov 1994 08:49:00 GMT\r\nCache-Control: public, No-Cache";
+    let server = Server::start(|_| answer(head, &file(0)));
+    assert!(fetch(&server, &THRICE).await.unwrap() == file(0) && server.requests().len() == 1);
+}
+
+#[tokio::test]
+async fn the_place_to_which_a_file_has_moved_does_not_keep_our_query() {
+    let server = Server::start(|asked| match asked.lines[0].split(' ').nth(1).unwrap() {
+        path if path.starts_with("/file") => {
+            answer(&format!("302 \r\nLocation: /new{}", &path[5..]), b"")
+        }
+        _ => answer("200 \r\nAge: 5", &file(0)),
+    });
+    let (client, url) = (Client::direct().unwrap(), format!("{}?a=%2f", server.url));
+    let file = client.get_fresh(&url, &ONCE, &Throttle::default()).await.unwrap();
+    assert_eq!(file.moved_to, Some(url.replace("/file", "/new")));
+    assert_eq!(server.requests()[3].lines[0].matches("fresh=").count(), 1);
+}

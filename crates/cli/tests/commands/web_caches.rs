@@ -1,6 +1,6 @@
 //! Real caches between a player and the studio's files: nginx and squid. And odd files of certificates.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -74,26 +74,43 @@ fn the_manuals_settings_for_nginx_serve_a_patch_and_let_only_the_patch_be_cached
     }
 }
 
-#[test]
-fn squid_does_not_hide_a_manifest_that_has_been_replaced() {
-    let launch = Launch::new(100, "--open");
-    let Some(nginx) = Nginx::start(&launch) else { return };
-    let Some((_squid, proxy)) = web::squid(&launch) else { return };
+/// `latest` is replaced, and is fetched before and after from the URL that `url` makes of that name.
+fn assert_the_new_manifest_comes(launch: &Launch, url: impl Fn(&str) -> String, proxy: &str) {
     let key = patchswarm_runtime::files::read_key(&launch.path("pub/publisher.key")).unwrap();
     for (version, days_old) in [("one", 30), ("two", 0)] {
         launch.write(version, version);
-        let options = format!("--open --keys pub --mirror {}", nginx.http(version));
+        let options = format!("--open --keys pub --mirror {}", url(version));
         launch.publish(version, &format!("pub-{version}"), &options);
-        fs::copy(launch.path(&format!("pub-{version}/patch.manifest")), launch.path("latest"))
-            .unwrap();
+        launch.write("latest", launch.read(&format!("pub-{version}/patch.manifest")));
         // A cache keeps a file for a share of its age.
         let modified = SystemTime::now() - Duration::from_secs(days_old * 86_400);
         File::open(launch.path("latest")).unwrap().set_modified(modified).unwrap();
-        let line =
-            format!("get {} --publisher {} --output out-{version}", nginx.http("latest"), key.id());
-        start_with(&launch, &line, &[("http_proxy", &proxy)]).expect_success();
+        let line = format!("get {} --publisher {} --output out-{version}", url("latest"), key.id());
+        start_with(launch, &line, &[("http_proxy", proxy)]).expect_success();
         assert_eq!(launch.read(&format!("out-{version}")), version.as_bytes());
     }
+}
+
+#[test]
+fn squid_does_not_hide_a_manifest_that_has_been_replaced() {
+    let launch = Launch::new(100, "--open");
+    // With no query, only the request's headers can get past the cache.
+    let settings = format!("root {:?}; if ($args) {{ return 403; }}", launch.path(""));
+    let Some(nginx) = Nginx::with(&launch, &settings) else { return };
+    let Some((_squid, proxy)) = web::squid(&launch) else { return };
+    assert_the_new_manifest_comes(&launch, |name| nginx.http(name), &proxy);
+}
+
+#[test]
+fn nor_does_an_nginx_cache_which_ignores_the_requests_headers() {
+    let launch = Launch::new(100, "--open");
+    let settings = format!(
+        "location / {{ root {:?}; }}
+         location /cdn/ {{ proxy_pass http://127.0.0.1:PORT/; proxy_cache patches; proxy_cache_valid 200 1d; }}",
+        launch.path("")
+    );
+    let Some(nginx) = Nginx::with(&launch, &settings) else { return };
+    assert_the_new_manifest_comes(&launch, |name| nginx.http(&format!("cdn/{name}")), "");
 }
 
 #[cfg(target_os = "linux")]

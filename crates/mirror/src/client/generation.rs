@@ -27,7 +27,6 @@ const KEEP_THROUGH_REFUSAL: Duration = Duration::from_secs(5);
 /// How the pieces of one generation have fared so far.
 #[derive(Default)]
 struct Progress {
-    has_any_come: AtomicBool,
     has_any_failed: AtomicBool,
     /// After a failure the requests take turns, since the server may limit our connections.
     turn: RwLock<()>,
@@ -87,14 +86,18 @@ async fn insist(
         drop(turn);
         if done >= done_before + PROGRESS_MIN {
             (backoff, failing_since) = (Backoff(FIRST_PAUSE), None);
-            progress.has_any_come.store(true, Relaxed);
         }
         let failing_for = failing_since.get_or_insert_with(Instant::now).elapsed();
-        let is_hopeless = match (&error, progress.has_any_come.load(Relaxed)) {
+        let is_hopeless = match (&error, reader.has_any_come.load(Relaxed)) {
             (FetchError::IgnoresRanges, _) if reader.is_out_of_order() => true,
             // Either a range comes soon, or the file may be read through.
             (FetchError::IgnoresRanges, has_any_come) => !has_any_come && !reader.is_in_order,
-            (_, false) => is_alone || !error.may_pass(),
+            (_, false) if !error.may_pass() => true,
+            // To give up would make the whole mirror rest.
+            (_, false) if reader.mirror.fit(|fit| fit.seems_sound()) => {
+                failing_for >= KEEP_THROUGH_REFUSAL
+            }
+            (_, false) => is_alone,
             (_, true) if error.may_pass() => failing_for >= KEEP_THROUGH_OUTAGE,
             (_, true) => failing_for >= KEEP_THROUGH_REFUSAL,
         };
@@ -106,6 +109,5 @@ async fn insist(
         reader.mirror.note_setback(error);
         sleep(pause).await;
     }
-    progress.has_any_come.store(true, Relaxed);
     Ok(())
 }

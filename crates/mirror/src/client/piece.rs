@@ -1,6 +1,7 @@
 //! Reading a range of one file, from whatever answers its server gives.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use reqwest::{StatusCode, Url};
 use tokio::time::Instant;
@@ -30,6 +31,8 @@ pub(super) struct Reader<'a> {
     throttle: &'a Throttle,
     /// The generation was chosen for a mirror that ignores ranges, so nothing before it is wanted.
     pub(super) is_in_order: bool,
+    /// Enough to be worth keeping.
+    pub(super) has_any_come: AtomicBool,
 }
 
 /// Gives what is left of an answer to the mirror's next fetch, even if this one is called off.
@@ -43,7 +46,8 @@ impl Drop for Borrowed<'_> {
 
 impl<'a> Reader<'a> {
     pub(super) fn new(client: &'a Client, mirror: &'a Mirror, throttle: &'a Throttle) -> Self {
-        Self { client, mirror, throttle, is_in_order: mirror.ignores_ranges() }
+        let (is_in_order, has_any_come) = (mirror.ignores_ranges(), false.into());
+        Self { client, mirror, throttle, is_in_order, has_any_come }
     }
 
     /// Whether the mirror has turned out to ignore ranges since this generation was chosen.
@@ -92,7 +96,7 @@ impl<'a> Reader<'a> {
             self.throttle.uplink.request(piece.url.as_str()).await;
             let range = Some(piece.file_len - 1..piece.file_len);
             let wait = self.mirror.fit(|fit| fit.wait_for_file(piece.file_len));
-            let request = Request { url: piece.url.clone(), range, is_fresh: false, wait };
+            let request = Request { range, ..Request::new(piece.url.clone(), wait) };
             let client = self.client.clone();
             *probe = Probe::Waiting(Box::pin(async move { client.send(&request).await }));
         }
@@ -163,9 +167,10 @@ impl<'a> Reader<'a> {
         url: &Url,
     ) -> Result<(Stream, Prepaid), FetchError> {
         let fit = self.mirror.fit(|fit| *fit);
-        let range = from..piece.range.end.min(from + fit.len);
+        let range = Some(from..piece.range.end.min(from + fit.len));
+        let range = range.filter(|_| from > 0 || !fit.was_encoded);
         let wait = if self.is_in_order { fit.wait_for_file(piece.file_len) } else { fit.wait };
-        let mut request = Request { url: url.clone(), range: Some(range), is_fresh: false, wait };
+        let mut request = Request { range, ..Request::new(url.clone(), wait) };
         loop {
             let is_slow = || self.mirror.note_setback(FetchError::Slow);
             let asked = self.client.ask(&request, self.throttle, is_slow).await;
@@ -180,7 +185,10 @@ impl<'a> Reader<'a> {
             let len = asked.prepaid.bytes;
             let stream = asked.answer.and_then(|body| stream_of(piece, from..from + len, body));
             self.mirror.fit(|fit| match &stream {
-                Ok(_) => fit.answered(len, asked.took),
+                Ok(stream) => {
+                    fit.was_encoded = stream.body.is_encoded();
+                    fit.answered(len, asked.took);
+                }
                 Err(error) => fit.failed(len, asked.took, error),
             });
             return Ok((stream?, asked.prepaid));
@@ -206,6 +214,7 @@ impl<'a> Reader<'a> {
             if is_wanted {
                 place[*done..][..chunk.len()].copy_from_slice(&chunk);
                 *done += chunk.len();
+                self.has_any_come.fetch_or(*done >= PROGRESS_MIN.min(place.len()), Relaxed);
             }
             self.throttle.pass(chunk.len(), &mut prepaid).await;
         }

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use reqwest::header::{ACCEPT_ENCODING, CACHE_CONTROL, LOCATION, PRAGMA, RANGE};
-use reqwest::{Response, StatusCode, Url};
+use reqwest::header::{
+    ACCEPT_ENCODING, CACHE_CONTROL, HeaderValue, IF_NONE_MATCH, LOCATION, PRAGMA, RANGE,
+};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use tokio::time::timeout;
 
 use super::Client;
@@ -14,15 +16,34 @@ use crate::body::{Body, STALL};
 /// More are taken for a loop.
 const REDIRECTS_MAX: usize = 10;
 
+/// The name of the random number in a query.
+const BYPASS: &str = "fresh";
+
 /// What to ask a server for.
 #[derive(Clone)]
 pub(super) struct Request {
     pub(super) url: Url,
     pub(super) range: Option<Range<u64>>,
-    /// The file may change, so a cache must ask the server.
-    pub(super) is_fresh: bool,
+    pub(super) caches: Caches,
     /// How long the answer may take to begin.
     pub(super) wait: Duration,
+}
+
+/// What caches on the way may do.
+#[derive(Clone)]
+pub(super) enum Caches {
+    MayAnswer,
+    /// They are told to ask the server.
+    MustAsk,
+    /// They have never seen the URL, since this random number is added to its query. With the tag of
+    /// the copy that we hold, the answer is 304 if that is current.
+    Bypassed(u64, Option<HeaderValue>),
+}
+
+impl Request {
+    pub(super) fn new(url: Url, wait: Duration) -> Self {
+        Self { url, range: None, caches: Caches::MayAnswer, wait }
+    }
 }
 
 impl Client {
@@ -47,22 +68,36 @@ impl Client {
         for _ in 0..=REDIRECTS_MAX {
             self.proxies.choose(&url)?;
             self.busy.check(&url)?;
-            // A range of a compressed copy would be of no use.
-            let mut get = self.http.get(url.clone()).header(ACCEPT_ENCODING, "identity");
-            if let Some(range) = &request.range {
-                get = get.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
-            }
-            if request.is_fresh {
-                get = get.header(CACHE_CONTROL, "no-cache").header(PRAGMA, "no-cache");
-            }
+            let get = self.prepare(url.clone(), request);
             let response = get.send().await.map_err(|error| self.certificates.explain(&error))?;
             if !matches!(response.status().as_u16(), 301..=303 | 307 | 308) {
                 return Ok((response, url));
             }
             let location = response.headers().get(LOCATION).map(|it| it.as_bytes());
             url = redirected(&url, location.and_then(|it| str::from_utf8(it).ok()))?;
+            if let Caches::Bypassed(number, _) = request.caches {
+                remove_from_query(&mut url, &format!("{BYPASS}={number:x}"));
+            }
         }
         Err(FetchError::Redirect("too many times"))
+    }
+
+    fn prepare(&self, mut url: Url, request: &Request) -> RequestBuilder {
+        if let Caches::Bypassed(number, _) = request.caches {
+            url.query_pairs_mut().append_pair(BYPASS, &format!("{number:x}"));
+        }
+        // A range of a compressed copy would be of no use.
+        let mut get = self.http.get(url).header(ACCEPT_ENCODING, "identity");
+        if let Some(range) = &request.range {
+            get = get.header(RANGE, format!("bytes={}-{}", range.start, range.end - 1));
+        }
+        if let Caches::Bypassed(_, Some(tag)) = &request.caches {
+            get = get.header(IF_NONE_MATCH, tag);
+        }
+        match request.caches {
+            Caches::MayAnswer => get,
+            _ => get.header(CACHE_CONTROL, "no-cache").header(PRAGMA, "no-cache"),
+        }
     }
 }
 
@@ -74,6 +109,13 @@ pub(super) async fn tell_if_slow<T>(answer: impl Future<Output = T>, tell: impl 
     }
     tell();
     answer.await
+}
+
+/// A redirect may pass our own addition on. The other pairs keep their spelling, which may be signed.
+fn remove_from_query(url: &mut Url, pair: &str) {
+    let rest =
+        url.query().map(|it| Vec::from_iter(it.split('&').filter(|it| *it != pair)).join("&"));
+    url.set_query(rest.as_deref().filter(|it| !it.is_empty()));
 }
 
 fn redirected(from: &Url, location: Option<&str>) -> Result<Url, FetchError> {

@@ -7,16 +7,19 @@ use reqwest::header::HeaderValue;
 use tokio::time::{Instant, sleep};
 
 use super::Client;
-use super::request::Request;
+use super::request::{Caches, Request};
 use crate::body::{Body, STALL, TRICKLE_BYTES};
 use crate::retry::Backoff;
 use crate::throttle::Prepaid;
-use crate::{FetchError, Throttle};
+use crate::{FetchError, Miss, Throttle};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 
 /// So much is enough to tell a file by its start.
 const START_LEN: usize = 64;
+
+/// Any version of one of our files begins with the same so many bytes, and no site's own page does.
+const LABEL_LEN: usize = 4;
 
 /// How to know a file, and how long to try for it.
 #[derive(Clone, Copy, Debug)]
@@ -54,11 +57,15 @@ struct Download<'a> {
     bytes: Vec<u8>,
     /// That of the file from which those came.
     version: Option<(u64, [Option<HeaderValue>; 2])>,
+    /// If a cache may have kept it, how to ask past that.
+    doubt: Option<Caches>,
 }
 
 impl Client {
-    /// Fetches a file as its server has it now, past any cache that heeds the request.
-    /// [`FetchError::miss`] says what a failure shows.
+    /// Fetches a file as its server has it now. [`FetchError::miss`] says what a failure shows.
+    ///
+    /// nginx and most CDNs ignore a request's `no-cache`. So a file that a cache may have kept is asked
+    /// for again, by a URL that no cache has seen. If the server will not have that, the first answer stands.
     pub async fn get_fresh(
         &self,
         url: &str,
@@ -66,11 +73,33 @@ impl Client {
         throttle: &Throttle,
     ) -> Result<SmallFile, FetchError> {
         let url = Url::from(patchswarm_trust::WebUrl::parse(url)?);
-        let request = Request { url: url.clone(), range: None, is_fresh: true, wait: STALL };
-        let mut file = Download { wanted, throttle, request, bytes: Vec::new(), version: None };
+        let mut file = self.download(&url, Caches::MustAsk, wanted, throttle).await?;
+        if let Some(bypass) = file.doubt.take() {
+            let is_alike = |it: &Download| it.bytes.get(..LABEL_LEN) == file.bytes.get(..LABEL_LEN);
+            match self.download(&url, bypass, wanted, throttle).await {
+                Ok(second) if is_alike(&second) => file = second,
+                Err(error) if error.miss() == Miss::NoAnswer => return Err(error),
+                Err(error @ FetchError::Truncated) => return Err(error),
+                _ => {}
+            }
+        }
+        let answered = file.request.url;
+        Ok(SmallFile { bytes: file.bytes, moved_to: (answered != url).then(|| answered.into()) })
+    }
+
+    async fn download<'a>(
+        &self,
+        url: &Url,
+        caches: Caches,
+        wanted: &'a Wanted,
+        throttle: &'a Throttle,
+    ) -> Result<Download<'a>, FetchError> {
+        let request = Request { caches, ..Request::new(url.clone(), STALL) };
+        let mut file =
+            Download { wanted, throttle, request, bytes: Vec::new(), version: None, doubt: None };
         let (mut began, mut backoff) = (Instant::now(), Backoff(FIRST_PAUSE));
         let (mut tries, mut had) = (1, 0);
-        while let Err(error) = file.complete(self, &url).await {
+        while let Err(error) = file.complete(self, url).await {
             if !file.can_go_on() {
                 file.bytes.clear();
             }
@@ -91,8 +120,7 @@ impl Client {
             sleep(pause).await;
             file.request.url = url.clone();
         }
-        let answered = file.request.url;
-        Ok(SmallFile { bytes: file.bytes, moved_to: (answered != url).then(|| answered.into()) })
+        Ok(file)
     }
 }
 
@@ -172,6 +200,7 @@ impl Download<'_> {
     }
 
     async fn append(&mut self, body: &mut Body, mut prepaid: Prepaid) -> Result<(), FetchError> {
+        self.doubt = body.may_be_cached().then(|| Caches::Bypassed(rand::random(), body.tag()));
         while let Some(chunk) = body.read(usize::MAX).await? {
             self.bytes.extend_from_slice(&chunk);
             if self.bytes.get(..START_LEN).is_some_and(|start| !(self.wanted.begins_right)(start)) {
