@@ -8,10 +8,10 @@ Found as new. Severity S3. Mended.
 
 **Cause.** The library takes the first variable that is set, even if it is empty.
 
-**Fix.** That is now the error for a proxy that cannot be used, which names the variables.
+**Fix.** The variables are read as curl reads them, so an empty one counts as unset. At first it was an error that named the variables.
 
-**Test.** `nor_is_one_whose_variable_has_an_empty_twin_in_upper_case` in `crates/cli/tests/commands/environment.rs`, which fails without the fix.
+**Test.** `an_empty_variable_does_not_hide_its_twin_and_a_login_may_hold_a_domain` in `crates/cli/tests/commands/environment.rs`, which fails without the fix.
 
-**Cost.** Such a user must unset one of the two.
+**Cost.** None.
 
-**Independent check.** An independent tester reran the first case, and the request failed with the error that names the variables.
+**Independent check.** An independent tester reran the first case under the first fix, and the request failed with the error that names the variables.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use reqwest::{StatusCode, Url};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Client;
 use super::request::{Request, tell_if_slow};
@@ -77,7 +77,8 @@ impl<'a> Reader<'a> {
             let mut borrowed = Borrowed(Some(stream), self.mirror);
             let stream = borrowed.0.as_mut().expect("it was just put there");
             if let Err(error) = self.copy(stream, from, place, done, prepaid).await {
-                (borrowed.0, *done) = (None, if is_vouched { *done } else { before });
+                let is_kept = is_vouched && *done >= before + PROGRESS_MIN;
+                (borrowed.0, *done) = (None, if is_kept { *done } else { before });
                 return Err(error);
             }
             if *done < place.len().min(before + PROGRESS_MIN) {
@@ -112,7 +113,8 @@ impl<'a> Reader<'a> {
                 self.mirror.note_setback(FetchError::IgnoresRanges);
                 self.mirror.park(stream);
             }
-            Ok(body) if body.is_encoded() => {}
+            // A compressed copy of a patch is a little longer, so that was not quite its last byte.
+            Ok(body) if body.is_encoded() => sleep(began.elapsed() / 10).await,
             Ok(body) if body.has_begun() => self.mirror.note_range(),
             Ok(_) => return Err(FetchError::Truncated),
             // What the mirror has of a file that is cut short is still of use.
@@ -134,10 +136,10 @@ impl<'a> Reader<'a> {
         url: &Url,
     ) -> Result<(Stream, Prepaid), FetchError> {
         let near = SKIP_MAX.min(piece.len());
-        if let Some(stream) = self.mirror.unpark(&piece.url, from, near) {
-            return Ok((stream, Prepaid::default()));
-        } else if from > near && self.is_out_of_order() {
+        if from > 0 && self.is_out_of_order() {
             return Err(FetchError::IgnoresRanges);
+        } else if let Some(stream) = self.mirror.unpark(&piece.url, from, near) {
+            return Ok((stream, Prepaid::default()));
         }
         let mut answer = self.ask(piece, from, url).await;
         // The link that we were redirected to may have expired, and some hosts say so with a page.
