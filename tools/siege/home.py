@@ -74,8 +74,10 @@ def answers_of_a_hostile_relay(listener, player, owner):
 
 
 def leases_of_a_second_with_options():
+    """It misses the first request, so that the player searches by UPnP too."""
     with socket.socket(type=socket.SOCK_DGRAM) as router:
         router.bind((GATEWAY, 5351))
+        router.recv(2048)
         while True:
             request, asker = router.recvfrom(2048)
             if request[0] == 2:

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
+use noq_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Protocol, Type};
 use tokio::{
     io::Interest,
@@ -187,7 +187,7 @@ impl Socket {
         }
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
-        let batch_max = AtomicUsize::new(state.max_gso_segments());
+        let batch_max = AtomicUsize::new(state.max_gso_segments().get());
         Ok(Arc::new(Self { udp: UdpSocket::from_std(socket.into())?, state, batch_max }))
     }
 
@@ -206,7 +206,7 @@ impl Socket {
         };
         match send(local, batch) {
             Err(error)
-                if error.kind() == ErrorKind::WouldBlock || quinn_udp::is_msg_size_err(&error) =>
+                if error.kind() == ErrorKind::WouldBlock || noq_udp::is_msg_size_err(&error) =>
             {
                 Err(error)
             }

@@ -195,11 +195,7 @@ fn the_c_launcher_works_from_the_archive() {
     let launcher = on_linux("c").run_as(&[], "bin/launcher");
     succeed(Command::new(launcher.path("bin/patchswarm")).arg("--version"));
     let notices = fs::read_to_string(launcher.path("THIRD-PARTY.txt")).unwrap();
-    assert!(
-        ["\nquinn-udp 0.", "The quinn Developers", "Meta Platforms"]
-            .iter()
-            .all(|it| notices.contains(it))
-    );
+    assert!(["\nnoq-udp 1.", "N0, Inc", "Meta Platforms"].iter().all(|it| notices.contains(it)));
     launcher.assert_gets_a_patch_and_obeys_the_keyboard();
     launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
     launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();

@@ -48,8 +48,10 @@ const BACKLOG: u32 = 1024;
 const READ_BUFFER: usize = 2048;
 /// A client that has been quiet may send this much of its rate at once.
 const BURST: Duration = Duration::from_millis(100);
-/// What a frame costs besides its bytes, so that empty frames are not free.
-const FRAME_OVERHEAD: usize = 16;
+/// What a frame costs besides its bytes: the headers that it leaves with, if it is sent on alone.
+const FRAME_OVERHEAD: usize = 64;
+/// What a ping costs. Each takes a system call to answer, and an honest client sends few.
+const PING_COST: usize = 4096;
 /// We call ourselves busy for this long after turning a caller away, which outlasts its dial.
 const BUSY_FOR: Duration = Duration::from_secs(4);
 
@@ -248,8 +250,8 @@ impl<'a> Guest<'a> {
                     server.forward(key, *to, datagram);
                 }
             }
-            let seconds =
-                (len + FRAME_OVERHEAD) as f64 * 8.0 / server.service.client_limit.max(1) as f64;
+            let cost = if len == 0 { PING_COST } else { len + FRAME_OVERHEAD };
+            let seconds = cost as f64 * 8.0 / server.service.client_limit.max(1) as f64;
             paid_at = paid_at.max(now) + Duration::from_secs_f64(seconds);
             if paid_at > now + BURST {
                 sleep_until(paid_at - BURST).await;

@@ -83,6 +83,8 @@ pub(super) async fn read_frame(
     mut stream: impl AsyncRead + Unpin,
     buffer: &mut [u8; FRAME_MAX],
 ) -> Option<&mut [u8]> {
+    // Or a buffer full of short frames would all be read before any other task had a turn.
+    tokio::task::coop::consume_budget().await;
     let frame = buffer.get_mut(..usize::from(stream.read_u16().await.ok()?))?;
     stream.read_exact(frame).await.ok()?;
     Some(frame)

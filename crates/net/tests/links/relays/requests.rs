@@ -75,3 +75,17 @@ async fn a_key_that_is_expelled_loses_the_seat_that_it_had() {
     };
     spawn_blocking(clients).await.unwrap();
 }
+
+/// At a megabit a second, a flood would otherwise draw thousands of answers in each.
+#[tokio::test]
+async fn a_flood_of_pings_gets_few_answers() {
+    let origin = origin_that(|_| true).await;
+    let (relay, start) = (origin.network.local_addr(), std::time::Instant::now());
+    let flood = move || {
+        let mut tunnel = raw::upgraded(relay, "tunnel");
+        tunnel.write_all(&PING.repeat(1_000)).unwrap();
+        tunnel.read_exact(&mut [0; 2 * 60]).unwrap();
+    };
+    spawn_blocking(flood).await.unwrap();
+    assert!(start.elapsed().as_secs() >= 1);
+}
