@@ -63,7 +63,7 @@ impl<'a> Job<'a> {
                 _ => changes.placed.push(entry),
             }
         }
-        changes.respelled = Self::respelled(&changes.placed, &earlier, survey);
+        changes.respelled = Self::respelled(&changes.placed, &self.known_builds(), survey);
         for entry in &changes.placed {
             changes.runnable.extend(is_runnable(entry).then_some(&*entry.path));
             let Some(found) = survey.installed.get(&entry.path) else { continue };

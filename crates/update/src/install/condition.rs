@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::disk::Disk;
 use super::found;
-use super::reading::is_present;
+use super::obstacles::recall_modes;
 use super::record::Record;
 use super::state::{Held, State, Version};
 use crate::format::{Build, Entry, Kind};
@@ -80,10 +80,14 @@ fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool,
         let is_there = match entry.kind {
             // The game makes an empty one again, and any other shows in its files.
             Kind::Folder => true,
-            Kind::Link { .. } => is_present(&disk.listed(&entry.path))?,
-            Kind::File { .. } => {
+            Kind::Link { .. } => {
+                found::look(&disk.listed(&entry.path))?.is_some_and(|it| it.is(entry))
+            }
+            Kind::File { executable, .. } => {
                 let then = held.times.get(place).copied().flatten();
-                then.is_some() && time_now(disk, entry)? == then
+                then.is_some()
+                    && time_now(disk, entry)? == then
+                    && !(executable && has_lost_its_mode(disk, entry)?)
             }
         };
         if !is_there {
@@ -96,6 +100,12 @@ fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool,
         }
     }
     Ok(true)
+}
+
+/// A change of mode leaves the time alone.
+fn has_lost_its_mode(disk: &Disk, program: &Entry) -> Result<bool, Error> {
+    let found = found::look(&disk.listed(&program.path))?;
+    Ok(found.is_some_and(|it| !it.has_mode_of(program)) && recall_modes(disk)?)
 }
 
 /// For each entry, the time of the file at its path, if that has its length.

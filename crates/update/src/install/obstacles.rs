@@ -10,6 +10,7 @@ use patchswarm_trust::folded;
 
 use super::Job;
 use super::changes::{Changes, Fate};
+use super::disk::Disk;
 use super::disk::{SET_ASIDE, UNJUDGED};
 use super::found::Found;
 use super::reading::{children, is_folder, is_present, metadata};
@@ -132,19 +133,10 @@ impl Job<'_> {
         disk.remove(&trial)?;
         if has_modes && is_present(&disk.own(MODELESS))? {
             disk.forget(MODELESS)?;
-        } else if !has_modes && self.recall_modes()? {
-            disk.keep(MODELESS, &self.file_system_kind()?)?;
+        } else if !has_modes && recall_modes(disk)? {
+            disk.keep(MODELESS, &file_system_kind(disk)?)?;
         }
         Ok(has_modes)
-    }
-
-    /// What [`learn_modes`](Self::learn_modes) last found.
-    pub(super) fn recall_modes(&self) -> Result<bool, Error> {
-        Ok(self.disk.recall(MODELESS)? != Some(self.file_system_kind()?))
-    }
-
-    fn file_system_kind(&self) -> Result<u64, Error> {
-        Ok(platform::file_system_kind(self.disk.root()).to("read", self.disk.root())?)
     }
 
     fn can_link(&self) -> Result<bool, Error> {
@@ -249,4 +241,13 @@ fn check_readable(folder: &Path) -> Result<(), Error> {
         }
         opened => Ok(opened.map(drop).to("read", folder)?),
     }
+}
+
+/// What [`Job::learn_modes`] last found.
+pub(super) fn recall_modes(disk: &Disk) -> Result<bool, Error> {
+    Ok(disk.recall(MODELESS)? != Some(file_system_kind(disk)?))
+}
+
+fn file_system_kind(disk: &Disk) -> Result<u64, Error> {
+    Ok(platform::file_system_kind(disk.root()).to("read", disk.root())?)
 }

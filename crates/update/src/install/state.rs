@@ -170,6 +170,13 @@ impl Commit {
         from.iter().chain(self.unfinished.iter().map(|target| &target.build))
     }
 
+    /// Whether it was announced to change nothing that was there. It then stays announced until it
+    /// ends, since the game is never worse off for giving it up.
+    pub(super) fn only_adds(&self) -> bool {
+        let Progress::Announced(intent) = &self.progress else { return false };
+        self.unfinished.is_empty() && intent.paths.iter().all(|it| it.was == Was::Nothing)
+    }
+
     /// The state before it was announced.
     pub(super) fn taken_back(mut self, last: Option<Version>) -> State {
         match (self.unfinished.pop(), self.from) {

@@ -20,7 +20,7 @@ use super::found::{Found, FoundFile};
 use super::last_look::Leave;
 use super::reading::{is_folder, is_present};
 use super::room::agreeing;
-use super::state::{Commit, Intent, Planned, Progress, State, Target, Was};
+use super::state::{Commit, Intent, Planned, Progress, Start, State, Target, Was};
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, is_listable};
@@ -28,9 +28,10 @@ use crate::format::{Build, is_listable};
 /// What a release has done to the game so far.
 pub(super) enum Finding {
     Untouched,
-    /// The disk cannot tell, as when a file cannot be read. All stays as it is, for a later run to judge.
+    /// The disk cannot tell, as when a file cannot be read, or files were added to a folder that has no
+    /// record. All stays as it is, for a later run to judge.
     InDoubt,
-    /// It has begun, but this other version is whole: the player has put it back, or files were only added.
+    /// It has begun, but the player has put this version back, or files were only added to it.
     Whole(Build),
     /// Finishing is the only way to a game that can be played.
     Mixed,
@@ -55,6 +56,10 @@ impl Job<'_> {
                 self.record.state.clone().announce(to, self.intent(changes, survey)?, like)
             }
         };
+        // The folder has changed since, and the intent would hide what this plan does to it.
+        if commit.only_adds() && changes.paths().any(|path| survey.installed.contains_key(path)) {
+            commit.progress = Progress::Begun;
+        }
         if let Progress::Announced(Intent { paths, .. }) = &mut commit.progress {
             let planned = paths.iter_mut().filter(|planned| paks.contains(&*planned.path));
             planned.for_each(|planned| planned.was = Was::Pak);
@@ -93,7 +98,9 @@ impl Job<'_> {
         folders: &[PathBuf],
     ) -> Result<(), Error> {
         let disk = self.disk;
-        for path in paths.take_while(|_| self.record.state.intent().is_some()) {
+        let state = &self.record.state;
+        let is_news = state.intent().is_some() && !state.commit().is_some_and(Commit::only_adds);
+        for path in paths.take_while(|_| is_news) {
             if !disk.reaches(path)? || !is_present(&disk.listed(path))? {
                 // Their new names must be safe before the old ones are gone.
                 disk.sync_all(&folders.iter().cloned().collect())?;
@@ -141,6 +148,14 @@ impl Job<'_> {
                 let is_in_doubt = has_strays || files.any(FoundFile::has_unreadable_piece);
                 return Ok(if is_in_doubt { Finding::InDoubt } else { Finding::Untouched });
             };
+            if commit.only_adds() {
+                let held = match &commit.from {
+                    Start::Held(held) => Some(&held.build),
+                    Start::Like(_) => None,
+                };
+                let before = self.whole_build(survey)?.or(held);
+                return Ok(before.cloned().map_or(Finding::InDoubt, Finding::Whole));
+            }
             self.note_change_at(&path)?;
         }
         Ok(self.whole_build(survey)?.cloned().map_or(Finding::Mixed, Finding::Whole))

@@ -5,6 +5,7 @@ use std::path::Path;
 use serde::Serialize;
 
 use super::found::Found;
+use super::obstacles::recall_modes;
 use super::{Disk, Job, Pace};
 use crate::{Error, Release};
 
@@ -35,7 +36,7 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let (disk, pace) = (Disk::new(install)?, Pace::unwatched());
     let job = Job::new(&disk, release, &pace)?;
     let survey = job.survey().map_err(Error::told_as_in_use)?;
-    let (mut changes, has_modes) = (job.changes(&survey)?, job.recall_modes()?);
+    let (mut changes, has_modes) = (job.changes(&survey)?, recall_modes(&disk)?);
     changes.marked.retain(|_| has_modes);
     let behind_links = job.behind_links(&changes, &survey)?.in_reach;
     let problem = |path: &str| match (release.index().build.find(path), survey.installed.get(path))

@@ -75,7 +75,7 @@ impl Job<'_> {
         self.set_record(Record { state, leftovers }).map(|()| is_remade)
     }
 
-    /// Removes what the unfinished releases have added to this `build`, which is whole.
+    /// Removes what the unfinished releases have added to this `build`.
     fn return_to(&mut self, build: &Build, survey: &Survey) -> Result<(), Error> {
         let Some(commit) = self.record.state.commit().cloned() else { return Ok(()) };
         let (disk, begun) = (self.disk, commit.unfinished.iter().chain([&commit.to]));

@@ -200,3 +200,42 @@ fn a_version_that_is_put_back_by_hand_does_not_pass_for_the_one_on_record() {
         assert_eq!(player.condition(), Some(Condition::Changed));
     }
 }
+
+#[test]
+fn a_link_that_leads_elsewhere_and_a_program_that_cannot_be_run_are_not_ready() {
+    let game = tree([("game", Node::Program(noise(1, 9))), ("link", Node::Link("game".into()))]);
+    let changes: [fn(&Player) -> io::Result<()>; 2] = [
+        |it| fs::remove_file(it.path("link")).and_then(|()| symlink("gone", it.path("link"))),
+        |it| fs::set_permissions(it.path("game"), fs::Permissions::from_mode(0o644)),
+    ];
+    for change in changes {
+        let (mut player, made) = installed_as(&game);
+        change(&player).unwrap();
+        assert_eq!(player.condition(), Some(Condition::Changed));
+        player.update(&made).unwrap();
+        assert!(is_ready(&player));
+    }
+}
+
+#[test]
+fn saves_follow_a_respelled_folder_that_only_the_list_of_dropped_files_knows() {
+    let (old, new) = (tree([("Data/pak", file(1, 9))]), tree([("data/pak", file(1, 9))]));
+    let made = release_as(&new, &[], 1, |it| it.earlier = Some(release(&old, &[]).release));
+    let mut player = Player::with(&old);
+    lay_out(player.root(), &tree([("Data/save", file(2, 9))]));
+    player.update(&made).unwrap();
+    player.assert_holds(&[&new, &tree([("data/save", file(2, 9))])]);
+}
+
+/// See journal/bugs/a-played-copy-with-no-record-sets-saves-aside.md.
+#[test]
+#[should_panic(expected = "known issue: the save is set aside")]
+fn a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record() {
+    let with_save = |seed| tree([("game", file(1, 9)), ("saves/slot", file(seed, 9))]);
+    let new = tree([("game", file(2, 9))]);
+    let (made, mut player) = (release(&new, &[&with_save(3)]), Player::with(&with_save(4)));
+    player.update(&made).unwrap();
+    let is_aside = player.set_aside().get("saves/slot") == Some(&file(4, 9));
+    assert!(!is_aside, "known issue: the save is set aside");
+    player.assert_holds(&[&with_save(4), &new]);
+}

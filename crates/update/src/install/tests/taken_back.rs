@@ -181,3 +181,53 @@ fn a_withdrawn_release_that_only_adds_files_loses_those_that_it_has_added() {
     player.assert_holds(&[&old]);
     assert_eq!(player.condition(), Some(Condition::Ready));
 }
+
+#[test]
+fn so_it_does_beside_a_file_that_the_game_has_rewritten() {
+    let old = tree([("game", file(1, 9)), ("settings", file(2, 9))]);
+    let added = tree([("x/first", file(3, 9)), ("x/second", file(4, 9))]);
+    let made = release(&old.clone().into_iter().chain(added).collect(), &[&old]);
+    let mut player = Player::with(&old);
+    player.update(&numbered(9, &old)).unwrap();
+    for _ in 0..2 {
+        player.kill_at("x/second");
+        player.update(&made).unwrap_err();
+    }
+    let played = tree([("game", file(1, 9)), ("settings", file(5, 9))]);
+    lay_out(player.root(), &played);
+    player.update(&Made { is_withdrawn: true, ..made }).unwrap_err();
+    player.assert_holds(&[&played]);
+    assert_eq!(player.condition(), Some(Condition::Changed));
+}
+
+#[test]
+fn a_first_install_that_was_cut_short_is_not_finished_once_it_is_withdrawn() {
+    let game = tree([("first", file(1, 9)), ("second", file(2, 9))]);
+    let (made, mut player) = (release(&game, &[]), Player::with(&Tree::new()));
+    for _ in 0..2 {
+        player.kill_at("second");
+        player.update(&made).unwrap_err();
+    }
+    assert!(player.path("first").exists());
+    let error = player.refusal(&Made { is_withdrawn: true, ..made.clone() });
+    assert!(error.to_string().contains("withdrawn"), "{error}");
+    assert_eq!(player.condition(), Some(Condition::HalfUpdated));
+    player.update(&made).unwrap();
+    player.assert_holds(&[&game]);
+}
+
+#[test]
+fn one_that_was_to_add_files_and_has_gone_on_to_replace_some_is_finished() {
+    let old = tree([("a", file(1, 9)), ("z", file(2, 9))]);
+    let new = old.clone().into_iter().chain(tree([("b", file(3, 9)), ("c", file(4, 9))])).collect();
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.update(&numbered(9, &old)).unwrap();
+    player.kill_at("c");
+    player.update(&made).unwrap_err();
+    lay_out(player.root(), &tree([("z", file(5, 9))]));
+    player.kill_at("c");
+    player.update(&made).unwrap_err();
+    assert!(!player.path("z").exists());
+    player.update(&Made { is_withdrawn: true, ..made }).unwrap();
+    player.assert_holds(&[&new]);
+}
