@@ -1,5 +1,7 @@
 # When to turn to a web mirror
 
+How requests are made, and the times against curl, are now in [a later page](mirrors-behind-real-paths.md).
+
 ## The problem
 
 A player whose UDP is blocked, whose clock is refused or whose origins are all down waited for ever, although every studio has a CDN
