@@ -3,8 +3,8 @@
 //! Without a pin anyone can sign anything, so the other rules catch only mistakes: the wrong
 //! folder, a failed build, an add-on, or a manifest from a cache that is behind.
 
-use super::condition::seen_by_the_game;
 use super::state::{State, Version};
+use super::times::seen_by_the_game;
 use super::{Job, Wishes};
 use crate::Error;
 use crate::format::Build;

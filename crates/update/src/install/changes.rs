@@ -10,7 +10,7 @@ use patchswarm_trust::folded;
 
 use super::Job;
 use super::found::Found;
-use super::obstacles::is_litter;
+use super::litter::is_litter;
 use super::reading;
 use super::state::State;
 use super::survey::Survey;

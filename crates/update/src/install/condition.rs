@@ -1,10 +1,7 @@
 //! Whether a game may be started, as its files say. Nothing is hashed here.
 
-use std::fs::Metadata;
 use std::path::Path;
-use std::time::Duration;
 
-use patchswarm_runtime::files::{FileContext, if_present};
 use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
@@ -13,8 +10,9 @@ use super::found;
 use super::obstacles::recall_modes;
 use super::record::Record;
 use super::state::{Held, State, Version};
+use super::times::time_now;
+use crate::Error;
 use crate::format::{Build, Entry, Kind};
-use crate::{Error, platform};
 
 /// The release that a folder holds, or was last being brought to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -106,24 +104,4 @@ fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool,
 fn has_lost_its_mode(disk: &Disk, program: &Entry) -> Result<bool, Error> {
     let found = found::look(&disk.listed(&program.path))?;
     Ok(found.is_some_and(|it| !it.has_mode_of(program)) && recall_modes(disk)?)
-}
-
-/// For each entry, the time of the file at its path, if that has its length.
-pub(super) fn times_now(disk: &Disk, build: &Build) -> Result<Vec<Option<Duration>>, Error> {
-    build.entries().iter().map(|entry| time_now(disk, entry)).collect()
-}
-
-fn time_now(disk: &Disk, entry: &Entry) -> Result<Option<Duration>, Error> {
-    let Kind::File { len, .. } = entry.kind else { return Ok(None) };
-    let file = seen_by_the_game(disk, &entry.path)?.filter(|it| it.is_file() && it.len() == len);
-    Ok(file.and_then(|file| found::time_of(&file)))
-}
-
-/// The game follows links, though a survey does not.
-pub(super) fn seen_by_the_game(disk: &Disk, path: &str) -> Result<Option<Metadata>, Error> {
-    let path = disk.listed(path);
-    match path.metadata() {
-        Err(error) if platform::is_loop(&error) => Ok(None),
-        found => Ok(if_present(found).to("read", &path)?),
-    }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use super::changes::Changes;
 use super::download::Supply;
+use super::finding::Finding;
 use super::rewrite::{self, Rewrite};
 use super::survey::Survey;
-use super::untouched::Finding;
 use super::{Job, found};
 use crate::Error;
 

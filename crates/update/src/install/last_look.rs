@@ -3,9 +3,9 @@
 use super::Job;
 use super::changes::Changes;
 use super::download::{Cleared, Supply};
+use super::finding::Finding;
 use super::state::State;
 use super::survey::Survey;
-use super::untouched::Finding;
 use crate::Error;
 
 /// Why the game may be changed. Only this module makes one, and the first change takes it.

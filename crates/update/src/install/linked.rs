@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use super::Job;
 use super::changes::Changes;
-use super::condition::seen_by_the_game;
 use super::disk::Disk;
 use super::found::{self, Found};
 use super::survey::Survey;
+use super::times::seen_by_the_game;
 use crate::Error;
 use crate::format::{Build, Kind};
 

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use patchswarm_trust::PatchId;
 use serde::Deserialize;
 
-use super::condition;
 use super::disk::Disk;
 use super::found;
 use super::reading::{is_present, metadata};
-use super::record::Record;
+use super::state::Record;
 use super::state::{Commit, Held, Intent, Planned, Progress, Start, State, Target, Version};
+use super::times::times_now;
 use super::web_place::WebPlace;
 use crate::Error;
 use crate::format::{Build, Entry};
@@ -82,7 +82,7 @@ fn state_of(disk: &Disk, installed: Installed, note: &str) -> Result<Option<Stat
     }
     // No times were kept. But a file that is younger than the note is not the one that was verified.
     let noted_at = metadata(&disk.own(note))?.and_then(|it| found::time_of(&it));
-    let times = condition::times_now(disk, &build)?;
+    let times = times_now(disk, &build)?;
     let times = times.into_iter().map(|time| time.filter(|_| time <= noted_at)).collect();
     Ok(Some(State::Holds(Held { version, build, times })))
 }

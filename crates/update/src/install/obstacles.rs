@@ -1,7 +1,6 @@
 //! Finds out what would stop a commit halfway, before anything is fetched or changed.
 
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +12,7 @@ use super::changes::{Changes, Fate};
 use super::disk::Disk;
 use super::disk::{SET_ASIDE, UNJUDGED};
 use super::found::Found;
+use super::litter::is_litter;
 use super::reading::{children, is_folder, is_present, metadata};
 use super::survey::Survey;
 use crate::format::Kind;
@@ -24,18 +24,6 @@ pub(super) const TRIAL: &str = "stage/trial";
 /// Kept while the install is on a disk that has no modes, such as exFAT. It names the kind of file
 /// system, so that it lapses when the install is copied to another.
 const MODELESS: &str = "modeless";
-
-/// Of the Finder, the Explorer and Dolphin.
-const LITTER: [&str; 8] = [
-    ".DS_Store",
-    ".localized",
-    "Icon\r",
-    "Thumbs.db",
-    "ehthumbs.db",
-    "ehthumbs_vista.db",
-    "desktop.ini",
-    ".directory",
-];
 
 impl Job<'_> {
     pub(super) fn check_way(&self, changes: &Changes, survey: &Survey) -> Result<(), Error> {
@@ -224,13 +212,6 @@ impl Job<'_> {
         let mut uncleared = self.uncleared(folder, changes, survey)?.into_iter();
         Ok(uncleared.find(|(path, _)| !changes.litter.contains(path)).map(|(_, file)| file))
     }
-}
-
-/// Whether a file manager makes a file of this name unasked, in any folder that it has shown.
-pub(super) fn is_litter(name: &OsStr) -> bool {
-    name.to_str().is_some_and(|name| {
-        name.starts_with("._") || LITTER.iter().any(|it| it.eq_ignore_ascii_case(name))
-    })
 }
 
 /// A folder that may only be entered can be changed, but not opened to be synced.

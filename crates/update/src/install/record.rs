@@ -3,14 +3,12 @@
 use std::path::PathBuf;
 
 use patchswarm_runtime::files::FileContext;
-use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::migration;
 use super::reading::metadata;
-use super::state::State;
+pub(super) use super::state::Record;
 use crate::Error;
-use crate::format::Build;
 
 const NAME: &str = "installed";
 
@@ -24,14 +22,6 @@ const HEADING: Heading = (*b"the state of a patchswarm folder", 2);
 
 /// A copy is not worth the room that the game may need for a save.
 const ROOM_LEFT_MIN: u64 = 16 << 20;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Record {
-    pub(super) state: State,
-    /// Parts of other builds that may still be here, for a later update to clear away: the empty
-    /// files and folders of a release that was taken back, and dropped files behind a link.
-    pub(super) leftovers: Vec<Build>,
-}
 
 impl Record {
     /// Fails if the disk gave an error, and no note could be read.

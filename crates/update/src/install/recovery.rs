@@ -3,10 +3,10 @@
 use patchswarm_runtime::files::{self, FileContext};
 
 use super::download::Supply;
+use super::finding::Finding;
 use super::reading::is_present;
 use super::rewrite::Rewrite;
 use super::state::{Progress, State};
-use super::untouched::Finding;
 use super::{Job, found};
 use crate::Error;
 use crate::format::Kind;

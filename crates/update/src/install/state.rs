@@ -13,6 +13,15 @@ use super::web_place::WebPlace;
 use crate::Release;
 use crate::format::Build;
 
+/// All that an install remembers of itself, but for its pin.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub(super) state: State,
+    /// Parts of other builds that may still be here, for a later update to clear away: the empty
+    /// files and folders of a release that was taken back, and dropped files behind a link.
+    pub(super) leftovers: Vec<Build>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum State {
     /// The folder is empty, or its game came by other means, or its record is lost. In the last case

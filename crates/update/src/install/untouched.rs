@@ -16,6 +16,7 @@ use patchswarm_trust::folded;
 use super::Job;
 use super::changes::{Changes, Fate};
 use super::disk::SET_ASIDE;
+use super::finding::Finding;
 use super::found::{Found, FoundFile};
 use super::last_look::Leave;
 use super::reading::{is_folder, is_present};
@@ -24,18 +25,6 @@ use super::state::{Commit, Intent, Planned, Progress, Start, State, Target, Was}
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, is_listable};
-
-/// What a release has done to the game so far.
-pub(super) enum Finding {
-    Untouched,
-    /// The disk cannot tell, as when a file cannot be read, or files were added to a folder that has no
-    /// record. All stays as it is, for a later run to judge.
-    InDoubt,
-    /// It has begun, but the player has put this version back, or files were only added to it.
-    Whole(Build),
-    /// Finishing is the only way to a game that can be played.
-    Mixed,
-}
 
 impl Job<'_> {
     /// To be called before the first change to the game. The state then lists both the old paths and

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use super::Job;
+use super::finding::Finding;
 use super::found::Found;
 use super::reading::is_folder;
 use super::record::Record;
 use super::state::{Held, Start, State, Was};
 use super::survey::Survey;
-use super::untouched::{Finding, strays};
+use super::untouched::strays;
 use crate::Error;
 use crate::format::{Build, Kind, is_listable};
 

@@ -1,15 +1,10 @@
-//! The manifest of an update that has begun to change the game, so that it can end though the web
-//! server is out of reach, or has taken the manifest down.
+//! The URL that gave a manifest, in a form that may be kept in the game's folder.
 
 use std::path::{Path, PathBuf};
 
-use patchswarm_runtime::{Loaded, Options, is_url};
-use patchswarm_trust::{Digest, Manifest};
+use patchswarm_runtime::{Options, is_url};
+use patchswarm_trust::Digest;
 use serde::{Deserialize, Serialize};
-
-use super::disk::Disk;
-use super::record::Record;
-use crate::Error;
 
 const SALT_CONTEXT: &str = "patchswarm kept manifest salt";
 const MASK_CONTEXT: &str = "patchswarm kept manifest mask";
@@ -19,7 +14,7 @@ const MASK_CONTEXT: &str = "patchswarm kept manifest mask";
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WebPlace {
     /// The hash of the URL that was given.
-    given: Digest,
+    pub(super) given: Digest,
     /// Where that led, and so where a withdrawal may lie.
     led_to: LedTo,
 }
@@ -48,7 +43,7 @@ impl WebPlace {
         Some(Self { given: Digest::of(given.as_bytes()), led_to })
     }
 
-    fn found_at(&self, location: &Path) -> Option<PathBuf> {
+    pub(super) fn found_at(&self, location: &Path) -> Option<PathBuf> {
         let given = location.to_str()?;
         Some(match &self.led_to {
             LedTo::Itself => return None,
@@ -63,18 +58,4 @@ fn masked(bytes: &[u8], given: &str, salt: &[u8; 32]) -> Vec<u8> {
     let (mut hasher, mut mask) = (blake3::Hasher::new_derive_key(MASK_CONTEXT), bytes.to_vec());
     hasher.update(salt).update(given.as_bytes()).finalize_xof().fill(&mut mask);
     bytes.iter().zip(mask).map(|(byte, mask)| byte ^ mask).collect()
-}
-
-/// What came from `location`, if the game is half updated to that release.
-pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
-    let Some(disk) = Disk::existing(install)? else { return Ok(None) };
-    let (record, given) =
-        (Record::read(&disk)?, Digest::of(location.as_os_str().as_encoded_bytes()));
-    Ok(record.as_ref().and_then(|record| {
-        let target = &record.state.commit()?.to;
-        let (place, bytes) = target.manifest.as_ref().filter(|(place, _)| place.given == given)?;
-        let manifest = Manifest::from_bytes(bytes).ok()?;
-        (manifest.id() == target.version.release)
-            .then(|| Loaded { manifest, found_at: place.found_at(location) })
-    }))
 }

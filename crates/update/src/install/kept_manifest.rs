@@ -1,0 +1,25 @@
+//! The manifest of an update that has begun to change the game, so that it can end though the web
+//! server is out of reach, or has taken the manifest down.
+
+use std::path::Path;
+
+use patchswarm_runtime::Loaded;
+use patchswarm_trust::{Digest, Manifest};
+
+use super::disk::Disk;
+use super::record::Record;
+use crate::Error;
+
+/// What came from `location`, if the game is half updated to that release.
+pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Loaded>, Error> {
+    let Some(disk) = Disk::existing(install)? else { return Ok(None) };
+    let (record, given) =
+        (Record::read(&disk)?, Digest::of(location.as_os_str().as_encoded_bytes()));
+    Ok(record.as_ref().and_then(|record| {
+        let target = &record.state.commit()?.to;
+        let (place, bytes) = target.manifest.as_ref().filter(|(place, _)| place.given == given)?;
+        let manifest = Manifest::from_bytes(bytes).ok()?;
+        (manifest.id() == target.version.release)
+            .then(|| Loaded { manifest, found_at: place.found_at(location) })
+    }))
+}
