@@ -1,5 +1,7 @@
 # Patching the QUIC library
 
+The patched libraries [have since gone](links-without-iroh.md).
+
 > **Partly replaced.** [Packets beside QUIC](packets-beside-quic.md) took the frames out of QUIC.
 > [A later entry](embedding.md) moves to release 1.7, and makes these changes a series of patches.
 
