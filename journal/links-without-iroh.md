@@ -7,18 +7,26 @@ link had two pings, two address checks and two byte meters, and a source was a T
 ## What it gained
 
 The callee's figures are for 300 callers on loopback, with a counting allocator and the thread's own processor time, sockets and tasks included. Both builds ran side by side,
-in the dev profile, on a machine with a load of 100 to 190. So the times are high, and only their ratios mean much.
+in the dev profile, on a machine with a load of 45 to 190. So the times are high, and only their ratios mean much.
 
 | | before | after |
 | --- | --- | --- |
 | heap of an idle link, at the callee | 113,590 bytes, 3 tasks | 7,897 bytes, 1 task |
-| the callee's time for a handshake | 1,719 µs | 525 µs |
+| the callee's time for a handshake | 1,380 to 1,720 µs | 525 to 700 µs |
 | its time for an idle link, each second | 74 µs | 10 µs |
 | binding an endpoint | 12 ms, 3.2 MiB | 3 ms, 2.0 MiB |
 | crates in the command's build | 344 | 237, of which some came with other work |
 | round trips before a caller's first frame, by UDP | 1, or 2 with a Retry | 2 |
 
-The last row is the price. A test holds an idle link under 15 KB.
+The target for a handshake is 300 µs. The `quick` profile gave 550 to 790 on that machine, so this is not shown, and needs a quiet one. A test holds an idle link under 15 KB.
+
+The last row is the price. `bench/paths/lone_player.py` ran once on each of three paths, with the old release build beside the new dev build:
+
+| Mbit/s, round trip, loss | before | after |
+| --- | --- | --- |
+| 40, 60 ms, 1.5% | 28.2 s | 28.5 s |
+| 40, 60 ms, 5% | 29.4 s | 29.5 s |
+| 60, 550 ms, 0.5% | 33.1 s | 34.7 s |
 
 ## The handshake
 
