@@ -10,6 +10,7 @@ About 60 cases were written by hand. The first pass did not come out clean. Most
 | how it showed, always with exit 0 | now |
 | --- | --- |
 | nginx's cache ignores a request's `no-cache`, and went on saying "current" after every upload. | The file is asked for again, with a random query. |
+| That mend threw away a withdrawal that the first request had brought, if the second was slow or failed. The second pass found it. | A withdrawal is not asked for again. |
 | A moved origin's old machine was still up. `withdraw` neither told it nor named it, and it said yes. | `withdraw` calls former addresses, and follows a move that it learns of. |
 | An origin whose own copies of the withdrawal were cut took them for none. One with an empty disk passed over a cut withdrawal on a mirror. | Neither says yes. |
 | `withdraw` in a read-only folder named no mirror. | It names each. |
@@ -24,6 +25,8 @@ About 60 cases were written by hand. The first pass did not come out clean. Most
 ## Found and not mended
 
 - [A played copy that never had a record](bugs/a-played-copy-with-no-record-sets-saves-aside.md) still passes for a build.
+- [A cache that ignores queries too](bugs/a-cache-that-ignores-queries-says-yes.md) says yes for as long as it keeps the file.
+- [An add-on that brings the program along](bugs/an-add-on-with-the-program-replaces-a-small-game.md) replaces a game of ten files or fewer.
 
 These end with 0 too, and are what the design says:
 

@@ -21,6 +21,7 @@ const ANY: Wanted = Wanted {
     len_max: 100,
     begins_right: |_| true,
     is_whole: |_| true,
+    is_last: |_| false,
     tries: 1,
     within: std::time::Duration::ZERO,
 };

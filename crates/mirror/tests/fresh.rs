@@ -12,6 +12,7 @@ const ONCE: Wanted = Wanted {
     len_max: 200_000,
     begins_right: |bytes| bytes.starts_with(b"file"),
     is_whole: |bytes| bytes.ends_with(b"end"),
+    is_last: |_| false,
     tries: 1,
     within: Duration::from_secs(100),
 };

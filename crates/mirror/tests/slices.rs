@@ -15,6 +15,7 @@ const ANY: Wanted = Wanted {
     len_max: 1 << 20,
     begins_right: |_| true,
     is_whole: |_| true,
+    is_last: |_| false,
     tries: 2,
     within: Duration::from_secs(100),
 };

@@ -22,6 +22,7 @@ const MANIFEST: Wanted = Wanted {
     len_max: SMALL_FILE_MAX as usize,
     begins_right: Manifest::looks_like_file,
     is_whole: |bytes| Manifest::from_bytes(bytes).is_ok(),
+    is_last: |_| false,
     tries: 8,
     within: Duration::from_secs(90),
 };

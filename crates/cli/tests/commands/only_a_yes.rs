@@ -141,6 +141,47 @@ fn a_mirror_says_yes_with_the_file_that_release_wrote_also_after_an_amendment_un
     launch.start(&format!("update {MANIFEST} --install game")).expect_failure(11, "crashes");
 }
 
+/// A cache that has this copy, and answers a request with a query as `beyond` says.
+fn cache_with(copy: Vec<u8>, beyond: Option<u16>) -> String {
+    scripted(move |path, caller| match beyond.filter(|_| path.contains('?')) {
+        Some(status) => reply(caller, status, b""),
+        None => {
+            let head = format!("HTTP/1.1 200 \r\nAge: 900\r\nContent-Length: {}", copy.len());
+            caller
+                .write_all(&[head.as_bytes(), b"\r\nConnection: close\r\n\r\n", &copy].concat())
+                .ok();
+        }
+    })
+}
+
+/// Returns the release's statement from before, and from after.
+fn withdrawn_with_no_origin(launch: &Launch) -> [Vec<u8>; 2] {
+    copy_manifest(launch);
+    let (before, _origin) = (launch.read(CURRENT), origin_apart(launch, 0, launch.port));
+    launch.succeed(&format!("withdraw {AS_PUBLISHER} --reason crashes"));
+    [before, launch.read(CURRENT)]
+}
+
+#[test]
+fn a_withdrawal_from_a_cache_counts_though_the_server_behind_it_is_down() {
+    let launch = released("--open");
+    let [before, after] = withdrawn_with_no_origin(&launch);
+    let behind = scripted(move |_, caller| reply(caller, 200, &before));
+    let mirrors = format!("--mirror {} --mirror {behind}", cache_with(after, Some(502)));
+    launch.start(&format!("update copy --install v2 {mirrors}")).expect_failure(11, "crashes");
+}
+
+/// See journal/bugs/a-cache-that-ignores-queries-says-yes.md.
+#[test]
+#[should_panic(expected = "known issue: a cached statement is a yes")]
+fn a_cache_that_ignores_queries_says_no_yes() {
+    let launch = released("--open");
+    let [before, _] = withdrawn_with_no_origin(&launch);
+    let line =
+        format!("update copy --install v2 --mirror {} --ask-for 1s", cache_with(before, None));
+    assert_ne!(launch.start(&line).end().0, Some(0), "known issue: a cached statement is a yes");
+}
+
 #[test]
 fn a_404_a_403_and_a_portal_are_no_yes() {
     let launches =

@@ -32,6 +32,9 @@ pub struct Wanted {
     /// Whether nothing is missing at its end. Asked only if the server has not marked the end, or if
     /// the file is put together from ranges.
     pub is_whole: fn(&[u8]) -> bool,
+    /// Whether no later version can follow this one. Then even a cache's copy will do, and no failure
+    /// of a second request takes it from us.
+    pub is_last: fn(&[u8]) -> bool,
     /// A failure that may pass is followed by another try, up to this many in all. One that has added
     /// to the file, or was told to come back later, does not count.
     pub tries: u32,
@@ -74,7 +77,7 @@ impl Client {
     ) -> Result<SmallFile, FetchError> {
         let url = Url::from(patchswarm_trust::WebUrl::parse(url)?);
         let mut file = self.download(&url, Caches::MustAsk, wanted, throttle).await?;
-        if let Some(bypass) = file.doubt.take() {
+        if let Some(bypass) = file.doubt.take().filter(|_| !(wanted.is_last)(&file.bytes)) {
             let is_alike = |it: &Download| it.bytes.get(..LABEL_LEN) == file.bytes.get(..LABEL_LEN);
             match self.download(&url, bypass, wanted, throttle).await {
                 Ok(second) if is_alike(&second) => file = second,

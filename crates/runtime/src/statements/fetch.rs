@@ -57,8 +57,14 @@ pub(crate) async fn fetch(
 ) -> Result<Answer, Error> {
     let url = statement_location(beside.as_ref());
     let (any, within) = (|_: &[u8]| true, Duration::from_secs(90));
-    let wanted =
-        Wanted { len_max: Statement::LEN_MAX, begins_right: any, is_whole: any, tries, within };
+    let wanted = Wanted {
+        len_max: Statement::LEN_MAX,
+        begins_right: any,
+        is_whole: any,
+        is_last: Statement::begins_as_withdrawal,
+        tries,
+        within,
+    };
     let get = async |url: &Path| match client
         .get_fresh(&url.to_string_lossy(), &wanted, throttle)
         .await

@@ -99,3 +99,12 @@ fn a_new_key_that_is_named_may_count_afresh() {
     player.wishes.is_pinned = true;
     player.update(&unnamed(&game(3), &[], 2, 1)).unwrap();
 }
+
+/// See journal/bugs/an-add-on-with-the-program-replaces-a-small-game.md.
+#[test]
+#[should_panic(expected = "known issue: the add-on replaces the game")]
+fn an_add_on_that_brings_the_games_program_along_is_refused() {
+    let add_on = tree([("game", file(5, 300)), ("forest/map", file(6, 50))]);
+    let updated = player(true).update(&unnamed(&add_on, &[], 1, 11));
+    assert!(updated.is_err(), "known issue: the add-on replaces the game");
+}
