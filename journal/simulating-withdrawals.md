@@ -24,7 +24,9 @@ The sharp edges need none: a nonce that was sent before the question is no yes f
 
 ## Results
 
-650 launches broke no rule of promise 8. In them 9,090 peers heard of a withdrawal, and 3,678 commits were made, 96 on a mirror's yes.
+At the machine's first commit, 650 launches broke no rule of promise 8. In them 9,090 peers heard of a withdrawal, and 3,678 commits were made, 96 on a mirror's yes.
 153 commits and 362 saves came after the withdrawal was signed, by players that it had not reached. Three launches were late to expel, each before any withdrawal.
+After its later fixes the first 200 were run again, and kept every promise.
 
-Seven flaws in `scripts/flaws` show that the rules can fail on a running product. 8e and 8g have only hand-written launches: a forged statement is refused in `trust`, where no flaw can be planted.
+Seven flaws in `scripts/flaws` show that the rules can fail on a running product. Two were missed at first, because the product has a second way: a peer that gets no stamps looks at the mirrors,
+and so does one that uses them. Those two flaws now turn that off as well. 8e and 8g have only hand-written launches: a forged statement is refused in `trust`, where no flaw can be planted.
