@@ -24,7 +24,11 @@ impl Certificates {
         let builder = builder.with_safe_default_protocol_versions().expect("ring has them all");
         let named = named_by_variable();
         let file_fault = named.as_ref().err().cloned();
-        let verifying = match Verifier::new_with_extra_roots(named.unwrap_or_default(), provider) {
+        let verifier = match named.unwrap_or_default() {
+            roots if roots.is_empty() => Verifier::new(provider),
+            roots => Verifier::new_with_extra_roots(roots, provider),
+        };
+        let verifying = match verifier {
             Ok(verifier) => {
                 builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
             }
