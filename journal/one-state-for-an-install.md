@@ -40,6 +40,13 @@ A commit takes a `Verified`, and its first change takes a `Leave`, which is a ye
   rewrite must end without the network. A version that is only part of the installed one does not count.
 - The crash tests lay out what a power cut leaves as new files, so every survivor is `changed`. They now check each record that is not `half_updated`, which is what the old bit said.
 
+## How it was checked
+
+- The crash tests, and the model test on 350 further seeds of each of its five kinds.
+- 204 random histories on real processes, each of 14 updates with kills, failed calls and full disks, lost nothing and left no wrong tree. With the removal of dropped files
+  taken out on purpose, 4 of 5 such histories failed.
+- 40,000 files rewritten in place took 12.1 s of user time, and 11.6 s with room for copies. Before, a search of a list for each file made the first grow with the square of their number.
+
 ## What is left
 
 - A shipped file that the game rewrites makes the game `changed` at every start. A release cannot yet mark a file as the player's.
