@@ -3,7 +3,7 @@
 Three designs had just been replaced: [statements](only-a-yes.md), a source's repairs, and [the install's state](one-state-for-an-install.md). A tester who had written none of them read the code for holes,
 and tried each on real processes, in a network namespace of its own. The aims were a withdrawn release with exit 0, a `withdraw` that says too little, lost bytes, and a wrong game that is called ready.
 
-About 60 cases were written by hand. The first pass did not come out clean. Most of its finds lay beside the designs and not in them: in caches, in machines that were left running, and in guesses about a game's files.
+About 70 cases were written by hand. The first pass did not come out clean. Most of its finds lay beside the designs and not in them: in caches, in machines that were left running, and in guesses about a game's files.
 
 ## Found and mended
 
@@ -27,6 +27,7 @@ About 60 cases were written by hand. The first pass did not come out clean. Most
 - [A played copy that never had a record](bugs/a-played-copy-with-no-record-sets-saves-aside.md) still passes for a build.
 - [A cache that ignores queries too](bugs/a-cache-that-ignores-queries-says-yes.md) says yes for as long as it keeps the file.
 - [An add-on that brings the program along](bugs/an-add-on-with-the-program-replaces-a-small-game.md) replaces a game of ten files or fewer.
+- With no record, [a file that changed before it was dropped](bugs/a-file-that-changed-before-it-was-dropped-stays.md) stays.
 
 These end with 0 too, and are what the design says:
 
@@ -42,8 +43,8 @@ These end with 0 too, and are what the design says:
 - The release, hotfix and rollback of [launch day](../docs/launch-day.md), with tickets, two origins and `--also`.
 - Withdrawals with an origin that was added elsewhere, was down, had a full disk, or had an empty one and another origin to ask. Copied and linked public folders. A player with only TCP. Releases and a withdrawal of earlier programs.
 - 26 players that slept through a withdrawal. A rewrite in place that was killed at each of 15 renames, and then withdrawn. Disks of 16 sizes.
-- 120 random histories of an install, with kills, saves, mods, lost records, and names that change their case or their kind. No byte of the player's was lost, and no wrong tree was called ready.
-- 20 random histories of two seeders on one copy, a file or a folder, with rot, edits, kills and pauses. Every byte that was written into the copy was still there or set aside.
+- 360 random histories of an install, with kills, saves, mods, lost records, and names that change their case or their kind. No byte of the player's was lost, and but for the file above no wrong tree was called ready.
+- 30 random histories of two seeders on one copy, a file or a folder, with rot, edits, kills and pauses. Every byte that was written into the copy was still there or set aside.
 
 Not tried: Windows, power cuts, and the Node interface.
 

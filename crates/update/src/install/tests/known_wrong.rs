@@ -239,3 +239,17 @@ fn a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record()
     assert!(!is_aside, "known issue: the save is set aside");
     player.assert_holds(&[&with_save(4), &new]);
 }
+
+/// See journal/bugs/a-file-that-changed-before-it-was-dropped-stays.md.
+#[test]
+#[should_panic(expected = "known issue: the old pak stays")]
+fn a_dropped_file_goes_though_it_is_older_than_the_release_knows() {
+    let with_pak = |seed| tree([("game", file(1, 9)), ("pak", file(seed, 9))]);
+    let after = |earlier: Made, build: &Tree| {
+        release_as(build, &[], 1, |it| it.earlier = Some(earlier.release))
+    };
+    let second = after(release(&with_pak(2), &[]), &with_pak(3));
+    let mut player = Player::with(&with_pak(2));
+    player.update(&after(second, &tree([("game", file(4, 9))]))).unwrap();
+    assert!(!player.path("pak").exists(), "known issue: the old pak stays");
+}
