@@ -175,7 +175,32 @@ def false_alarm(history, records):
         entry.update(status=503, body='{"healthy":false,"failures":["turned_away"],"warnings":[]}')
 
 
+def source_spoiled(history, records):
+    of(history, "copy")[-1]["wrong"] = {"out": [1]}
+
+
+def withdraw_hasty(history, records):
+    first = next(it for it in of(history, "command") if it["argv"][0] == "withdraw")
+    first.update(code=0, t=first["sent"] - 3)
+
+
+def acted_though_told(history, records):
+    """The last player to be turned back saves, or changes its game."""
+    last = of(history, "exit", code=11)[-1]
+    history.insert(history.index(last), {"t": last["t"], "kind": "event", "node": last["node"], "answer": {"event": "saved"}})
+    of(history, "look", node=last["node"])[-1]["output"] = of(history, "world")[0]["truth"]
+
+
+def changed_with_no_yes(history, records):
+    held_back = of(history, "node", mirror="late")[0]["node"]
+    of(history, "look", node=held_back)[0]["output"]["run.sh"] = of(history, "world")[0]["truth"]["run.sh"]
+
+
 ALTERATIONS = [
+    (source_spoiled, "F15"),
+    (withdraw_hasty, "W11"),
+    (acted_though_told, "8d"),
+    (changed_with_no_yes, "8a"),
     (wrong_save, "1a"),
     (lost_save, "1c"),
     (exit_0_unsaved, "X1"),
@@ -214,6 +239,8 @@ def main(kept):
     first, missed = judge(kept, copy.deepcopy(history), records), 0
     before = {breach[:4] for breach in first.breaches}
     for alter, promises in ALTERATIONS:
+        if alter is changed_with_no_yes and not first.is_update:
+            continue
         altered = copy.deepcopy(history), {name: list(lines) for name, lines in records.items()}
         alter(*altered)
         found = {breach[0] for breach in judge(kept, *altered, first.hashes).breaches if breach[:4] not in before}

@@ -6,15 +6,17 @@ files. A breach that the documents admit is a breach all the same, and its label
 
 from collections import Counter, defaultdict
 
-from . import blocks, clocks, endings, evidence, expulsions, files, launcher, monitoring, progress, statements
+from . import blocks, clocks, endings, evidence, expulsions, files, launcher, monitoring, progress, statements, withdrawals
 from .history import History, load
 
 # `blocks` finds the injections and `evidence` who was shut out, so they come before the checks that need those.
-CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, monitoring
+CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, withdrawals, monitoring
 EXAMPLES = 4
 HELD, BROKEN, EXCUSED = 0, 1, 3
 # The figures that count what is less than the brief's words, and is let through.
-EXCUSES = "4a, not judged", "4e, not judged", "5e, not judged", "ended by a failed system call", "suspensions that lapsed"
+EXCUSES = "4a, not judged", "4e, not judged", "5e, not judged", "8d, not judged", "ended by a failed system call", "suspensions that lapsed"
+# Lost data and wrong answers. A busy machine makes a peer late, but excuses none of these.
+SAFETY = "1a 1b 1c 1d 1f 1g 2a 2b 2c 2d 2e 3a 3c 3d 8a 8c 8d 8e F9 F15 K3 N5 U3 U4 U9 W4 W11 X1 X4".split()
 
 
 def judge(kept, entries, records, hashes=None):
@@ -39,11 +41,14 @@ def describe(h):
     print("  tried:", " ".join(f"{promise}:{count}" for promise, count in sorted(h.tried.items())))
 
 
-def report(kept):
+def report(kept, only_safety=False):
     h, groups = judge(kept, *load(kept)), defaultdict(list)
     describe(h)
     for promise, label, *case in h.breaches:
-        groups[promise, label].append(case)
+        if promise in SAFETY or not only_safety:
+            groups[promise, label].append(case)
+    if only_safety:
+        print("  other rows that were not kept, and do not count here:", dict(Counter(it[0] for it in h.breaches if it[0] not in SAFETY)))
     for (promise, label), cases in sorted(groups.items()):
         print(f"BROKEN {promise}, {len(cases)} times: {label}")
         for name, t, detail in sorted(cases, key=lambda it: it[1])[:: -(-len(cases) // EXAMPLES)]:

@@ -55,6 +55,7 @@ def dropped_mods_are_moved(h, node):
     saved = min([run.first("saved") for run in node.runs], default=inf)
     commits = [[t for t, event in run.said("phase") if event["phase"] == "committing" and t <= saved][:1] for run in node.runs]
     commit = max(sum(commits, []), default=-inf)  # An earlier one was cut short.
+    commit = max([commit, *(t for run in node.runs for t, _ in run.said("unconfirmed") if t < saved)])  # It still waited for a yes.
     dropped = h.world["old"].keys() - h.world["truth"].keys() if node.facts["has_old"] else ()
     for edit in (it for it in node.edits if it["path"] in dropped and it["t"] < commit - 1):
         for look in (it for it in node.looks if it["moment"] == "saved"):

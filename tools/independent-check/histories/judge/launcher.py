@@ -8,6 +8,7 @@ FIELDS = dict(
     stalled="reason message",
     amended="serial origins mirrors",
     withdrawn="reason",
+    unconfirmed="reason message",
     budget_spent="sent_bytes",
     progress="total_bytes done_bytes bytes_per_s left_s verified_bytes checked_bytes unchecked_bytes links expelled key_age_ms refused stalled totals",
     saved="swarm_bytes mirror_bytes",

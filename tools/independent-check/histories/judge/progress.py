@@ -43,8 +43,13 @@ def moves_beside_a_source(h, run):
     def serves(source, t):
         return source.works(t) and abs(source.clock(t)) <= h.S and h.together(node, source, t, by_tcp=True)
 
+    def lacks_a_yes(t):
+        """A seeder or a mirror can finish an update's download, but only the publisher's side can let it change the game."""
+        has_asked = any(gained(t) - 2 <= at <= t for at, _ in run.said("unconfirmed"))
+        return has_asked and has_mirror is not True and not h.origins_in_reach(node, t, by_tcp=True)
+
     def stands_still(t):
-        is_able = node.works(t) and not node.held(t) and t - gained(t) > STEP
+        is_able = node.works(t) and not node.held(t) and t - gained(t) > STEP and not lacks_a_yes(t)
         return is_able and (has_mirror or abs(node.clock(t)) <= h.S and any(serves(it, t) for it in sources))
 
     for since, until in stretches(run.start, end, stands_still):

@@ -32,10 +32,10 @@ def furnish(peer, rng):
     return dict(has_old=has_old, own={name: digest(data) for name, data in own.items()})
 
 
-async def add_player(launch, place, rng, linger=None):
+async def add_player(launch, place, rng, linger=None, only_mirror=None):
     peer = await launch.peer("player", place, can_lose_power=rng.random() < launch.size.share_on_ext4)
     facts = await aside(furnish, peer, rng) if peer.is_update else {}
-    contacts = [it for it in launch.seeders if rng.random() < 0.4]
+    contacts = [it for it in launch.seeders if rng.random() < 0.4 or only_mirror]
     facts |= dict(linger=linger or rng.choice(launch.size.lingers), contacts=[it.name for it in contacts])
     argv = [launch.program, *(("update", peer.manifest, "--install") if peer.is_update else ("get", peer.manifest, "--output"))]
     argv += [peer.output, "--linger", f"{facts['linger']}s", *(word for it in contacts for word in it.contact)]
@@ -43,7 +43,10 @@ async def add_player(launch, place, rng, linger=None):
         if rng.random() < share:
             facts[option] = value or True
             argv += ["--" + option.replace("_", "-")] + [value] * bool(value)
-    if rng.random() < 0.12:
+    if only_mirror:
+        facts["mirror"] = only_mirror
+        argv += ["--mirror", f"http://{CORE}:8000/{only_mirror}/patch"]
+    elif rng.random() < 0.12:
         facts["mirror"] = True
         argv += ["--mirror", f"http://{CORE}:8000/lying/patch", "--mirror", f"http://{CORE}:8000/true/patch"]
     await peer.enrol(argv, **facts)

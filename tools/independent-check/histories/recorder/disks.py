@@ -6,10 +6,11 @@ import os
 import struct
 import subprocess
 from contextlib import suppress
+from itertools import islice
 
 from .shell import sh
 
-SIZE = 128 << 20
+SIZE, PAGE = 128 << 20, 4096
 SMALL = 200_000  # All that a player writes is smaller than this.
 SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
@@ -28,6 +29,15 @@ def tree(path, skip=None):
             content = "folder" if entry.is_dir() else digest(entry.read_bytes()) + "x" * bool(entry.stat().st_mode & 0o100)
             found[str(entry.relative_to(path))] = content
     return found
+
+
+def wrong_bytes(path, true, most=400):
+    """The first offsets at which a file is not `true`, or -1 for one that is missing or has another length."""
+    found = path.read_bytes() if path.is_file() else None
+    if found is None or len(found) != len(true):
+        return [-1]
+    pages = (at for at in range(0, len(true) * (found != true), PAGE) if found[at : at + PAGE] != true[at : at + PAGE])
+    return list(islice((at for page in pages for at in range(page, min(page + PAGE, len(true))) if found[at] != true[at]), most))
 
 
 def small_files(root):

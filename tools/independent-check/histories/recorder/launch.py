@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
-from . import cast, faults, monitor, network, publisher
+from . import cast, faults, holdouts, monitor, network, publisher
 from .disks import Ext4, Memory, digest
 from .patch import Patch
 from .peer import Peer
@@ -46,7 +46,7 @@ class Launch:
         self.has_stranger = only_faults is None or "stranger" in only_faults
         self.history, self.chance = open(out / "history.jsonl", "w"), self.stream("chance")
         self.peers, self.seeders, self.places, self.tasks, self.proofs, self.counts = [], [], [], set(), {}, Counter()
-        self.is_arriving, self.is_cut, self.failure = True, False, None
+        self.is_arriving, self.is_cut, self.failure, self.commands_run = True, False, None, Counter()
         self.patch = Patch(self, size.interval_s, size.shrink)
 
     def stream(self, *name):
@@ -82,12 +82,12 @@ class Launch:
         return Peer(self, name, role, place, await aside(Ext4 if can_lose_power else Memory, self.work / name))
 
     async def cut(self, side, one_way=False):
-        """The history has it begin no later, and end no sooner, than it does."""
+        """The history has it begin no later, and end no sooner, than it does. A `sure_cut` errs the other way."""
         if side:
             self.note("cut", side=[place.name for place in side], one_way=one_way)
+        self.note("sure_cut", side=[])
         await aside(network.cut, side, one_way)
-        if not side:
-            self.note("cut", side=[])
+        self.note("sure_cut" if side else "cut", side=[place.name for place in side])
 
     def keep_proof(self, data):
         if digest(data) not in self.proofs:
@@ -100,6 +100,7 @@ class Launch:
         process = await asyncio.create_subprocess_exec(self.program, *argv, stdout=PIPE, stderr=PIPE)
         out, errors = (text.decode() for text in await process.communicate())
         self.note("command", argv=argv, sent=sent, code=process.returncode, out=out, errors=errors)
+        self.commands_run[argv[0]] += 1
         if process.returncode and argv[0] in ("publish", "release", "identity", "ticket"):
             raise RuntimeError(f"{argv}: {errors}")
         return process.returncode, out
@@ -145,14 +146,16 @@ class Launch:
     async def run(self):
         rng = self.stream("world")
         crowd = await self.begin(rng)
-        watchers = [self.spawn(monitor.ask(self)), self.spawn(monitor.measure(self))]
+        watchers = [self.spawn(monitor.ask(self)), self.spawn(monitor.measure(self)), self.spawn(monitor.read_copies(self))]
         self.note("phase", phase="faults")
         await self.inflict_faults(rng)
         self.is_arriving = False
         self.note("phase", phase="calm")
         await self.until(lambda: all(it.done() for it in crowd), SETTLE_S + max(self.size.lingers))
         self.note("phase", phase="withdrawal")
+        waiting = await holdouts.bring(self)
         await publisher.withdraw(self, self.latecomers, rng)
+        await holdouts.let_go_on(self, waiting)
         self.note("phase", phase="end")
         for task in watchers + crowd:
             task.cancel()

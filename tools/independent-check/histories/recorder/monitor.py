@@ -25,6 +25,16 @@ async def ask(launch):
             launch.spawn(ask_for_proof(peer, rng) if wants_proof else peer.http(rng.choice(["/health", "/metrics"])))
 
 
+async def read_copies(launch):
+    """Reads each running source's copy in turn."""
+    while True:
+        await asyncio.sleep(0.3)
+        for peer in [it for it in launch.peers if it.is_source]:
+            if peer.alive:
+                peer.read_copy()
+                await asyncio.sleep(0.3)
+
+
 async def measure(launch):
     """Once a second: how busy our cores are, how late this process is, and each peer's memory and traffic."""
     cores, last = {f"cpu{it}" for it in os.sched_getaffinity(0)}, (0, 0)

@@ -11,7 +11,7 @@ from contextlib import suppress
 from pathlib import Path
 from subprocess import PIPE
 
-from .disks import small_files, tree
+from .disks import small_files, tree, wrong_bytes
 from .network import HTTP_PORT, PORT
 from .shell import aside
 
@@ -21,10 +21,11 @@ class Peer:
         self.launch, self.name, self.role, self.place, self.disk = launch, name, role, place, disk
         self.state, self.output, self.clock = disk.root / "state", disk.root / "out", launch.work / f"{name}.clock"
         self.is_update = role == "player" and launch.patch.kind == "release"
+        self.is_source = role in ("origin", "seeder")
         self.partial = self.output / ".patchswarm/stage" if self.is_update else disk.root / "out.partial"
         self.manifest = shutil.copy(launch.patch.manifest, disk.root)
         self.key = self.process = self.watcher = self.progress = None
-        self.busy = self.done = self.saved = self.started = self.edited = False
+        self.busy = self.done = self.saved = self.started = self.unconfirmed = self.edited = False
         self.shift, self.argv, self.own = [0, 0], [], set()
         self.set_clock(0, 0)
 
@@ -64,7 +65,7 @@ class Peer:
         return "--peer", f"{self.key}@{self.place.ip}:{PORT}"
 
     async def start(self, *more):
-        self.saved, self.started, self.progress = False, False, None
+        self.saved, self.started, self.unconfirmed, self.progress = False, False, False, None
         argv = self.place.inside([*self.argv, *more])
         statements = [it.read_bytes().hex() for it in self.state.rglob("*.statement*") if it.suffix in (".statement", ".statement-spare")]
         # First, or a late recorder has the judge take this run's record for another's.
@@ -86,6 +87,8 @@ class Peer:
         self.note("exit", code=await process.wait(), stderr=(await errors).decode(errors="replace")[-2000:])
         if self.role == "player":
             self.look("exit")
+        elif self.is_source:
+            self.read_copy()
 
     def react(self, name, event):
         chance = self.launch.chance
@@ -93,6 +96,8 @@ class Peer:
             self.started = True
         elif name == "progress":
             self.progress = event
+        elif name == "unconfirmed":
+            self.unconfirmed = True
         elif name == "saved":
             self.saved = True
             self.look("saved")
@@ -106,6 +111,14 @@ class Peer:
         """Notes what the output holds, and which of the player's own files are anywhere on the disk."""
         kept = sorted(self.own & small_files(self.disk.root)) if self.own else []
         self.note("look", moment=moment, output=tree(self.output, ".patchswarm"), partial=self.partial.exists(), kept=kept)
+
+    def read_copy(self):
+        """Notes where a source's copy is not the publisher's."""
+        wrong = {
+            str((self.output / name).relative_to(self.disk.root)): wrong_bytes(self.output / name, true)
+            for name, true in self.launch.patch.files.items()
+        }
+        self.note("copy", wrong={path: places for path, places in wrong.items() if places})
 
     def order(self, line=None, **order):
         if self.alive and not self.process.stdin.is_closing():
@@ -138,6 +151,8 @@ class Peer:
         self.note("power_cut")
         if self.role == "player":
             self.look("power_cut")
+        elif self.is_source:
+            self.read_copy()
 
     async def supervise(self):
         """Starts the peer again whenever it has ended unasked, as a launcher or systemd would."""

@@ -10,7 +10,7 @@ from .network import PORT
 
 
 async def state(launch, verb, *options):
-    """A statement is tried again until somebody confirms it."""
+    """A statement is tried again until the command succeeds."""
     keys = launch.patch.keys
     manifest = shutil.copy(launch.patch.manifest, keys / "publisher.manifest")
     contacts = [word for it in launch.seeders for word in it.contact]
@@ -29,6 +29,27 @@ async def add_origin(launch, place, after_s):
         await cast.add_source(launch, "origin", place, copy)
 
 
+async def miss_the_first_try(origin, rng, span):
+    """An origin is down or paused until `withdraw` has ended once."""
+    launch, how = origin.launch, rng.choice(["kill", "power", "pause"])
+    if how == "pause":
+        origin.signal("STOP")
+    else:
+        await (origin.end() if how == "kill" else origin.cut_power())
+    await launch.until(lambda: launch.commands_run["withdraw"], span)
+    if how == "pause":
+        origin.signal("CONT")
+    else:
+        await origin.start()
+
+
+async def withdraw_and_upload(launch):
+    await state(launch, "withdraw", "--reason", "a test")
+    draft = shutil.copy(launch.patch.keys / "publisher.manifest.statement", launch.work / "upload")
+    Path(draft).replace(launch.patch.mirrored_statement)
+    launch.note("uploaded")
+
+
 async def withdraw(launch, places, rng):
     """The patch is withdrawn under players that download, sleep, are down, or come later."""
     *players, late = [await cast.add_player(launch, place, rng, linger=60) for place in places]
@@ -37,8 +58,12 @@ async def withdraw(launch, places, rng):
     await asyncio.sleep(rng.uniform(2, 6))
     struck = (players[0], faults.kill), (players[1], faults.pause), (launch.seeders[-1], faults.kill)
     jobs = [launch.spawn(faults.strike(peer, fault, random.Random(1), 4)) for peer, fault in struck]
+    mishap = launch.stream("absent origin")
+    if mishap.random() < 0.7:
+        origin = mishap.choice([it for it in launch.peers if it.role == "origin"])
+        jobs.append(launch.spawn(faults.strike(origin, miss_the_first_try, mishap, 60)))
     await asyncio.sleep(0.5)
-    await state(launch, "withdraw", "--reason", "a test")
+    await withdraw_and_upload(launch)
     await asyncio.gather(*jobs)
     await late.start()
     await launch.until(lambda: not any(it.alive for it in players + [late]), 15)
