@@ -9,7 +9,7 @@ use crate::{
     config::Config,
     error::BindError,
     inlet::Inlet,
-    path::{Key, Path},
+    path::{Key, Path, Source},
     relay::{Clients, Server},
     socket::Sockets,
 };
@@ -65,8 +65,8 @@ impl Transport {
     }
 
     /// See [`Server::on_turned_away`].
-    pub(crate) fn on_turned_away(&self) {
-        self.server.iter().for_each(|server| server.on_turned_away());
+    pub(crate) fn on_turned_away(&self, only: Option<Source>) {
+        self.server.iter().for_each(|server| server.on_turned_away(only));
     }
 
     /// Waits until the system has been given all that is to go by TCP.

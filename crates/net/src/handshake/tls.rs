@@ -231,3 +231,22 @@ impl ClientCertVerifier for AnyProvenKey {
         key_in(shown).map(|_| ClientCertVerified::assertion())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::Verifier;
+    use rustls::internal::msgs::codec::Codec;
+
+    use super::*;
+
+    #[test]
+    fn a_key_of_small_order_is_refused_though_its_signature_fits() {
+        let neutral: [u8; 32] = std::array::from_fn(|at| u8::from(at == 0));
+        let signature = Signature::from_components(neutral, [0; 32]);
+        assert!(VerifyingKey::from_bytes(&neutral).unwrap().verify(b"any", &signature).is_ok());
+        let signed = [&[8, 7, 0, 64][..], &signature.to_bytes()].concat();
+        let signed = DigitallySignedStruct::read_bytes(&signed).unwrap();
+        assert_eq!(signed.scheme, SignatureScheme::ED25519);
+        assert!(verify(b"any", &[PUBLIC_PREFIX, &neutral].concat().into(), &signed).is_err());
+    }
+}

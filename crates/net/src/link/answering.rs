@@ -27,6 +27,8 @@ use crate::{
 /// Callers are answered this far apart. A crowd's handshakes, all at once, would hold up every
 /// established link for as long as they take.
 const ANSWER_GAP: Duration = Duration::from_millis(1);
+/// No caller waits longer for its turn, since it gives up after [`HANDSHAKE_MAX`].
+const TURN_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// Takes every handshake's datagram that arrives.
 pub(crate) struct Door {
@@ -96,13 +98,15 @@ impl Door {
             return None;
         }
         let mut state = lock(&self.state);
+        // Turns are shared as places are. A large seeder has more places than a caller can wait turns.
+        let wait = state.free_at.saturating_duration_since(now);
+        let turns = TURN_WAIT_MAX.saturating_sub(wait).div_duration_f64(ANSWER_GAP) as usize;
+        let room = Room { places: room.places.min(turns), ..room };
         let Some(share) = state.callers.admit(from.source(), room, now) else {
-            host.transport.on_turned_away();
+            host.transport.on_turned_away(Some(from.source()));
             return None;
         };
         let place = host.places.clone().try_acquire_owned().ok()?;
-        // Each caller that waits holds a place, so the wait is bounded.
-        let wait = state.free_at.saturating_duration_since(now);
         state.free_at = now + wait + ANSWER_GAP;
         state.calls.insert(call.call, None);
         let (door, number, call) = (self.clone(), call.call, (from.clone(), bytes.to_vec()));
@@ -138,7 +142,7 @@ impl Door {
         if places > 0 && !is_swamped {
             return Some(Room { places, price });
         }
-        host.transport.on_turned_away();
+        host.transport.on_turned_away(None);
         // An ignored caller tries again in a moment. Most of an origin's callers leave at once, so it
         // will have room by then. Refused, the caller would stay away for half a key interval.
         if !is_swamped && !host.config.is_origin() {
@@ -161,7 +165,7 @@ impl Door {
         // Only a known rate is worth waiting for. A guess would hold up a seeder's first callers.
         let is_paced = host.pacer().is_at_limit();
         if is_paced && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host)).await.is_err() {
-            host.transport.on_turned_away();
+            host.transport.on_turned_away(None);
             return None;
         }
         let (call, line) = (Datagram::decode(&bytes)?, host.line_of(&path));

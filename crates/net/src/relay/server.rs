@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     io,
     net::{IpAddr, SocketAddr},
+    num::NonZero,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -12,6 +13,7 @@ use std::{
 };
 
 use ed25519_dalek::{Signature, VerifyingKey};
+use lru::LruCache;
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     net::{
@@ -32,7 +34,7 @@ use crate::{
     descriptors,
     inlet::Inlet,
     locks::lock,
-    path::{Key, Path},
+    path::{Key, Path, Source, subscriber},
 };
 
 /// Connections at once, however many descriptors there are. Each takes about 8 KiB.
@@ -54,6 +56,8 @@ const FRAME_OVERHEAD: usize = 64;
 const PING_COST: usize = 4096;
 /// We call ourselves busy for this long after turning a caller away, which outlasts its dial.
 const BUSY_FOR: Duration = Duration::from_secs(4);
+/// Addresses that we remember having turned away.
+const TURNED_AWAY_MAX: NonZero<usize> = NonZero::new(16_384).unwrap();
 
 pub(crate) struct Server {
     service: RelayService,
@@ -66,7 +70,8 @@ pub(crate) struct Server {
     tunnels: Mutex<HashMap<u64, Queue>>,
     /// By key and number. A key's newest connection gets its frames.
     clients: Mutex<BTreeMap<(Key, u64), Queue>>,
-    turned_away_at: Mutex<Option<Instant>>,
+    /// `None` stands for everybody.
+    turned_away_at: Mutex<LruCache<Option<Source>, Instant>>,
     accepting: Mutex<JoinSet<()>>,
 }
 
@@ -113,7 +118,7 @@ impl Server {
             connections: AtomicU64::new(0),
             tunnels: Mutex::default(),
             clients: Mutex::default(),
-            turned_away_at: Mutex::default(),
+            turned_away_at: Mutex::new(LruCache::sparse(TURNED_AWAY_MAX)),
             accepting: Mutex::default(),
         });
         *lock(&server.accepting) =
@@ -128,9 +133,17 @@ impl Server {
         queue.push(wire::frames(&[], datagrams, each_len))
     }
 
-    /// Says that a caller was ignored for want of room, and so may blame its firewall.
-    pub(crate) fn on_turned_away(&self) {
-        *lock(&self.turned_away_at) = Some(Instant::now());
+    /// Says that a caller was ignored for want of room, and so may blame its firewall. If `only`
+    /// its address has run out of its share, no other is told, or one stranger could keep all from TCP.
+    pub(crate) fn on_turned_away(&self, only: Option<Source>) {
+        lock(&self.turned_away_at).put(only, Instant::now());
+    }
+
+    fn is_busy_to(&self, asker: IpAddr) -> bool {
+        let turned_away_at = lock(&self.turned_away_at);
+        [None, Some(Source::Address(subscriber(asker)))]
+            .iter()
+            .any(|it| turned_away_at.peek(it).is_some_and(|at| at.elapsed() < BUSY_FOR))
     }
 
     pub(crate) fn has_written_all(&self) -> bool {
@@ -166,7 +179,7 @@ impl Server {
         stream.set_nodelay(true).ok()?;
         let (reader, mut writer) = stream.split();
         let mut reader = BufReader::with_capacity(READ_BUFFER, reader);
-        let key = timeout(OPENING_MAX, self.admit(&mut reader, &mut writer)).await.ok()??;
+        let key = timeout(OPENING_MAX, self.admit(from, &mut reader, &mut writer)).await.ok()??;
         let (queue, mut backlog) = self.ledger.open(from);
         let guest = Guest::enter(self, from, key, queue);
         tokio::select! {
@@ -179,6 +192,7 @@ impl Server {
     /// Answers the request. `None` if the connection does not go on, and otherwise the key of a relay's client.
     async fn admit(
         &self,
+        from: IpAddr,
         reader: &mut BufReader<ReadHalf<'_>>,
         writer: &mut WriteHalf<'_>,
     ) -> Option<Option<Key>> {
@@ -187,9 +201,8 @@ impl Server {
         let mut answer = match wish {
             None => format!("HTTP/1.1 400 Bad Request\r\n{version}\r\n"),
             Some(Wish::Key) => {
-                let is_busy = lock(&self.turned_away_at).is_some_and(|at| at.elapsed() < BUSY_FOR);
                 let (busy, owner) =
-                    (if is_busy { BUSY_HEADER } else { "" }, hex::encode(self.owner));
+                    (if self.is_busy_to(from) { BUSY_HEADER } else { "" }, hex::encode(self.owner));
                 format!("HTTP/1.1 200 OK\r\n{version}{busy}Connection: close\r\n\r\n{owner}")
             }
             Some(_) => format!("{SWITCHING}Switching Protocols\r\n{}\r\n", wire::upgrade_headers()),

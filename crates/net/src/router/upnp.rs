@@ -179,7 +179,7 @@ impl Service {
         (!address.is_unspecified()).then_some(address)
     }
 
-    async fn call(&self, action: &str, arguments: &str) -> Option<(bool, Bytes)> {
+    async fn call(&self, action: &str, arguments: &str) -> Option<(bool, Vec<u8>)> {
         let Self { kind, control, .. } = self;
         let body = format!(
             "<?xml version=\"1.0\"?><s:Envelope xmlns:s=\"http://schemas.xmlsoap.org/soap/envelope/\" \
@@ -214,7 +214,7 @@ impl Location {
         &self,
         request: hyper::http::request::Builder,
         body: String,
-    ) -> Option<(bool, Bytes)> {
+    ) -> Option<(bool, Vec<u8>)> {
         let request =
             request.header(header::HOST, self.at.to_string()).header(header::CONNECTION, "close");
         let request = request.body(Full::new(Bytes::from(body))).ok()?;
@@ -226,10 +226,13 @@ impl Location {
             let answer = async move {
                 let answer = sender.send_request(request).await.ok()?;
                 let is_done = answer.status().is_success();
-                Some((
-                    is_done,
-                    Limited::new(answer.into_body(), DOCUMENT_MAX).collect().await.ok()?.to_bytes(),
-                ))
+                let (mut body, mut bytes) =
+                    (Limited::new(answer.into_body(), DOCUMENT_MAX), Vec::new());
+                // Copied, since a chunk of one byte keeps alive the whole buffer that it was read into.
+                while let Some(frame) = body.frame().await {
+                    bytes.extend(frame.ok()?.into_data().unwrap_or_default());
+                }
+                Some((is_done, bytes))
             };
             tokio::join!(answer, connection).0
         };

@@ -52,6 +52,7 @@ struct Device {
 
 impl Device {
     /// It serves this `description` at `host`, and refuses a call if `refusal` has a code for it.
+    /// A description may bring its own head.
     fn new(
         host: &'static str,
         description: impl Into<Vec<u8>>,
@@ -72,6 +73,10 @@ impl Device {
             web.incoming().try_for_each(|stream| {
                 let mut stream = stream.ok()?;
                 let request = read_request(&mut stream)?;
+                if request.starts_with("GET") && description.starts_with(b"HTTP/") {
+                    log.send(request).ok()?;
+                    return stream.write_all(&description).ok();
+                }
                 let (status, body) = match refusal(&request) {
                     _ if request.starts_with("GET") => (200, description.clone()),
                     Some(code) => {
@@ -127,6 +132,18 @@ async fn a_description_that_would_take_long_or_much_memory_costs_little() {
     let outcomes =
         futures_util::future::join_all(refused.map(|it| is_accepted(it, PATIENCE))).await;
     assert_eq!(outcomes, [false; 3]);
+    assert!(gauge.peak_mib() < 8, "{} MiB", gauge.peak_mib());
+}
+
+/// Each byte comes in a chunk of its own, whose size is padded to fill a read buffer.
+#[tokio::test]
+async fn a_description_in_padded_chunks_holds_only_its_own_bytes() {
+    let head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+    let chunks = format!("1{:8000}\r\n \r\n", "").repeat(4_000);
+    let device = Device::new("127.0.0.1", [head, &chunks, "0\r\n\r\n"].concat(), |_| None);
+    let gauge = Gauge::new();
+    assert!(device.router.ask(Protocol::Upnp).await.is_none());
+    assert_eq!(device.requests.try_iter().count(), 1);
     assert!(gauge.peak_mib() < 8, "{} MiB", gauge.peak_mib());
 }
 

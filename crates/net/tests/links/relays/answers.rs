@@ -163,7 +163,8 @@ async fn a_peer_keeps_only_so_many_relays_and_the_one_that_it_uses() {
             clients.push(client);
             assert!(is_kept(&mut clients[number]) && is_kept(&mut clients[0]));
         }
-        assert_eq!(clients.iter_mut().map(is_kept).filter(|&it| it).count(), RELAYS_MAX);
+        let left: Vec<_> = (0..=RELAYS_MAX).filter(|&it| !is_kept(&mut clients[it])).collect();
+        assert_eq!(left, [1], "only the stalest is left");
     };
     spawn_blocking(attack).await.unwrap();
 }

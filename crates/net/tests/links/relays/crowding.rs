@@ -1,0 +1,78 @@
+//! One stranger's calls through a tunnel, and what they cost a player at another address.
+//!
+//! Only Linux has more than one address on loopback.
+#![cfg(target_os = "linux")]
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    sync::Arc,
+    time::Instant,
+};
+
+use patchswarm_net::{
+    Config, RelayService,
+    handshake::{Body, Datagram},
+};
+use socket2::{Domain, Socket, Type};
+use tokio::task::spawn_blocking;
+
+use super::raw::{self, frame, is_served};
+use crate::peer::{PATIENCE, Peer, config};
+
+const STRANGER: [u8; 4] = [127, 0, 0, 1];
+const PLAYER: [u8; 4] = [127, 0, 0, 2];
+
+async fn seeder(links_max: usize) -> Peer {
+    let service =
+        RelayService { is_origin: false, client_limit: 1 << 40, allow: Arc::new(|_| true) };
+    let seeder = Peer::start(Config { serve_relay: Some(service), links_max, ..config(1) }).await;
+    seeder.network.assume_uplink(10_000_000_000);
+    seeder
+}
+
+/// Returns once the seeder has read them all. Each has an empty flight, and so costs 28 bytes.
+fn send_calls(seeder: SocketAddr, count: u64) -> TcpStream {
+    let call = |_| Datagram { call: rand::random(), count: 0, body: Body::Call([0; 8], &[]) };
+    let frames: Vec<_> = (0..count).map(call).flat_map(|it| frame(&[&it.encode()])).collect();
+    let mut tunnel = raw::upgraded(seeder, "tunnel");
+    tunnel.write_all(&frames).unwrap();
+    assert!(is_served(&mut tunnel));
+    tunnel
+}
+
+fn says_busy(seeder: SocketAddr, to: [u8; 4]) -> bool {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.set_reuse_address(true).unwrap();
+    socket.bind(&SocketAddr::from((to, 0)).into()).unwrap();
+    socket.connect(&seeder.into()).unwrap();
+    let (mut stream, mut answer) = (TcpStream::from(socket), String::new());
+    stream.write_all(b"GET /key HTTP/1.1\r\n\r\n").unwrap();
+    stream.read_to_string(&mut answer).unwrap();
+    answer.contains("Retry-After")
+}
+
+/// A seeder with 64 cores has so many places. A call waits for those before it, and fails after 3 s.
+#[tokio::test]
+async fn one_address_cannot_queue_more_calls_than_a_newcomer_can_wait_for() {
+    let mut seeder = seeder(21_844).await;
+    let mut player = Peer::start(Config { listen: (PLAYER, 0).into(), ..config(2) }).await;
+    let at = seeder.network.local_addr();
+    let _tunnel = spawn_blocking(move || send_calls(at, 10_000)).await.unwrap();
+    player.link(&mut seeder).await;
+}
+
+/// A player that is told so does not blame its firewall, and stays away from TCP.
+#[tokio::test]
+async fn a_source_is_busy_only_to_the_address_that_has_called_beyond_its_share() {
+    let (seeder, start) = (seeder(16).await, Instant::now());
+    let at = seeder.network.local_addr();
+    let attack = move || {
+        while !says_busy(at, STRANGER) {
+            assert!(start.elapsed() < PATIENCE, "the attack fell short");
+            send_calls(at, 100);
+        }
+        says_busy(at, PLAYER)
+    };
+    assert!(!spawn_blocking(attack).await.unwrap());
+}
