@@ -73,7 +73,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [CPU for each gigabyte](cpu-per-gigabyte.md)
 - [The cost of a payload](the-cost-of-a-payload.md)
 - [Packets beside QUIC](packets-beside-quic.md)
-- [Links without iroh](links-without-iroh.md), and [the reports that we owe its maintainers](reports-for-noq-and-iroh.md)
+- [Links without iroh](links-without-iroh.md), [an attack on them](attacking-the-handshake.md), and [the reports that we owe its maintainers](reports-for-noq-and-iroh.md)
 - [A 40 GB patch](a-40-gb-patch.md)
 - [A seeder with a cold disk](a-seeder-with-a-cold-disk.md)
 

@@ -1,14 +1,15 @@
 //! Frames that wait to be written, under one budget that is shared by address and then by connection.
 //!
 //! An address may hold no more than is still free, and a connection no more than its address may still
-//! take. So a crowd always leaves room for others, even for those behind its own NAT. Frames that
+//! take. So a crowd always leaves room for others, even for those behind its own NAT. In the same way,
+//! a relay's clients at one address leave half of a receiver's queue for other senders. Frames that
 //! find no room are dropped, as a full link would drop them.
 
 use std::{
     net::IpAddr,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -27,7 +28,19 @@ const QUEUE_MAX: usize = 4 << 20;
 const ENTRY_COST: usize = 128;
 
 #[derive(Default)]
-pub(super) struct Ledger(Mutex<Holdings<IpAddr>>);
+pub(super) struct Ledger {
+    held: Mutex<Held>,
+    accounts: AtomicU64,
+}
+
+#[derive(Default)]
+struct Held {
+    by_receiver: Holdings<IpAddr>,
+    by_sender: Holdings<Sender>,
+}
+
+/// An account's number, and the address of a relay's client that sends to it.
+type Sender = (u64, IpAddr);
 
 /// The way in to one connection's queue.
 #[derive(Clone)]
@@ -43,11 +56,13 @@ pub(super) struct Backlog(mpsc::UnboundedReceiver<Entry>);
 /// Whole frames, which hold their room until they are dropped.
 pub(super) struct Entry {
     pub(super) frames: Vec<u8>,
+    sender: Option<Sender>,
     account: Arc<Account>,
 }
 
 struct Account {
     ledger: Arc<Ledger>,
+    number: u64,
     address: IpAddr,
     /// Changed only under the ledger's lock.
     held: AtomicUsize,
@@ -58,26 +73,37 @@ impl Ledger {
     pub(super) fn open(self: &Arc<Self>, other_end: IpAddr) -> (Queue, Backlog) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (ledger, address, held) = (self.clone(), subscriber(other_end), AtomicUsize::new(0));
-        (Queue { account: Arc::new(Account { ledger, address, held }), sender }, Backlog(receiver))
+        let account =
+            Account { ledger, number: self.accounts.fetch_add(1, Relaxed), address, held };
+        (Queue { account: Arc::new(account), sender }, Backlog(receiver))
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        lock(&self.0).total() == 0
+        lock(&self.held).by_receiver.total() == 0
     }
 }
 
 impl Queue {
     /// `None` if there is no room, or the connection has ended.
     pub(super) fn push(&self, frames: Vec<u8>) -> Option<()> {
-        let Account { ledger, address, held: own } = &*self.account;
-        let (mut held, cost) = (lock(&ledger.0), frames.len() + ENTRY_COST);
-        let own_after = own.load(Relaxed) + cost;
-        (own_after <= QUEUE_MAX && held.has_room(address, own_after, HELD_MAX - held.total()))
-            .then_some(())?;
-        held.add(*address, cost);
+        self.push_for(None, frames)
+    }
+
+    /// The same, for the relay's client at this address if the frames are not our own.
+    pub(super) fn push_for(&self, client: Option<IpAddr>, frames: Vec<u8>) -> Option<()> {
+        let Account { ledger, number, address, held: own } = &*self.account;
+        let sender = client.map(|it| (*number, subscriber(it)));
+        let (mut held, cost) = (lock(&ledger.held), frames.len() + ENTRY_COST);
+        let (Held { by_receiver, by_sender }, own_after) = (&mut *held, own.load(Relaxed) + cost);
+        let free = QUEUE_MAX.checked_sub(own_after)?;
+        (by_receiver.has_room(address, own_after, HELD_MAX - by_receiver.total())
+            && sender.is_none_or(|it| by_sender.has_room(&it, 0, free)))
+        .then_some(())?;
+        by_receiver.add(*address, cost);
+        sender.inspect(|&it| by_sender.add(it, cost));
         own.store(own_after, Relaxed);
         drop(held);
-        self.sender.send(Entry { frames, account: self.account.clone() }).ok()
+        self.sender.send(Entry { frames, sender, account: self.account.clone() }).ok()
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -105,9 +131,10 @@ impl Backlog {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        let Account { ledger, address, held: own } = &*self.account;
-        let (mut held, cost) = (lock(&ledger.0), self.frames.len() + ENTRY_COST);
-        held.remove(address, cost);
+        let Account { ledger, address, held: own, .. } = &*self.account;
+        let (mut held, cost) = (lock(&ledger.held), self.frames.len() + ENTRY_COST);
+        held.by_receiver.remove(address, cost);
+        self.sender.inspect(|it| held.by_sender.remove(it, cost));
         own.fetch_sub(cost, Relaxed);
     }
 }
@@ -133,7 +160,7 @@ mod tests {
         for (crowd, honest) in [(one_nat, [192, 0, 2, 1]), (many, [192, 0, 2, 2])] {
             let ledger = Arc::<Ledger>::default();
             let _crowd = hoard(&ledger, crowd.into_iter());
-            assert!((HELD_MAX / 3..HELD_MAX).contains(&lock(&ledger.0).total()));
+            assert!((HELD_MAX / 3..HELD_MAX).contains(&lock(&ledger.held).by_receiver.total()));
             let (queue, _backlog) = ledger.open(honest.into());
             assert!(queue.push(vec![0; 15_000]).is_some());
         }
@@ -143,6 +170,9 @@ mod tests {
     fn nothing_is_kept_of_clients_that_have_gone() {
         let ledger = Arc::<Ledger>::default();
         drop(hoard(&ledger, (0..10).map(|it| [192, 0, 2, it % 3])));
-        assert!(ledger.is_empty());
+        let (queue, backlog) = ledger.open([192, 0, 2, 1].into());
+        queue.push_for(Some([192, 0, 2, 2].into()), vec![0]).unwrap();
+        drop(backlog);
+        assert!(ledger.is_empty() && lock(&ledger.held).by_sender.total() == 0);
     }
 }

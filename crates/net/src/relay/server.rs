@@ -228,10 +228,10 @@ impl Server {
         }
     }
 
-    fn forward(&self, from: &Key, to: Key, datagram: &[u8]) -> Option<()> {
+    fn forward(&self, (from, at): (&Key, IpAddr), to: Key, datagram: &[u8]) -> Option<()> {
         (!datagram.is_empty() && (self.service.allow)(to)).then_some(())?;
         let queue = lock(&self.clients).range((to, 0)..=(to, u64::MAX)).next_back()?.1.clone();
-        queue.push(wire::frames(from, datagram, datagram.len()))
+        queue.push_for(Some(at), wire::frames(from, datagram, datagram.len()))
     }
 }
 
@@ -260,7 +260,7 @@ impl<'a> Guest<'a> {
                 None => server.inlet.take(&Path::Visitor { number, from }, frame, len),
                 Some(key) => {
                     let (to, datagram) = frame.split_first_chunk()?;
-                    server.forward(key, *to, datagram);
+                    server.forward((key, from), *to, datagram);
                 }
             }
             let cost = if len == 0 { PING_COST } else { len + FRAME_OVERHEAD };

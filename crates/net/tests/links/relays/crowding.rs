@@ -1,4 +1,4 @@
-//! One stranger's calls through a tunnel, and what they cost a player at another address.
+//! What one stranger's calls and frames cost a player at another address.
 //!
 //! Only Linux has more than one address on loopback.
 #![cfg(target_os = "linux")]
@@ -7,7 +7,7 @@ use std::{
     io::{Read, Write},
     net::{SocketAddr, TcpStream},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use patchswarm_net::{
@@ -17,7 +17,7 @@ use patchswarm_net::{
 use socket2::{Domain, Socket, Type};
 use tokio::task::spawn_blocking;
 
-use super::raw::{self, frame, is_served};
+use super::raw::{self, frame, is_served, join, key, read_frame};
 use crate::peer::{PATIENCE, Peer, config};
 
 const STRANGER: [u8; 4] = [127, 0, 0, 1];
@@ -41,12 +41,16 @@ fn send_calls(seeder: SocketAddr, count: u64) -> TcpStream {
     tunnel
 }
 
-fn says_busy(seeder: SocketAddr, to: [u8; 4]) -> bool {
+fn connect(seeder: SocketAddr, from: [u8; 4]) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.set_reuse_address(true).unwrap();
-    socket.bind(&SocketAddr::from((to, 0)).into()).unwrap();
+    socket.bind(&SocketAddr::from((from, 0)).into()).unwrap();
     socket.connect(&seeder.into()).unwrap();
-    let (mut stream, mut answer) = (TcpStream::from(socket), String::new());
+    socket.into()
+}
+
+fn says_busy(seeder: SocketAddr, to: [u8; 4]) -> bool {
+    let (mut stream, mut answer) = (connect(seeder, to), String::new());
     stream.write_all(b"GET /key HTTP/1.1\r\n\r\n").unwrap();
     stream.read_to_string(&mut answer).unwrap();
     answer.contains("Retry-After")
@@ -75,4 +79,31 @@ async fn a_source_is_busy_only_to_the_address_that_has_called_beyond_its_share()
         says_busy(at, PLAYER)
     };
     assert!(!spawn_blocking(attack).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_flood_of_frames_for_a_slow_client_leaves_room_for_another_senders() {
+    let seeder = seeder(16).await;
+    let at = seeder.network.local_addr();
+    let attack = move || {
+        let [mut slow, mut stranger] = [1, 2].map(|it| join(at, it).unwrap());
+        let mut friend = connect(at, PLAYER);
+        friend.write_all(raw::request("relay").as_bytes()).unwrap();
+        raw::read_head(&mut friend).unwrap();
+        let challenge = read_frame(&mut friend).unwrap();
+        friend.write_all(&raw::proof(3, &challenge)).unwrap();
+        let full = frame(&[&key(1), &[0; 1_472]]);
+        // Twice, since the system's buffers take more for a while.
+        for _ in 0..2 {
+            stranger.write_all(&full.repeat(15_000)).unwrap();
+            assert!(is_served(&mut stranger));
+            std::thread::sleep(Duration::from_millis(300));
+        }
+        friend.write_all(&full.repeat(100)).unwrap();
+        assert!(is_served(&mut friend));
+        let from_friend = key(3);
+        let frames = std::iter::from_fn(|| read_frame(&mut slow));
+        frames.filter(|it| it.starts_with(&from_friend)).take(100).count()
+    };
+    assert_eq!(spawn_blocking(attack).await.unwrap(), 100);
 }

@@ -47,9 +47,9 @@ fn crowd(relay: SocketAddr, count: u32) -> Vec<TcpStream> {
 #[tokio::test]
 async fn clients_that_do_not_read_share_one_budget() {
     let peak = peak_mib(|relay| {
-        let mut crowd = crowd(relay, 25);
-        let keys: Vec<_> = (1..25).map(key).collect();
-        for key in keys.iter().cycle().take(4_000) {
+        let mut crowd = crowd(relay, 49);
+        let keys: Vec<_> = (1..49).map(key).collect();
+        for key in keys.iter().cycle().take(8_000) {
             crowd[0].write_all(&frame(&[key, &[0; 1_472]]).repeat(41)).unwrap();
         }
         assert!(is_served(&mut crowd[0]));
