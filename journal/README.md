@@ -107,6 +107,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 
 - [What the random launches found](what-the-simulator-found.md)
 - [An independent check](an-independent-check.md)
+- [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
 - [Checking every promise](checking-every-promise.md)
 - [Failing each call, and cutting the power at each step](each-call.md)

@@ -221,10 +221,20 @@ fn a_404_is_a_yes_for_a_release_that_has_no_current_statement_and_a_403_is_not()
 
 #[test]
 fn an_origin_beside_an_empty_statement_says_no_yes_until_that_is_gone() {
+    assert_no_yes_beside_a_withdrawal_that_is_cut_to(0);
+}
+
+#[test]
+fn nor_does_one_beside_a_withdrawal_that_was_cut_before_it_says_what_it_is() {
+    assert_no_yes_beside_a_withdrawal_that_is_cut_to(23);
+}
+
+fn assert_no_yes_beside_a_withdrawal_that_is_cut_to(len: usize) {
     let launch = released("--open");
     copy_manifest(&launch);
     let mut origin = origin_apart(&launch, 0, launch.port);
-    launch.write("server-0/public/release.manifest.statement", "");
+    let withdrawal = crate::withdrawals::withdrawal_of(&launch, MANIFEST, "pub2/publisher.key");
+    launch.write("server-0/public/release.manifest.statement", &withdrawal[..len]);
     // It looks twice a second.
     (0..3).for_each(|_| drop(origin.expect("progress")));
     let mut player = update(&launch, "");

@@ -115,9 +115,9 @@ fn goes_on_after_a_redirect_to(place: fn(std::net::SocketAddr) -> String) {
     let first = launch.command(&format!("{line} --listen 127.0.0.1:0"));
     under(&kill.split(' ').collect::<Vec<_>>(), &first).end();
     assert_holds(&launch, "game", "v1");
-    assert!(
-        !String::from_utf8_lossy(&launch.read("game/.patchswarm/installed")).contains("SECRET")
-    );
+    let mut grep = std::process::Command::new("grep");
+    let found = grep.args(["-rl", "SECRET"]).arg(launch.path("game/.patchswarm")).output().unwrap();
+    assert_eq!(found.status.code(), Some(1), "{found:?}");
 
     drop(origin);
     is_gone.store(true, Ordering::SeqCst);

@@ -239,6 +239,24 @@ fn a_damaged_file_stops_a_save_only_for_one_who_is_alone() {
     }
 }
 
+/// A launcher that goes on unconfirmed is held to the same.
+#[test]
+fn one_whose_last_neighbour_spoke_over_a_minute_ago_is_alone() {
+    for act in [Act::Save, Act::Commit] {
+        for (silence, is_alone) in [(30, false), (60, true)] {
+            let mut rig = started(Role::Player, &[mirror()]);
+            rig.link(HONEST);
+            rig.hang_up(HONEST);
+            rig.idle(Duration::from_secs(silence));
+            rig.hear(Heard::GoOnUnconfirmed);
+            rig.question(act);
+            rig.drive(A_ROUND, |_| file(Vec::new()));
+            assert_eq!(rig.orders.iter().any(|it| matches!(it, Order::Halt(_))), is_alone);
+            assert_eq!(rig.cleared(), (!is_alone).then_some(false));
+        }
+    }
+}
+
 /// A name may have many dead addresses, and a dial to each takes 7,200 bytes.
 #[test]
 fn every_address_is_dialled_within_half_of_a_slow_uplink() {
