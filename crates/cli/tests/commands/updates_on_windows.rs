@@ -45,7 +45,7 @@ fn a_pak_with_a_hard_linked_backup_is_not_rewritten_in_place() {
     let launch = in_place_release();
     let _origin = updates::origin(&launch, "");
     fs::hard_link(launch.path("game/pak"), launch.path("backup")).unwrap();
-    update(&launch, TIGHT).expect_failure(8, "MiB more");
+    update(&launch, TIGHT).expect_failure(8, "--max-disk allows only");
     assert!(launch.read("backup") == launch.bytes);
 }
 
