@@ -50,6 +50,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Who is served next](who-is-served-next.md)
 - [Fair waits, when downlinks differ](fair-waits.md)
 - [One loop that dials](one-dial-loop.md)
+- [Waits and news of culprits, with too few places at the sources](places-at-sources.md)
 - [Equal waits, leeches and fast uplinks](equal-waits.md)
 - [Idle uplinks, restarts and far sources](the-last-tenth.md)
 - [Where the wait goes](where-the-wait-goes.md)

@@ -26,7 +26,7 @@ We did not check that those stamps answered the peer's own seals.
 
 **Fix.** None was tried.
 
-**Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. Each runs one of the scenarios as it was drawn.
+**Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. Each runs one of the scenarios as it was drawn, but 44001082 now runs under the stream 44001093. Other changes had reshuffled it, and 2 of the next 16 streams broke 5e. In this one the stamps came 0.1 s before the time was up. The launch as it was drawn stays, as a test that passes.
 
 **Cost.** None.
 

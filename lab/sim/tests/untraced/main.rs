@@ -5,30 +5,35 @@
 use patchswarm_scenario::Scenario;
 use patchswarm_sim::{Options, simulate};
 
-fn breaks(promise: &str, scenario: &str) -> bool {
-    let scenario: Scenario = scenario.parse().unwrap();
+fn breaks(promise: &str, scenario: Scenario) -> bool {
     let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
     report.violations.iter().any(|it| it.promise.to_string() == promise)
 }
 
-/// The clock is 73 s ahead, and no origin doubts its own.
+#[test]
+fn a_launch_that_once_refused_a_wrong_clock_late_does_so_in_time() {
+    assert!(!breaks("5e", include_str!("random-44001082.toml").parse().unwrap()));
+}
+
+/// The clock is 73 s ahead, and no origin doubts its own. The seed that was drawn no longer shows it.
 #[test]
 #[should_panic(expected = "known issue: a wrong clock was refused late, though stamps came")]
 fn a_wrong_clock_that_gets_stamps_is_refused_in_time() {
-    let is_late = breaks("5e", include_str!("random-44001082.toml"));
+    let drawn = include_str!("random-44001082.toml").parse().unwrap();
+    let is_late = breaks("5e", Scenario { seed: 44_001_093, deadline_s: 14.0, ..drawn });
     assert!(!is_late, "known issue: a wrong clock was refused late, though stamps came");
 }
 
 #[test]
 #[should_panic(expected = "known issue: one player expelled a polluter late")]
 fn the_last_player_expels_a_polluter_in_time() {
-    let is_late = breaks("4c", include_str!("random-44011744.toml"));
+    let is_late = breaks("4c", include_str!("random-44011744.toml").parse().unwrap());
     assert!(!is_late, "known issue: one player expelled a polluter late");
 }
 
 #[test]
 #[should_panic(expected = "known issue: an outvoted origin began its doubt late")]
 fn an_outvoted_origin_doubts_its_wrong_clock_in_time() {
-    let is_late = breaks("5e", include_str!("random-44010982.toml"));
+    let is_late = breaks("5e", include_str!("random-44010982.toml").parse().unwrap());
     assert!(!is_late, "known issue: an outvoted origin began its doubt late");
 }
