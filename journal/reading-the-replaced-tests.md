@@ -21,8 +21,11 @@ their helpers were read as diffs. The network's tests, the fuzz targets and the 
 | A portal's exit 7, bad mirrors, a first probe of one byte, two tries in `slices.rs` | As strict. Every bad mirror must now be named. The product gives a manifest 8 tries. |
 | `a_few_whole_answers…` | A new test that was changed after it failed under load. It had counted the kernel's buffers. It now allows 1.06 times the patch in bytes read, dropped answers included, where it allowed 1.2 in bytes sent. Accepted. |
 | Installs: crashes, model, untouched, known wrong, the record's copy | As strict. "Not half updated" replaces "ready" where times are new, so the checks apply to more states, and an undisturbed run must now end ready. A stale copy of the record is now used, but never gives "ready". |
+| Their set-ups: `replace`, `allow_older`, a folder's case, a dropped file behind a link | They follow the changelog. `kinship.rs` tests the new defaults. The file behind a link is named with an error, and is still not removed. |
+| The Windows test of `--max-disk` | As strict: the same exit code and backup, and the new message. |
+| A wrong clock that is refused late | Its drawn seed no longer shows the fault, and stays as a test that passes. The expected failure has another seed. Accepted. |
 | The checker's restructuring | The same verdicts: its one new shortcut, in `desertions`, skips only what no deadline could breach. Its new excuses need a withdrawal that was heard. One such excuses every player from 5a, even if it is heard after the deadline. |
-| Generators, seeds, scenarios, rule removals, promises 1 to 7 | No seed, draw or limit has changed. |
+| Generators, seeds, scenarios, rule removals, promises 1 to 7 | No seed is dropped, and no draw or limit has changed. |
 | Two flaws that hide the mirrors | Both flaws are new. With mirrors in reach, telling no neighbour breaks no promise, and a test of the rules covers it. |
 
 The restored tests found no fault. Five of the six in `protocol` failed on a build with four faults put in on purpose. The bound on needless dials was not seen to fail.
