@@ -30,6 +30,9 @@ def several_releases():
     def restart(origin, *order):
         origin.kill()
         disk.cut_power()
+        # The publisher's commands write there too, and the origin must go by what it has kept itself.
+        for file in Path(v1.public).glob("*.statement*"):
+            file.unlink()
         return serve(*order)
 
     origin, began = serve(v1, v2), time.monotonic()
@@ -41,10 +44,11 @@ def several_releases():
     attacker.kill(), victim.kill()
     origin = restart(origin, v2, v1)
     expect("U11 4b", until(lambda: any(it["expelled"] for it in origin.said("progress")), 5), "a culprit outlasts a new order", origin)
-    must(f"amend {v1.manifest} {publisher} --add-origin {address()}")
+    must(f"amend {v1.manifest} {publisher} --add-origin {(never_started := address())}")
     origin = restart(origin, v2, v1)
     expect("U11 W2", (run := v1.fetch("amended")).code(20) == 0, "it starts again after an amendment", f"{run}; {origin}")
-    must(f"withdraw {v1.manifest} {publisher}")
+    run = Run(f"withdraw {v1.manifest} {publisher}")
+    expect("W11", run.code() == 7 and never_started in run.text.split("error:")[-1], "`withdraw` names the origin that is silent", run)
     os.remove(f"{v1.manifest}.statement")
     for number, order in enumerate([None, (v1, v2), (v2, v1)]):
         origin = restart(origin, *order) if order else origin

@@ -42,7 +42,7 @@ def malformed_calls():
 @situation
 def calls_that_never_read():
     subprocess.run("ip link set lo mtu 1500; echo 4096 16384 16384 > /proc/sys/net/ipv4/tcp_wmem", shell=True, check=True)
-    for name, frames in ("pings", stranger.PING * 4096), ("unfinished messages", b"\x02\xfe\xff\xf0" + bytes(4 + 0xFFF0)):
+    for name, frames in ("pings", stranger.PING * 4096), ("longest frames", ((1504).to_bytes(2, "big") + bytes(1504)) * 43):
         launch, sent, most = Launch(name.split()[0], noise(1, 2 * MIB)), {}, 0
         for number in range(600):
             with suppress(OSError):
@@ -50,7 +50,7 @@ def calls_that_never_read():
                 call.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
                 call.bind((f"127.0.1.{1 + number % 200}", 0))
                 call.connect(endpoint(launch.at))
-                call.sendall(stranger.UPGRADE.format("127.0.0.1").replace(":7400", launch.at[-5:]).encode())
+                call.sendall(stranger.UPGRADE.format("tunnel", "127.0.0.1").replace(":7400", launch.at[-5:]).encode())
                 call.setblocking(False)
                 sent[call] = 0
         player, end = launch.fetch(f"{launch.name}.copy"), time.monotonic() + 9
