@@ -111,6 +111,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
 - [Checking every promise](checking-every-promise.md)
+- [Checking the yes on real processes](checking-the-yes.md)
 - [Failing each call, and cutting the power at each step](each-call.md)
 - [Do the tests guard the eleven rules?](the-eleven-rules.md)
 - [A specification that a stranger can follow](a-specification.md)
