@@ -29,6 +29,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A witness among liars](a-witness-among-liars.md)
 - [Getting evidence through a slow relay](getting-evidence-through.md)
 - [The last percent of the random launches](the-last-percent.md)
+- [A framer that offers the same names again and again](offering-the-same-names.md)
 - [Why promises were late](why-promises-were-late.md)
 - [Who still does not finish](who-still-does-not-finish.md)
 - [Accusing with a sketch and one chunk](a-sketch-and-one-chunk.md)

@@ -104,6 +104,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.links.get(&link).map_or((0, 0), |it| (it.delivered, it.first.len() + it.owed.len()))
     }
 
+    /// Whether this neighbour has offered `key` already, and has yet to deliver it.
+    pub(super) fn awaits(&self, link: LinkId, key: &K) -> bool {
+        self.links.get(&link).is_some_and(|it| it.is_first.contains(key) || it.owed.contains(key))
+    }
+
     /// Oldest first.
     pub(super) fn owed_by(&self, link: LinkId) -> &[K] {
         self.links.get(&link).map_or(&[], |supplier| &supplier.owed)

@@ -124,6 +124,18 @@ fn a_player_takes_few_lists_that_it_did_not_ask_for_and_that_no_proof_bears_out(
 }
 
 #[test]
+fn nor_a_short_one_again_and_again_though_its_bytes_alone_are_within_the_budget() {
+    let mut rig = keyed_player(1);
+    let names = Message::HaveProofs((0..32).map(|name| PeerId([name; 32])).collect());
+    rig.link(ATTACKER);
+    for _ in 0..5 {
+        (0..40).for_each(|_| rig.say(ATTACKER, names.clone()));
+        rig.wait(INTERVAL);
+    }
+    assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Flood));
+}
+
+#[test]
 fn a_padded_proof_never_waits_for_an_origins_workers() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
     let mut proof = rig.proof_against(CULPRIT);
