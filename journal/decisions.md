@@ -78,19 +78,20 @@ payload](the-cost-of-a-payload.md)
 
 A peer sends to each of its two dozen neighbours only now and then, so a congestion controller for each connection never learns
 the uplink's speed. One pacer finds it from one-way delays, keeps the queue short, and lets keys and evidence overtake blocks on
-all links. The QUIC library's own BBR did worse when we tried it. The pacer writes its own sealed packets, because QUIC's streams
-cost twice the processor time. QUIC only opens links and keeps their paths.
+all links. A QUIC library's own BBR did worse when we tried it.
 
 [Congestion control](congestion-control.md), [One governor for both directions](one-governor.md), [BBR under the
-pacer](bbr-under-the-pacer.md), [Packets beside QUIC](packets-beside-quic.md)
+pacer](bbr-under-the-pacer.md)
 
-## 10. QUIC opens a link, and our own packets carry its data
+## 10. A TLS handshake opens a link, and our own packets carry its data
 
-QUIC gives us an authenticated handshake and ways through NATs. But its streams were costly, and processor time had begun to limit
-the score. So frames travel beside it in simple packets of our own, encrypted with secrets from its handshake. That cut the
-processor time on home networks by about a third. The price is 1,600 lines of our own reliable transport.
+QUIC's streams cost twice the processor time of simple packets of our own. Once frames had left them, the QUIC library only shook
+hands, and for that we carried 115,000 lines with 23 patches. So a link now opens with rustls, one flight to a datagram, and its
+packets are encrypted with secrets from that handshake. An idle link takes 8 KB where it took 114. The price is a reliable
+transport of our own, and one more round trip for each dial, since a caller always proves its address first.
 
-[Packets beside QUIC](packets-beside-quic.md), [Patching the QUIC library](patching-quic.md)
+[Packets beside QUIC](packets-beside-quic.md), [Links without iroh](links-without-iroh.md), [Attacking the
+handshake](attacking-the-handshake.md)
 
 ## 11. The studio's own servers get players through NATs
 
@@ -117,3 +118,44 @@ must then be caught.
 
 [What the random launches found](what-the-simulator-found.md), [A checker that can fail](a-checker-that-can-fail.md), [Do the
 tests guard the eleven rules?](the-eleven-rules.md), [An independent check](an-independent-check.md)
+
+## 14. Only a yes changes a game
+
+A withdrawal had to reach the player, and whatever lost it on the way let the release in. Each fix closed one more way. Now silence
+is no answer: an update needs an origin's stamp for a fresh nonce, or the publisher's "current" statement from the web. The rules
+are one state machine in `protocol`, so the simulator judges them. The price is that no game is updated while every origin and
+mirror is out of reach.
+
+[Only a yes changes a game](only-a-yes.md), [Attacking the yes](attacking-the-yes.md), [Simulating
+withdrawals](simulating-withdrawals.md)
+
+## 15. A repair writes only what matches its hash
+
+A download decodes in place, but the bytes that a repair would replace may be sound, or somebody's edit. So its blocks wait in the
+state folder, and only a whole generation that matches the manifest reaches the file. The price is up to 3 GiB of free disk.
+
+[Repairs go through a spool](repairs-in-a-spool.md)
+
+## 16. An install has one state, and its files say what it is
+
+"Ready" was one bit in a note, and real runs showed it wrong in five ways. An install is now unrecorded, holding a release, or
+committing to the next, and what a killed run has done is worked out from the files. `release` and `update` also tell the next
+release from another game by comparing files, since that needs nothing from the studio. It is a guess, so each has an override.
+
+[One state for an install](one-state-for-an-install.md), [Guarding a release](guarding-a-release.md)
+
+## 17. A fetch from a mirror keeps what it has, and learns from each failure
+
+Requests that were all or nothing left players at 0% behind real proxies and caches. A fetch now goes on from the byte that it has
+reached, waits before it asks for less, and lets a cold cache fill once. The swarm may overtake a slow fetch, so patience costs
+nothing.
+
+[Mirrors behind real proxies, caches and CDNs](mirrors-behind-real-paths.md)
+
+## 18. Every format that we ship opens for good
+
+A manifest of the first release was once called damaged, because its format had changed and its number had not. A changed format
+now gets a new number, and the tests open files that each earlier release stored. So changes to a format are designed together.
+
+[Guarding a release, and opening what users stored](guarding-a-release.md), [The formats of a live
+game](formats-of-a-live-game.md)
