@@ -24,7 +24,7 @@ About 70 cases were written by hand. The first pass did not come out clean. Most
 
 ## Found and not mended
 
-- [A played copy that never had a record](bugs/a-played-copy-with-no-record-sets-saves-aside.md) still passes for a build.
+- [A played copy that never had a record](bugs/a-played-copy-with-no-record-sets-saves-aside.md) still passes for a build. That now harms only players with no record, or with a changed game.
 - [A cache that ignores queries too](bugs/a-cache-that-ignores-queries-says-yes.md) says yes for as long as it keeps the file.
 - [An add-on that brings the program along](bugs/an-add-on-with-the-program-replaces-a-small-game.md) replaces a game of ten files or fewer.
 - With no record, [a file that changed before it was dropped](bugs/a-file-that-changed-before-it-was-dropped-stays.md) stays.
@@ -36,7 +36,7 @@ These end with 0 too, and are what the design says:
 - A player that has an origin's yes does not look beside its manifest's URL again. That matters only if `withdraw` has failed.
 - For a release of an earlier program, any server's 404 is a yes, even that of a filter.
 - A game that a killed update has left mixed is finished, also if the player has since deleted all its files.
-- With both copies of the record gone and no pin, nothing shows that a manifest is stale. And `installed` does not notice an old pak that the player copies back; `verify` does.
+- With both copies of the record gone and no pin, nothing shows that a manifest is stale. And an old pak that the player copies back into a sound install counts as the player's own.
 
 ## What held
 

@@ -1,6 +1,6 @@
 # A delta from a played copy that has no record takes saves from their place
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** [An independent attack](../attacking-the-yes.md) on real processes.
 
@@ -9,9 +9,16 @@ A player with a record kept the save, but a file with the very bytes of the test
 
 **Cause.** Nothing tells such a folder from a build, so the save is a file of the old version that the release drops. To the player's side, another save at that path is just like a dropped pak that was modded.
 
-**Fix.** None. Leaving every such file alone was tried. A modded pak that the release drops then stays in the game, which `edited_files_and_the_players_own_at_a_new_path_are_set_aside` forbids.
+**Fix.** For a player with a record, that record decides. A file at a dropped path that it does not list stays, whatever its bytes. If the game's files differ from the record, the record may be stale, and such a file with a known
+version's bytes is set aside. It is never deleted.
 
-**Cost.** None.
+For a player with no record there is no fix. Take an old build with `game` and `x`, a new one with only `game`, and a player whose `x` has other bytes. If `x` is a pak that was modded or has rotted, it must leave the game, as
+`edited_files_and_the_players_own_at_a_new_path_are_set_aside` demands. If it is a save, it must stay. The studio's folders, the index and the player's disk are the same in both, but for the file's name.
+Setting it aside is reported and can be undone, while a pak that stays is a wrong game of which nobody is told. Likewise, an `x` with the tester's very bytes is just like an untouched pak.
 
-**Still open.** If `--from` is a played copy that `update` has never touched, its saves count as dropped files. Players with no record have theirs set aside, and a file with the tester's very bytes is deleted. Read the `drops` lines of `release`, and use a clean build or `--exclude`.
+**Test.** `a_file_that_the_record_never_listed_stays_though_a_testers_copy_had_the_same` and `it_is_set_aside_and_not_deleted_if_the_record_may_be_stale`, which fail without the fix.
+
+**Cost.** An old pak that a player copies back into a sound install now counts as the player's own, for `verify` too.
+
+**Still open.** If `--from` is a played copy that `update` has never touched, its saves count as dropped files. Players with no record have theirs set aside, or deleted if it has the tester's very bytes. One whose game differs from its record has such an identical file set aside. Read the `drops` lines of `release`, and use a clean build or `--exclude`.
 The expected failure is `a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record`.

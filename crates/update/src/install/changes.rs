@@ -1,7 +1,8 @@
 //! What must change at the install's own paths.
 //!
 //! Only a path that a build lists is ever touched. A file there is deleted or replaced only if it is
-//! exactly some version of the game's. Any other is set aside.
+//! exactly some version of the game's. Any other is set aside. An old build may have been a played
+//! copy, so at a dropped path the install's own record has the first word.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ use super::Job;
 use super::found::Found;
 use super::litter::is_litter;
 use super::reading;
-use super::state::State;
+use super::state::{Start, State};
 use super::survey::Survey;
 use crate::Error;
 use crate::format::{Build, Entry, Kind};
@@ -40,6 +41,16 @@ pub(super) enum Fate {
     /// Unless it has changed by then.
     Delete,
     SetAside,
+}
+
+/// How far the record can say which files here are the game's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trust {
+    /// The files agree with it.
+    Full,
+    /// Some differ. That may be a mod, or another version that came by other means.
+    Doubted,
+    NoRecord,
 }
 
 impl<'a> Job<'a> {
@@ -88,6 +99,7 @@ impl<'a> Job<'a> {
     ) -> Result<(), Error> {
         let (build, leftovers) = (&self.release.index().build, &self.record.leftovers);
         let linked: Vec<_> = earlier.iter().copied().chain(leftovers).collect();
+        let mut trust = None;
         for (path, found) in survey.installed.iter().filter(|(path, _)| build.find(path).is_none())
         {
             let mut versions = earlier.iter().filter_map(|build| survey.entry_at(path, build));
@@ -99,9 +111,17 @@ impl<'a> Job<'a> {
                 )
             }) || (matches!(found, Found::Link(_))
                 && self.leads_only_to_the_game(path, &linked)?);
-            let (fate, is_folder) = (self.fate(path, survey)?, matches!(found, Found::Folder));
+            let (mut fate, is_folder) = (self.fate(path, survey)?, matches!(found, Found::Folder));
             let mut way = path.match_indices('/').map(|(at, _)| &path[..at]);
             let is_in_the_way = way.any(|folder| changes.vacated.contains(folder));
+            let is_exact = fate == Fate::Delete && !is_folder;
+            if is_exact && !linked.iter().any(|build| survey.entry_at(path, build).is_some()) {
+                match *trust.insert(trust.map_or_else(|| self.trust(survey), Ok)?) {
+                    Trust::Full if !is_in_the_way && !was_installed => continue,
+                    Trust::Full | Trust::Doubted => fate = Fate::SetAside,
+                    Trust::NoRecord => {}
+                }
+            }
             // With no record the version is a guess, and a wrong one must not make an obstacle.
             let lists_it =
                 |build: &&Build| survey.entry_at(path, build).is_some_and(|it| found.is(it));
@@ -109,7 +129,7 @@ impl<'a> Job<'a> {
             let is_any_versions = || is_unrecorded && self.known_builds().iter().any(lists_it);
             if was_installed
                 || leftovers.iter().any(|build| lists_it(&build))
-                || (fate == Fate::Delete && !is_folder)
+                || is_exact
                 || (is_in_the_way && is_any_versions())
             {
                 changes.cleared.insert(path, fate);
@@ -127,6 +147,31 @@ impl<'a> Job<'a> {
             changes.cleared.entry(folder).or_insert(Fate::Delete);
         }
         Ok(())
+    }
+
+    fn trust(&self, survey: &Survey) -> Result<Trust, Error> {
+        let state = &self.record.state;
+        let held = match (state, state.commit().map(|commit| &commit.from)) {
+            (State::Holds(held), _) | (_, Some(Start::Held(held))) => held,
+            _ => return Ok(Trust::NoRecord),
+        };
+        let builds = state.builds();
+        'files: for entry in held.build.entries().iter().filter(|it| it.kind != Kind::Folder) {
+            let path = survey.spelled(&entry.path);
+            // A commit that was cut short may have taken it away, or put a later version there.
+            if state.commit().is_some() && !survey.installed.contains_key(path) {
+                continue;
+            }
+            for build in &builds {
+                if let Some(version) = survey.entry_at(path, build)
+                    && survey.holds(version, build, self.disk, self.pace)?
+                {
+                    continue 'files;
+                }
+            }
+            return Ok(Trust::Doubted);
+        }
+        Ok(Trust::Full)
     }
 
     /// The paths, folded, of the game's files that are executable though no build says so. A build

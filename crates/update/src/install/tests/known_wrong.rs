@@ -227,6 +227,46 @@ fn saves_follow_a_respelled_folder_that_only_the_list_of_dropped_files_knows() {
     player.assert_holds(&[&new, &tree([("data/save", file(2, 9))])]);
 }
 
+/// The tester's copy had a profile that the game writes the same for everyone.
+fn played_and_next() -> (Tree, Tree, [Made; 2]) {
+    let game = |seed| tree([("game", file(seed, 9)), ("settings", file(5, 9))]);
+    let profile = tree([("saves/profile", file(3, 9))]);
+    let played = Tree::from_iter(game(1).into_iter().chain(profile.clone()));
+    let second = release(&game(2), &[&played]);
+    let third = release_as(&game(4), &[], 1, |it| it.earlier = Some(second.release.clone()));
+    (game(1), profile, [second, third])
+}
+
+#[test]
+fn a_file_that_the_record_never_listed_stays_though_a_testers_copy_had_the_same() {
+    let (old, profile, releases) = played_and_next();
+    for is_killed in [false, true] {
+        let (mut player, _) = installed_as(&old);
+        lay_out(player.root(), &profile);
+        if is_killed {
+            player.kill_at("game");
+            player.update(&releases[0]).unwrap_err();
+        }
+        for made in &releases {
+            player.update(made).unwrap();
+            assert!(read_tree(player.root()).get("saves/profile") == profile.get("saves/profile"));
+            assert_eq!(verify(&made.release, player.root()).unwrap(), []);
+        }
+        assert!(player.set_aside().is_empty());
+    }
+}
+
+#[test]
+fn it_is_set_aside_and_not_deleted_if_the_record_may_be_stale() {
+    let (old, profile, [made, _]) = played_and_next();
+    let (mut player, _) = installed_as(&old);
+    lay_out(player.root(), &profile);
+    fs::write(player.path("game"), "a version that came by other means").unwrap();
+    player.update(&made).unwrap();
+    assert!(!player.path("saves/profile").exists());
+    assert!(player.set_aside().get("saves/profile") == profile.get("saves/profile"));
+}
+
 /// See journal/bugs/a-played-copy-with-no-record-sets-saves-aside.md.
 #[test]
 #[should_panic(expected = "known issue: the save is set aside")]
