@@ -23,12 +23,23 @@ struct Share {
 impl Index {
     /// Whether this release may take the place of a game with these entries, unasked.
     pub fn follows<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
-        let installed = Vec::from_iter(installed.into_iter().filter(|it| it.size() > 0));
+        let entries = Vec::from_iter(installed.into_iter().filter(|it| it.kind != Kind::Folder));
+        let installed = Vec::from_iter(entries.iter().copied().filter(|it| it.size() > 0));
         let stays = |old: &&Entry| self.build.find(&old.path).is_some_and(|it| it.size() > 0);
         // A program that is left all alone looks like a build whose data failed.
         let is_small_game = installed.len() <= FEW_FILES && files(&self.build).count() > 1;
         self.keeps_most_of(installed.iter().copied())
-            || is_small_game && installed.into_iter().filter(stays).any(may_be_run)
+            || is_small_game
+                && installed.into_iter().filter(stays).any(may_be_run)
+                && !self.is_like_an_add_on(&entries)
+    }
+
+    /// It has under a quarter of the game's bytes, and none of its paths but for programs.
+    fn is_like_an_add_on(&self, game: &[&Entry]) -> bool {
+        let size = game.iter().map(|it| it.size()).fold(0, u64::saturating_add);
+        let paths: HashSet<_> = self.build.entries().iter().map(|it| folded(&it.path)).collect();
+        let kept = Vec::from_iter(game.iter().filter(|it| paths.contains(&folded(&it.path))));
+        self.build.size() < size / 4 && (kept.len() == 1 || kept.iter().all(|it| is_program(it)))
     }
 
     /// It must know of most of that game's files, and must itself be about as much of a game. A file

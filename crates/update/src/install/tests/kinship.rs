@@ -100,11 +100,30 @@ fn a_new_key_that_is_named_may_count_afresh() {
     player.update(&unnamed(&game(3), &[], 2, 1)).unwrap();
 }
 
+#[test]
+fn an_add_on_that_brings_the_games_program_along_is_refused() {
+    for path in ["forest/map", "data/forest"] {
+        let add_on = tree([("game", file(5, 300)), (path, file(6, 50))]);
+        for (has_record, from) in [(true, &[][..]), (true, &[&game(1)]), (false, &[&game(1)])] {
+            let error = player(has_record).refusal(&unnamed(&add_on, from, 1, 11));
+            assert!(matches!(error, Error::OtherGame { .. }), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_small_game_may_lose_its_only_pak_if_it_keeps_more_than_its_program() {
+    let next = tree([("game", file(5, 300)), ("engine/a.dll", file(6, 50))]);
+    let mut player = player(true);
+    player.update(&unnamed(&next, &[], 1, 11)).unwrap();
+    player.assert_holds(&[&next]);
+}
+
 /// See journal/bugs/an-add-on-with-the-program-replaces-a-small-game.md.
 #[test]
 #[should_panic(expected = "known issue: the add-on replaces the game")]
-fn an_add_on_that_brings_the_games_program_along_is_refused() {
-    let add_on = tree([("game", file(5, 300)), ("forest/map", file(6, 50))]);
+fn a_large_add_on_with_the_games_program_is_refused() {
+    let add_on = tree([("game", file(5, 300)), ("forest/map", file(6, 2 * PIECE))]);
     let updated = player(true).update(&unnamed(&add_on, &[], 1, 11));
     assert!(updated.is_err(), "known issue: the add-on replaces the game");
 }
