@@ -27,7 +27,7 @@ About 70 cases were written by hand. The first pass did not come out clean. Most
 - [A played copy that never had a record](bugs/a-played-copy-with-no-record-sets-saves-aside.md) still passes for a build. That now harms only players with no record, or with a changed game.
 - [A cache that ignores queries too](bugs/a-cache-that-ignores-queries-says-yes.md) says yes for as long as it keeps the file.
 - [An add-on that brings the program along](bugs/an-add-on-with-the-program-replaces-a-small-game.md) replaces a game of ten files or fewer. A small one that shares nothing else is now refused.
-- With no record, [a file that changed before it was dropped](bugs/a-file-that-changed-before-it-was-dropped-stays.md) stays.
+- With no record, [a file that changed before it was dropped](bugs/a-file-that-changed-before-it-was-dropped-stays.md) stays. Releases now carry earlier forms, so that takes one which none of them knows.
 
 These end with 0 too, and are what the design says:
 

@@ -1,16 +1,18 @@
 # With no record, a file that changed before it was dropped stays in the game
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** [An independent attack](../attacking-the-yes.md), in 3 of 360 random histories, all of one set of releases.
 
 **How it showed.** Version 2 put a folder in the place of a link, and had no delta from version 1. Version 3 dropped the folder. A player with version 1 and no record kept the link, and `update` ended with 0. A file whose bytes changed stays likewise.
 
-**Cause.** A release lists a dropped file with the hashes that the last release and its deltas knew. One with another hash may be the player's own, and is left alone.
+**Cause.** A release listed a dropped file with the hashes that the last release and its deltas knew. One with another hash may be the player's own, and is left alone.
 
-**Fix.** None. Every release would have to carry the hashes of every earlier version of each file.
+**Fix.** Each release also carries the earlier forms of the paths that it still has, and they join the dropped files when their path goes. A form that no release in the chain of `--keys` has seen cannot be told from the player's own file.
 
-**Cost.** None.
+**Test.** `a_dropped_file_goes_in_any_form_that_a_release_has_had`, which holds the former expected failure's case.
 
-**Still open.** A player with no record keeps a dropped file if it is older than any version of it that the release knows. Give `--from` for each build that was installed by other means.
+**Cost.** Up to 1 MiB more in the index, which is about 30,000 pieces. The oldest forms are forgotten first.
+
+**Still open.** A player with no record keeps a dropped file in a form that the release does not know: one from before the chain of `--keys`, or beyond the 1 MiB that an index gives to earlier forms. Give `--from` for each build that was installed by other means.
 The expected failure is `a_dropped_file_goes_though_it_is_older_than_the_release_knows`.

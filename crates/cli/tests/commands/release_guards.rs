@@ -149,9 +149,12 @@ fn dropped_files_are_named_and_carried_on_until_their_path_comes_back() {
 
     let [first, third, fourth] = ["r1", "r3", "r4"].map(|out| index_in(&launch, out));
     let dropped = Vec::from_iter(third.dropped.iter().map(paths));
-    assert_eq!(dropped, [["data", "data/b.pak"], ["old", "old/intro.bik"]]);
+    // Each build gave `b.pak` other bytes, and both forms are listed.
+    let pak = ["data", "data/b.pak"];
+    assert_eq!(dropped, [pak, ["old", "old/intro.bik"], pak]);
+    assert_eq!(third.dropped[2].find(pak[1]), first.build.find(pak[1]));
     assert_eq!(third.dropped[1].find(GAME[3]), first.build.find(GAME[3]));
-    assert_eq!(Vec::from_iter(fourth.dropped.iter().map(paths)), [["data", "data/b.pak"]]);
+    assert_eq!(Vec::from_iter(fourth.dropped.iter().map(paths)), [pak, pak]);
 }
 
 #[test]

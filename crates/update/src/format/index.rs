@@ -44,6 +44,8 @@ pub struct Index {
     /// What earlier releases had at paths that `build` lacks, newest first, each with the folders
     /// that lead to it. By these an install that has lost its record tells the game's old files.
     pub dropped: Vec<Build>,
+    /// Likewise, the earlier forms of paths that `build` has. They join `dropped` if their path goes.
+    pub replaced: Vec<Build>,
 }
 
 /// What makes the pieces of the new build that `from` lacks.
@@ -87,7 +89,7 @@ struct Packed {
 /// Follows [`Packed`].
 #[derive(Default, Serialize, Deserialize)]
 struct PackedHistory<'a> {
-    /// For each build of dropped files, the length of its pieces and how many entries it has.
+    /// For each build of dropped or replaced files, the length of its pieces and how many entries it has.
     #[serde(deserialize_with = "at_most::<DROPPED_MAX, _, _>")]
     builds: Vec<(u32, usize)>,
     /// Those builds' entries, end to end, so that one limit holds for all.
@@ -126,7 +128,7 @@ impl Index {
         };
         let Ok((history, [])) = history else { return Err(garbled()) };
         ensure(history.additions.is_empty(), NEWER)?;
-        let dropped = history.into_builds()?;
+        let history = history.into_builds()?;
         drop(unpacked);
 
         let Packed { product, version, number, piece_len, entries, whole, deltas, .. } = packed;
@@ -140,7 +142,9 @@ impl Index {
             others.sort_by(|a, b| a.path.cmp(&b.path));
             payloads.push(Payload { name, from: Build::new(others, piece_len)?, offset, segments });
         }
-        let index = Self { product, version, number, build, payloads, dropped };
+        let is_kept = |old: &Build| old.entries().iter().all(|it| build.find(&it.path).is_some());
+        let (replaced, dropped) = history.into_iter().partition(is_kept);
+        let index = Self { product, version, number, build, payloads, dropped, replaced };
         let names = index.payloads.iter().map(|payload| &payload.name);
         let are_short_texts =
             names.chain([&index.product, &index.version]).all(|it| Self::is_name(it));
@@ -190,11 +194,16 @@ impl Index {
             deltas: self.payloads.iter().skip(1).map(pack).collect(),
         };
         let history = PackedHistory {
-            builds: self.dropped.iter().map(|it| (it.piece_len(), it.entries().len())).collect(),
-            entries: self.dropped.iter().flat_map(Build::entries).cloned().collect(),
+            builds: self.history().map(|it| (it.piece_len(), it.entries().len())).collect(),
+            entries: self.history().flat_map(Build::entries).cloned().collect(),
             additions: Additions::new(),
         };
         postcard::to_stdvec(&(packed, history)).expect("an index is plain data")
+    }
+
+    /// The parts of earlier builds that it lists.
+    pub(crate) fn history(&self) -> impl Iterator<Item = &Build> {
+        self.dropped.iter().chain(&self.replaced)
     }
 
     /// Whether this may be a product, a version or a payload's name.

@@ -133,8 +133,8 @@ mod tests {
     }
 
     fn index(paths: &[&str]) -> Index {
-        let (product, version, payloads, dropped) = Default::default();
-        Index { product, version, number: 0, build: build(paths), payloads, dropped }
+        let (product, version, payloads, dropped, replaced) = Default::default();
+        Index { product, version, number: 0, build: build(paths), payloads, dropped, replaced }
     }
 
     #[test]

@@ -270,7 +270,7 @@ impl<'a> Job<'a> {
 
     /// Those, and the parts of others that may have left files here.
     fn known_builds(&self) -> Vec<&Build> {
-        let parts = self.record.leftovers.iter().chain(&self.release.index().dropped);
+        let parts = self.record.leftovers.iter().chain(self.release.index().history());
         self.versions().into_iter().chain(parts).collect()
     }
 }

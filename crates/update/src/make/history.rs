@@ -15,6 +15,9 @@ use crate::{Error, Mistake};
 /// holds about 40,000 of them. The oldest are forgotten first.
 const DROPPED_LEN_MAX: usize = 4 << 20;
 
+/// The same for the earlier forms of files that are still in the game, which matter more seldom.
+const REPLACED_LEN_MAX: usize = 1 << 20;
+
 impl Recipe {
     /// The release before this one, unless it is of another product.
     pub fn predecessor(&self) -> Option<&Index> {
@@ -72,42 +75,61 @@ impl Recipe {
         Ok(())
     }
 
-    /// See [`Index::dropped`]. They take at most `room` bytes of the index.
-    pub(super) fn dropped(&self, new: &Build, old: &[Tree], room: usize) -> Vec<Build> {
-        let mut list = DroppedList::new(new, room.min(DROPPED_LEN_MAX));
+    /// [`Index::dropped`] and [`Index::replaced`]. They take at most `room` bytes of the index.
+    pub(super) fn history(
+        &self,
+        new: &Build,
+        old: &[Tree],
+        room: usize,
+    ) -> (Vec<Build>, Vec<Build>) {
+        let dropped_room = room.min(DROPPED_LEN_MAX);
+        let mut list = EarlierFiles::new(dropped_room);
+        self.gather(&mut list, old, |entry| new.find(&entry.path).is_none());
+        let count = list.builds.len();
+        list.bytes_left = REPLACED_LEN_MAX.min(room - dropped_room);
+        self.gather(&mut list, old, |entry| new.find(&entry.path).is_some_and(|it| it != entry));
+        let replaced = list.builds.split_off(count);
+        (list.builds, replaced)
+    }
+
+    /// Adds the wanted entries of every earlier build that is known, newest first.
+    fn gather<'a>(
+        &'a self,
+        list: &mut EarlierFiles<'a>,
+        old: &'a [Tree],
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) {
         let earlier = self.predecessor();
-        earlier.iter().for_each(|it| list.add(&it.build, |_| true));
-        old.iter().for_each(|it| list.add(it.released(), |_| true));
+        earlier.iter().for_each(|it| list.add(&it.build, &is_wanted));
+        old.iter().for_each(|it| list.add(it.released(), &is_wanted));
         if let Some(earlier) = earlier {
             // Older versions of its own files. An earlier program let a tester's files in here too.
-            let is_own = |path: &str| earlier.build.find(path).is_some();
+            let is_own = |it: &Entry| earlier.build.find(&it.path).is_some() && is_wanted(it);
             earlier.payloads.iter().for_each(|it| list.add(&it.from, is_own));
-            earlier.dropped.iter().for_each(|it| list.add(it, |_| true));
+            earlier.history().for_each(|it| list.add(it, &is_wanted));
         }
-        list.builds
     }
 }
 
-/// Gathers each dropped file once, until a limit is reached.
-struct DroppedList<'a> {
-    new: &'a Build,
+/// Gathers each form of a file once, until a limit is reached.
+struct EarlierFiles<'a> {
     builds: Vec<Build>,
     listed: HashSet<&'a Entry>,
     bytes_left: usize,
     entries_left: usize,
 }
 
-impl<'a> DroppedList<'a> {
-    fn new(new: &'a Build, bytes_left: usize) -> Self {
+impl<'a> EarlierFiles<'a> {
+    fn new(bytes_left: usize) -> Self {
         let (builds, listed) = Default::default();
-        Self { new, builds, listed, bytes_left, entries_left: ENTRIES_MAX }
+        Self { builds, listed, bytes_left, entries_left: ENTRIES_MAX }
     }
 
-    fn add(&mut self, old: &'a Build, is_wanted: impl Fn(&str) -> bool) {
+    fn add(&mut self, old: &'a Build, is_wanted: impl Fn(&Entry) -> bool) {
         let mut by_path = BTreeMap::new();
         for entry in old.entries() {
             let path = entry.path.as_str();
-            if self.new.find(path).is_none() && is_wanted(path) && self.listed.insert(entry) {
+            if is_wanted(entry) && self.listed.insert(entry) {
                 by_path.insert(path, entry.clone());
                 for folder in path.match_indices('/').map(|(at, _)| &path[..at]) {
                     let entry = || Arc::new(Entry { path: folder.into(), kind: Kind::Folder });

@@ -186,12 +186,13 @@ impl Recipe {
     /// Whether the build follows the earlier ones shows only now, since a small delta speaks for it.
     fn index(&self, build: Build, payloads: Vec<Payload>, old: &[Tree]) -> Result<Index, Error> {
         let (product, version, number) = (self.product.clone(), self.version.clone(), self.number);
-        let mut index = Index { product, version, number, build, payloads, dropped: Vec::new() };
+        let (dropped, replaced) = Default::default();
+        let mut index = Index { product, version, number, build, payloads, dropped, replaced };
         self.refuse_unless_forced(self.unrelated(&index, old))?;
         let len = index.unpacked().len();
         self.check_index_len(len)?;
         // Half, since an entry may take a little more than `Entry::packed_len`.
-        index.dropped = self.dropped(&index.build, old, (UNPACKED_MAX - len) / 2);
+        (index.dropped, index.replaced) = self.history(&index.build, old, (UNPACKED_MAX - len) / 2);
         Ok(index)
     }
 }

@@ -280,16 +280,31 @@ fn a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record()
     player.assert_holds(&[&with_save(4), &new]);
 }
 
+#[test]
+fn a_dropped_file_goes_in_any_form_that_a_release_has_had() {
+    let with = |pak| tree([("game", file(1, 9)), ("data/pak", pak)]);
+    let forms = [file(2, 9), Node::Link("../game".into()), Node::Folder, file(3, 9), file(5, 9)];
+    let (builds, last) = (forms.map(with), tree([("game", file(4, 9))]));
+    let after = |earlier: Option<Made>, build: &Tree| {
+        Some(release_as(build, &[], 1, |it| it.earlier = earlier.map(|it| it.release)))
+    };
+    let made = builds.iter().chain([&last, &last]).fold(None, after).unwrap();
+    for build in builds.iter().filter(|it| it["data/pak"] != Node::Folder) {
+        let mut player = Player::with(build);
+        player.update(&made).unwrap();
+        player.assert_holds(&[&last]);
+        assert!(player.set_aside().is_empty());
+    }
+}
+
 /// See journal/bugs/a-file-that-changed-before-it-was-dropped-stays.md.
 #[test]
 #[should_panic(expected = "known issue: the old pak stays")]
 fn a_dropped_file_goes_though_it_is_older_than_the_release_knows() {
     let with_pak = |seed| tree([("game", file(1, 9)), ("pak", file(seed, 9))]);
-    let after = |earlier: Made, build: &Tree| {
-        release_as(build, &[], 1, |it| it.earlier = Some(earlier.release))
-    };
-    let second = after(release(&with_pak(2), &[]), &with_pak(3));
+    let earlier = Some(release(&with_pak(3), &[]).release);
+    let made = release_as(&tree([("game", file(4, 9))]), &[], 1, |it| it.earlier = earlier);
     let mut player = Player::with(&with_pak(2));
-    player.update(&after(second, &tree([("game", file(4, 9))]))).unwrap();
+    player.update(&made).unwrap();
     assert!(!player.path("pak").exists(), "known issue: the old pak stays");
 }
