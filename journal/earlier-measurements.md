@@ -65,6 +65,20 @@ that each launch had when it was first traced.
 | [a rotten origin](bugs/rotten-origin-mends-slowly.md) | 3 | 0 |
 | [a rotten carrier](bugs/rot-at-a-lingering-player.md) | 1 | 0 |
 
+## From 3e9d9da to efefe89
+
+`efefe89` ran by turns with `3e9d9da` on seeds 61 to 63, on 32 cores without GFNI, both with `--profile quick`. Every run of `efefe89` kept every promise.
+
+| launch | score | target | before | CPU-seconds a GB | before |
+| --- | --- | --- | --- | --- | --- |
+| `home-networks` | 1.585, 1.628, 1.681 | 1.7 | 2.23, 1.75, 1.83 | 36, 34, 35 | 67, 51, 55 |
+| `launch-100` | 1.169, **1.211, 1.251** | 1.17 | 1.203, 1.178, 1.191 | **21.4, 21.3, 21.6**, against 14 | 42, 35, 40 |
+
+**`launch-100` was worse than before on two seeds.** Its median wait was much the same, so a few players lagged, and we did not find why.
+
+With no NATs, `3e9d9da` scored 1.70, 1.58 and 1.53 on `home-networks`, at 52, 51 and 52 CPU-seconds a GB. On `pile-up` it scored 1.23, 1.20 and 1.22, at 25, 21 and 23.
+[Performance](../docs/performance.md#one-machine) has `efefe89`'s figures for those two.
+
 ## Home networks
 
 At `d5228c7`, on seeds 21, 22 and 23, under `--net kernel` on one 32-core machine, built with `--profile quick`. None was repeated or left out.
