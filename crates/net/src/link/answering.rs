@@ -170,7 +170,8 @@ impl Door {
         }
         let (call, line) = (Datagram::decode(&bytes)?, host.line_of(&path));
         let Body::Call(_, hello) = call.body else { return None };
-        let alpns = host.reporter.alpns();
+        // A host with no swarm is stopping. To call it another swarm's would blame the caller's manifest.
+        let alpns = Some(host.reporter.alpns()).filter(|it| !it.is_empty())?;
         let Some(mut callee) =
             Callee::new(&host.identity, alpns, hello, !path.is_tcp(), Instant::now())
         else {

@@ -106,3 +106,12 @@ async fn no_mutated_answer_about_a_relays_owner_causes_a_panic() {
     join_all((0..60).map(|_| player.probe(owner, at))).await;
     assert_eq!(panics(), before);
 }
+
+#[tokio::test]
+async fn an_origin_that_is_stopping_is_not_taken_for_another_patchs() {
+    let (origin, player) = (Peer::start(config(1)).await, Peer::start(config(2)).await);
+    let probe = || player.network.probe(origin.network.id(), origin.network.local_addr());
+    assert_eq!(probe().await, Found::Origin);
+    origin.network.leave();
+    assert_eq!(probe().await, Found::Nothing);
+}
