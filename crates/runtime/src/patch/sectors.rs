@@ -27,6 +27,9 @@ const PROBE_DISTANCES: [u64; 5] = [64 << 10, 1 << 20, 4 << 20, 16 << 20, 64 << 2
 const OUTAGE_MAX: Duration = Duration::from_secs(if cfg!(test) { 1 } else { 10 });
 const OUTAGE_PAUSE: Duration = Duration::from_millis(100);
 
+/// It gets at least so many tries. A process that was paused between two has not seen the volume stay away.
+const OUTAGE_TRIES_MIN: u32 = 10;
+
 /// Those that have failed, by their offset in the patch, and how often each was written since.
 #[derive(Default)]
 pub(super) struct BadSectors(Mutex<BTreeMap<u64, u8>>);
@@ -76,7 +79,7 @@ impl BadSectors {
         mut read: impl FnMut() -> io::Result<()>,
         probe: impl Fn(u64) -> Option<bool>,
     ) -> io::Result<bool> {
-        let since = Instant::now();
+        let (since, mut tries) = (Instant::now(), 0);
         let mut is_volume_there = self.bad().contains_key(&sector);
         loop {
             let error = match files::persistently(&mut read) {
@@ -89,7 +92,9 @@ impl BadSectors {
             }
             let others = PROBE_DISTANCES.map(|it| [sector.checked_add(it), sector.checked_sub(it)]);
             let mut answers = others.into_iter().flatten().flatten().filter_map(&probe).peekable();
-            let (has_others, is_late) = (answers.peek().is_some(), since.elapsed() > OUTAGE_MAX);
+            tries += 1;
+            let is_late = tries >= OUTAGE_TRIES_MIN && since.elapsed() > OUTAGE_MAX;
+            let has_others = answers.peek().is_some();
             // A hole can be read with no volume, and a small patch has no others, so time must tell too.
             let has_waited = is_late || (has_others && !self.bad().is_empty());
             is_volume_there = has_waited && (!has_others || answers.any(|it| it));
@@ -177,5 +182,20 @@ mod tests {
             sectors.written(0, 8192);
         }
         assert!(read_with(&sectors, usize::MAX).is_err());
+    }
+
+    #[test]
+    fn a_pause_of_ours_does_not_make_a_short_outage_a_long_one() {
+        let failures = Cell::new(0);
+        let read = |_, _: &mut [u8]| {
+            if failures.replace(failures.get() + 1) == 1 {
+                std::thread::sleep(OUTAGE_MAX + OUTAGE_PAUSE);
+            }
+            match failures.get() {
+                ..=12 => Err(rustix::io::Errno::IO.into()),
+                _ => Ok(()),
+            }
+        };
+        BadSectors::default().read(0, 0, &mut [0], read, |_| Some(false)).unwrap();
     }
 }
