@@ -37,7 +37,7 @@ They judged 262 saves and commits, and computed 245,521 blocks again. Of the 50 
 | 88110 | file | 4.11 | 5.47, 8.67 | 4a 4c 5a 5d 5e E2 M2 N1 |
 
 - The rows 3b, 4a, 4c, 5a, 5c, 5e, 5g, E2, M2, N1, O1, O6 and X9 have deadlines. Starvation is the likely cause, but was not proved for each.
-- **E4.** In 88102 a seeder said `other_patch` just as its origin stopped, probably because a stopping origin answers as a stranger. That is not mended. Several also said `udp_blocked` with no such block, as starved peers may.
+- **E4.** In 88102 a seeder said `other_patch` just as its origin stopped, because a stopping origin answered as a stranger. It now answers nothing. Several also said `udp_blocked` with no such block, as starved peers may.
 - **5f** was broken after an origin's clock had been wrong, as in earlier checks.
 - **5d and X12.** Three paused peers ended by SIGHUP, which the kernel sends to a process group that is orphaned while a member is stopped. The recorder now has a session of its own.
 
@@ -50,6 +50,8 @@ Earlier runs had three cores, 95 to 98% busy with other work, at a load of 37 to
 | 88003 | `f454b6d4` | 120 s | 4a, 4c, X9. With no origin in reach, one player took 6.35T though it wrote its samples on time. That was not traced |
 | 88006 | `f454b6d4` | 120 s | 4a, 4c, E2. 4b: a restarted origin let a suspension lapse beside one with the proof. 4e: two finished updates left without judging a flooder's block, which they seem not to have asked for |
 | 88009, by `scripts/test-history` | `78d96caa` | 30 s | none that it counts; 4a, 4c, E2, N1 and X9 otherwise |
+
+88111 ran alone on three cores, at a load that fell from 116 to 61. Its slowest expulsion took 1.72T. It broke 4e, as 88006 did, and E2: there was no `progress` for just over 3 s around `withdrawn`. Neither is mended.
 
 **The situations** ran at `fd9af701`, and none broke a promise. Two could not be set up, and held once they were fitted: callers that never read now use a tunnel, and a `withdraw` beside an origin that never ran must end with 7.
 

@@ -21,7 +21,7 @@ use crate::payloads;
 pub(crate) struct OriginArgs {
     #[command(flatten)]
     pub(crate) source: SeedArgs,
-    /// The origin-N.key that `publish` wrote for this origin
+    /// The origin-N.key that `release` or `publish` wrote for this origin
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// The most that one peer may send through this origin's relay, in Mbit/s [default: 2]

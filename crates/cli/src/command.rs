@@ -54,7 +54,7 @@ pub(crate) enum Command {
         manifest: PathBuf,
         /// What `patchswarm identity` printed on the peer
         peer_key: PeerId,
-        /// The admission.key that `publish` wrote
+        /// The admission.key that `release` or `publish` wrote
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
         // Gains the holder a place at the origins, and the players' calls; that was not measured by

@@ -18,7 +18,7 @@ use clap::Parser;
 struct Args {
     /// The patch's manifest
     manifest: PathBuf,
-    /// The admission.key that `publish` wrote
+    /// The admission.key that `release` or `publish` wrote
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// Stands in for a studio's sign-in: one `ACCOUNT TOKEN` to a line
