@@ -192,7 +192,7 @@ mod tests {
                 std::thread::sleep(OUTAGE_MAX + OUTAGE_PAUSE);
             }
             match failures.get() {
-                ..=12 => Err(rustix::io::Errno::IO.into()),
+                ..=12 => Err(io::Error::from_raw_os_error(libc::EIO)),
                 _ => Ok(()),
             }
         };
