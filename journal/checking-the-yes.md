@@ -1,7 +1,7 @@
 # Checking the yes on real processes
 
 Withdrawals, repairs, installs and the handshake were redesigned, so [the check of every promise](checking-every-promise.md) was widened and run again, by a tester who wrote none of that code.
-**No run showed lost data or a wrong answer. The ten main runs were starved of processor time and broke many deadlines, so they do not show that the deadlines hold.**
+**No run showed lost data or a wrong answer. Both sets of ten runs filled their cores and broke deadlines, so they do not show that the deadlines hold.**
 
 ## What a history now adds
 
@@ -56,3 +56,22 @@ Earlier runs had three cores, 95 to 98% busy with other work, at a load of 37 to
 **The situations** ran at `fd9af701`, and none broke a promise. Two could not be set up, and held once they were fitted: callers that never read now use a tunnel, and a `withdraw` beside an origin that never ran must end with 7.
 
 **Not run:** `repeat`, a crowd, and K5.
+
+## After the last fix
+
+Ten more ran at `26b31313`, in the dev profile, five at a time on 16 cores, beside the tests. None lost data, gave a wrong answer, passed a bad block or expelled an honest peer. Nine broke another row.
+
+| seed | slowest expulsion, T (with an origin, in all) | broken | cores busy at the time |
+| --- | --- | --- | --- |
+| 88201 | 1.3, 1.3 | O1: two players said `stalled`. The one that we read had no peer and was waiting for a yes, [so it reported no progress](bugs/no-progress-between-an-updates-downloads.md) | 89% |
+| 88202 | 1.55, 2.15 | 4c | 85% |
+| 88203 | 2.12, 3.36 | 4c | 90% |
+| 88204 | 1.5, 1.5 | 5f, after an origin's clock had been wrong | 91% |
+| 88205 | 1.97, 1.97 | none | |
+| 88206 | 2.35, 2.69 | 4a, 4c | 99% |
+| 88207 | 1.32, 1.32 | 5f, likewise. E2, by 0.1 s | 19% or less |
+| 88208 | 4.65, 5.0 | 4a, 4c, M2 | 99% |
+| 88209 | 2.83, 2.83 | 4c | 99% |
+| 88210 | 2.14, 2.16 | 4a | given as 0% |
+
+The late expulsions were not traced. Eight histories of `1607d67b`'s release build, run one at a time, had none. So it is open whether these come from the load and the slower build, or from the changes.

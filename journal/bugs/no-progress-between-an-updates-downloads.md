@@ -16,5 +16,5 @@ would jump each second between that stale figure and the phase's own. The C libr
 
 **Cost.** None.
 
-**Still open.** An update reports no `progress` while it has no download running, and for some seconds it may report nothing. A launcher should show `phase` then, and not take the silence for a hang.
+**Still open.** An update reports no `progress` while it has no download running, and for some seconds it may report nothing. That includes a wait for a yes, during which its `/health` can say `stalled`. A launcher should show `phase` then, and not take the silence for a hang.
 The expected failure is `an_update_reports_progress_while_it_has_no_peer`.
