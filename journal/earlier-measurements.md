@@ -7,6 +7,21 @@ The baseline is **`6719d21`**, which has the tag `baseline`. It is the first com
 `launch-100` kept every promise on three seeds. `ten-colluders` did on two, and missed the expulsion deadline on the third, with the machine
 saturated. At `40d826f` it passed on that seed too.
 
+## From 1607d67b to 4d30443e
+
+The two ran by turns on seeds 9301 to 9303, on 32 cores without GFNI, with `--profile quick`, `--net kernel` and `TMPDIR=/dev/shm`. Every player saved, and every run kept every promise.
+
+| launch | build | slowest 1%, s | median, s | score | CPU-seconds a GB | MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `launch-100` | `4d30443e` | 41.8, 41.9, 43.9 | 40.0, 41.0, 40.2 | 1.168, **1.189, 1.226** | **22.7, 26.9, 21.4** | 36, 36, 36 |
+| | `1607d67b` | 41.1, 43.1, 42.4 | 40.3, 41.9, 40.3 | 1.163, **1.221, 1.185** | **29.3, 27.6, 21.8** | 44, 45, 48 |
+| `home-networks` | `4d30443e` | 40.4, 45.3, 46.5 | 34.9, 35.4, 40.0 | 1.575, 1.597, **1.782** | 32.3, 32.1, 38.4 | 28, 28, 28 |
+| | `1607d67b` | 38.5, 67.0, 42.2 | 32.5, 60.8, 34.9 | 1.514, **2.814**, 1.573 | 36.1, 50.8, 35.8 | 36, 38, 37 |
+
+**The slowest 1% waited longer than before on two seeds of three, by 2 and 3% in `launch-100` and by 5 and 10% in `home-networks`.** The machine was a virtual one.
+Over each seed's three launches, `update-100` among them, its processors waited for the host's for 15, 1,465 and 3 s under the older build, and for 6, 278 and 319 s under the newer.
+So only the first seed is a fair pair, and four fresh seeds were run at `7582650b`, where they waited 24 s at most. [Performance](../docs/performance.md#one-machine) has those.
+
 ## From 892281a to 1607d67b
 
 **What [the bugs' fixes](bugs/README.md) cost.** `67576d8`, which has most of them, ran by turns with `892281a`, three times each on seed 41, with
