@@ -74,4 +74,6 @@ Ten more ran at `26b31313`, in the dev profile, five at a time on 16 cores, besi
 | 88209 | 2.83, 2.83 | 4c | 99% |
 | 88210 | 2.14, 2.16 | 4a | given as 0% |
 
-The late expulsions were not traced. Eight histories of `1607d67b`'s release build, run one at a time, had none. So it is open whether these come from the load and the slower build, or from the changes.
+Three more ran on the same code with `--profile quick`, side by side on 16 cores. 88301 and 88303 broke nothing, with slowest expulsions of 1.89T and 1.04T. 88302 broke 4c once, at 2.05T, with no origin in reach and the cores half busy.
+
+The late expulsions were not traced. Eight histories of `1607d67b`'s release build had none. The load and the slower build explain much of the difference, but a part may come from the changes, such as a dial's second round trip.
