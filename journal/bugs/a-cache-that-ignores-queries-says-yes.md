@@ -1,6 +1,6 @@
 # A cache that ignores both `no-cache` and queries says yes to a withdrawn release
 
-Found as new. Severity S1. Open.
+Found as new. Severity S1. Partly mended.
 
 **Found by.** [An independent attack](../attacking-the-yes.md) on real processes.
 
@@ -8,9 +8,10 @@ Found as new. Severity S1. Open.
 
 **Cause.** The statement has no expiry, so an old copy reads like a new one.
 
-**Fix.** None yet. Refusing an answer with a large `Age` would keep every sound release from such a mirror's players, and not every cache sends that header. The statement has a field for an expiry, and nothing renews it yet.
+**Fix.** An answer with an `Age` of over 5 s is no yes, and the player is told that a cache is the cause. That holds for a 404 too, where a 404 would be a yes. A withdrawal from such a cache still counts.
+The tests are `a_cache_that_ignores_queries_says_no_yes` and `a_404_that_a_cache_has_kept_is_no_yes_unless_its_server_says_so_too`.
 
-**Cost.** None.
+**Cost.** Players who reach only such a cache wait even for a sound release, until the cache asks its server again or an origin answers.
 
-**Still open.** A CDN that keeps a statement, and leaves queries out of its cache key, says yes to players who reach no origin until its copy expires. Serve statements with `no-cache`, or purge them after `withdraw`.
-The expected failure is `a_cache_that_ignores_queries_says_no_yes`.
+**Still open.** A cache that keeps a statement, leaves queries out of its cache key and sends no `Age` says yes to players who reach no origin, since nothing tells its answer from the server's. Serve statements with `no-cache`, or purge them after `withdraw`.
+The expected failure is `a_cache_that_also_hides_its_age_says_no_yes`.

@@ -24,6 +24,9 @@ pub(crate) const TRICKLE_BYTES: usize = 16 << 10;
 /// About what a server sends to open a connection with TLS, most of it certificates.
 const TLS_HANDSHAKE: usize = 4_500;
 
+/// An answer that has just passed through several caches may have an `Age` of this much.
+const AGE_MAX: Duration = Duration::from_secs(5);
+
 type Chunks = BoxStream<'static, io::Result<Bytes>>;
 
 pub(crate) struct Body {
@@ -115,7 +118,11 @@ impl Body {
         let mut orders = said.flat_map(|it| it.split(',')).map(|it| it.trim().to_ascii_lowercase());
         let is_forbidden = orders.any(|it| ["no-cache", "no-store", "private"].contains(&&*it));
         let is_aged = self.header(AGE).is_some_and(|age| age != "0");
-        is_aged || (self.headers.contains_key(DATE) && !is_forbidden)
+        is_aged || self.is_old() || (self.headers.contains_key(DATE) && !is_forbidden)
+    }
+
+    pub(crate) fn is_old(&self) -> bool {
+        is_old(&self.headers)
     }
 
     pub(crate) fn tag(&self) -> Option<HeaderValue> {
@@ -172,6 +179,14 @@ impl Body {
     fn header(&self, name: HeaderName) -> Option<&str> {
         self.headers.get(name)?.to_str().ok()
     }
+}
+
+/// Whether a cache says that it has not asked the server lately (RFC 9111, section 5.1). Each cache on
+/// the way may add an `Age`, and one that cannot be read counts as old.
+pub(crate) fn is_old(headers: &HeaderMap) -> bool {
+    let is_young =
+        |age: &str| age.trim().parse().is_ok_and(|age| Duration::from_secs(age) <= AGE_MAX);
+    !headers.get_all(AGE).iter().all(|it| it.to_str().is_ok_and(|it| it.split(',').all(is_young)))
 }
 
 /// Amazon S3 may leave `aws-chunked` on a file, which says only how it was uploaded.

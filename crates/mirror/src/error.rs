@@ -16,6 +16,8 @@ pub enum FetchError {
     UnusableProxy { variable: String, why: String },
     #[error("answered {0}")]
     Status(StatusCode),
+    #[error("answered {0} some time ago, and a cache on the way still repeats that")]
+    CachedAbsence(StatusCode),
     #[error("answered {status}, and asks to be left alone for {:.0} s", wait.as_secs_f64())]
     Busy { status: StatusCode, wait: Duration },
     #[error("redirects {0}")]
@@ -73,6 +75,7 @@ impl FetchError {
                 511 | ..400 => Miss::Garbled,
                 _ => Miss::NoAnswer,
             },
+            Self::CachedAbsence(_) => Miss::Absent,
             Self::SentElsewhere
             | Self::Page
             | Self::Encoding(_)

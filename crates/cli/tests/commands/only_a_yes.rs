@@ -171,15 +171,46 @@ fn a_withdrawal_from_a_cache_counts_though_the_server_behind_it_is_down() {
     launch.start(&format!("update copy --install v2 {mirrors}")).expect_failure(11, "crashes");
 }
 
-/// See journal/bugs/a-cache-that-ignores-queries-says-yes.md.
 #[test]
-#[should_panic(expected = "known issue: a cached statement is a yes")]
 fn a_cache_that_ignores_queries_says_no_yes() {
     let launch = released("--open");
     let [before, _] = withdrawn_with_no_origin(&launch);
     let line =
         format!("update copy --install v2 --mirror {} --ask-for 1s", cache_with(before, None));
-    assert_ne!(launch.start(&line).end().0, Some(0), "known issue: a cached statement is a yes");
+    assert_eq!(waits(launch.start(&line)), "cached");
+}
+
+/// See journal/bugs/a-cache-that-ignores-queries-says-yes.md.
+#[test]
+#[should_panic(expected = "known issue: a cache that hides its age says yes")]
+fn a_cache_that_also_hides_its_age_says_no_yes() {
+    let launch = released("--open");
+    let [before, _] = withdrawn_with_no_origin(&launch);
+    let cache = scripted(move |_, caller| reply(caller, 200, &before));
+    let (code, _) =
+        launch.start(&format!("update copy --install v2 --mirror {cache} --ask-for 1s")).end();
+    assert_ne!(code, Some(0), "known issue: a cache that hides its age says yes");
+}
+
+#[test]
+fn a_404_that_a_cache_has_kept_is_no_yes_unless_its_server_says_so_too() {
+    let launch = Launch::new(1, "--open");
+    launch.write("old", include_bytes!("format-3/release.manifest"));
+    let update = |age_with_a_query: &'static str| {
+        let url = scripted(move |path, caller| match path {
+            "/release.payloads" => reply(caller, 200, include_bytes!("format-3/release.payloads")),
+            _ => {
+                let age = if path.contains('?') { age_with_a_query } else { "900" };
+                let rest = "Content-Length: 0\r\nConnection: close";
+                write!(caller, "HTTP/1.1 404 \r\nAge: {age}\r\n{rest}\r\n\r\n").ok();
+            }
+        });
+        launch
+            .start(&format!("update old --install {age_with_a_query} --mirror {url} --ask-for 1s"))
+    };
+    let [mut just_fetched, old, behind_another] = ["1", "900", "0,900"].map(update);
+    just_fetched.expect_success();
+    assert_eq!([waits(old), waits(behind_another)], ["cached"; 2]);
 }
 
 #[test]

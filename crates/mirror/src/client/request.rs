@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use super::Client;
 use crate::FetchError;
-use crate::body::{Body, STALL};
+use crate::body::{Body, STALL, is_old};
 
 /// More are taken for a loop.
 const REDIRECTS_MAX: usize = 10;
@@ -56,6 +56,11 @@ impl Client {
                 StatusCode::OK
                 | StatusCode::NON_AUTHORITATIVE_INFORMATION
                 | StatusCode::PARTIAL_CONTENT => Body::begin(response, url).await,
+                status @ (StatusCode::NOT_FOUND | StatusCode::GONE)
+                    if is_old(response.headers()) =>
+                {
+                    Err(FetchError::CachedAbsence(status))
+                }
                 status => Err(self.busy.note(&url, status, response.headers())),
             }
         };

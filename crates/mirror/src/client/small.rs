@@ -21,6 +21,10 @@ const START_LEN: usize = 64;
 /// Any version of one of our files begins with the same so many bytes, and no site's own page does.
 const LABEL_LEN: usize = 4;
 
+/// An old copy of up to so many bytes is fetched again whole. A 304 would save little, and a cache may
+/// send that itself and leave out its age.
+const REFETCHED_LEN_MAX: usize = 32 << 10;
+
 /// How to know a file, and how long to try for it.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
@@ -49,6 +53,8 @@ pub struct SmallFile {
     pub bytes: Vec<u8>,
     /// Where it lies, if the server redirected us.
     pub moved_to: Option<String>,
+    /// A cache that we could not get past says that this is an old copy.
+    pub is_old: bool,
 }
 
 /// A file as far as it has come.
@@ -62,6 +68,7 @@ struct Download<'a> {
     version: Option<(u64, [Option<HeaderValue>; 2])>,
     /// If a cache may have kept it, how to ask past that.
     doubt: Option<Caches>,
+    is_old: bool,
 }
 
 impl Client {
@@ -76,8 +83,21 @@ impl Client {
         throttle: &Throttle,
     ) -> Result<SmallFile, FetchError> {
         let url = Url::from(patchswarm_trust::WebUrl::parse(url)?);
-        let mut file = self.download(&url, Caches::MustAsk, wanted, throttle).await?;
-        if let Some(bypass) = file.doubt.take().filter(|_| !(wanted.is_last)(&file.bytes)) {
+        let mut file = match self.download(&url, Caches::MustAsk, wanted, throttle).await {
+            Err(cached @ FetchError::CachedAbsence(_)) => {
+                let bypass = Caches::Bypassed(rand::random(), None);
+                match self.download(&url, bypass, wanted, throttle).await {
+                    Ok(file) => Download { doubt: None, ..file },
+                    Err(error) if error.miss() == Miss::Absent => return Err(error),
+                    Err(_) => return Err(cached),
+                }
+            }
+            first => first?,
+        };
+        if let Some(mut bypass) = file.doubt.take().filter(|_| !(wanted.is_last)(&file.bytes)) {
+            if file.is_old && file.bytes.len() <= REFETCHED_LEN_MAX {
+                bypass = Caches::Bypassed(rand::random(), None);
+            }
             let is_alike = |it: &Download| it.bytes.get(..LABEL_LEN) == file.bytes.get(..LABEL_LEN);
             match self.download(&url, bypass, wanted, throttle).await {
                 Ok(second) if is_alike(&second) => file = second,
@@ -87,7 +107,8 @@ impl Client {
             }
         }
         let answered = file.request.url;
-        Ok(SmallFile { bytes: file.bytes, moved_to: (answered != url).then(|| answered.into()) })
+        let moved_to = (answered != url).then(|| answered.into());
+        Ok(SmallFile { bytes: file.bytes, moved_to, is_old: file.is_old })
     }
 
     async fn download<'a>(
@@ -98,8 +119,15 @@ impl Client {
         throttle: &'a Throttle,
     ) -> Result<Download<'a>, FetchError> {
         let request = Request { caches, ..Request::new(url.clone(), STALL) };
-        let mut file =
-            Download { wanted, throttle, request, bytes: Vec::new(), version: None, doubt: None };
+        let mut file = Download {
+            wanted,
+            throttle,
+            request,
+            bytes: Vec::new(),
+            version: None,
+            doubt: None,
+            is_old: false,
+        };
         let (mut began, mut backoff) = (Instant::now(), Backoff(FIRST_PAUSE));
         let (mut tries, mut had) = (1, 0);
         while let Err(error) = file.complete(self, url).await {
@@ -204,6 +232,7 @@ impl Download<'_> {
 
     async fn append(&mut self, body: &mut Body, mut prepaid: Prepaid) -> Result<(), FetchError> {
         self.doubt = body.may_be_cached().then(|| Caches::Bypassed(rand::random(), body.tag()));
+        self.is_old = body.is_old();
         while let Some(chunk) = body.read(usize::MAX).await? {
             self.bytes.extend_from_slice(&chunk);
             if self.bytes.get(..START_LEN).is_some_and(|start| !(self.wanted.begins_right)(start)) {

@@ -7,6 +7,7 @@
 //! | one that speaks for nobody | that origin's say, and no yes | | |
 //! | a current statement that has not expired | nothing: anyone can replay it | yes | yes where it was written, since a copy is never replaced |
 //! | no such file, or only a list of servers | | yes for a patch that has no current statement | nothing |
+//! | either of those, from a cache that says it is old | | nothing | |
 //! | another patch's statement | the link is cut | nothing | nothing |
 //! | a refusal, or a site's page for any missing file | | nothing, and it is asked again | |
 //! | a file that is empty, cut or garbled | | damaged | damaged |
@@ -45,6 +46,8 @@ pub enum Answer {
     Refused,
     /// An error, or nothing in time.
     Silent,
+    /// A cache repeats what the server answered some time ago.
+    Cached(Box<Answer>),
 }
 
 /// What an [`Answer`] says of a withdrawal, if it brings none.
@@ -52,6 +55,8 @@ pub enum Answer {
 pub enum Meaning {
     /// There is none.
     Yes,
+    /// There was none when a cache last asked, and that is no yes.
+    OldYes,
     /// The place has had its say, and that is no yes.
     Nothing,
     /// The same, and its statement is not signed for this patch. Usually it is left over from another.
@@ -89,6 +94,11 @@ impl Answer {
             Self::Absent => return only(without_a_current),
             Self::Refused => return only(Meaning::Refused),
             Self::Silent => return only(Meaning::Silence),
+            Self::Cached(answer) => {
+                let Reading { statements, meaning } = answer.read(manifest, place, wall_ms);
+                let meaning = if meaning == Meaning::Yes { Meaning::OldYes } else { meaning };
+                return Reading { statements, meaning };
+            }
         };
         let Ok(found) = Statement::from_file(bytes) else {
             let was_one = Statement::begins_as_withdrawal(bytes);
@@ -131,7 +141,7 @@ impl Meaning {
 
     /// Whether asking again in a moment would bring the same.
     pub(super) fn is_final(self) -> bool {
-        matches!(self, Self::Yes | Self::Nothing | Self::Foreign)
+        matches!(self, Self::Yes | Self::OldYes | Self::Nothing | Self::Foreign)
     }
 }
 

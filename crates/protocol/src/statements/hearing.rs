@@ -346,6 +346,7 @@ impl Statements {
             () if self.says.unsure >= Some(hearing.since) => Some(Why::OriginUnsure),
             () if damaged.is_some() => Some(Why::Damaged),
             () if meanings.iter().any(|&(_, it)| it == Meaning::Yes) => None,
+            () if meanings.iter().any(|&(_, it)| it == Meaning::OldYes) => Some(Why::Cached),
             () if meanings.iter().any(has_answered) => Some(Why::NotCurrent),
             () => Some(Why::NoAnswer),
         };

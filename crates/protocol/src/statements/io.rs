@@ -71,6 +71,8 @@ pub enum Why {
     NoAnswer,
     /// No origin answers, and what the web servers send is no current statement.
     NotCurrent,
+    /// No origin answers, and the only yes from the web is a cache's old copy.
+    Cached,
     /// No origin answers, and a statement's file is damaged.
     Damaged,
     /// An origin answers, but is still catching up or cannot read its own statement.

@@ -65,21 +65,28 @@ pub(crate) async fn fetch(
         tries,
         within,
     };
-    let get = async |url: &Path| match client
-        .get_fresh(&url.to_string_lossy(), &wanted, throttle)
-        .await
-    {
-        Ok(file) => Ok(Ok(file.bytes)),
-        Err(reason) => match reason.miss() {
-            Miss::Absent => Ok(Err(Answer::Absent)),
-            Miss::Refused => Ok(Err(Answer::Refused)),
-            Miss::Garbled if !matches!(reason, FetchError::Truncated) => Ok(Err(Answer::Refused)),
-            _ => Err(Error::Fetch { url: without_password(&url.to_string_lossy()), reason }),
-        },
+    // Also says whether the answer is a cache's old copy.
+    let ask = async |url: &Path| {
+        let url = url.to_string_lossy();
+        match client.get_fresh(&url, &wanted, throttle).await {
+            Ok(file) => Ok((Ok(file.bytes), file.is_old)),
+            Err(reason) => match reason.miss() {
+                Miss::Absent => {
+                    Ok((Err(Answer::Absent), matches!(reason, FetchError::CachedAbsence(_))))
+                }
+                Miss::Refused | Miss::Garbled if !matches!(reason, FetchError::Truncated) => {
+                    Ok((Err(Answer::Refused), false))
+                }
+                _ => Err(Error::Fetch { url: without_password(&url), reason }),
+            },
+        }
     };
-    let bytes = match get(&url).await? {
+    let get = async |url: &Path| ask(url).await.map(|(answer, _)| answer);
+    let (first, is_old) = ask(&url).await?;
+    let with_its_age = |answer| if is_old { Answer::Cached(Box::new(answer)) } else { answer };
+    let bytes = match first {
         Ok(bytes) => bytes,
-        Err(answer) => return Ok(answer),
+        Err(answer) => return Ok(with_its_age(answer)),
     };
     // A portal's page may be gone by the next request.
     if bytes.trim_ascii_start().starts_with(b"<") {
@@ -98,7 +105,7 @@ pub(crate) async fn fetch(
     {
         servers = list;
     }
-    Ok(Answer::File { bytes, servers, path: None })
+    Ok(with_its_age(Answer::File { bytes, servers, path: None }))
 }
 
 /// The error for a damaged file at this place.

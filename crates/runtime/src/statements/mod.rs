@@ -36,6 +36,10 @@ pub(crate) fn unconfirmed(reason: Why) -> Report {
     let cause = match reason {
         Why::NoAnswer => "no origin or mirror answers",
         Why::NotCurrent => "no origin answers, and no mirror has the publisher's statement",
+        Why::Cached => {
+            "no origin answers, and a cache on the way gives only an old copy of the publisher's \
+             statement"
+        }
         Why::Damaged => "no origin answers, and a copy of the publisher's statement is damaged",
         Why::OriginUnsure => "an origin answers, but cannot tell yet",
     };
