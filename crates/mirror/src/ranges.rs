@@ -20,9 +20,13 @@ impl Piece {
 }
 
 /// The pieces that make up a generation, in order. `mirror` is the patch's own URL, so a folder's
-/// files lie under it, and a studio uploads the folder as it is.
+/// files or a release's objects lie under it, and a studio uploads the folder as it is.
 pub(crate) fn pieces(manifest: &Manifest, mirror: &WebUrl, generation: u32) -> Vec<Piece> {
     let layout = manifest.layout();
+    if let Some(object) = manifest.object(generation).filter(|_| layout.has_objects()) {
+        let (url, file_len) = (mirror.inside(&object.path()).into(), object.len.into());
+        return vec![Piece { url, range: 0..file_len, file_len }];
+    }
     let from = layout.offset(generation);
     let to = from + layout.file_len(generation) as u64;
     let Some(listing) = manifest.listing() else {

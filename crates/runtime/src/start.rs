@@ -68,7 +68,7 @@ async fn report_checking(options: &Options, hashed: &AtomicU64, reports: &Report
     let layout = options.manifest.layout();
     loop {
         tokio::time::sleep(CHECKING_EVERY).await;
-        let done_bytes = hashed.load(Ordering::Relaxed) * layout.file_len(0) as u64;
+        let done_bytes = hashed.load(Ordering::Relaxed) * layout.padded_len_max() as u64;
         let total_bytes = layout.size();
         if done_bytes > 0 {
             reports.send(Report::Checking { done_bytes: done_bytes.min(total_bytes), total_bytes });

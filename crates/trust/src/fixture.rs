@@ -7,7 +7,9 @@ use patchswarm_coding::{Coefficients, encode};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Block, Chain, Identity, Layout, Manifest, Origin, SignedHeader, Terms, Ticket};
+use crate::{
+    Block, Chain, Identity, Layout, Manifest, Object, Origin, SignedHeader, Terms, Ticket,
+};
 
 pub(crate) const KIB: usize = 1024;
 
@@ -87,6 +89,20 @@ impl Patch {
         let layout = Layout::new(bytes.len() as u64, block_len).unwrap();
         let manifest = Manifest::publish(&bytes[..], layout, terms, &identity(PUBLISHER)).unwrap();
         Self { bytes, manifest }
+    }
+
+    /// Objects that are short, full, of one byte and of one chunk, with zeros between them.
+    pub(crate) fn of_objects() -> Self {
+        let (lens, stride) = ([5 * KIB + 3, 64 * KIB, 1, KIB, 40 * KIB], 64 * KIB);
+        let (mut bytes, mut objects) = (vec![0; lens.len() * stride], Vec::new());
+        for (place, len) in bytes.chunks_mut(stride).zip(lens) {
+            rng(len as u64).fill_bytes(&mut place[..len]);
+            objects.push(Object::of(&place[..len]));
+        }
+        let publisher = identity(PUBLISHER);
+        let manifest =
+            Manifest::sign_objects(&objects, b"index", [0; 16], 2 * KIB, terms(), &publisher);
+        Self { bytes, manifest: manifest.unwrap() }
     }
 
     /// The generation with its padding.

@@ -1,8 +1,12 @@
 //! How a patch is cut into generations and blocks.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
+use std::sync::Arc;
 
 use patchswarm_coding::GENERATION_BLOCKS;
+
+use crate::{Digest, OBJECT_LEN_MAX, Object};
 
 /// The MAC reads a block as rows of this many bytes.
 const ROW_LEN: usize = 64;
@@ -13,13 +17,17 @@ pub(crate) const BLOCK_LEN_MAX: usize = 1 << 20;
 /// Keeps a manifest under 32 MiB, and still allows 8 TiB in blocks of 256 KiB.
 const GENERATIONS_MAX: u64 = 1 << 20;
 
-/// A patch's size and block length, from which every offset and length follows.
+/// The offset and the length of each of a patch's generations.
+///
+/// Generations start a fixed [stride](Self::stride) apart. In a file or a folder only the last is
+/// shorter than that. In a list of objects any may be, and the offsets after its end hold nothing.
 ///
 /// A generation past the end has no bytes, so a number from a peer can cause no panic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     size: u64,
     block_len: usize,
+    object_lens: Option<Arc<[u32]>>,
 }
 
 /// Why a size and a block length cannot go together.
@@ -31,6 +39,14 @@ pub enum LayoutError {
     /// The manifest would be too large.
     #[error("{0} generations are more than the {GENERATIONS_MAX} allowed; choose larger blocks")]
     TooManyGenerations(u64),
+    /// An object is empty, or too long.
+    #[error(
+        "an object cannot have {0} bytes; it has at least one, and at most 32 blocks and 16 MiB"
+    )]
+    ObjectLen(u32),
+    /// Two generations would be downloaded into one file.
+    #[error("the object {0} is listed twice")]
+    RepeatedObject(Digest),
 }
 
 impl Layout {
@@ -39,11 +55,39 @@ impl Layout {
         if !block_len.is_power_of_two() || !(ROW_LEN..=BLOCK_LEN_MAX).contains(&block_len) {
             return Err(LayoutError::BlockLen(block_len));
         }
-        let layout = Self { size, block_len };
+        let layout = Self { size, block_len, object_lens: None };
         match size.div_ceil(layout.stride()) {
             ..=GENERATIONS_MAX => Ok(layout),
             generations => Err(LayoutError::TooManyGenerations(generations)),
         }
+    }
+
+    /// Generation `g` is `objects[g]`.
+    pub fn of_objects(objects: &[Object], block_len: usize) -> Result<Self, LayoutError> {
+        let len_max = Self::new(0, block_len)?.stride().min(OBJECT_LEN_MAX as u64);
+        if objects.len() as u64 > GENERATIONS_MAX {
+            return Err(LayoutError::TooManyGenerations(objects.len() as u64));
+        }
+        let mut seen = HashSet::new();
+        for object in objects {
+            if !(1..=len_max).contains(&object.len.into()) {
+                return Err(LayoutError::ObjectLen(object.len));
+            }
+            if !seen.insert(object.hash) {
+                return Err(LayoutError::RepeatedObject(object.hash));
+            }
+        }
+        let lens = || objects.iter().map(|object| object.len);
+        Ok(Self {
+            size: lens().map(u64::from).sum(),
+            block_len,
+            object_lens: Some(lens().collect()),
+        })
+    }
+
+    /// Whether each generation is a file of its own.
+    pub fn has_objects(&self) -> bool {
+        self.object_lens.is_some()
     }
 
     /// Aims at 4,096 blocks, so that peers have different generations to trade. Below 16 KiB the
@@ -52,19 +96,22 @@ impl Layout {
         (size / 4096).next_power_of_two().clamp(16 << 10, 256 << 10) as usize
     }
 
-    /// The patch's length in bytes.
+    /// The bytes of all generations together.
     pub fn size(&self) -> u64 {
         self.size
     }
 
-    /// The length of a block in every generation but the last.
+    /// The length of a block in a full generation.
     pub fn block_len(&self) -> usize {
         self.block_len
     }
 
     /// How many generations there are; none for an empty patch.
     pub fn generations(&self) -> u32 {
-        self.size.div_ceil(self.stride()) as u32
+        match &self.object_lens {
+            Some(lens) => lens.len() as u32,
+            None => self.size.div_ceil(self.stride()) as u32,
+        }
     }
 
     /// Where the generation starts in the file.
@@ -72,12 +119,20 @@ impl Layout {
         u64::from(generation) * self.stride()
     }
 
-    /// How many bytes of the file the generation holds.
-    pub fn file_len(&self, generation: u32) -> usize {
-        self.size.saturating_sub(self.offset(generation)).min(self.stride()) as usize
+    /// The generation to which an offset belongs, if the patch is that long.
+    pub fn generation_at(&self, offset: u64) -> u32 {
+        (offset / self.stride()).try_into().unwrap_or(u32::MAX)
     }
 
-    /// The length of the generation's blocks. The last one's are trimmed, to a multiple of 64.
+    /// How many bytes of the file the generation holds.
+    pub fn file_len(&self, generation: u32) -> usize {
+        match &self.object_lens {
+            Some(lens) => lens.get(generation as usize).map_or(0, |&len| len as usize),
+            None => self.size.saturating_sub(self.offset(generation)).min(self.stride()) as usize,
+        }
+    }
+
+    /// The length of the generation's blocks. A short one's are trimmed, to a multiple of 64.
     pub fn block_len_of(&self, generation: u32) -> usize {
         self.file_len(generation).div_ceil(GENERATION_BLOCKS).next_multiple_of(ROW_LEN)
     }
@@ -85,6 +140,11 @@ impl Layout {
     /// The length of the generation with its zero padding: 32 blocks.
     pub fn padded_len(&self, generation: u32) -> usize {
         GENERATION_BLOCKS * self.block_len_of(generation)
+    }
+
+    /// No generation is longer than this, with its padding.
+    pub fn padded_len_max(&self) -> usize {
+        (self.size.min(self.stride()) as usize).next_multiple_of(GENERATION_BLOCKS * ROW_LEN)
     }
 
     /// The generation as the coder needs it. No hash covers the padding, so we never rely on a
@@ -97,7 +157,8 @@ impl Layout {
         Some(padded)
     }
 
-    fn stride(&self) -> u64 {
+    /// The length of a full generation.
+    pub fn stride(&self) -> u64 {
         (GENERATION_BLOCKS * self.block_len) as u64
     }
 }

@@ -162,10 +162,10 @@ struct Secrets {
 }
 
 impl Secrets {
-    fn derive(layout: Layout, material: &[&[u8]]) -> Self {
+    fn derive(layout: &Layout, material: &[&[u8]]) -> Self {
         let (mut a, mut m) = (Derive::MacA.stream(material), Derive::MacM.stream(material));
         let mac = LinearMac::new(layout.block_len(), |out| a.fill(out), |out| m.fill(out));
-        Self { layout, mac, mask_key: Derive::MaskKey.hash(material) }
+        Self { layout: layout.clone(), mac, mask_key: Derive::MaskKey.hash(material) }
     }
 
     fn tagger(&self, generation: u32) -> Tagger<'_> {

@@ -7,12 +7,12 @@ use std::io::{self, Read};
 use std::{fmt, ops::Range, sync::Arc};
 
 pub use self::body::{Additions, Salt};
-use self::body::{Body, FILE, FOLDER, RELEASE, Signed, VERSION, take_entries};
+use self::body::{Body, FILE, FOLDER, OBJECTS, RELEASE, Signed, VERSION, take, take_entries};
 use crate::domain::Derive;
 use crate::tree::Subtree;
 use crate::{
-    Digest, Identity, Layout, LayoutError, Listing, ListingError, ORIGINS_MAX, PatchId, PeerId,
-    Statement, Terms, TermsError, VerifyError,
+    Digest, Identity, Layout, LayoutError, Listing, ListingError, ORIGINS_MAX, Object, PatchId,
+    PeerId, Statement, Terms, TermsError, VerifyError,
 };
 
 /// A manifest whose signature, ranges and generation values have been checked. Cheap to clone.
@@ -41,7 +41,8 @@ struct Checked {
     index: Option<Range<usize>>,
     /// The label, the body and the signature, exactly as they were read.
     head: Vec<u8>,
-    /// Each generation's subtree value. The file's hash vouches for them, so they are not signed.
+    /// Each generation's subtree value. Objects' are signed. A file's follow the signature, since its
+    /// hash vouches for them.
     values: Vec<Digest>,
 }
 
@@ -119,22 +120,10 @@ impl Manifest {
         publisher: &Identity,
     ) -> Result<Self, ManifestError> {
         // Before hashing, which takes a while.
-        terms.check()?;
-        terms.check_family(&terms.origins[0])?;
-        terms.check_mirrors()?;
-        let values = generation_values(patch, layout)?;
+        check_new(&terms)?;
+        let values = generation_values(patch, &layout)?;
         let file_hash = Subtree::whole(layout.size()).value_of_generations(&values);
-        let spare = |index| amending::spare_key(publisher, terms.admission, file_hash, index).id();
-        let spare_origins = (terms.origins.len() as u8..ORIGINS_MAX as u8).map(spare).collect();
-        let body = Body {
-            version: VERSION,
-            publisher: publisher.id(),
-            size: layout.size(),
-            block_len: layout.block_len(),
-            file_hash,
-            terms,
-            spare_origins,
-        };
+        let body = new_body(&layout, file_hash, terms, publisher);
         let message = match kind {
             PatchKind::File => body.message(salt, FILE, &[]),
             PatchKind::Folder(listing) => {
@@ -147,6 +136,23 @@ impl Manifest {
         Self::from_bytes(&file_bytes(&head, &values))
     }
 
+    /// Signs a release whose generations are these objects, and whose contents `index` describes.
+    pub fn sign_objects(
+        objects: &[Object],
+        index: &[u8],
+        salt: Salt,
+        block_len: usize,
+        terms: Terms,
+        publisher: &Identity,
+    ) -> Result<Self, ManifestError> {
+        check_new(&terms)?;
+        let layout = Layout::of_objects(objects, block_len)?;
+        let list = postcard::to_stdvec(objects).expect("plain data");
+        let body = new_body(&layout, Digest::of(&list), terms, publisher);
+        let message = body.message(salt, OBJECTS, &[&list, index].concat());
+        Self::from_bytes(&[message.as_bytes(), &publisher.sign(&message).0].concat())
+    }
+
     /// Whether these bytes begin as a manifest's file does, and so are not a web server's own page.
     pub fn looks_like_file(bytes: &[u8]) -> bool {
         bytes.starts_with(crate::domain::MANIFEST_LABEL)
@@ -157,16 +163,26 @@ impl Manifest {
         let Signed { body, is_of_first_release, kind, contents } = Signed::read(bytes)?;
         let (head, tail) = bytes.split_at(contents.end + size_of::<crate::Signature>());
         let id = PatchId(Derive::PatchId.hash(&[&bytes[..contents.end]]));
-        let (entries, index) = match (kind, &bytes[contents.clone()]) {
-            (FILE, []) => (None, None),
+        let (entries, objects, index) = match (kind, &bytes[contents.clone()]) {
+            (FILE, []) => (None, None, None),
             (FOLDER, listed) => match take_entries(listed)? {
-                (entries, []) => (Some(entries), None),
+                (entries, []) => (Some(entries), None, None),
                 _ => return Err(ManifestError::Malformed),
             },
-            (RELEASE, _) => (None, Some(contents)),
+            (RELEASE, _) => (None, None, Some(contents)),
+            (OBJECTS, both) => {
+                let (objects, index) = take::<Vec<Object>>(both)?;
+                if Digest::of(&both[..both.len() - index.len()]) != body.file_hash {
+                    return Err(ManifestError::Values);
+                }
+                (None, Some(objects), Some(contents.end - index.len()..contents.end))
+            }
             _ => return Err(ManifestError::Malformed),
         };
-        let layout = Layout::new(body.size, body.block_len)?;
+        let (layout, values) = match objects {
+            Some(objects) => generations_of_objects(&body, &objects, tail)?,
+            None => generations_of_file(&body, tail)?,
+        };
         body.terms.check()?;
         let origins = body.terms.origins.len() + body.spare_origins.len();
         if origins > ORIGINS_MAX {
@@ -176,14 +192,6 @@ impl Manifest {
         if listing.as_ref().is_some_and(|listing| listing.size() != body.size) {
             return Err(ListingError::Size.into());
         }
-        let (values, excess) = tail.as_chunks();
-        if values.len() != layout.generations() as usize || !excess.is_empty() {
-            return Err(ManifestError::Malformed);
-        }
-        let values: Vec<_> = values.iter().copied().map(Digest).collect();
-        if Subtree::whole(body.size).value_of_generations(&values) != body.file_hash {
-            return Err(ManifestError::Values);
-        }
         let head = head.to_vec();
         let checked =
             Checked { id, layout, body, is_of_first_release, listing, index, head, values };
@@ -192,7 +200,7 @@ impl Manifest {
 
     /// The manifest as a file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        file_bytes(&self.0.head, &self.0.values)
+        file_bytes(&self.0.head, if self.layout().has_objects() { &[] } else { &self.0.values })
     }
 
     /// The hash of the signed body, which covers the file, the terms and the publisher.
@@ -212,8 +220,19 @@ impl Manifest {
     }
 
     /// How the patch is cut up.
-    pub fn layout(&self) -> Layout {
-        self.0.layout
+    pub fn layout(&self) -> &Layout {
+        &self.0.layout
+    }
+
+    /// The generation as a file of its own. A player keeps any release's generations so.
+    pub fn object(&self, generation: u32) -> Option<Object> {
+        let hash = self.generation_value(generation).ok()?;
+        Some(Object { len: self.layout().file_len(generation) as u32, hash })
+    }
+
+    /// Each generation's [`object`](Self::object), in order.
+    pub fn objects(&self) -> impl Iterator<Item = Object> {
+        (0..self.layout().generations()).filter_map(|generation| self.object(generation))
     }
 
     /// The files and folders, unless the patch is a single file.
@@ -237,7 +256,7 @@ impl Manifest {
         self.0.body.publisher
     }
 
-    /// The patch's plain BLAKE3 hash, as `b3sum` prints it.
+    /// The patch's plain BLAKE3 hash, as `b3sum` prints it. For a list of objects, that list's.
     pub fn file_hash(&self) -> Digest {
         self.0.body.file_hash
     }
@@ -294,7 +313,46 @@ impl fmt::Debug for Manifest {
     }
 }
 
-fn generation_values(mut patch: impl Read, layout: Layout) -> Result<Vec<Digest>, ManifestError> {
+fn check_new(terms: &Terms) -> Result<(), TermsError> {
+    terms.check()?;
+    terms.check_family(&terms.origins[0])?;
+    terms.check_mirrors()
+}
+
+fn new_body(layout: &Layout, file_hash: Digest, terms: Terms, publisher: &Identity) -> Body {
+    let spare = |index| amending::spare_key(publisher, terms.admission, file_hash, index).id();
+    let spare_origins = (terms.origins.len() as u8..ORIGINS_MAX as u8).map(spare).collect();
+    let (publisher, size, block_len) = (publisher.id(), layout.size(), layout.block_len());
+    Body { version: VERSION, publisher, size, block_len, file_hash, terms, spare_origins }
+}
+
+/// `tail` is what follows the signature.
+fn generations_of_file(body: &Body, tail: &[u8]) -> Result<(Layout, Vec<Digest>), ManifestError> {
+    let layout = Layout::new(body.size, body.block_len)?;
+    let (values, excess) = tail.as_chunks();
+    if values.len() != layout.generations() as usize || !excess.is_empty() {
+        return Err(ManifestError::Malformed);
+    }
+    let values: Vec<_> = values.iter().copied().map(Digest).collect();
+    if Subtree::whole(body.size).value_of_generations(&values) != body.file_hash {
+        return Err(ManifestError::Values);
+    }
+    Ok((layout, values))
+}
+
+fn generations_of_objects(
+    body: &Body,
+    objects: &[Object],
+    tail: &[u8],
+) -> Result<(Layout, Vec<Digest>), ManifestError> {
+    let layout = Layout::of_objects(objects, body.block_len)?;
+    if layout.size() != body.size || !tail.is_empty() {
+        return Err(ManifestError::Malformed);
+    }
+    Ok((layout, objects.iter().map(|object| object.hash).collect()))
+}
+
+fn generation_values(mut patch: impl Read, layout: &Layout) -> Result<Vec<Digest>, ManifestError> {
     let mut buffer = Vec::with_capacity(layout.file_len(0));
     let mut values = Vec::new();
     for generation in 0..layout.generations() {

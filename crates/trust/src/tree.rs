@@ -33,7 +33,10 @@ impl Subtree {
         Self { offset: 0, len, is_root: true }
     }
 
-    pub(crate) fn generation(layout: Layout, generation: u32) -> Self {
+    pub(crate) fn generation(layout: &Layout, generation: u32) -> Self {
+        if layout.has_objects() {
+            return Self::whole(layout.file_len(generation) as u64);
+        }
         Self {
             offset: layout.offset(generation),
             len: layout.file_len(generation) as u64,

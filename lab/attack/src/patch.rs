@@ -15,8 +15,8 @@ pub(crate) struct Patch {
 }
 
 impl Patch {
-    pub(crate) fn new(disk: Arc<dyn Disk>, layout: Layout) -> Self {
-        Self { disk, layout, loaded: None, bytes: Vec::new() }
+    pub(crate) fn new(disk: Arc<dyn Disk>, layout: &Layout) -> Self {
+        Self { disk, layout: layout.clone(), loaded: None, bytes: Vec::new() }
     }
 
     /// The generation, with its padding.

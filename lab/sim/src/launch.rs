@@ -82,7 +82,8 @@ impl Launch {
             key_interval: Duration::from_micros(plan.key_interval_us),
             max_skew: Duration::from_micros(plan.max_skew_us),
         };
-        let manifest = Arc::new(Manifest::publish(&patch[..], scale.small, terms, &publisher)?);
+        let manifest =
+            Arc::new(Manifest::publish(&patch[..], scale.small.clone(), terms, &publisher)?);
 
         for (host, identity) in identities.iter().enumerate() {
             map.register(identity.id(), host);

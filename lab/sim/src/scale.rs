@@ -8,7 +8,7 @@ const LEAF_LEN: usize = 1024;
 const DIGEST_LEN: usize = 32;
 
 /// The patch that the scenario describes, and a small one with as many generations.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Scale {
     pub(crate) real: Layout,
     pub(crate) small: Layout,
@@ -73,13 +73,13 @@ impl Scale {
     }
 
     /// What is missing from a part of a message that has this `len`.
-    fn missing(&self, generation: u32, len: impl Fn(Layout, u32) -> usize) -> usize {
-        len(self.real, generation).saturating_sub(len(self.small, generation))
+    fn missing(&self, generation: u32, len: impl Fn(&Layout, u32) -> usize) -> usize {
+        len(&self.real, generation).saturating_sub(len(&self.small, generation))
     }
 }
 
 /// A print of each chunk of a block.
-fn prints_len(layout: Layout, generation: u32) -> usize {
+fn prints_len(layout: &Layout, generation: u32) -> usize {
     layout.block_len_of(generation).div_ceil(LEAF_LEN) * size_of::<Print>()
 }
 
@@ -109,11 +109,11 @@ mod tests {
     }
 
     /// A bad block of this generation, and the evidence against it.
-    fn bad_block_and_evidence(layout: Layout, generation: u32) -> [Message; 4] {
+    fn bad_block_and_evidence(layout: &Layout, generation: u32) -> [Message; 4] {
         let key = Identity::from_bytes(&Digest::of(b"key").0);
         let terms = Terms::example(key.id());
         let patch = vec![0; layout.size() as usize];
-        let manifest = Manifest::publish(&patch[..], layout, terms, &key).unwrap();
+        let manifest = Manifest::publish(&patch[..], layout.clone(), terms, &key).unwrap();
         let payload = vec![1; layout.block_len_of(generation)].into();
         let signer = Identity::from_bytes(&Digest::of(b"signer").0);
         let (block, header) =
@@ -134,8 +134,8 @@ mod tests {
     fn small_messages_cost_what_real_ones_do() {
         let scale = Scale::new(600_000, 64).unwrap();
         for generation in [0, 1] {
-            let real = bad_block_and_evidence(scale.real, generation);
-            for (real, small) in real.iter().zip(bad_block_and_evidence(scale.small, generation)) {
+            let real = bad_block_and_evidence(&scale.real, generation);
+            for (real, small) in real.iter().zip(bad_block_and_evidence(&scale.small, generation)) {
                 // Longer lengths take a byte or two more to write down.
                 assert!(scale.frame_len(&small).abs_diff(real.encoded_len()) <= 2);
             }

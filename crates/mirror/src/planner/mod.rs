@@ -121,7 +121,7 @@ impl Planner {
         let layout = manifest.layout();
         let generation_len = layout.block_len() * usize::from(FULL);
         Self {
-            layout,
+            layout: layout.clone(),
             needs: Needs::new(now, manifest.terms().key_interval),
             mirrors: BTreeMap::new(),
             fetches: BTreeMap::new(),
@@ -249,7 +249,7 @@ impl Planner {
         };
         let expected = self.fetches.iter().filter(|(_, flight)| !flight.is_overdue);
         let coming = expected.clone().map(|(fetch, _)| gain(fetch.generation)).sum::<f64>()
-            + (view.imports * self.layout.padded_len(0)) as f64;
+            + (view.imports * self.layout.padded_len_max()) as f64;
         if coming >= need.bytes || expected.count() + view.imports >= self.window_max {
             return None;
         }

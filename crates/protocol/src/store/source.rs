@@ -135,7 +135,7 @@ impl Store {
     }
 
     fn piece_buffer<'a>(&self, scratch: &'a mut Scratch) -> &'a mut [u8] {
-        sized(&mut scratch.tile, PIECE_LEN.min(self.manifest.layout().padded_len(0)))
+        sized(&mut scratch.tile, PIECE_LEN.min(self.manifest.layout().padded_len_max()))
     }
 
     /// The padded generation, if it matches the manifest.

@@ -18,7 +18,7 @@ fn a_third_origin_does_not_keep_an_audit_from_the_other_holders() {
     terms.origins.push(Origin { key: id(ORIGINS[2]), ..terms.origins[0].clone() });
     let (layout, publisher) = (launch.manifest.layout(), identity(PUBLISHER));
     launch.manifest =
-        Arc::new(Manifest::publish(&launch.bytes[..], layout, terms, &publisher).unwrap());
+        Arc::new(Manifest::publish(&launch.bytes[..], layout.clone(), terms, &publisher).unwrap());
     let mut rig = victim(&launch);
     ORIGINS.into_iter().chain([HONEST]).for_each(|name| rig.link_holder(name));
     let is_asked = (0..40).any(|_| {

@@ -24,8 +24,8 @@ pub(super) struct Careful {
 }
 
 impl Careful {
-    pub(super) fn new(file: Arc<dyn Storage>, aside: Option<Arc<Aside>>, layout: Layout) -> Self {
-        Self { file, aside: aside.map(Mutex::new), layout }
+    pub(super) fn new(file: Arc<dyn Storage>, aside: Option<Arc<Aside>>, layout: &Layout) -> Self {
+        Self { file, aside: aside.map(Mutex::new), layout: layout.clone() }
     }
 
     /// To be called before the patch is given its shape, which cuts off whatever is too long.

@@ -81,12 +81,18 @@ impl Patch {
         if let Some(labels) = labels {
             store = store.with_labels(labels);
         }
-        Self { file, store: Arc::new(store), layout: manifest.layout(), selected: None, aside }
+        Self {
+            file,
+            store: Arc::new(store),
+            layout: manifest.layout().clone(),
+            selected: None,
+            aside,
+        }
     }
 
     /// The bytes of the generations that are wanted.
     pub(crate) fn wanted_bytes(&self) -> u64 {
-        self.selected.as_ref().map_or(self.layout.size(), |selected| selected.size(self.layout))
+        self.selected.as_ref().map_or(self.layout.size(), |selected| selected.size(&self.layout))
     }
 
     fn wanted_generations(&self) -> Arc<[u32]> {
@@ -112,7 +118,7 @@ impl Custody {
 }
 
 /// The patch's size, with the room that the last generation's slots take past its end.
-fn working_len(layout: Layout) -> u64 {
+fn working_len(layout: &Layout) -> u64 {
     let last = layout.generations().checked_sub(1);
     last.map_or(0, |last| layout.offset(last) + layout.padded_len(last) as u64)
 }

@@ -44,7 +44,7 @@ impl Selected {
     }
 
     /// The length of the output.
-    pub fn size(&self, layout: Layout) -> u64 {
+    pub fn size(&self, layout: &Layout) -> u64 {
         self.generations.iter().map(|&generation| layout.file_len(generation) as u64).sum()
     }
 
@@ -57,10 +57,10 @@ impl Selected {
     }
 
     /// Makes `file` look like the whole patch.
-    pub(super) fn spread(&self, file: Arc<dyn Storage>, layout: Layout) -> Arc<dyn Storage> {
+    pub(super) fn spread(&self, file: Arc<dyn Storage>, layout: &Layout) -> Arc<dyn Storage> {
         self.file.get_or_init(|| file.clone());
         let left_out = layout.size() - self.size(layout);
-        Arc::new(Spread { file, generations: self.generations(), layout, left_out })
+        Arc::new(Spread { file, generations: self.generations(), layout: layout.clone(), left_out })
     }
 }
 

@@ -138,7 +138,7 @@ impl Source {
 
     /// Says whether there was one.
     fn take_over_unfinished_repair(&self, found: &Version) -> Result<bool, Error> {
-        let layout = self.patch.layout;
+        let layout = &self.patch.layout;
         let is_still_ours = match self.state.ownership_of(&self.path) {
             None | Some(Ownership::Left(_) | Ownership::Downloading(_)) => return Ok(false),
             Some(Ownership::Paused(paused)) => return Ok(paused == found.fingerprint),

@@ -18,7 +18,6 @@ use patchswarm_protocol::store::Disk;
 use patchswarm_trust::{Generation, Manifest};
 
 use super::file::read_or_zeros;
-use super::storage::generation_at;
 use crate::files::{self, Place};
 use crate::platform;
 
@@ -110,7 +109,7 @@ impl Spool {
     /// The generation that these bytes are the whole of, if they match the manifest.
     pub(super) fn as_generation(&self, offset: u64, bytes: &[u8]) -> Option<Generation> {
         let layout = self.manifest.layout();
-        let generation = generation_at(layout, offset);
+        let generation = layout.generation_at(offset);
         let is_all =
             offset == layout.offset(generation) && bytes.len() == layout.file_len(generation);
         is_all.then(|| Generation::check(&self.manifest, generation, bytes.to_vec()))?
@@ -119,7 +118,7 @@ impl Spool {
     /// Fills the slot that begins at this offset in the patch.
     pub(super) fn keep_block(&self, offset: u64, block: &[u8]) {
         let layout = self.manifest.layout();
-        let generation = generation_at(layout, offset);
+        let generation = layout.generation_at(offset);
         let slot = (offset - layout.offset(generation)) as usize / layout.block_len_of(generation);
         self.keep(generation, slot, block, false);
         let unfinished = self.entries(false);
@@ -176,7 +175,7 @@ impl Spool {
     /// Returns the ranges of `buffer` that no slot has filled.
     fn read_slots(&self, offset: u64, buffer: &mut [u8]) -> Vec<Range<usize>> {
         let (layout, all) = (self.manifest.layout(), 0..buffer.len());
-        let generation = generation_at(layout, offset);
+        let generation = layout.generation_at(offset);
         let part = self.parts.get(generation as usize);
         let part = part.map(|it| it.read().unwrap_or_else(PoisonError::into_inner));
         let Some(Some(part)) = part.as_deref() else { return vec![all] };
@@ -237,7 +236,7 @@ impl Spool {
         blocks: &[u8],
     ) -> io::Result<()> {
         let layout = self.manifest.layout();
-        let slack = SLACK_GENERATIONS * layout.padded_len(0) as u64;
+        let slack = SLACK_GENERATIONS * layout.padded_len_max() as u64;
         if fs4::available_space(&*self.folder).is_ok_and(|free| free < slack) {
             return Err(io::ErrorKind::StorageFull.into());
         }

@@ -17,6 +17,7 @@ pub(super) const VERSION: u8 = 4;
 pub(super) const FILE: u8 = 1;
 pub(super) const FOLDER: u8 = 2;
 pub(super) const RELEASE: u8 = 3;
+pub(super) const OBJECTS: u8 = 4;
 
 /// Twice what the longest lists of origins and mirrors take.
 pub(super) const BODY_LEN_MAX: usize = 48 << 10;
@@ -114,7 +115,7 @@ impl Signed {
         let signature = Signature(*tail.first_chunk().ok_or(ManifestError::Malformed)?);
         let message = Message::manifest(&file[MANIFEST_LABEL.len()..end]);
         body.publisher.verify(&message, &signature).map_err(|_| ManifestError::Signature)?;
-        if !additions.is_empty() || !(FILE..=RELEASE).contains(&kind) {
+        if !additions.is_empty() || !(FILE..=OBJECTS).contains(&kind) {
             return Err(ManifestError::Newer);
         }
         Ok(Self { body, is_of_first_release: false, kind, contents: end - len..end })

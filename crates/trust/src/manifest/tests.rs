@@ -94,8 +94,12 @@ fn a_good_signature_does_not_excuse_a_body_out_of_range() {
 fn a_patch_that_shrank_or_grew_is_not_published() {
     let layout = Layout::new(5000, 64).unwrap();
     for len in [0, 4999, 5001] {
-        let result =
-            Manifest::publish(io::repeat(7).take(len), layout, terms(), &identity(PUBLISHER));
+        let result = Manifest::publish(
+            io::repeat(7).take(len),
+            layout.clone(),
+            terms(),
+            &identity(PUBLISHER),
+        );
         assert!(matches!(result, Err(ManifestError::SizeChanged(5000))));
     }
 }
@@ -219,7 +223,7 @@ fn an_unknown_addition_or_kind_asks_for_a_newer_program() {
     };
     assert!(read(vec![], FILE, b"").is_ok());
     assert!(matches!(read(vec![(1, b"new")], FILE, b""), Err(ManifestError::Newer)));
-    assert!(matches!(read(vec![], RELEASE + 1, b"new"), Err(ManifestError::Newer)));
+    assert!(matches!(read(vec![], OBJECTS + 1, b"new"), Err(ManifestError::Newer)));
     assert!(matches!(read(vec![], FILE, b"excess"), Err(ManifestError::Malformed)));
     assert!(matches!(read(vec![], FOLDER, b"\0excess"), Err(ManifestError::Malformed)));
 }
@@ -234,4 +238,36 @@ fn formats_1_to_3_open_and_have_no_current_statement() {
     assert_eq!(release.index(), Some(&b"index"[..]));
     assert!(![file, folder, release].iter().any(Manifest::has_current_statement));
     assert!(Patch::typical().manifest.has_current_statement());
+}
+
+#[test]
+fn each_object_matches_by_its_plain_hash_and_only_in_its_own_place() {
+    let patch = Patch::of_objects();
+    let manifest = Manifest::from_bytes(&patch.manifest.to_bytes()).unwrap();
+    assert_eq!(manifest.index(), Some(&b"index"[..]));
+    assert_eq!(
+        manifest.layout().size(),
+        manifest.objects().map(|it| u64::from(it.len)).sum::<u64>()
+    );
+    for (generation, object) in (0..).zip(manifest.objects()) {
+        let bytes = patch.generation(generation);
+        let hash = blake3::hash(&bytes[..object.len as usize]).to_hex();
+        assert_eq!(object.path(), format!("{}/{hash}", &hash[..2]));
+        assert!((0..6).all(|it| manifest.matches(it, &bytes) == (it == generation)));
+    }
+}
+
+#[test]
+fn objects_that_are_empty_too_long_or_repeated_are_refused() {
+    let refusal = |lens: &[u32], block_len| {
+        let objects = Vec::from_iter(lens.iter().map(|&len| Object { len, hash: Digest([1; 32]) }));
+        Layout::of_objects(&objects, block_len).err()
+    };
+    assert_eq!(refusal(&[2048], 64), None);
+    assert_eq!(refusal(&[2049], 64), Some(LayoutError::ObjectLen(2049)));
+    assert_eq!(refusal(&[0], 64), Some(LayoutError::ObjectLen(0)));
+    assert_eq!(refusal(&[17 << 20], 1 << 20), Some(LayoutError::ObjectLen(17 << 20)));
+    assert_eq!(refusal(&[1, 1], 64), Some(LayoutError::RepeatedObject(Digest([1; 32]))));
+    let longer = [Patch::of_objects().manifest.to_bytes(), vec![0; 32]].concat();
+    assert!(matches!(Manifest::from_bytes(&longer), Err(ManifestError::Malformed)));
 }

@@ -31,8 +31,9 @@ fn guilty(patch: &Patch) -> Proof {
 
 #[test]
 fn one_wrong_bit_in_any_column_of_any_shape_convicts() {
-    for (size, block_len) in SHAPES {
-        let patch = Patch::new(size, block_len);
+    let files = SHAPES.map(|(size, block_len)| Patch::new(size, block_len));
+    for patch in files.into_iter().chain([Patch::of_objects()]) {
+        let size = patch.bytes.len();
         for generation in 0..patch.manifest.layout().generations() {
             let (block, _) = patch.good_block(generation, 0);
             assert_eq!(judge(&patch, generation, block.coefficients, &block.payload), None);

@@ -114,7 +114,7 @@ struct PackedDelta {
 
 impl Index {
     /// Reads the index of a patch with this layout.
-    pub fn from_bytes(bytes: &[u8], layout: Layout) -> Result<Self, FormatError> {
+    pub fn from_bytes(bytes: &[u8], layout: &Layout) -> Result<Self, FormatError> {
         let garbled = || FormatError::Malformed("its index is garbled or too long");
         let mut unpacked = Vec::new();
         let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| garbled())?;
@@ -217,7 +217,7 @@ impl Index {
         new.pieces().filter(|piece| known.insert(piece.hash)).collect()
     }
 
-    fn check(&self, payload: &Payload, layout: Layout) -> Result<(), FormatError> {
+    fn check(&self, payload: &Payload, layout: &Layout) -> Result<(), FormatError> {
         let (pieces, old_size) =
             (Self::pieces_lacking(&self.build, &payload.from), payload.from.size());
         let mut rest = &pieces[..];

@@ -77,7 +77,7 @@ impl Download {
             patch: manifest.id(),
             payload: plan.payload,
             generations: plan.generations.iter().copied().collect(),
-            generation_len: manifest.layout().offset(1),
+            generation_len: manifest.layout().stride(),
         }))
     }
 
@@ -85,7 +85,7 @@ impl Download {
     pub(super) fn of_payload(manifest: &Manifest, place: usize, payload: &Payload) -> Self {
         let (layout, bytes) = (manifest.layout(), payload.offset..payload.offset + payload.size());
         let generations = Body { bytes, made: 0 }.generations(layout).collect();
-        Self { patch: manifest.id(), payload: place, generations, generation_len: layout.offset(1) }
+        Self { patch: manifest.id(), payload: place, generations, generation_len: layout.stride() }
     }
 
     pub(super) fn begun(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {
@@ -96,7 +96,7 @@ impl Download {
     fn is_of(&self, manifest: &Manifest) -> bool {
         let layout = manifest.layout();
         self.patch == manifest.id()
-            && self.generation_len == layout.offset(1)
+            && self.generation_len == layout.stride()
             && self.generations.is_sorted_by(|a, b| a < b)
             && self.generations.iter().all(|&it| layout.offset(it) < layout.size())
     }

@@ -83,13 +83,13 @@ impl Plan {
 }
 
 impl Body {
-    pub(super) fn generations(&self, layout: Layout) -> Range<u32> {
-        let stride = layout.offset(1);
+    pub(super) fn generations(&self, layout: &Layout) -> Range<u32> {
+        let stride = layout.stride();
         (self.bytes.start / stride) as u32..self.bytes.end.div_ceil(stride) as u32
     }
 }
 
-pub(super) fn bytes_of(generations: &BTreeSet<u32>, layout: Layout) -> u64 {
+pub(super) fn bytes_of(generations: &BTreeSet<u32>, layout: &Layout) -> u64 {
     generations.iter().map(|&generation| layout.file_len(generation) as u64).sum()
 }
 

@@ -123,7 +123,7 @@ impl Recipe {
             self.from.iter().map(|it| lister.list_old(it)).collect::<Result<_, _>>()?;
         let block_len = self.block_len.unwrap_or(Layout::default_block_len(new.size() / 8));
         let layout = |size| Layout::new(size, block_len).map_err(|it| Error::Manifest(it.into()));
-        let generation_len = layout(new.size())?.offset(1);
+        let generation_len = layout(new.size())?.stride();
         let piece_len = generation_len.min(PIECE_MAX as u64) as u32;
         self.check_listings(&new, &old, piece_len)?;
 

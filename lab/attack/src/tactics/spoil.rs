@@ -88,7 +88,7 @@ fn with_error(stage: &mut Stage, generation: u32, error: &[u8]) -> Block {
 /// A true payload under a false vector.
 pub(super) fn coefficients(stage: &mut Stage, id: LinkId, generation: u32) -> Spoiled {
     let (mut vector, mut true_payload) = stage.any_mix(generation);
-    let layout = stage.manifest.layout();
+    let layout = stage.manifest.layout().clone();
     let other = stage.any_generation().unwrap_or(generation);
     let deed = match stage.rng.random_range(0..6) {
         0 => {

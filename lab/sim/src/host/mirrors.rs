@@ -84,7 +84,7 @@ impl Mirrors {
         for (fetch, flow) in self.flows.extract_if(.., has_ended) {
             let is_good = flow.bytes_left <= 0.0 && launch.plan.mirrors[flow.mirror].honest();
             self.planner.finished(now.1, &fetch, is_good);
-            let (layout, index) = (launch.scale.small, fetch.generation);
+            let (layout, index) = (&launch.scale.small, fetch.generation);
             let bytes = &launch.patch[layout.offset(index) as usize..][..layout.file_len(index)];
             let generation = Generation::check(&launch.manifest, index, bytes.into());
             inputs.extend(is_good.then(|| Input::Statements(Heard::Used(fetch.url.clone()))));

@@ -51,7 +51,7 @@ impl Download {
         may_overwrite: Option<Clear>,
         give_up: GiveUp,
     ) -> Result<Option<Found>, Error> {
-        let (file, output, layout) = (&self.patch.file, &self.names.output, self.patch.layout);
+        let (file, output, layout) = (&self.patch.file, &self.names.output, &self.patch.layout);
         let ownership = self.state.ownership_of(output);
         let is_as_saved =
             |version: &Version| ownership == Some(Ownership::Left(version.fingerprint));
@@ -153,7 +153,7 @@ impl Download {
         file.ensure_at(&self.names.partial)?;
         // The room past the end is ours to take off. Any other shape is the player's doing.
         let version = file.version()?;
-        if !version.fits(size) && !self.is_folder && version.fits(working_len(self.patch.layout)) {
+        if !version.fits(size) && !self.is_folder && version.fits(working_len(&self.patch.layout)) {
             self.lent.keep_tails()?;
             file.trim(size)?;
         }
@@ -168,7 +168,7 @@ impl Download {
     /// Whether the player has deleted or resized a file of an output that awaits its repair. It
     /// then gets its shape only as it is written to, so that until then it can be put back as it is.
     pub(super) fn was_reshaped(&self) -> Result<bool, Error> {
-        let lens = [self.patch.layout.size(), working_len(self.patch.layout)];
+        let lens = [self.patch.layout.size(), working_len(&self.patch.layout)];
         let fits = |version: Version| lens.iter().any(|&len| version.fits(len));
         Ok(self.was_output && !fits(self.patch.file.version()?))
     }

@@ -87,7 +87,7 @@ impl Published {
 
     /// Fills each damaged generation's slots with coded blocks, and then decodes it.
     fn fetch(&self, patch: &Patch, disk: &dyn Disk, fate: Fate) -> Result<Ended, Error> {
-        let layout = patch.layout;
+        let layout = &patch.layout;
         for generation in patch.scan(NEVER, || Ok(()))?.unwrap() {
             let (start, slot_len) = (layout.offset(generation), layout.block_len_of(generation));
             let coded = vec![0xcd; slot_len];

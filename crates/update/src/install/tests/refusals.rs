@@ -12,7 +12,7 @@ fn spoiled(made: &Made, spoil: impl FnOnce(&Index, &mut [u8])) -> Made {
         &payloads[..],
         patchswarm_trust::PatchKind::Release(index),
         [0; 16],
-        manifest.layout(),
+        manifest.layout().clone(),
         terms,
         &identity(1),
     );
