@@ -8,7 +8,6 @@ patch a player. journal/a-seeder-with-a-cold-disk.md has the figures.
 
 import argparse
 import json
-import os
 import shutil
 import sys
 import time
@@ -16,6 +15,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 from loopback import MIB, Launch, evict, write_random
+from memory_limit import confine
 
 # What `publish` chooses for any patch of 1 GiB or more.
 BLOCK_BYTES = 256 << 10
@@ -43,26 +43,6 @@ def parse_arguments():
     return args
 
 
-def own_cgroup():
-    lines = (line.split(":", 2) for line in Path("/proc/self/cgroup").read_text().splitlines())
-    paths = {controllers: path for _, controllers, path in lines}
-    version_1 = "memory" in paths
-    return Path("/sys/fs/cgroup" + ("/memory" + paths["memory"] if version_1 else paths[""]))
-
-
-def confine(launch, parent, limit_bytes):
-    """Makes a memory cgroup, and returns the words that start a command inside it."""
-    cgroup = parent / f"patchswarm-cold-seeder-{os.getpid()}"
-    cgroup.mkdir()
-    launch.callback(cgroup.rmdir)
-    limits = [cgroup / "memory.max", cgroup / "memory.limit_in_bytes"]
-    limit = next((file for file in limits if file.exists()), None)
-    if not limit:
-        sys.exit(f"error: {parent} gives its children no memory controller; use --cgroup")
-    limit.write_text(str(limit_bytes))
-    return ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup / "cgroup.procs"]
-
-
 def blocks_sent(record):
     # The last line may be half written.
     events = map(json.loads, record.read_text().split("\n")[:-1])
@@ -76,7 +56,7 @@ def measure(launch, args):
     launch.publish(patch)
     # A copy of its own, or it would find the file in the origin's page cache.
     cold = Path(shutil.copy(patch, launch.folder(args.seeder_dir)))
-    prefix = confine(launch, args.cgroup or own_cgroup(), args.memory_mib * MIB)
+    prefix = confine(launch, args.cgroup, args.memory_mib * MIB)
     launch.origin("--up-mbit", args.origin_mbit).wait_for("started", 60)
     uplink = ("--up-mbit", args.seeder_mbit)
     for number in range(args.other_seeders):
