@@ -48,7 +48,7 @@ pub(crate) enum Command {
         #[arg(long, value_name = "DIR")]
         state: PathBuf,
     },
-    /// Print a ticket that admits one peer to one patch's swarm
+    /// Print a ticket that admits one peer to a patch's swarm
     Ticket {
         /// The patch's manifest
         manifest: PathBuf,
@@ -57,12 +57,8 @@ pub(crate) enum Command {
         /// The admission.key that `release` or `publish` wrote
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
-        // Gains the holder a place at the origins, and the players' calls; that was not measured by
-        // itself. Off because a player with such a ticket could take the places of real seeders.
-        // Turn it on only for servers that the studio trusts. See journal/what-a-free-key-buys.md.
-        /// Vouch that the peer is a seeder, so that origins keep room for it and players seek it
-        #[arg(long)]
-        seeder: bool,
+        #[command(flatten)]
+        grant: crate::offline::GrantArgs,
     },
     /// Work with the proofs on which peers are expelled
     #[command(subcommand)]

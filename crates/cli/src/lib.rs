@@ -103,8 +103,8 @@ impl Cli {
             Command::Verify(args) => update::verify(&args),
             Command::Installed(args) => update::installed(&args),
             Command::Identity { state } => offline::identity(&state),
-            Command::Ticket { manifest, peer_key, key, seeder } => {
-                offline::ticket(&manifest, peer_key, &key, seeder)
+            Command::Ticket { manifest, peer_key, key, grant } => {
+                offline::ticket(&manifest, peer_key, &key, grant.into())
             }
             Command::Evidence(EvidenceCommand::Verify { manifest, proof }) => {
                 offline::verify(&manifest, &proof)

@@ -1,6 +1,6 @@
 //! Every label that keeps one use of a key or a hash apart from another (design rules 3 and 4).
 
-use crate::{ChainId, PatchId};
+use crate::{ChainId, PatchId, PeerId};
 
 /// The types of signed message.
 #[derive(Clone, Copy, Debug)]
@@ -18,6 +18,9 @@ pub(crate) enum Kind {
 /// The manifest's label, and so the first bytes of its file. It is followed by no patch id,
 /// because the id is this message's hash.
 pub(crate) const MANIFEST_LABEL: &[u8] = b"patchswarm manifest\n";
+
+/// The label of a ticket for all of a studio's patches. The admission key stands in for the patch id.
+const STUDIO_TICKET_LABEL: &[u8] = b"patchswarm studio ticket\n";
 
 impl Kind {
     /// The only newline ends the label, so no label starts another. None starts as a TLS
@@ -46,6 +49,10 @@ impl Message {
 
     pub(crate) fn manifest(body: &[u8]) -> Self {
         Self([MANIFEST_LABEL, body].concat())
+    }
+
+    pub(crate) fn studio_ticket(admission: PeerId) -> Self {
+        Self([STUDIO_TICKET_LABEL, &admission.0].concat())
     }
 
     /// Appends a field whose length the message's type fixes.
@@ -132,6 +139,7 @@ mod tests {
                 messages.push(Message::new(kind, patch).field([7; 32]));
             }
             messages.push(Message::manifest(&patch.0).field([7; 32]));
+            messages.push(Message::studio_ticket(PeerId(patch.0)).field([7; 32]));
         }
         let signer = identity(1);
         for (signed, message) in messages.iter().enumerate() {

@@ -75,7 +75,7 @@ pub use stand_in::{StandIn, take_signature_counts};
 pub use statement::{Change, Statement, StatementError};
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
-pub use ticket::Ticket;
+pub use ticket::{Grant, Ticket};
 pub use time::{OriginTimes, TimeBounds};
 pub use tree::Opening;
 pub use web_url::{UrlError, WebUrl};

@@ -14,13 +14,15 @@ use serde::{Deserialize, Serialize};
 pub use self::quote::Quote;
 use crate::batch::Leaf;
 use crate::tree::Subtree;
-use crate::{BatchSignature, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches};
+use crate::{
+    BatchSignature, Grant, Manifest, Opening, PeerId, SignedHeader, Ticket, VerifiedBatches,
+};
 
 /// Bytes that each source block takes from one chunk of the file.
 pub(crate) const COLUMN_LEN: usize = CHUNK_LEN / GENERATION_BLOCKS;
 
-/// Starts an evidence file.
-const FILE_LABEL: &[u8] = b"patchswarm proof 1\n";
+/// Start an evidence file. The second format adds [`Grant::SeederOfAll`], and only that needs it.
+const FILE_LABELS: [&[u8]; 2] = [b"patchswarm proof 1\n", b"patchswarm proof 2\n"];
 
 /// An accusation as it travels or is stored. Who made it does not matter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,16 +163,22 @@ impl Proof {
 
     /// The proof as an evidence file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, FILE_LABEL.to_vec()).expect("a proof is plain data")
+        postcard::to_extend(self, self.file_label().to_vec()).expect("a proof is plain data")
     }
 
     /// Reads an evidence file, without verifying it.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ProofError> {
-        let wire = bytes.strip_prefix(FILE_LABEL).ok_or(ProofError::Malformed)?;
-        match postcard::take_from_bytes(wire) {
-            Ok((proof, [])) => Ok(proof),
-            _ => Self::from_first_release(wire).ok_or(ProofError::Malformed),
-        }
+        let (label, wire) =
+            bytes.split_at_checked(FILE_LABELS[0].len()).ok_or(ProofError::Malformed)?;
+        let proof = match postcard::take_from_bytes(wire) {
+            Ok((proof, [])) => Some(proof),
+            _ => Self::from_first_release(wire),
+        };
+        proof.filter(|it| it.file_label() == label).ok_or(ProofError::Malformed)
+    }
+
+    fn file_label(&self) -> &'static [u8] {
+        FILE_LABELS[usize::from(self.ticket.grant == Grant::SeederOfAll)]
     }
 }
 

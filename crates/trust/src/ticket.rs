@@ -8,18 +8,38 @@ use crate::domain::{Kind, Message};
 use crate::{Identity, Manifest, ParseError, PeerId, Signature, VerifyError};
 
 const TEXT_PREFIX: &str = "patchswarm-ticket:";
-const TEXT_SEEDER: &str = "seeder:";
 
-/// Leave for one key to join one patch's swarm. It is no secret: only that key can use it.
+/// Leave for one key to join a swarm. It is no secret: only that key can use it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     /// Named so that a false ticket costs one signature check, however many origins there are.
     pub issuer: PeerId,
-    /// Whether the studio vouches that the key is a seeder's, which buys it a place near the
-    /// origins and a share of every player's dials.
-    pub seeder: bool,
-    /// Over the patch, the peer's key and `seeder`.
+    /// What the key is admitted as, and to what.
+    pub grant: Grant,
+    /// Over the peer's key and the grant.
     pub signature: Signature,
+}
+
+/// What a ticket gives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// A place in one patch's swarm.
+    Player,
+    /// The same, and the studio vouches that the key is a seeder's. That buys it a place near the
+    /// origins and a share of every player's dials.
+    Seeder,
+    /// A seeder's place in the swarm of every patch whose admission key is the issuer.
+    SeederOfAll,
+}
+
+impl Grant {
+    fn text(self) -> &'static str {
+        match self {
+            Self::Player => "",
+            Self::Seeder => "seeder:",
+            Self::SeederOfAll => "seeder-of-all:",
+        }
+    }
 }
 
 impl Ticket {
@@ -30,12 +50,19 @@ impl Ticket {
 
     /// The same, for a player or for a `seeder`.
     pub fn issue_as(manifest: &Manifest, peer: &PeerId, issuer: &Identity, seeder: bool) -> Self {
-        Self {
-            issuer: issuer.id(),
-            seeder,
-            // Sources rank their callers by these bytes.
-            signature: issuer.sign_with_ed25519(&message(manifest, peer, seeder)),
-        }
+        Self::grant(manifest, peer, issuer, if seeder { Grant::Seeder } else { Grant::Player })
+    }
+
+    /// The same, for any `grant`.
+    pub fn grant(manifest: &Manifest, peer: &PeerId, issuer: &Identity, grant: Grant) -> Self {
+        // Sources rank their callers by these bytes.
+        let signature = issuer.sign_with_ed25519(&message(manifest, peer, grant));
+        Self { issuer: issuer.id(), grant, signature }
+    }
+
+    /// Whether the issuer vouches that the key is a seeder's.
+    pub fn is_for_seeder(&self) -> bool {
+        self.grant != Grant::Player
     }
 
     /// Accepts a ticket from the admission key or, if the patch is open, from any origin or from
@@ -49,7 +76,7 @@ impl Ticket {
             return Err(VerifyError::TicketIssuer);
         }
         self.issuer
-            .verify(&message(manifest, peer, self.seeder), &self.signature)
+            .verify(&message(manifest, peer, self.grant), &self.signature)
             .map_err(|_| VerifyError::TicketSignature)
     }
 
@@ -67,8 +94,7 @@ impl Ticket {
 
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let seeder = if self.seeder { TEXT_SEEDER } else { "" };
-        write!(f, "{TEXT_PREFIX}{seeder}{}:{}", self.issuer, self.signature)
+        write!(f, "{TEXT_PREFIX}{}{}:{}", self.grant.text(), self.issuer, self.signature)
     }
 }
 
@@ -78,23 +104,29 @@ impl FromStr for Ticket {
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let parse = || {
             let text = crate::ids::trimmed(text).strip_prefix(TEXT_PREFIX)?;
-            let (seeder, text) =
-                text.strip_prefix(TEXT_SEEDER).map_or((false, text), |rest| (true, rest));
+            let mut grants = [Grant::SeederOfAll, Grant::Seeder, Grant::Player].into_iter();
+            let (grant, text) = grants.find_map(|it| Some((it, text.strip_prefix(it.text())?)))?;
             let (issuer, signature) = text.split_once(':')?;
-            Some(Self { issuer: issuer.parse().ok()?, seeder, signature: signature.parse().ok()? })
+            Some(Self { issuer: issuer.parse().ok()?, grant, signature: signature.parse().ok()? })
         };
         parse().ok_or(ParseError { expected: "the line that `patchswarm ticket` printed" })
     }
 }
 
-fn message(manifest: &Manifest, peer: &PeerId, seeder: bool) -> Message {
-    Message::new(Kind::Ticket, manifest.id()).field(peer.0).field([u8::from(seeder)])
+fn message(manifest: &Manifest, peer: &PeerId, grant: Grant) -> Message {
+    let start = match grant {
+        Grant::Player | Grant::Seeder => Message::new(Kind::Ticket, manifest.id()),
+        Grant::SeederOfAll => Message::studio_ticket(manifest.terms().admission),
+    };
+    start.field(peer.0).field([grant as u8])
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixture::{ADMISSION, ORIGINS, PUBLISHER, Patch, STRANGER, UPLOADER, identity};
+
+    const GRANTS: [Grant; 3] = [Grant::Player, Grant::Seeder, Grant::SeederOfAll];
 
     #[test]
     fn origins_and_the_peer_itself_admit_only_to_an_open_patch() {
@@ -131,18 +163,32 @@ mod tests {
     #[test]
     fn only_the_issuer_decides_who_is_a_seeder() {
         let (manifest, peer) = (Patch::typical().manifest, identity(UPLOADER).id());
-        for seeder in [false, true] {
-            let ticket = Ticket::issue_as(&manifest, &peer, &identity(ADMISSION), seeder);
-            assert_eq!(ticket.verify(&manifest, &peer), Ok(()));
-            let edited = Ticket { seeder: !seeder, ..ticket };
-            assert_eq!(edited.verify(&manifest, &peer), Err(VerifyError::TicketSignature));
+        for issued in GRANTS {
+            let ticket = Ticket::grant(&manifest, &peer, &identity(ADMISSION), issued);
+            for grant in GRANTS {
+                let verdict = (grant == issued).then_some(()).ok_or(VerifyError::TicketSignature);
+                assert_eq!(Ticket { grant, ..ticket }.verify(&manifest, &peer), verdict);
+            }
         }
     }
 
     #[test]
+    fn a_ticket_for_all_releases_serves_one_peer_wherever_its_issuer_admits() {
+        let (first, peer) = (Patch::typical(), identity(UPLOADER).id());
+        let ticket =
+            Ticket::grant(&first.manifest, &peer, &identity(ADMISSION), Grant::SeederOfAll);
+        assert_eq!(ticket.verify(&first.twin().manifest, &peer), Ok(()));
+        assert!(ticket.verify(&first.manifest, &identity(STRANGER).id()).is_err());
+        let mut terms = first.manifest.terms().clone();
+        terms.admission = identity(STRANGER).id();
+        let of_another_studio = Patch::publish(first.bytes, 64, terms).manifest;
+        assert_eq!(ticket.verify(&of_another_studio, &peer), Err(VerifyError::TicketIssuer));
+    }
+
+    #[test]
     fn text_round_trips() {
-        for seeder in [false, true] {
-            let ticket = Ticket { issuer: PeerId([1; 32]), seeder, signature: Signature([2; 64]) };
+        for grant in GRANTS {
+            let ticket = Ticket { issuer: PeerId([1; 32]), grant, signature: Signature([2; 64]) };
             let line = format!("{ticket}\n");
             assert!(line[..line.len() - 3].parse::<Ticket>().is_err());
             assert_eq!(line.parse(), Ok(ticket));

@@ -7,8 +7,8 @@ use std::time::Duration;
 use ed25519_dalek::{Signer, SigningKey};
 use patchswarm_coding::{Coefficients, field};
 use patchswarm_trust::{
-    Block, Chain, Change, Digest, Identity, Layout, Manifest, NonceBatch, Origin, Proof, Stamp,
-    Statement, TagPage, Terms, Ticket,
+    Block, Chain, Change, Digest, Grant, Identity, Layout, Manifest, NonceBatch, Origin, Proof,
+    Stamp, Statement, TagPage, Terms, Ticket,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -111,6 +111,16 @@ fn ticket() {
 }
 
 #[test]
+fn ticket_for_all_releases() {
+    let (key, peer) = (identity().id(), Identity::from_bytes(&UPLOADER_SEED).id());
+    let ticket = Ticket::grant(&manifest(), &peer, &identity(), Grant::SeederOfAll);
+    let signature = sign(&[b"patchswarm studio ticket\n", &key.0, &peer.0, &[2]]);
+    assert_eq!(wire(&ticket), [&key.0[..], &[2], &signature].concat());
+    let text = format!("patchswarm-ticket:seeder-of-all:{key}:{}", hex::encode(signature));
+    assert_eq!(ticket.to_string(), text);
+}
+
+#[test]
 fn block_and_proof() {
     let (manifest, vector, payload) = (manifest(), [3; 32], [9; 64]);
     let uploader = Identity::from_bytes(&UPLOADER_SEED);
@@ -138,6 +148,13 @@ fn block_and_proof() {
         &[&[0x80, 0x08][..], &patch()[2048..3072], &[1], &subtree_value(3072, 1024)].concat(),
     ];
     assert_eq!(conviction.proof().to_bytes(), file.concat());
+
+    let ticket = Ticket::grant(&manifest, &uploader.id(), &identity(), Grant::SeederOfAll);
+    let body = [file[1], &wire(&ticket), &file[3..].concat()].concat();
+    let second = [&b"patchswarm proof 2\n"[..], &body].concat();
+    let conviction = Proof::from_bytes(&second).unwrap().verify(&manifest).unwrap();
+    assert_eq!(conviction.proof().to_bytes(), second);
+    assert!(Proof::from_bytes(&[file[0], &body].concat()).is_err());
 }
 
 #[test]

@@ -107,7 +107,7 @@ impl AttackerArgs {
             // After a crash, `--ticket` may be for an identity that is long gone.
             if process.args.attack == AttackKind::Rejoin {
                 let peer = peer_key(&options.state)?;
-                let seeder = options.ticket.is_some_and(|ticket| ticket.seeder);
+                let seeder = options.ticket.is_some_and(|ticket| ticket.is_for_seeder());
                 options.ticket =
                     Some(Ticket::issue_as(&options.manifest, &peer, &admission, seeder));
             }

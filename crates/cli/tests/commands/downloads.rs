@@ -75,6 +75,25 @@ fn a_seeder_s_ticket_says_so_and_admits() {
 }
 
 #[test]
+fn a_seeder_s_ticket_for_all_releases_holds_for_a_later_one_with_the_same_keys() {
+    let launch = Launch::new(MIB, "");
+    let key = launch.succeed("identity --state seeder.state");
+    let line = format!("ticket pub/patch.manifest {key} --key pub/admission.key --all-releases");
+    launch.fail(&line, 2, "--seeder");
+    launch.write("seeder.ticket", launch.succeed(&format!("{line} --seeder")));
+    std::fs::rename(launch.path("pub"), launch.path("earlier")).unwrap();
+    launch.publish("patch", "pub", "--keys earlier");
+    launch.publish("patch", "rekeyed", "");
+
+    let options = "--state seeder.state --ticket seeder.ticket";
+    launch
+        .start(&format!("seed rekeyed/patch.manifest patch {options}"))
+        .expect_failure(4, "ticket");
+    let mut seeder = launch.seed("patch", options);
+    launch.get("out", &format!("{} {}", launch.admit("out"), seeder.contact())).expect_success();
+}
+
+#[test]
 fn a_killed_download_resumes_with_what_it_had() {
     let launch = Launch::new(8 * MIB, "--open");
     let _origin = launch.origin();

@@ -245,6 +245,7 @@ fn credentials(
         }
         None => return None,
     };
-    let role = if hello.seeder && (ticket.seeder || open) { Role::Seeder } else { Role::Player };
+    let role =
+        if hello.seeder && (ticket.is_for_seeder() || open) { Role::Seeder } else { Role::Player };
     Some((role, Some(ticket)))
 }

@@ -25,7 +25,7 @@ impl Node {
         let held = at.verified_bytes + at.checked_bytes + at.unchecked_bytes;
         Standing {
             // As its neighbours take it, so that a ticket that was made wrongly shows.
-            seeder: cx.role == Role::Seeder && (ticket.seeder || cx.manifest.terms().open),
+            seeder: cx.role == Role::Seeder && (ticket.is_for_seeder() || cx.manifest.terms().open),
             finished: self.saved || self.inventory.is_complete(),
             refused: at.refused,
             keyed: self.keyring.key_age(cx).is_some_and(|age| age < cx.interval * 2),

@@ -169,7 +169,7 @@ mod tests {
     #[test]
     fn a_label_has_room_for_the_signature_of_a_full_batch() {
         let (key, signature) = (PeerId([255; 32]), Signature([255; 64]));
-        let ticket = Ticket { issuer: key, seeder: true, signature };
+        let ticket = Ticket { issuer: key, grant: patchswarm_trust::Grant::Seeder, signature };
         let batch = BatchSignature { of_root: signature, path: vec![Digest([255; 32]); 2] };
         let word = Some((key, ticket, batch));
         let label = label(&Coefficients::default(), Digest([0; 32]), &word);

@@ -6,7 +6,7 @@ use patchswarm_trust::{Manifest, PeerId, Ticket};
 /// A seeder gets our registration and can call us to its relay, so its word is not enough.
 pub(super) fn is_seeder(manifest: &Manifest, peer: &PeerId, hello: &Hello) -> bool {
     let entitles = |ticket: &Ticket| {
-        (ticket.seeder || manifest.terms().open) && ticket.verify(manifest, peer).is_ok()
+        (ticket.is_for_seeder() || manifest.terms().open) && ticket.verify(manifest, peer).is_ok()
     };
     hello.seeder && hello.ticket.as_ref().is_some_and(entitles)
 }

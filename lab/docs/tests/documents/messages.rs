@@ -18,6 +18,7 @@ fn trace() -> (Registry, Vec<Message>) {
     let mut tracer = Tracer::new(Default::default());
     // The tracer tries every variant only of an enum that it is given by itself.
     tracer.trace_simple_type::<CloseReason>().unwrap();
+    tracer.trace_simple_type::<patchswarm_trust::Grant>().unwrap();
     tracer.trace_simple_type::<SocketAddr>().unwrap();
     tracer.trace_simple_type::<NonceStep>().unwrap();
     tracer.trace_simple_type::<Change>().unwrap();
