@@ -145,6 +145,13 @@ impl Told {
             update::Report::SetAside { path, to } => {
                 return Self::new(OTHER, &format!("{path} is kept as {}", to.display()), report);
             }
+            update::Report::Left { path } => {
+                return Self::new(
+                    OTHER,
+                    &format!("{path} may be left from an old version"),
+                    report,
+                );
+            }
             _ => OTHER,
         };
         Self::new(event, "", report)

@@ -214,7 +214,10 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
                 .collect::<String>(),
         ),
         Report::SetAside { path, to } => {
-            format!("{path} was in no known version of the game; it is kept as {}", to.display())
+            format!("{path} was in no known release of the game; it is kept as {}", to.display())
+        }
+        Report::Left { path } => {
+            format!("{path} may be left from an old version; delete it unless it is your own")
         }
         Report::Saved { version, .. } => {
             screen.end_bar();

@@ -146,7 +146,7 @@ fn report_queue() -> (impl Fn(Report), mpsc::Receiver<Report>) {
 
 fn backlog_max(report: &Report) -> usize {
     match report {
-        Report::Saved { .. } | Report::SetAside { .. } => UNLIMITED,
+        Report::Saved { .. } | Report::SetAside { .. } | Report::Left { .. } => UNLIMITED,
         Report::Phase { done_bytes: 1.., .. } => BACKLOG_MAX,
         Report::Peer(report) if matches!(**report, runtime::Report::Progress(_)) => BACKLOG_MAX,
         _ => REPORTS_MAX,

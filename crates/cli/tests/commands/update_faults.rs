@@ -119,6 +119,7 @@ fn one_failed_read_does_not_make_a_mod_of_a_pak() {
         return;
     }
     let launch = released("--open");
+    updates::release_both(&launch);
     let _origin = updates::origin(&launch, "");
     assert_eq!(failing(&launch, ("read", "data/pak", "error=EIO:when=1"), ""), Some(0));
     assert!(!launch.has("game/.patchswarm/set-aside"));

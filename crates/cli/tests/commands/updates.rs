@@ -33,6 +33,13 @@ pub(crate) fn release(launch: &Launch, build: &str, options: &str) -> String {
     launch.succeed(&format!("release {build} {origin} {options}"))
 }
 
+/// Makes the release of `v2` anew, after one of `v1` that shows the dropped files to be the game's.
+pub(crate) fn release_both(launch: &Launch) {
+    fs::remove_dir_all(launch.path("pub2")).unwrap();
+    release(launch, "v1", "--out pub1 --open");
+    release(launch, "v2", "--from v1 --keys pub1 --out pub2 --open");
+}
+
 fn publisher(printed: &str) -> String {
     printed.lines().find_map(|line| line.strip_prefix("publisher")).unwrap().trim().into()
 }

@@ -215,6 +215,7 @@ fn a_folder_of_another_user_is_refused() {
 fn a_name_that_changes_only_its_case_is_one_name() {
     let old = ["Data/dropped", "Data/same", "Docs/a", "Level.pak"];
     let launch = release_of(&old, &["data/same", "docs", "level.pak"]);
+    updates::release_both(&launch);
     let _origin = updates::origin(&launch, "");
     launch.write("game/Data/save", "mine");
     update(&launch, "").expect_success();

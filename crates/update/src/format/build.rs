@@ -109,6 +109,11 @@ impl Build {
         place.ok().map(|place| &*self.entries[place])
     }
 
+    /// Whether it has a file or a link at `path`.
+    pub(crate) fn has_leaf(&self, path: &str) -> bool {
+        self.find(path).is_some_and(|entry| entry.kind != Kind::Folder)
+    }
+
     /// The entries at these paths, and the folders that lead to them. `None` if there are none.
     pub(crate) fn part<'p>(
         &self,

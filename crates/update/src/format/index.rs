@@ -1,7 +1,7 @@
 //! The signed description of a release: its build, and where its payloads lie in the patch.
 
 use std::borrow::Borrow;
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io::Read;
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -46,6 +46,9 @@ pub struct Index {
     pub dropped: Vec<Build>,
     /// Likewise, the earlier forms of paths that `build` has. They join `dropped` if their path goes.
     pub replaced: Vec<Build>,
+    /// The paths in `dropped` at which only an old build with no record had a file or a link. That
+    /// build may have been a played copy, and they its saves.
+    pub unproven: BTreeSet<String>,
 }
 
 /// What makes the pieces of the new build that `from` lacks.
@@ -95,6 +98,8 @@ struct PackedHistory<'a> {
     /// Those builds' entries, end to end, so that one limit holds for all.
     #[serde(deserialize_with = "at_most::<ENTRIES_MAX, _, _>")]
     entries: Vec<Arc<Entry>>,
+    /// For each of them, whether its path is among [`Index::unproven`].
+    are_unproven: Vec<bool>,
     /// One may give a value for each of the new build's entries, such as its part.
     #[serde(borrow, deserialize_with = "at_most::<{ u8::MAX as usize }, _, _>")]
     additions: Additions<'a>,
@@ -128,6 +133,8 @@ impl Index {
         };
         let Ok((history, [])) = history else { return Err(garbled()) };
         ensure(history.additions.is_empty(), NEWER)?;
+        let marked = history.entries.iter().zip(&history.are_unproven).filter(|(_, it)| **it);
+        let unproven = marked.map(|(entry, _)| entry.path.clone()).collect();
         let history = history.into_builds()?;
         drop(unpacked);
 
@@ -144,7 +151,7 @@ impl Index {
         }
         let is_kept = |old: &Build| old.entries().iter().all(|it| build.find(&it.path).is_some());
         let (replaced, dropped) = history.into_iter().partition(is_kept);
-        let index = Self { product, version, number, build, payloads, dropped, replaced };
+        let index = Self { product, version, number, build, payloads, dropped, replaced, unproven };
         let names = index.payloads.iter().map(|payload| &payload.name);
         let are_short_texts =
             names.chain([&index.product, &index.version]).all(|it| Self::is_name(it));
@@ -193,9 +200,11 @@ impl Index {
             whole: self.payloads.iter().take(1).flat_map(|it| it.segments.clone()).collect(),
             deltas: self.payloads.iter().skip(1).map(pack).collect(),
         };
+        let earlier = || self.history().flat_map(Build::entries);
         let history = PackedHistory {
             builds: self.history().map(|it| (it.piece_len(), it.entries().len())).collect(),
-            entries: self.history().flat_map(Build::entries).cloned().collect(),
+            entries: earlier().cloned().collect(),
+            are_unproven: earlier().map(|it| self.unproven.contains(&it.path)).collect(),
             additions: Additions::new(),
         };
         postcard::to_stdvec(&(packed, history)).expect("an index is plain data")
@@ -204,6 +213,11 @@ impl Index {
     /// The parts of earlier builds that it lists.
     pub(crate) fn history(&self) -> impl Iterator<Item = &Build> {
         self.dropped.iter().chain(&self.replaced)
+    }
+
+    /// Whether a release is known to have had a file or a link at this dropped path.
+    pub(crate) fn once_had(&self, path: &str) -> bool {
+        !self.unproven.contains(path) && self.dropped.iter().any(|it| it.has_leaf(path))
     }
 
     /// Whether this may be a product, a version or a payload's name.
@@ -248,7 +262,8 @@ impl PackedHistory<'_> {
             Build::new(entries.to_vec(), piece_len)
         };
         let builds = self.builds.iter().map(build).collect::<Result<_, _>>()?;
-        ensure(rest.is_empty(), miscounted).map(|()| builds)
+        ensure(rest.is_empty() && self.are_unproven.len() == self.entries.len(), miscounted)
+            .map(|()| builds)
     }
 }
 

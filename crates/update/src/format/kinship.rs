@@ -133,8 +133,17 @@ mod tests {
     }
 
     fn index(paths: &[&str]) -> Index {
-        let (product, version, payloads, dropped, replaced) = Default::default();
-        Index { product, version, number: 0, build: build(paths), payloads, dropped, replaced }
+        let (product, version, payloads, dropped, replaced, unproven) = Default::default();
+        Index {
+            product,
+            version,
+            number: 0,
+            build: build(paths),
+            payloads,
+            dropped,
+            replaced,
+            unproven,
+        }
     }
 
     #[test]

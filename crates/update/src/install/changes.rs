@@ -2,9 +2,11 @@
 //!
 //! Only a path that a build lists is ever touched. A file there is deleted or replaced only if it is
 //! exactly some version of the game's. Any other is set aside. An old build may have been a played
-//! copy, so at a dropped path the install's own record has the first word.
+//! copy, so at a dropped path the install's own record has the first word, and nothing is deleted
+//! there unless a record or a release shows that it is the game's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use patchswarm_runtime::files::{FileContext, if_present};
 use patchswarm_trust::folded;
@@ -30,6 +32,8 @@ pub(super) struct Changes<'a> {
     pub(super) vacated: BTreeSet<&'a str>,
     /// What a file manager has left in the folders that cannot stay. It is set aside.
     pub(super) litter: BTreeSet<String>,
+    /// Files that stay at a dropped path, though they may be an old version's. The player is told.
+    pub(super) left: Vec<&'a str>,
     /// The placed files that the player had made executable, and that stay so.
     pub(super) runnable: BTreeSet<&'a str>,
     /// The placed folders that earlier builds spelled otherwise, with those spellings.
@@ -99,7 +103,9 @@ impl<'a> Job<'a> {
     ) -> Result<(), Error> {
         let (build, leftovers) = (&self.release.index().build, &self.record.leftovers);
         let linked: Vec<_> = earlier.iter().copied().chain(leftovers).collect();
-        let mut trust = None;
+        let (mut trust, mut is_unknown) = (None, None);
+        let kept =
+            LazyCell::new(|| HashSet::<_>::from_iter(build.entries().iter().map(|it| it.hashes())));
         for (path, found) in survey.installed.iter().filter(|(path, _)| build.find(path).is_none())
         {
             let mut versions = earlier.iter().filter_map(|build| survey.entry_at(path, build));
@@ -127,11 +133,30 @@ impl<'a> Job<'a> {
                 |build: &&Build| survey.entry_at(path, build).is_some_and(|it| found.is(it));
             let is_unrecorded = matches!(self.record.state, State::Unrecorded(_));
             let is_any_versions = || is_unrecorded && self.known_builds().iter().any(lists_it);
-            if was_installed
+            let mut goes = was_installed
                 || leftovers.iter().any(|build| lists_it(&build))
                 || is_exact
-                || (is_in_the_way && is_any_versions())
-            {
+                || (is_in_the_way && is_any_versions());
+            if !goes && !is_folder && self.was_a_leaf(path, survey) {
+                match *trust.insert(trust.map_or_else(|| self.trust(survey), Ok)?) {
+                    Trust::Full => {}
+                    Trust::NoRecord
+                        if self.was_released(path, survey)
+                            && *is_unknown.insert(
+                                is_unknown.map_or_else(|| self.is_unknown_version(survey), Ok)?,
+                            ) =>
+                    {
+                        goes = true;
+                    }
+                    Trust::NoRecord | Trust::Doubted => changes.left.push(path),
+                }
+            }
+            let is_moved =
+                || found.as_file().is_some_and(|it| it.len > 0 && kept.contains(&it.pieces[..]));
+            if is_exact && !self.was_released(path, survey) && !is_moved() {
+                fate = Fate::SetAside;
+            }
+            if goes {
                 changes.cleared.insert(path, fate);
                 if !is_folder || is_in_the_way {
                     changes.vacated.insert(path);
@@ -147,6 +172,37 @@ impl<'a> Job<'a> {
             changes.cleared.entry(folder).or_insert(Fate::Delete);
         }
         Ok(())
+    }
+
+    /// Whether any known build has a file or a link where this path was found.
+    fn was_a_leaf(&self, path: &str, survey: &Survey) -> bool {
+        let mut entries =
+            self.known_builds().into_iter().filter_map(|it| survey.entry_at(path, it));
+        entries.any(|entry| entry.kind != Kind::Folder)
+    }
+
+    /// Whether the record or a release shows that the game had a file or a link at this dropped path.
+    fn was_released(&self, path: &str, survey: &Survey) -> bool {
+        let (state, index) = (&self.record.state, self.release.index());
+        let guesses = match state.commit().map(|commit| &commit.from) {
+            Some(Start::Like(builds)) => builds.len(),
+            _ => 0,
+        };
+        let recorded = state.builds().into_iter().skip(guesses).chain(&self.record.leftovers);
+        let entry = |build| survey.entry_at(path, build);
+        recorded.filter_map(entry).any(|it| it.kind != Kind::Folder)
+            || index.dropped.iter().filter_map(entry).any(|it| index.once_had(&it.path))
+    }
+
+    /// Whether a game is here that is no version which the release describes. It may then be an older
+    /// one, whose dropped files have forms that nobody remembers.
+    fn is_unknown_version(&self, survey: &Survey) -> Result<bool, Error> {
+        for build in self.versions().into_iter().filter(|build| build.size() > 0) {
+            if survey.has_all(build, self.disk, self.pace)? {
+                return Ok(false);
+            }
+        }
+        Ok(self.release.index().build.entries().iter().any(|it| survey.file(&it.path).is_some()))
     }
 
     fn trust(&self, survey: &Survey) -> Result<Trust, Error> {

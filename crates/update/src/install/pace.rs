@@ -30,12 +30,15 @@ pub enum Report {
     /// The install has been checked. `from` names the build whose delta is used, if any is. If the
     /// result turns out wrong, as when a file is changed meanwhile, another plan follows.
     Planned { from: Option<String>, download_bytes: u64, disk_bytes: u64, in_place: Vec<String> },
-    /// The file at a listed path was in no known version, so it has been moved here and not deleted.
+    /// The file at a listed path may be the player's own, so it has been moved here and not deleted.
     SetAside {
         path: String,
         #[serde(serialize_with = "patchswarm_runtime::serialize_path")]
         to: PathBuf,
     },
+    /// An old version had a file at this path, and no record says whether the one there now is that
+    /// or the player's own. It has been left where it is.
+    Left { path: String },
     /// The install is verified and synced, and the game may be started. The bytes are this run's.
     Saved { version: String, swarm_bytes: u64, mirror_bytes: u64 },
     /// From the peer that fetches the payload, and serves it afterwards.

@@ -1,6 +1,6 @@
 //! What a release knows of those before it: the mistakes that this shows, and what has been dropped.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use patchswarm_trust::ENTRIES_MAX;
@@ -90,6 +90,17 @@ impl Recipe {
         self.gather(&mut list, old, |entry| new.find(&entry.path).is_some_and(|it| it != entry));
         let replaced = list.builds.split_off(count);
         (list.builds, replaced)
+    }
+
+    /// See [`Index::unproven`].
+    pub(super) fn unproven(&self, dropped: &[Build], old: &[Tree]) -> BTreeSet<String> {
+        let was_released = |path: &str| {
+            self.predecessor().is_some_and(|it| it.build.has_leaf(path) || it.once_had(path))
+                || old.iter().filter_map(|it| it.recorded.as_ref()).any(|it| it.has_leaf(path))
+        };
+        let entries = dropped.iter().flat_map(Build::entries);
+        let unproven = entries.filter(|it| it.kind != Kind::Folder && !was_released(&it.path));
+        unproven.map(|entry| entry.path.clone()).collect()
     }
 
     /// Adds the wanted entries of every earlier build that is known, newest first.

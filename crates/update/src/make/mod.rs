@@ -131,7 +131,8 @@ impl Recipe {
         let progress = Progress::new("hashing the builds".into(), total, watcher);
         // An install's files are released as they are now, whatever its record says.
         let new = Unhashed { record: None, ..new }.hash(piece_len, &progress)?;
-        let old = old.into_iter().map(|it| it.hash(piece_len, &progress));
+        let last = self.predecessor().map(|it| &it.build);
+        let old = old.into_iter().map(|it| it.hash_old(last, piece_len, &progress));
         let old: Vec<_> = old.collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
@@ -186,13 +187,15 @@ impl Recipe {
     /// Whether the build follows the earlier ones shows only now, since a small delta speaks for it.
     fn index(&self, build: Build, payloads: Vec<Payload>, old: &[Tree]) -> Result<Index, Error> {
         let (product, version, number) = (self.product.clone(), self.version.clone(), self.number);
-        let (dropped, replaced) = Default::default();
-        let mut index = Index { product, version, number, build, payloads, dropped, replaced };
+        let (dropped, replaced, unproven) = Default::default();
+        let mut index =
+            Index { product, version, number, build, payloads, dropped, replaced, unproven };
         self.refuse_unless_forced(self.unrelated(&index, old))?;
         let len = index.unpacked().len();
         self.check_index_len(len)?;
         // Half, since an entry may take a little more than `Entry::packed_len`.
         (index.dropped, index.replaced) = self.history(&index.build, old, (UNPACKED_MAX - len) / 2);
+        index.unproven = self.unproven(&index.dropped, old);
         Ok(index)
     }
 }

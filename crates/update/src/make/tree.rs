@@ -18,15 +18,62 @@ use crate::format::{Build, Entry, Kind, Piece};
 pub(super) struct Tree {
     pub(super) root: PathBuf,
     pub(super) build: Build,
-    /// If it is an install, what it was given. `build` is the part of that which is still intact.
-    recorded: Option<Build>,
+    /// What it was given, if its record or the last release tells. `build` is the part of that which
+    /// is still intact.
+    pub(super) recorded: Option<Build>,
     /// Where each entry starts, with the files end to end.
     starts: Vec<u64>,
 }
 
 impl Unhashed {
+    /// A folder with no record that holds every file of the `last` release is a copy of that, and
+    /// whatever else it holds is a tester's.
+    pub(super) fn hash_old(
+        self,
+        last: Option<&Build>,
+        piece_len: u32,
+        progress: &Progress,
+    ) -> Result<Tree, Error> {
+        let tree = self.hash(piece_len, progress)?;
+        let Some(last) = last.filter(|it| tree.recorded.is_none() && it.size() > 0) else {
+            return Ok(tree);
+        };
+        let leaves = |build: &Build| {
+            Vec::from_iter(build.entries().iter().filter(|it| it.kind != Kind::Folder).cloned())
+        };
+        let (mut strays, released) = (leaves(&tree.build), leaves(last));
+        strays.retain(|entry| last.find(&entry.path).is_none());
+        let fits = |it: &Arc<Entry>| tree.build.find(&it.path).map(Entry::size) == Some(it.size());
+        if strays.is_empty() || !released.iter().all(fits) {
+            return Ok(tree);
+        }
+        let entries = tree.build.entries().iter().map(|entry| Entry::clone(entry)).collect();
+        let (objections, record, unrunnable) = Default::default();
+        let copy = Self { root: tree.root.clone(), entries, objections, record, unrunnable };
+        let copy = copy.hash_as(Some(last.clone()), piece_len, &Progress::silent())?;
+        if leaves(&copy.build).len() < released.len() {
+            return Ok(tree);
+        }
+        tracing::warn!(
+            "{} is a copy of the last release with {} other file(s), such as {}; they are left out",
+            tree.root.display(),
+            strays.len(),
+            strays[0].path
+        );
+        Ok(copy)
+    }
+
     pub(super) fn hash(mut self, piece_len: u32, progress: &Progress) -> Result<Tree, Error> {
         let recorded = self.record.take().map(|(_, build)| build);
+        self.hash_as(recorded, piece_len, progress)
+    }
+
+    fn hash_as(
+        mut self,
+        recorded: Option<Build>,
+        piece_len: u32,
+        progress: &Progress,
+    ) -> Result<Tree, Error> {
         if let Some(recorded) = &recorded {
             self.hash_files(recorded.piece_len(), progress)?;
             self.keep_only_what_matches(recorded);

@@ -267,11 +267,54 @@ fn it_is_set_aside_and_not_deleted_if_the_record_may_be_stale() {
     assert!(player.set_aside().get("saves/profile") == profile.get("saves/profile"));
 }
 
+fn with_save(seed: u64) -> Tree {
+    tree([("game", file(1, 9)), ("saves/slot", file(seed, 9))])
+}
+
+#[test]
+fn the_last_release_tells_a_testers_save_from_the_game() {
+    let (old, new) = (tree([("game", file(1, 9))]), tree([("game", file(2, 9))]));
+    for block_len in [64, 128] {
+        let earlier = release_as(&old, &[], 1, |it| it.block_len = Some(block_len)).release;
+        let made = release_as(&new, &[&with_save(3)], 1, |it| it.earlier = Some(earlier));
+        for played in [with_save(3), with_save(4)] {
+            let mut player = Player::with(&played);
+            player.update(&made).unwrap();
+            player.assert_holds(&[&played, &new]);
+        }
+    }
+}
+
+#[test]
+fn an_older_build_is_not_taken_for_a_played_copy_of_the_last_release() {
+    let old = tree([("game", file(1, 9)), ("pak", file(2, 9))]);
+    let [last, new] = [3, 4].map(|seed| tree([("game", file(seed, 9))]));
+    let made = release_as(&new, &[&old], 1, |it| it.earlier = Some(release(&last, &[]).release));
+    let mut player = Player::with(&old);
+    player.update(&made).unwrap();
+    player.assert_holds(&[&new]);
+}
+
+#[test]
+fn a_file_that_no_release_is_known_to_have_had_is_never_deleted() {
+    let (old, profile, releases) = played_and_next();
+    for (made, is_killed) in releases.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut player = Player::with(&old);
+        lay_out(player.root(), &profile);
+        if is_killed {
+            player.kill_at("profile");
+            player.update(made).unwrap_err();
+        }
+        let reports = player.update(made).unwrap().reports;
+        assert!(player.set_aside().get("saves/profile") == profile.get("saves/profile"));
+        assert!(reports.iter().any(|it| matches!(it, Report::SetAside { .. })));
+    }
+}
+
 /// See journal/bugs/a-played-copy-with-no-record-sets-saves-aside.md.
 #[test]
 #[should_panic(expected = "known issue: the save is set aside")]
 fn a_players_save_stays_though_the_old_build_was_a_testers_copy_with_no_record() {
-    let with_save = |seed| tree([("game", file(1, 9)), ("saves/slot", file(seed, 9))]);
     let new = tree([("game", file(2, 9))]);
     let (made, mut player) = (release(&new, &[&with_save(3)]), Player::with(&with_save(4)));
     player.update(&made).unwrap();
@@ -297,14 +340,27 @@ fn a_dropped_file_goes_in_any_form_that_a_release_has_had() {
     }
 }
 
-/// See journal/bugs/a-file-that-changed-before-it-was-dropped-stays.md.
 #[test]
-#[should_panic(expected = "known issue: the old pak stays")]
 fn a_dropped_file_goes_though_it_is_older_than_the_release_knows() {
     let with_pak = |seed| tree([("game", file(1, 9)), ("pak", file(seed, 9))]);
-    let earlier = Some(release(&with_pak(3), &[]).release);
-    let made = release_as(&tree([("game", file(4, 9))]), &[], 1, |it| it.earlier = earlier);
+    let (earlier, new) = (Some(release(&with_pak(3), &[]).release), tree([("game", file(4, 9))]));
+    let made = release_as(&new, &[], 1, |it| it.earlier = earlier);
     let mut player = Player::with(&with_pak(2));
     player.update(&made).unwrap();
-    assert!(!player.path("pak").exists(), "known issue: the old pak stays");
+    player.assert_holds(&[&new]);
+    assert!(player.set_aside() == tree([("pak", file(2, 9))]));
+}
+
+#[test]
+fn beside_a_version_without_that_path_or_beside_no_game_it_stays_and_is_reported() {
+    let (new, save) = (tree([("game", file(2, 9))]), tree([("saves/slot", file(4, 9))]));
+    let made =
+        release_as(&new, &[], 1, |it| it.earlier = Some(release(&with_save(3), &[]).release));
+    for game in [&new, &Tree::new()] {
+        let mut player = Player::with(game);
+        lay_out(player.root(), &save);
+        let reports = player.update(&made).unwrap().reports;
+        player.assert_holds(&[&new, &save]);
+        assert!(reports.contains(&Report::Left { path: "saves/slot".into() }));
+    }
 }

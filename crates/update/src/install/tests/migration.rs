@@ -75,7 +75,10 @@ fn a_killed_update_is_finished_and_needs_no_network_once_it_has_changed_the_game
             player.update(&stored.made).unwrap();
             player.assert_holds(&[&stored.new]);
             assert_eq!(player.condition(), Some(Condition::Ready));
+            // Those notes do not say whether the old build was on record, or only guessed.
+            assert!(player.set_aside().keys().all(|path| path == "dropped"));
             let notes = read_tree(&player.path(".patchswarm")).into_keys();
+            let notes = notes.filter(|name| !name.starts_with("set-aside"));
             let notes: Vec<_> = notes.filter(|name| !name.ends_with(".new")).collect();
             assert_eq!(notes, ["installed", "installed.copy", "lock", "pin", "pin.copy"]);
         }

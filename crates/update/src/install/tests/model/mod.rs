@@ -102,7 +102,7 @@ impl Story {
             let from: Vec<&Tree> = known.map(|it| &trees[it]).collect();
             let block_len = Some(*[64, 64, 64, 128].choose(&mut dice).unwrap());
             let adjust = |it: &mut Recipe| (it.block_len, it.number) = (block_len, number as u64);
-            (tree.clone(), release_as(tree, &from, 1, adjust))
+            (tree.clone(), release_as(tree, &from, 1, adjust).proven())
         };
         let versions: Vec<_> = trees.iter().enumerate().map(&mut make).collect();
         let (image, own, history) = Default::default();
