@@ -11,7 +11,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | partly mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | partly mended |
 | S1 | [A lone origin with an empty disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | open |
-| S1 | [An add-on that brings the program along replaces a game of few files](an-add-on-with-the-program-replaces-a-small-game.md) | new | partly mended |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -113,6 +112,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [After an interrupted repair, `get` deleted the player's saved games](get-deleted-saves-after-a-repair.md) | F1, K1, W9 | mended |
 | S1 | [After an upgrade, `get` saved a folder with another patch's unfinished files in it](an-upgrade-saved-another-patchs-unfinished-files.md) | new | mended |
 | S1 | [After an upgrade, a list that mixed IPv4 and IPv6 origins was dropped or refused](an-upgrade-refused-a-mixed-list-of-origins.md) | new | mended |
+| S1 | [An add-on that brings the program along replaces a game of few files](an-add-on-with-the-program-replaces-a-small-game.md) | new | mended |
 | S1 | [An edit that came while a repair was setting the old bytes aside was lost](an-edit-during-a-copy-was-lost.md) | new | mended |
 | S1 | [An edit that kept the file's time was overwritten unasked](an-edit-that-kept-the-time-was-lost.md) | K3 | mended |
 | S1 | [An origin confirmed a withdrawal before it was on the disk](a-confirmed-withdrawal-was-lost.md) | O7 | mended |

@@ -14,11 +14,11 @@ pub enum Mistake {
     #[error("the old build {0} has no files, so nobody could use a delta from it; check --from")]
     EmptyOldBuild(String),
     #[error(
-        "the build keeps too little of {0}, whose files players would lose; for another game or an \
+        "the build keeps too little of {earlier}, whose players would lose {}; for another game or an \
          add-on give a --product of its own, and for this game give its latest release to --keys and \
-         only its own builds to --from"
+         only its own builds to --from", largest(.lost)
     )]
-    Unrelated(String),
+    Unrelated { earlier: String, lost: Vec<(String, u64)> },
     #[error(
         "{earlier} has --product {product:?}, and its players would refuse a release without it"
     )]
@@ -27,4 +27,18 @@ pub enum Mistake {
         "{earlier} has the number {number}, and its players tell a newer release by a higher --number"
     )]
     NumberDoesNotRise { earlier: String, number: u64 },
+}
+
+/// Names the largest of these files, which are given with their sizes.
+fn largest(files: &[(String, u64)]) -> String {
+    const NAMED: usize = 5;
+    let mut files = Vec::from_iter(files);
+    files.sort_by_key(|(_, size)| std::cmp::Reverse(*size));
+    let named = files.iter().take(NAMED).map(|(path, size)| format!("{path} ({size} bytes)"));
+    let named = Vec::from_iter(named).join(", ");
+    match files.len() {
+        0 => "what its files hold".into(),
+        1..=NAMED => named,
+        count => format!("{named} and {} more files", count - NAMED),
+    }
 }

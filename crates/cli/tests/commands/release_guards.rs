@@ -83,6 +83,36 @@ fn an_add_on_or_another_game_is_refused_however_the_last_release_is_known() {
 }
 
 #[test]
+fn an_add_on_with_a_small_games_program_needs_the_studios_word() {
+    let launch = Launch::new(0, "");
+    build(&launch, "v1", &["game.exe", "engine.dll", "pak0.pak", "pak1.pak"]);
+    launch.write("v1/licence.txt", "All rights reserved.");
+    release(&launch, "v1", "--open --out r1");
+    install(&launch, "r1", "game");
+    for (name, paks) in [("forest", &["forest.pak"][..]), ("more", &["pak2.pak", "pak3.pak"])] {
+        build(&launch, name, paks);
+        for file in ["game.exe", "engine.dll", "licence.txt"] {
+            fs::copy(launch.path("v1").join(file), launch.path(name).join(file)).unwrap();
+        }
+        for known_by in ["--keys r1", "--from v1"] {
+            refused(
+                &launch,
+                &format!("{name} {known_by}"),
+                "would lose pak0.pak (20000 bytes), pak1",
+            );
+        }
+    }
+    release(&launch, "forest", "--open --out alone");
+    let mut update = launch.start("update alone/public/release.manifest --install game");
+    update.expect_failure(3, "another game");
+    assert_holds(&launch, "game", "v1");
+
+    release(&launch, "forest", "--open --keys r1 --force --out r2");
+    install(&launch, "r2", "game");
+    assert_holds(&launch, "game", "forest");
+}
+
+#[test]
 fn a_forced_release_replaces_the_game_also_for_players_who_skip_it() {
     let launch = released("");
     install(&launch, "r1", "game");

@@ -3,7 +3,7 @@
 //! It goes by the files alone, since a studio need not name its product or keep its keys. So it
 //! catches mistakes, and no attack: that is the pin's job.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::AddAssign;
 
 use patchswarm_trust::folded;
@@ -12,6 +12,9 @@ use super::{Build, Entry, Index, Kind};
 
 /// A game of so few files can lose most of them in one ordinary release, so shares say little.
 const FEW_FILES: usize = 10;
+
+/// No more than one part in this of a game's bytes is no loss of its data, but a note or a licence.
+const TRIFLE: u64 = 100;
 
 /// Some of a game's files. Empty ones say nothing, and are left out.
 #[derive(Clone, Copy, Default)]
@@ -23,23 +26,75 @@ struct Share {
 impl Index {
     /// Whether this release may take the place of a game with these entries, unasked.
     pub fn follows<'a>(&self, installed: impl IntoIterator<Item = &'a Entry>) -> bool {
-        let entries = Vec::from_iter(installed.into_iter().filter(|it| it.kind != Kind::Folder));
-        let installed = Vec::from_iter(entries.iter().copied().filter(|it| it.size() > 0));
+        let installed = Vec::from_iter(installed.into_iter().filter(|it| it.size() > 0));
         let stays = |old: &&Entry| self.build.find(&old.path).is_some_and(|it| it.size() > 0);
         // A program that is left all alone looks like a build whose data failed.
         let is_small_game = installed.len() <= FEW_FILES && files(&self.build).count() > 1;
-        self.keeps_most_of(installed.iter().copied())
-            || is_small_game
-                && installed.into_iter().filter(stays).any(may_be_run)
-                && !self.is_like_an_add_on(&entries)
+        let is_related = self.keeps_most_of(installed.iter().copied())
+            || is_small_game && installed.iter().copied().filter(stays).any(may_be_run);
+        is_related && (self.lost_data(&installed).is_none() || self.only_renumbers(&installed))
     }
 
-    /// It has under a quarter of the game's bytes, and none of its paths but for programs.
-    fn is_like_an_add_on(&self, game: &[&Entry]) -> bool {
-        let size = game.iter().map(|it| it.size()).fold(0, u64::saturating_add);
-        let paths: HashSet<_> = self.build.entries().iter().map(|it| folded(&it.path)).collect();
-        let kept = Vec::from_iter(game.iter().filter(|it| paths.contains(&folded(&it.path))));
-        self.build.size() < size / 4 && (kept.len() == 1 || kept.iter().all(|it| is_program(it)))
+    /// The data files of which this release keeps nothing, if they are much of the game's data. An
+    /// add-on or a folder of changed files brings the game's code along, so code does not count.
+    pub(crate) fn lost_data<'a>(&self, game: &[&'a Entry]) -> Option<Vec<&'a Entry>> {
+        let data = Vec::from_iter(game.iter().copied().filter(|it| it.size() > 0 && !is_code(it)));
+        let paths: HashSet<_> = files(&self.build).map(|it| folded(&it.path)).collect();
+        let pieces: HashSet<_> = files(&self.build).flat_map(Entry::hashes).collect();
+        let weighed = self.dropped.iter().flat_map(files).chain(self.read_by_deltas());
+        let weighed = weighed.filter(|it| !paths.contains(&folded(&it.path)));
+        let weighed: HashSet<_> = weighed.map(|it| unnumbered(&it.path)).collect();
+        let is_lost = |file: &&Entry| {
+            let reused = file.hashes().iter().filter(|it| pieces.contains(it)).count();
+            !paths.contains(&folded(&file.path))
+                && !weighed.contains(&unnumbered(&file.path))
+                && 2 * reused < file.hashes().len()
+        };
+        let lost = Vec::from_iter(data.iter().copied().filter(is_lost));
+        // A folder of changed files has no unchanged one, so there a smaller loss is suspect.
+        let has_unchanged =
+            game.iter().any(|it| it.size() > 0 && self.build.find(&it.path) == Some(it));
+        let shrinkage = size(&lost).min(size(game).saturating_sub(self.build.size()));
+        let is_much = size(&lost) > size(&data) / 2
+            || lost.len() > data.len() / 2
+            || !has_unchanged && shrinkage > size(&data) / 3;
+        (is_much && size(&lost) > size(game) / TRIFLE).then_some(lost)
+    }
+
+    /// Every file stays or has a successor of its own with another number, and most stay.
+    fn only_renumbers(&self, game: &[&Entry]) -> bool {
+        let paths: HashSet<_> = game.iter().map(|it| &it.path).collect();
+        let mut successors = HashMap::<_, isize>::new();
+        for new in files(&self.build).filter(|it| !paths.contains(&it.path)) {
+            *successors.entry(unnumbered(&new.path)).or_default() += 1;
+        }
+        let gone = Vec::from_iter(game.iter().filter(|it| self.build.find(&it.path).is_none()));
+        gone.iter().for_each(|old| *successors.entry(unnumbered(&old.path)).or_default() -= 1);
+        (1..game.len().div_ceil(2)).contains(&gone.len()) && successors.values().all(|it| *it >= 0)
+    }
+
+    /// The old files of which a delta reads at least half. They were moved, or packed anew.
+    fn read_by_deltas(&self) -> Vec<&Entry> {
+        let mut read = Vec::new();
+        for payload in &self.payloads {
+            let mut ranges =
+                Vec::from_iter(payload.segments.iter().flat_map(|it| it.reads.clone()));
+            ranges.sort_by_key(|it| it.start);
+            let mut end = 0;
+            for range in &mut ranges {
+                *range = range.start.max(end)..range.end.max(end);
+                end = range.end;
+            }
+            let mut file = 0..0;
+            read.extend(files(&payload.from).filter(|entry| {
+                file = file.end..file.end + entry.size();
+                let later = &ranges[ranges.partition_point(|it| it.end <= file.start)..];
+                let inside = later.iter().take_while(|it| it.start < file.end);
+                let bytes = inside.map(|it| it.end.min(file.end) - it.start.max(file.start));
+                bytes.sum::<u64>() >= entry.size().div_ceil(2)
+            }));
+        }
+        read
     }
 
     /// It must know of most of that game's files, and must itself be about as much of a game. A file
@@ -98,6 +153,18 @@ fn files(build: &Build) -> impl Iterator<Item = &Entry> {
     build.entries().iter().map(|entry| &**entry).filter(|entry| entry.size() > 0)
 }
 
+fn size(files: &[&Entry]) -> u64 {
+    files.iter().map(|it| it.size()).fold(0, u64::saturating_add)
+}
+
+/// A program, or a library such as `engine.dll` or `libc.so.6`.
+fn is_code(file: &Entry) -> bool {
+    let name = folded(file.path.rsplit('/').next().unwrap_or_default());
+    let is_library =
+        |end: &str| ["dll", "so", "dylib"].iter().any(|it| it.eq_ignore_ascii_case(end));
+    is_program(file) || name.split('.').skip(1).any(is_library)
+}
+
 /// Unlike a licence or a library, a program is seldom shared with another game or an add-on.
 fn is_program(file: &Entry) -> bool {
     matches!(file.kind, Kind::File { executable: true, .. })
@@ -153,7 +220,8 @@ mod tests {
             Index { dropped: vec![build(dropped)], ..index(new) }.follows(files(&game))
         };
         assert!(!follows(&["x.pak"], &["another.exe", "y"]));
-        assert!(follows(&["x.pak"], &["a", "game.exe"]));
+        assert!(!follows(&["x.pak"], &["a", "game.exe"]));
+        assert!(follows(&["x.pak"], &["a", "b", "game.exe"]));
         assert!(!follows(&[], &["a", "b", "game.exe"]), "an empty build replaces nothing");
     }
 
@@ -166,10 +234,13 @@ mod tests {
     }
 
     #[test]
-    fn a_game_of_few_files_need_only_keep_a_program() {
+    fn a_game_of_few_files_need_only_keep_a_program_and_most_of_its_data() {
         let mut paths = vec!["LICENSE", "a.pak", "b.pak", "c.pak", "game.exe", "steam.dll"];
         let small = build(&paths);
-        assert!(index(&["all.pak", "game.exe"]).follows(files(&small)));
+        assert!(!index(&["all.pak", "game.exe"]).follows(files(&small)));
+        assert!(!index(&["LICENSE", "d.pak", "game.exe", "steam.dll"]).follows(files(&small)));
+        let libraries = build(&["a.dll", "a.pak", "b.dll", "c.dll", "game.exe"]);
+        assert!(index(&["a.pak", "game.exe"]).follows(files(&libraries)));
         assert!(!index(&["LICENSE", "steam.dll"]).follows(files(&small)));
         assert!(!index(&["game.exe"]).follows(files(&small)));
 

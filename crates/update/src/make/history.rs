@@ -60,11 +60,15 @@ impl Recipe {
             self.predecessor().map(|it| (format!("the earlier release {}", it.version), &it.build));
         let old =
             old.iter().map(|it| (format!("the old build {}", name_of(&it.root)), it.released()));
-        let unrelated = earlier
-            .into_iter()
-            .chain(old)
-            .filter(|(_, build)| !index.follows(build.entries().iter().map(|it| &**it)));
-        unrelated.map(|(name, _)| Mistake::Unrelated(name)).collect()
+        let mistake = |(earlier, build): (String, &Build)| {
+            let entries = Vec::from_iter(build.entries().iter().map(|it| &**it));
+            // A player may lack this knowledge, so `follows` lets a renumbered pak pass.
+            let is_sure = index.follows(entries.clone()) && index.lost_data(&entries).is_none();
+            let lost = entries.iter().filter(|it| index.build.find(&it.path).is_none());
+            let lost = lost.filter(|it| it.size() > 0).map(|it| (it.path.clone(), it.size()));
+            (!is_sure).then(|| Mistake::Unrelated { earlier, lost: lost.collect() })
+        };
+        earlier.into_iter().chain(old).filter_map(mistake).collect()
     }
 
     pub(super) fn refuse_unless_forced(&self, mistakes: Vec<Mistake>) -> Result<(), Error> {

@@ -112,18 +112,21 @@ fn an_add_on_that_brings_the_games_program_along_is_refused() {
 }
 
 #[test]
-fn a_small_game_may_lose_its_only_pak_if_it_keeps_more_than_its_program() {
+fn a_small_game_loses_its_only_pak_only_once_the_studio_has_confirmed_it() {
     let next = tree([("game", file(5, 300)), ("engine/a.dll", file(6, 50))]);
     let mut player = player(true);
-    player.update(&unnamed(&next, &[], 1, 11)).unwrap();
+    assert!(matches!(player.refusal(&unnamed(&next, &[], 2, 11)), Error::OtherGame { .. }));
+    player.update(&unnamed(&next, &[&game(1)], 2, 11)).unwrap();
     player.assert_holds(&[&next]);
 }
 
-/// See journal/bugs/an-add-on-with-the-program-replaces-a-small-game.md.
 #[test]
-#[should_panic(expected = "known issue: the add-on replaces the game")]
 fn a_large_add_on_with_the_games_program_is_refused() {
-    let add_on = tree([("game", file(5, 300)), ("forest/map", file(6, 2 * PIECE))]);
-    let updated = player(true).update(&unnamed(&add_on, &[], 1, 11));
-    assert!(updated.is_err(), "known issue: the add-on replaces the game");
+    for (path, has_engine) in [("forest/map", false), ("forest/map", true), ("data/pak1", false)] {
+        let mut add_on = game(1);
+        add_on.retain(|path, _| has_engine && path.starts_with("engine"));
+        add_on.extend(tree([("game", file(5, 300)), (path, file(6, 2 * PIECE))]));
+        let error = player(true).refusal(&unnamed(&add_on, &[], 1, 11));
+        assert!(matches!(error, Error::OtherGame { .. }), "{error}");
+    }
 }
