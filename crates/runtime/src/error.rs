@@ -87,6 +87,11 @@ pub enum Error {
     )]
     Mismatch(PathBuf),
     #[error(
+        "the object {0} is missing; a release that was made with --base needs its base's objects \
+         in the same folder, so copy them there, or add --repair to fetch them from the swarm"
+    )]
+    NoObject(PathBuf),
+    #[error(
         "{path} is damaged and cannot be repaired: {reason}; make it writable, or put a good \
          copy in its place"
     )]
@@ -172,6 +177,7 @@ impl Error {
             | Self::BadTicket { .. } => Code::Credentials,
             Self::WrongSize { .. }
             | Self::Mismatch(_)
+            | Self::NoObject(_)
             | Self::Unrepairable { .. }
             | Self::Linked(_)
             | Self::OutputChanged(_)

@@ -76,7 +76,7 @@ pub use location::{
     Loaded, load_manifest, load_manifest_as_published, load_manifest_unless_stopped,
 };
 pub use options::{Limits, Manners, Options, Part};
-pub use patch::{Selected, cancel_download};
+pub use patch::{PARTIAL, Selected, cancel_download};
 pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
 pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as UnconfirmedReason};

@@ -12,7 +12,9 @@ use patchswarm_trust::{CHAIN_LEN_MAX, Identity, Manifest, PeerId, Ticket};
 use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::opened::{Build, Opened};
-use crate::patch::{Attempt, Clear, Custody, Download, Found, GiveUp, Selected, Source, Verified};
+use crate::patch::{
+    Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source, Verified,
+};
 use crate::record::Record;
 use crate::report::Reports;
 use crate::state::{Kept, State};
@@ -209,9 +211,15 @@ fn open_patch(
             );
         }
     };
+    if options.selected.is_some() || manifest.layout().has_objects() {
+        let (output, selected) = (options.place(output), options.selected.clone());
+        let (download, found) = ObjectDownload::open(output, selected, manifest, identity, state)?;
+        let stored =
+            if matches!(found, Found::Nothing) { Stored::Nothing } else { Stored::Unknown };
+        return Ok(Some((Custody::Objects(download.into()), stored, None)));
+    }
     let Some((download, found)) = Download::open(
         options.place(output),
-        options.selected.clone(),
         repair.then_some(clear),
         manifest,
         identity,

@@ -284,9 +284,10 @@ impl Manifest {
         &self,
         generation: u32,
         buffer: &mut [u8],
-        read: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
+        mut read: impl FnMut(u64, &mut [u8]) -> Result<(), E>,
     ) -> Result<bool, E> {
         let Ok(value) = self.generation_value(generation) else { return Ok(false) };
+        let read = |at, piece: &mut [u8]| read(self.layout().offset(generation) + at, piece);
         Ok(Subtree::generation(self.layout(), generation).value_in_pieces(buffer, read)? == value)
     }
 

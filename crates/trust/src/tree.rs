@@ -49,7 +49,7 @@ impl Subtree {
         self.finish(self.hasher().update(bytes))
     }
 
-    /// The subtree's value, with `read` giving its bytes from each offset, a buffer at a time.
+    /// The subtree's value, with `read` giving its bytes from each offset in it, a buffer at a time.
     pub(crate) fn value_in_pieces<E>(
         self,
         buffer: &mut [u8],
@@ -58,7 +58,7 @@ impl Subtree {
         let (mut hasher, step) = (self.hasher(), buffer.len());
         for start in (0..self.len).step_by(step) {
             let piece = &mut buffer[..step.min((self.len - start) as usize)];
-            read(self.offset + start, piece)?;
+            read(start, piece)?;
             hasher.update(piece);
         }
         Ok(self.finish(&hasher))

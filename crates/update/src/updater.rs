@@ -231,7 +231,7 @@ fn serve(
         && let Some(download) = job.leftover_download()?
     {
         swarm.finish()?;
-        swarm.start(&download, &Download::file(disk))?;
+        swarm.start(&download, &Download::folder(disk))?;
     }
     while since.elapsed() < linger && swarm.is_running() && !pace.controls.is_stopped() {
         thread::sleep(POLL);

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,13 @@ pub(crate) fn meddled(
     let names = paths.iter().flat_map(|path| [path.as_os_str(), path.file_name().unwrap()]);
     strace.extend(names.flat_map(|name| ["-P", name.to_str().unwrap()]));
     under(&strace, &update(launch, options))
+}
+
+/// The path in the game of one of the objects that it has fetched.
+pub(crate) fn first_object(launch: &Launch) -> String {
+    let first = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()).min();
+    let object = first(launch.path("game/.patchswarm/download/objects")).and_then(first).unwrap();
+    object.strip_prefix(launch.path("game")).unwrap().display().to_string()
 }
 
 /// Runs an update in which this call on this path of the game meets a fault. Returns its exit code,
@@ -146,7 +154,7 @@ fn a_rewrite_that_fails_to_open_its_download_is_still_finished_without_the_netwo
     let call = ("openat", ".patchswarm/rewrite/stash", "error=EIO");
     assert_eq!(failing(&launch, call, TIGHT), Some(1));
     drop(origin);
-    let call = ("openat", ".patchswarm/download/payload", "error=EMFILE:when=1");
+    let call = ("openat", &*first_object(&launch), "error=EMFILE:when=1");
     assert_eq!(failing(&launch, call, TIGHT), Some(1));
     Process::spawn(update(&launch, TIGHT)).expect_success();
     assert_holds(&launch, "game", "v2");

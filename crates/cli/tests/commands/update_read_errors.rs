@@ -111,7 +111,8 @@ fn a_rewrite_waits_out_a_passing_read_error() {
     let origin = updates::origin(&launch, "");
     meddled(&launch, ("openat", &[".patchswarm/rewrite/position.new"], "signal=KILL"), TIGHT).end();
     drop(origin);
-    let call = ("read", &[".patchswarm/download/payload"][..], "error=EIO:when=1..4");
+    let object = crate::update_faults::first_object(&launch);
+    let call = ("read", &[&*object][..], "error=EIO:when=1..4");
     let mut second = meddled(&launch, call, &format!("{TIGHT} --json"));
     while second.expect("phase")["phase"] != "committing" {}
     second.expect_success();

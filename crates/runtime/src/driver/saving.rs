@@ -95,6 +95,7 @@ impl Saving {
     pub(super) fn tick(&mut self, node: &Node) -> Result<(), Error> {
         let source = match self.custody.clone() {
             Custody::Download(download) => return download.ensure_in_place(),
+            Custody::Objects(_) => return Ok(()),
             Custody::Source(source) => source,
         };
         if self.source_tick.is_none() && self.repairing {
@@ -140,14 +141,13 @@ impl Saving {
     /// Whether a save may be announced. If the file was written to since it was hashed, the
     /// output is taken away and the save starts over.
     pub(super) fn stands(&mut self, verified: Verified) -> Result<bool, Error> {
-        if let Custody::Download(download) = &self.custody
-            && !download.hand_over(verified)?
-        {
-            download.unsave()?;
-            self.start();
-            return Ok(false);
+        match &self.custody {
+            Custody::Download(download) if !download.hand_over(verified)? => download.unsave()?,
+            Custody::Objects(download) if !download.hand_over(verified)? => download.unsave()?,
+            _ => return Ok(true),
         }
-        Ok(true)
+        self.start();
+        Ok(false)
     }
 
     /// On the loop, folder sync included: it is rare, and no repair may be written before it.
@@ -155,6 +155,7 @@ impl Saving {
         (self.found, self.save, self.asked) = (None, None, false);
         match &self.custody {
             Custody::Download(download) => download.unsave()?,
+            Custody::Objects(download) => download.unsave()?,
             Custody::Source(source) => source.unsave(),
         }
         Ok(())
@@ -165,6 +166,7 @@ impl Saving {
     pub(super) fn allow_repair(&mut self) -> Result<bool, Error> {
         match self.custody.clone() {
             Custody::Download(download) => return Ok(!download.is_handed_over()),
+            Custody::Objects(download) => return Ok(!download.is_handed_over()),
             Custody::Source(source) => {
                 // The machine sends no `Unsave` for a save that it never asked for.
                 self.unsave()?;
@@ -184,7 +186,8 @@ impl Saving {
         match &self.custody {
             Custody::Download(download) if discard => download.cancel(),
             Custody::Download(download) if is_withdrawn => download.put_back(),
-            Custody::Download(_) => Ok(()),
+            Custody::Objects(download) if discard => download.cancel(),
+            Custody::Download(_) | Custody::Objects(_) => Ok(()),
             Custody::Source(source) => {
                 source.close();
                 Ok(())
@@ -196,6 +199,9 @@ impl Saving {
         let (custody, asker) = (self.custody.clone(), self.asker.clone());
         self.save = Some(Background::start(move |give_up| match custody {
             Custody::Download(download) => {
+                download.save(give_up, &|| Ok(asker.ask(Act::Save, give_up)))
+            }
+            Custody::Objects(download) => {
                 download.save(give_up, &|| Ok(asker.ask(Act::Save, give_up)))
             }
             Custody::Source(source) => source.save(give_up),

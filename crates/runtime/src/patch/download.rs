@@ -18,14 +18,14 @@ use super::names::{Names, Past, exists};
 use super::scan::GiveUp;
 use super::spool::Spool;
 use super::storage::Version;
-use super::{Attempt, Patch, Selected, open, working_len};
+use super::{Attempt, Patch, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext, Place};
 use crate::state::{Ownership, State};
 
 /// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the
 /// step of the one before. Setting the time back further than that makes every write show.
-const BACKDATING: Duration = Duration::from_secs(3);
+pub(super) const BACKDATING: Duration = Duration::from_secs(3);
 
 pub(crate) struct Download {
     pub(super) patch: Patch,
@@ -68,13 +68,12 @@ pub(crate) enum Found {
 
 /// The file matched the manifest while these were its modification times.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Verified(u64);
+pub(crate) struct Verified(pub(super) u64);
 
 impl Download {
     /// `None` if it gave up.
     pub(crate) fn open(
         output: impl Into<Place>,
-        selected: Option<Selected>,
         repair: Option<Clear>,
         manifest: &Manifest,
         identity: &Identity,
@@ -98,8 +97,7 @@ impl Download {
             true => open::output(&names, is_linked, manifest, &aside)?,
             false => open::partial(&names, manifest, past, &aside)?,
         };
-        let file = selected.iter().fold(file, |file, it| it.spread(file, layout));
-        if !in_place && !past.is_ours() && !is_cleared(may_overwrite, selected.as_ref())? {
+        if !in_place && !past.is_ours() && !is_cleared(may_overwrite)? {
             return Ok(None);
         }
         let was_output = in_place || (!repair && names.is_unwritten(manifest.id())?);
@@ -112,7 +110,7 @@ impl Download {
         let lent = Arc::new(Lent::new(file.clone(), spool, careful, names.clone()));
         let patch = Patch::new(file, lent.clone(), labels, aside, manifest, identity);
         let download = Self {
-            patch: Patch { selected, ..patch },
+            patch,
             lent,
             names,
             repair,
@@ -164,7 +162,7 @@ impl Download {
             }
 
             // After the hashing, which may have taken minutes, and a sleep.
-            let is_cleared = is_cleared(Some(clear), self.patch.selected.as_ref())?;
+            let is_cleared = clear()?.is_some();
             let mut stage = self.stage();
             if !is_cleared || give_up() {
                 return Ok(Attempt::Abandoned);
@@ -255,27 +253,15 @@ impl Download {
         }
     }
 
-    /// From here on the partial may hold somebody's work.
-    fn beware(&self) {
-        // What was selected lies in its owner's own folder.
-        if self.patch.selected.is_none() {
-            self.lent.beware();
-        }
-    }
-
     fn take_back(&self, stage: &mut Stage) -> Result<(), Error> {
         let (file, Names { output, partial, .. }) = (&self.patch.file, &self.names);
         file.ensure_at(output)?;
-        self.beware();
-        if self.patch.selected.is_some() {
-            files::remove_if_present(partial).to("delete", partial)?;
-        } else {
-            if exists(partial)? {
-                self.patch.aside.take(partial, partial.file_name().unwrap_or_default().as_ref())?;
-            }
-            self.state.keep_ownership(output, Ownership::Left(file.version()?.fingerprint))?;
-            self.names.mark(self.may_be_put_back().then_some(self.id))?;
+        self.lent.beware();
+        if exists(partial)? {
+            self.patch.aside.take(partial, partial.file_name().unwrap_or_default().as_ref())?;
         }
+        self.state.keep_ownership(output, Ownership::Left(file.version()?.fingerprint))?;
+        self.names.mark(self.may_be_put_back().then_some(self.id))?;
         file.rename(output, partial)?;
         *stage = Stage::Partial;
         // Or a power cut could leave half a repair under the output's name.
@@ -292,9 +278,8 @@ impl Download {
     }
 }
 
-/// What is selected is no output yet. Its owner asks before it makes any use of it.
-fn is_cleared(clear: Option<Clear>, selected: Option<&Selected>) -> Result<bool, Error> {
-    clear.filter(|_| selected.is_none()).map_or(Ok(true), |clear| Ok(clear()?.is_some()))
+fn is_cleared(clear: Option<Clear>) -> Result<bool, Error> {
+    clear.map_or(Ok(true), |clear| Ok(clear()?.is_some()))
 }
 
 #[cfg(test)]

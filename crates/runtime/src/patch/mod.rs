@@ -7,7 +7,9 @@ mod file;
 mod folder;
 mod lent;
 mod names;
+mod objects;
 mod open;
+mod open_files;
 mod repair;
 mod scan;
 mod sectors;
@@ -28,6 +30,8 @@ use patchswarm_trust::{Identity, Layout, Manifest};
 pub(crate) use aside::Aside;
 pub(crate) use download::{Clear, Download, Found, Verified};
 pub use names::cancel_download;
+pub(crate) use objects::ObjectDownload;
+pub use objects::PARTIAL;
 pub(crate) use scan::GiveUp;
 pub use selected::Selected;
 pub(crate) use source::Source;
@@ -62,6 +66,7 @@ pub(crate) enum Attempt {
 #[derive(Clone)]
 pub(crate) enum Custody {
     Download(Arc<Download>),
+    Objects(Arc<ObjectDownload>),
     Source(Arc<Source>),
 }
 
@@ -105,13 +110,14 @@ impl Custody {
     pub(crate) fn rotten_at_start(&self) -> &[u32] {
         match self {
             Self::Source(source) => &source.rotten_at_start,
-            Self::Download(_) => &[],
+            Self::Download(_) | Self::Objects(_) => &[],
         }
     }
 
     pub(crate) fn patch(&self) -> &Patch {
         match self {
             Self::Download(download) => &download.patch,
+            Self::Objects(download) => &download.patch,
             Self::Source(source) => &source.patch,
         }
     }

@@ -1,4 +1,4 @@
-//! Opens the patch as what the manifest says it is: a file or a folder.
+//! Opens the patch as what the manifest says it is: a file, a folder or objects.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use super::aside::Aside;
 use super::file::PatchFile;
 use super::folder::PatchFolder;
 use super::names::{Names, Past, exists};
+use super::objects::{ObjectFolder, Owner};
 use super::storage::Storage;
 use crate::Error;
 use crate::files::{self, Access, FileContext, Lock, Place};
@@ -19,19 +20,23 @@ type Opened = Result<Arc<dyn Storage>, Error>;
 /// An origin's or a seeder's copy, read-only. If it is to be repaired, it may be missing.
 pub(super) fn source(path: &Path, manifest: &Manifest, repair: bool, aside: &Arc<Aside>) -> Opened {
     let create = repair && !exists(path)?;
-    let Some(listing) = manifest.listing() else {
+    if manifest.listing().is_none() && !manifest.layout().has_objects() {
         if create {
             files::create_folder(files::folder_of(path))?;
             Place::from(path).open(Access::CreateNew).to("create", path)?;
             files::sync_folder_of(path)?;
         }
         return Ok(Arc::new(PatchFile::read_only(path, None)?));
-    };
+    }
     if create {
         files::create_folder(path)?;
     }
     let root = Place::root(path).to("read", path)?;
-    Ok(Arc::new(PatchFolder::read_only(root, listing, None, aside)?))
+    let all = || (0..manifest.layout().generations()).collect();
+    Ok(match manifest.listing() {
+        Some(listing) => Arc::new(PatchFolder::read_only(root, listing, None, aside)?),
+        None => Arc::new(ObjectFolder::read_only(root, Owner::Source, manifest, all())?),
+    })
 }
 
 /// An output that exists, locked and read-only. Unless it `is_linked`, no link is followed to it.

@@ -95,8 +95,13 @@ impl Source {
         let (fits, verdict) = (found.fits(size), self.repair.is_ours()?);
         let is_ours = verdict.unwrap_or(true);
         if !(fits || self.forced || is_ours) {
-            let wrong = Error::WrongSize { path: path.clone(), actual: found.len, expected: size };
-            return Err(found.misfit.map_or(wrong, Error::Mismatch));
+            return Err(match found.misfit {
+                Some(path) if self.patch.layout.has_objects() && !path.exists() => {
+                    Error::NoObject(path)
+                }
+                Some(path) => Error::Mismatch(path),
+                None => Error::WrongSize { path: path.clone(), actual: found.len, expected: size },
+            });
         }
         if is_unfinished || (self.forced && !is_ours) {
             file.forget_cached(path)?;

@@ -250,10 +250,11 @@ fn each_object_matches_by_its_plain_hash_and_only_in_its_own_place() {
         manifest.objects().map(|it| u64::from(it.len)).sum::<u64>()
     );
     for (generation, object) in (0..).zip(manifest.objects()) {
-        let bytes = patch.generation(generation);
-        let hash = blake3::hash(&bytes[..object.len as usize]).to_hex();
+        let bytes = &patch.generation(generation)[..object.len as usize];
+        let hash = blake3::hash(bytes).to_hex();
         assert_eq!(object.path(), format!("{}/{hash}", &hash[..2]));
-        assert!((0..6).all(|it| manifest.matches(it, &bytes) == (it == generation)));
+        let is_it = |&it: &u32| crate::Generation::check(&manifest, it, bytes.to_vec()).is_some();
+        assert_eq!(Vec::from_iter((0..6).filter(is_it)), [generation]);
     }
 }
 

@@ -1,28 +1,29 @@
-//! The generations that an update fetches, and the file in which they wait to be applied.
+//! The generations that an update fetches, and the folder of objects in which they wait to be applied.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
 pub(crate) use patchswarm_runtime::Cleared;
-use patchswarm_runtime::files::FileContext;
-use patchswarm_trust::{Manifest, PatchId};
+use patchswarm_runtime::PARTIAL;
+use patchswarm_runtime::files::{FileContext, with_suffix};
+use patchswarm_trust::{Manifest, Object, PatchId};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Disk;
 use super::pace::Pace;
-use super::plan::{Plan, bytes_of};
-use super::reading::{self, Patience, is_present};
+use super::packed;
+use super::plan::Plan;
+use super::reading::{self, Patience, is_folder};
 use super::step::{Body, Step};
 use crate::Error;
 use crate::format::Payload;
 
 const FOLDER: &str = "download";
 const NOTE: &str = "download/selection";
-const FILE: &str = "download/payload";
-const PARTIAL: &str = "download/payload.partial";
+pub(super) const OBJECTS: &str = "download/objects";
 
-/// Which generations the file holds, end to end.
+/// Which generations are fetched.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Download {
     patch: PatchId,
@@ -31,6 +32,9 @@ pub(crate) struct Download {
     /// Rising.
     pub(crate) generations: Vec<u32>,
     generation_len: u64,
+    /// One for each generation. Empty if an earlier release of patchswarm has [`packed`] them.
+    #[serde(skip)]
+    pub(super) objects: Vec<Object>,
 }
 
 /// Where the generations come from: the swarm, or in tests a local file.
@@ -41,7 +45,7 @@ pub(crate) trait Supply {
     /// What has come since the last call. It may wait a moment first if `is_idle`.
     fn news(&mut self, is_idle: bool) -> Result<News, Error>;
 
-    /// Reads from a generation that has come, at an offset in `output`.
+    /// Reads within a generation that has come, at an offset of the patch.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// The publisher's reason, if the release is known to have been withdrawn.
@@ -57,39 +61,41 @@ pub(crate) trait Supply {
 #[derive(Default)]
 pub(crate) struct News {
     pub(crate) decoded: Vec<u32>,
-    /// All of it is verified and synced, under the name `output`.
+    /// All of it is verified and synced, each object under its own name.
     pub(crate) is_saved: bool,
 }
 
 impl Download {
     #[cfg(test)]
     pub(crate) fn empty(manifest: &Manifest) -> Self {
-        Self { patch: manifest.id(), payload: 0, generations: Vec::new(), generation_len: 1 }
+        Self::new(manifest, 0, Vec::new())
     }
 
-    /// What an earlier run began, if that covers the plan. Its file is then resumed, though the plan
+    fn new(manifest: &Manifest, payload: usize, generations: Vec<u32>) -> Self {
+        let objects = generations.iter().filter_map(|&it| manifest.object(it)).collect();
+        let (patch, generation_len) = (manifest.id(), manifest.layout().stride());
+        Self { patch, payload, generations, generation_len, objects }
+    }
+
+    /// What an earlier run began, if that covers the plan. It is then resumed, though the plan
     /// has shrunk by the pieces that were staged.
     pub(super) fn for_plan(disk: &Disk, manifest: &Manifest, plan: &Plan) -> Result<Self, Error> {
         let covers = |earlier: &Self| {
             plan.generations.iter().all(|it| earlier.generations.binary_search(it).is_ok())
         };
-        Ok(Self::begun(disk, manifest)?.filter(covers).unwrap_or_else(|| Self {
-            patch: manifest.id(),
-            payload: plan.payload,
-            generations: plan.generations.iter().copied().collect(),
-            generation_len: manifest.layout().stride(),
-        }))
+        let new = || Self::new(manifest, plan.payload, plan.generations.iter().copied().collect());
+        Ok(Self::begun(disk, manifest)?.filter(covers).unwrap_or_else(new))
     }
 
     /// All of the payload at this place in the index.
     pub(super) fn of_payload(manifest: &Manifest, place: usize, payload: &Payload) -> Self {
         let (layout, bytes) = (manifest.layout(), payload.offset..payload.offset + payload.size());
-        let generations = Body { bytes, made: 0 }.generations(layout).collect();
-        Self { patch: manifest.id(), payload: place, generations, generation_len: layout.stride() }
+        Self::new(manifest, place, Body { bytes, made: 0 }.generations(layout).collect())
     }
 
     pub(super) fn begun(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {
-        Ok(disk.recall::<Self>(NOTE)?.filter(|earlier| earlier.is_of(manifest)))
+        let noted = disk.recall::<Self>(NOTE)?.filter(|earlier| earlier.is_of(manifest));
+        Ok(noted.map(|noted| Self::new(manifest, noted.payload, noted.generations)))
     }
 
     /// A note that was planted may name this patch, and generations that it does not have.
@@ -98,35 +104,36 @@ impl Download {
         self.patch == manifest.id()
             && self.generation_len == layout.stride()
             && self.generations.is_sorted_by(|a, b| a < b)
-            && self.generations.iter().all(|&it| layout.offset(it) < layout.size())
+            && self.generations.iter().all(|&it| it < layout.generations())
     }
 
-    pub(super) fn size(&self, manifest: &Manifest) -> u64 {
-        bytes_of(&self.generations.iter().copied().collect::<BTreeSet<_>>(), manifest.layout())
+    pub(super) fn size(&self) -> u64 {
+        self.objects.iter().map(|object| u64::from(object.len)).sum()
     }
 
     /// The disk that a download has taken. It is used again, or else freed before the next.
     pub(super) fn bytes_held(disk: &Disk) -> Result<u64, Error> {
-        Ok(reading::bytes_held(&disk.own(FILE))? + reading::bytes_held(&disk.own(PARTIAL))?)
+        files_held(disk)?.iter().map(|path| reading::bytes_held(path)).sum()
     }
 
-    /// Those that have come. An unfinished file is hashed to tell.
+    /// Those of this release that have come, for it or for another. Partial ones are hashed to tell.
     pub(super) fn generations_held(
-        self,
         disk: &Disk,
         manifest: &Manifest,
         pace: &Pace,
     ) -> Result<Vec<u32>, Error> {
-        if is_present(&disk.own(FILE))? {
-            return Ok(self.generations);
-        }
-        let (partial, mut held) = (disk.place(&disk.own(PARTIAL)), Vec::new());
-        for (place, &generation) in (0..).zip(&self.generations) {
+        let (found, mut held) = (files_held(disk)?, Vec::new());
+        for (generation, object) in (0..).zip(manifest.objects()) {
             pace.go_on()?;
-            let mut bytes = vec![0; manifest.layout().file_len(generation)];
-            let offset = place * self.generation_len;
-            reading::read_from(&partial, offset, &mut bytes).to("read", &partial)?;
-            held.extend(manifest.matches(generation, &bytes).then_some(generation));
+            let path = Self::path_of(disk, object);
+            let partial = disk.place(&with_suffix(&path, PARTIAL));
+            let mut is_whole = found.contains(&path);
+            if found.contains(&*partial) {
+                let mut bytes = vec![0; object.len as usize];
+                reading::read_from(&partial, 0, &mut bytes).to("read", &partial)?;
+                is_whole = manifest.matches(generation, &bytes);
+            }
+            held.extend(is_whole.then_some(generation));
         }
         Ok(held)
     }
@@ -136,84 +143,87 @@ impl Download {
         (1..=u32::MAX.into()).contains(&self.generation_len)
     }
 
-    pub(crate) fn file(disk: &Disk) -> PathBuf {
-        disk.own(FILE)
+    pub(crate) fn folder(disk: &Disk) -> PathBuf {
+        disk.own(OBJECTS)
     }
 
-    /// Makes way for this download, unless it is the one that is there.
+    pub(super) fn path_of(disk: &Disk, object: Object) -> PathBuf {
+        disk.own(&format!("{OBJECTS}/{}", object.path()))
+    }
+
+    /// Whether [`prepare`](Self::prepare) would delete nothing that this release has a use for.
+    pub(super) fn spares_all(&self, disk: &Disk, manifest: &Manifest) -> Result<bool, Error> {
+        Ok(self.surplus(disk)?.is_disjoint(&names(disk, manifest.objects())))
+    }
+
+    /// Makes way for this download. Whatever it shares with an earlier one stays.
     pub(super) fn prepare(&self, disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
-        let earlier = Self::begun(disk, manifest)?;
-        if earlier.as_ref() == Some(self) {
+        if Self::begun(disk, manifest)?.as_ref() == Some(self) {
             return Ok(());
         }
-        let moves = earlier.map(|earlier| self.places_after(&earlier)).unwrap_or_default();
-        if moves.is_empty() {
-            Self::discard(disk)?;
-            disk.make_own_folder(&disk.own(FOLDER))?;
-        } else {
-            self.carry_over(disk, &moves, self.size(manifest))?;
-        }
+        self.surplus(disk)?.iter().try_for_each(|path| disk.remove_own(path))?;
+        disk.make_own_folder(&disk.own(FOLDER))?;
         disk.keep(NOTE, self)
     }
 
-    /// The old and the new place of each generation that both have.
-    fn places_after(&self, earlier: &Self) -> Vec<(u64, u64)> {
-        let places = |(to, generation)| {
-            Some((earlier.generations.binary_search(generation).ok()? as u64, to))
-        };
-        (0..).zip(&self.generations).filter_map(places).collect()
-    }
-
-    /// Moves what an earlier plan fetched to where this one wants it, within the one file. The peer
-    /// hashes whatever it finds there, so a crash on the way costs only fetching some of it again.
-    fn carry_over(&self, disk: &Disk, moves: &[(u64, u64)], len: u64) -> Result<(), Error> {
-        let (saved, partial) = (disk.own(FILE), disk.own(PARTIAL));
-        if is_present(&saved)? {
-            disk.remove(&partial)?;
-            disk.rename(&saved, &partial)?;
-        }
-        let Some(found) = reading::metadata(&partial)? else { return Ok(()) };
-        let file = disk.open(&partial, found.len().max(len))?;
-        // In this order, no generation is overwritten before it has moved.
-        let down = moves.iter().filter(|(from, to)| to < from);
-        let up = moves.iter().rev().filter(|(from, to)| to > from);
-        let mut bytes = vec![0; self.generation_len as usize];
-        for (from, to) in down.chain(up) {
-            reading::read_at(&file, from * self.generation_len, &mut bytes).to("read", &partial)?;
-            disk.write((&file, &partial), to * self.generation_len, &bytes)?;
-        }
-        disk.open(&partial, len)?;
-        disk.sync(&partial)
+    fn surplus(&self, disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+        Ok(&files_held(disk)? - &names(disk, self.objects.iter().copied()))
     }
 
     pub(super) fn discard(disk: &Disk) -> Result<(), Error> {
         disk.remove_own(&disk.own(FOLDER))
     }
 
-    /// The step's segment, or nothing if it has none.
+    /// The step's segment, or nothing if it has none. `read` is given offsets of the patch, and
+    /// never a range that crosses the end of a generation.
     pub(super) fn read(
         &self,
         disk: &Disk,
         step: &Step,
-        read: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
+        mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> Result<Vec<u8>, Error> {
-        let Some(body) = &step.body else { return Ok(Vec::new()) };
-        let (start, stride) = (body.bytes.start, self.generation_len);
-        let place = self.generations.partition_point(|&it| u64::from(it) < start / stride);
-        let mut bytes = vec![0; (body.bytes.end - start) as usize];
-        read(place as u64 * stride + start % stride, &mut bytes).to("read", &Self::file(disk))?;
+        let Some(Body { bytes: range, .. }) = &step.body else { return Ok(Vec::new()) };
+        let (mut bytes, mut at) = (vec![0; (range.end - range.start) as usize], range.start);
+        while at < range.end {
+            let len = (self.generation_len - at % self.generation_len).min(range.end - at);
+            let part = &mut bytes[(at - range.start) as usize..][..len as usize];
+            read(at, part).to("read", &Self::folder(disk))?;
+            at += len;
+        }
         Ok(bytes)
     }
 
-    /// The same, from the saved file. If that has gone, the step fails its hash.
+    /// The same, from the saved objects. If one has gone, the step fails its hash.
     pub(super) fn read_saved(
         &self,
         disk: &Disk,
         step: &Step,
         patience: &mut Patience,
     ) -> Result<Vec<u8>, Error> {
+        let stride = self.generation_len;
         self.read(disk, step, |offset, bytes| {
-            patience.insist(|| reading::read_from(&disk.place(&Self::file(disk)), offset, bytes))
+            let place = self.generations.partition_point(|&it| u64::from(it) < offset / stride);
+            let (path, start) = match self.objects.get(place) {
+                Some(&object) => (Self::path_of(disk, object), 0),
+                None => (disk.own(packed::FILE), place as u64 * stride),
+            };
+            patience
+                .insist(|| reading::read_from(&disk.place(&path), start + offset % stride, bytes))
         })
     }
+}
+
+/// Whatever lies where objects do.
+fn files_held(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+    let mut files = BTreeSet::new();
+    for child in reading::children(&Download::folder(disk))? {
+        files.extend(if is_folder(&child)? { reading::children(&child)? } else { vec![child] });
+    }
+    Ok(files)
+}
+
+/// Both paths that each of these objects can have.
+fn names(disk: &Disk, objects: impl Iterator<Item = Object>) -> BTreeSet<PathBuf> {
+    let own = objects.map(|object| Download::path_of(disk, object));
+    own.flat_map(|path| [with_suffix(&path, PARTIAL), path]).collect()
 }

@@ -31,6 +31,7 @@ mod mapping;
 mod migration;
 mod obstacles;
 mod pace;
+mod packed;
 mod pin;
 mod plan;
 mod reading;

@@ -7,7 +7,7 @@ use super::finding::Finding;
 use super::reading::is_present;
 use super::rewrite::Rewrite;
 use super::state::{Progress, State};
-use super::{Job, found};
+use super::{Job, found, packed};
 use crate::Error;
 use crate::format::Kind;
 
@@ -25,6 +25,7 @@ impl Job<'_> {
         if let Some(rewrite) = Rewrite::unfinished(self.disk)? {
             self.finish_rewrite(&rewrite, supply)?;
         }
+        packed::unpack(self.disk, self.release.manifest())?;
         self.judge_taken()?;
         if !self.is_committing() {
             if self.record.state.intent().is_some() {

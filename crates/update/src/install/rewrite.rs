@@ -25,6 +25,8 @@ use crate::format::{Build, is_listable};
 
 /// Written once, before anything is overwritten.
 const JOURNAL: &str = "rewrite/journal";
+/// The objects that the journal's generations lie in. It is written first.
+const OBJECTS: &str = "rewrite/objects";
 /// The number of the last batch whose blocks are in the stash. All before it are done.
 const POSITION: &str = "rewrite/position";
 const STASH: &str = "rewrite/stash";
@@ -72,7 +74,10 @@ impl Rewrite {
 
     /// One that an earlier run began.
     pub(super) fn unfinished(disk: &Disk) -> Result<Option<Self>, Error> {
-        let rewrite = disk.recall_vital(JOURNAL)?.filter(Self::is_harmless);
+        let mut rewrite = disk.recall_vital(JOURNAL)?.filter(Self::is_harmless);
+        if let Some(Self { download, .. }) = &mut rewrite {
+            download.objects = disk.recall_vital(OBJECTS)?.unwrap_or_default();
+        }
         // That run may have died just after it deleted the journal, which must not come back.
         if rewrite.is_none() && reading::is_folder(&disk.own(FOLDER))? {
             disk.sync(&disk.own(FOLDER))?;
@@ -161,6 +166,7 @@ impl Rewrite {
         // The rest of the update too must outlast a power cut, now that there is no way back.
         let staged = self.files.iter().filter(|it| it.is_staged).map(|it| disk.staged(&it.path));
         disk.sync_all(&staged.chain([disk.stage()]).collect())?;
+        disk.keep(OBJECTS, &self.download.objects)?;
         disk.keep(JOURNAL, self)
     }
 

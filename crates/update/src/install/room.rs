@@ -114,9 +114,9 @@ impl Job<'_> {
     /// What has been staged since may make another payload look cheaper than the one that is here.
     fn generations_held(&self) -> Result<Vec<u32>, Error> {
         let has_choice = self.guess.is_none() && self.release.index().payloads.len() > 1;
-        match self.leftover_download()?.filter(|_| has_choice) {
-            Some(begun) => begun.generations_held(self.disk, self.release.manifest(), self.pace),
-            None => Ok(Vec::new()),
+        match has_choice {
+            true => Download::generations_held(self.disk, self.release.manifest(), self.pace),
+            false => Ok(Vec::new()),
         }
     }
 
@@ -222,7 +222,7 @@ impl Job<'_> {
             + in_place.iter().filter_map(growth).sum::<u64>()
             + schedule.stash_len()
             + folders * self.file_overhead();
-        let disk_bytes = download.size(manifest).saturating_sub(Download::bytes_held(self.disk)?)
+        let disk_bytes = download.size().saturating_sub(Download::bytes_held(self.disk)?)
             + self.growth_by_writes(&plan, survey, true)?
             + files * self.file_overhead()
             + in_place_bytes;

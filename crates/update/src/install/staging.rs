@@ -23,11 +23,12 @@ impl Job<'_> {
         let staged: u64 = changed.map(|entry| entry.size() + overhead).sum();
         let download = Download::of_payload(manifest, place, delta);
         if delta.size() > 0
-            && download.size(manifest) + staged <= self.free_bytes()?
+            && download.size() + staged <= self.free_bytes()?
             && Download::begun(disk, manifest)?.is_none()
+            && download.spares_all(disk, manifest)?
         {
             download.prepare(disk, manifest)?;
-            supply.start(&download, &Download::file(disk))?;
+            supply.start(&download, &Download::folder(disk))?;
             self.guess = Some(download);
         }
         Ok(())
@@ -60,7 +61,7 @@ impl Job<'_> {
         if !is_saved && self.guess.take().as_ref() != Some(download) {
             supply.end();
             download.prepare(disk, self.release.manifest())?;
-            supply.start(download, &Download::file(disk))?;
+            supply.start(download, &Download::folder(disk))?;
         }
         let total = steps.iter().map(|step| step.written_bytes()).sum();
         let (mut meter, mut files) = (

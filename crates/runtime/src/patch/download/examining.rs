@@ -18,11 +18,9 @@ impl Download {
     pub(super) fn examine_partial(&self, past: Past) -> Result<Found, Error> {
         if past.is_ours() {
             self.state.note_ownership(&self.names.output, self.names.as_download()?);
-            if self.patch.selected.is_none() {
-                self.state.note_paths();
-            }
+            self.state.note_paths();
         } else {
-            self.beware();
+            self.lent.beware();
         }
         if self.patch.file.version()?.len == 0 {
             return Ok(Found::Nothing);
@@ -95,7 +93,7 @@ impl Download {
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
         if may_overwrite.is_some() {
-            if !is_cleared(may_overwrite, self.patch.selected.as_ref())? || give_up() {
+            if !is_cleared(may_overwrite)? || give_up() {
                 return Ok(None);
             }
             let held = match self.is_folder {

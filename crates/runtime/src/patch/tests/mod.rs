@@ -117,7 +117,7 @@ impl Home {
     fn open(&self, patch: &Published, repair: bool) -> Result<(Download, Found), Error> {
         let state = Arc::new(State::open(self.path("state"), &patch.manifest)?);
         let repair = repair.then_some(CLEAR);
-        Download::open(self.path(GAME), None, repair, &patch.manifest, &identity(), &state, NEVER)
+        Download::open(self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER)
             .map(Option::unwrap)
     }
 

@@ -91,7 +91,12 @@ fn a_download_of_which_nothing_has_come_is_given_up_for_a_delta() {
     let (made, mut player) = (release(&new, &[&old]), Player::with(&Tree::new()));
     player.is_offline = true;
     player.update(&made).unwrap_err();
-    fs::write(player.path(".patchswarm/download/payload.partial"), [0; 200 * PIECE]).unwrap();
+    let disk = Disk::new(player.root()).unwrap();
+    for object in Download::begun(&disk, made.release.manifest()).unwrap().unwrap().objects {
+        let path = with_suffix(&Download::path_of(&disk, object), PARTIAL);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, vec![0; object.len as usize]).unwrap();
+    }
 
     lay_out(player.root(), &old);
     player.is_offline = false;

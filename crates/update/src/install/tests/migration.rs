@@ -112,3 +112,40 @@ fn the_manifest_of_a_half_updated_game_is_still_at_hand() {
         assert_eq!(kept.is_some(), player.condition() == Some(Condition::HalfUpdated));
     }
 }
+
+/// Turns the download into the one file that earlier releases of patchswarm kept.
+fn pack(player: &Player, made: &Made, name: &str) {
+    let disk = Disk::new(player.root()).unwrap();
+    let objects = Download::begun(&disk, made.release.manifest()).unwrap().unwrap().objects;
+    let read = |object| fs::read(Download::path_of(&disk, object)).unwrap();
+    fs::write(disk.own(name), Vec::from_iter(objects.into_iter().flat_map(read))).unwrap();
+    fs::remove_dir_all(Download::folder(&disk)).unwrap();
+    _ = fs::remove_file(disk.own("rewrite/objects"));
+}
+
+#[test]
+fn a_download_in_one_file_is_cut_into_objects_and_not_fetched_again() {
+    let (_, new) = paks(200, 0);
+    for name in ["download/payload", "download/payload.partial"] {
+        let (made, mut player) = (release(&new, &[]), Player::with(&Tree::new()));
+        player.kill_at("game");
+        player.update(&made).unwrap_err();
+        pack(&player, &made, name);
+        fs::remove_dir_all(player.path(".patchswarm/stage")).unwrap();
+        assert_eq!(player.update(&made).unwrap().generations, 0);
+        player.assert_holds(&[&new]);
+    }
+}
+
+#[test]
+fn a_rewrite_whose_download_is_one_file_is_finished_with_no_network() {
+    let (old, new) = paks(200, 0);
+    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    player.wishes.disk_max = 150 * PIECE as u64;
+    player.kill_at("position.new");
+    player.update(&made).unwrap_err();
+    pack(&player, &made, "download/payload");
+    player.is_offline = true;
+    player.update(&made).unwrap();
+    player.assert_holds(&[&new]);
+}

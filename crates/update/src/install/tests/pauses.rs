@@ -83,7 +83,7 @@ fn no_rewrite_begins_on_what_was_staged_or_fetched_before_a_pause() {
     let acts: [fn(&Disk); 3] = [
         |disk| fs::remove_dir_all(disk.stage()).unwrap(),
         |disk| fs::write(disk.staged("game"), [0; 100]).unwrap(),
-        |disk| fs::remove_file(Download::file(disk)).unwrap(),
+        |disk| fs::remove_dir_all(Download::folder(disk)).unwrap(),
     ];
     let (old, new) = paks(200, 0);
     for act in acts {

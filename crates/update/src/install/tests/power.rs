@@ -39,8 +39,8 @@ impl Image {
     /// The peer saves its download durably, and not through the gate.
     pub(super) fn follow_with_download(&mut self, change: Change, path: &Path, download: &Path) {
         self.follow(change, path);
-        if change != Change::Write && download.join("payload").exists() {
-            self.sync(&download.join("payload"));
+        if change != Change::Write && download.join("objects").exists() {
+            self.sync_all(&download.join("objects"));
             self.sync(download);
         }
     }

@@ -32,8 +32,8 @@ fn too_little_disk_is_found_before_anything_is_fetched() {
 #[test]
 fn the_holes_in_an_earlier_download_do_not_count_as_room() {
     let mut player = Player::with(&saves());
-    fs::create_dir(player.path(".patchswarm/download")).unwrap();
-    let partial = File::create(player.path(".patchswarm/download/payload.partial")).unwrap();
+    fs::create_dir_all(player.path(".patchswarm/download/objects/00")).unwrap();
+    let partial = File::create(player.path(".patchswarm/download/objects/00/00.partial")).unwrap();
     partial.set_len(4 << 20).unwrap();
     (player.wishes.disk_max, player.is_offline) = (4 << 20, true);
     let error = player.refusal(&release(&tree([("pak", file(1, 3 << 20))]), &[]));

@@ -1,0 +1,133 @@
+//! A player's objects: each is `HH/HASH.partial` until all are verified and synced, and `HH/HASH` only then.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::SystemTime;
+
+use patchswarm_trust::{Identity, Manifest};
+
+use super::{Name, ObjectFolder, Owner};
+use crate::Error;
+use crate::files::{self, FileContext, Lock, Place};
+use crate::patch::download::{BACKDATING, Clear, Found, Verified};
+use crate::patch::names::Names;
+use crate::patch::{Aside, Attempt, GiveUp, Patch, Selected, Storage, open};
+use crate::state::State;
+
+pub(crate) struct ObjectDownload {
+    pub(in crate::patch) patch: Patch,
+    folder: Arc<ObjectFolder>,
+    /// Keeps out a second download until the save is announced. The mutex is held across every
+    /// rename and truncation, each of which first asks whether its save is still wanted.
+    lock: Mutex<Option<Lock>>,
+}
+
+impl ObjectDownload {
+    pub(crate) fn open(
+        output: Place,
+        selected: Option<Selected>,
+        manifest: &Manifest,
+        identity: &Identity,
+        state: &State,
+    ) -> Result<(Self, Found), Error> {
+        let root = files::create_own_folder(output.clone())?;
+        let lock = Names::new(output.clone()).lock(&output)?;
+        let lock = lock.ok_or_else(|| Error::OutputInUse(output.to_path_buf()))?;
+        let all = || (0..manifest.layout().generations()).collect();
+        let wanted = selected.as_ref().map_or_else(all, Selected::generations);
+        let folder = Arc::new(ObjectFolder::read_only(root, Owner::Player, manifest, wanted)?);
+        folder.allow_writes(&output)?;
+        folder.reserve(manifest.layout().size())?;
+        folder.forget_cached(&output)?;
+        let found = if folder.version()?.len == 0 { Found::Nothing } else { Found::Leftovers };
+        selected.iter().for_each(|selected| selected.read_from(folder.clone()));
+
+        let (labels, aside) = (open::labels(&state.labels()), Aside::beside(&output, None).into());
+        let patch = Patch::new(folder.clone(), folder.clone(), labels, aside, manifest, identity);
+        let patch = Patch { selected, ..patch };
+        Ok((Self { patch, folder, lock: Mutex::new(Some(lock)) }, found))
+    }
+
+    /// Verifies and syncs the objects, and gives them their own names. Whoever makes `give_up` true
+    /// and then calls [`unsave`](Self::unsave) knows that this save will touch nothing more.
+    pub(crate) fn save(&self, give_up: GiveUp, clear: Clear) -> Result<Attempt, Error> {
+        let (folder, size) = (&self.folder, self.patch.wanted_bytes());
+        loop {
+            let lock = self.lock();
+            if give_up() {
+                return Ok(Attempt::Abandoned);
+            }
+            folder.trim(size)?;
+            // Where this is refused, the change time is left to go by.
+            folder.finish_writing(SystemTime::now() - BACKDATING).ok();
+            let before = folder.version()?;
+            drop(lock);
+            match self.patch.scan(give_up, || folder.sync())? {
+                None => return Ok(Attempt::Abandoned),
+                Some(damaged) if !damaged.is_empty() => return Ok(Attempt::Damaged(damaged)),
+                Some(_) => {}
+            }
+            // What is selected is no output yet. Its owner asks before it makes any use of it.
+            if self.patch.selected.is_none() && clear()?.is_none() {
+                return Ok(Attempt::Abandoned);
+            }
+            folder.ensure_at(self.output())?;
+            // A write since the hashing began may have hit an object that was already hashed.
+            if folder.version()? == before && before.fits(size) {
+                return Ok(match self.give_names(give_up)? {
+                    true => Attempt::Saved(Verified(before.modified)),
+                    false => Attempt::Abandoned,
+                });
+            }
+        }
+    }
+
+    /// Returns false if it gave up.
+    fn give_names(&self, give_up: GiveUp) -> Result<bool, Error> {
+        let folder = &self.folder;
+        for &generation in folder.wanted.iter() {
+            let (_lock, mut name) = (self.lock(), folder.name_of(generation));
+            if give_up() {
+                return Ok(false);
+            } else if *name == Name::Partial {
+                let partial = folder.place(generation, Name::Partial);
+                partial.replace(&folder.place(generation, Name::Own)).to("rename", &partial)?;
+                *name = Name::Own;
+            }
+        }
+        folder.sync_names(&folder.wanted).to("sync", self.output()).map(|()| true)
+    }
+
+    /// Says whether the objects are still as they were verified, and if so writes to them no more.
+    /// To be called just before a save is announced.
+    pub(crate) fn hand_over(&self, verified: Verified) -> Result<bool, Error> {
+        if self.folder.version()?.modified != verified.0 {
+            return Ok(false);
+        }
+        self.folder.hand_over()?;
+        *self.lock() = None;
+        Ok(true)
+    }
+
+    pub(crate) fn is_handed_over(&self) -> bool {
+        self.lock().is_none()
+    }
+
+    /// Repairs may be written once this returns.
+    pub(crate) fn unsave(&self) -> Result<(), Error> {
+        if self.is_handed_over() { Err(Error::OutputChanged(self.output().into())) } else { Ok(()) }
+    }
+
+    /// Deletes what is unfinished.
+    pub(crate) fn cancel(&self) -> Result<(), Error> {
+        if self.is_handed_over() { Ok(()) } else { self.folder.empty() }
+    }
+
+    fn output(&self) -> &Path {
+        self.folder.name()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Lock>> {
+        self.lock.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
