@@ -16,9 +16,13 @@ Each has a test that failed before its mend, in `relays/crowding.rs` or `mapping
 
 The first two are older than the new code.
 
-**What is left.** A flood at a relay still delays the receiver's other frames, by up to 2 MiB and the system's buffer, and by nearly 4 MiB if it comes from many addresses. Taking
-senders in turn would not cure that alone, since the system's buffer is as large. A crowd of addresses can hold a newcomer's call for up to 2 s. Any device in the home can answer a
-UPnP search before the router does, and so cost the player its forwarded port.
+Three smaller ways were mended later. Each has a test in the same files.
+
+| attack | mend | what is left |
+| --- | --- | --- |
+| A flood at a relay delayed the receiver's other frames, by 2 to 4 MiB and the system's buffer. | The senders' addresses take turns, and the system may hold only 16 KiB unsent (`TCP_NOTSENT_LOWAT`). Turns alone would not do, since its buffer is as large as our queue. | A relay that is not on Linux keeps the system's buffer. |
+| A dozen addresses could hold a newcomer's call for 2 s. | Calls are answered by turns of address, from the same kind of queue. | A newcomer waits 1 ms for each address that has a call waiting. |
+| Any device in the home could answer a UPnP search before the router, and so cost the player its forwarded port. | The default gateway always has a place in the search, and wins it. Another device counts only after 3 s without it, since some routers answer from a second address. | A device that forges the gateway's address can do worse anyway. |
 
 ## What held
 

@@ -4,8 +4,14 @@
 //! [`subscriber`](crate::path::subscriber). What is held for a while goes in [`Holdings`]: places for
 //! handshakes, a relay's connections and bytes, entries in a register, and calls taken. What is spent
 //! goes in [`Debts`]: time on the uplink for handshakes and answers, and the probes that permits allow.
+//! What waits goes in [`Turns`]: calls for their answers, and a relay's frames for their receiver.
 
-use std::{collections::HashMap, hash::Hash, num::NonZero, time::Instant};
+use std::{
+    collections::{HashMap, VecDeque},
+    hash::Hash,
+    num::NonZero,
+    time::Instant,
+};
 
 use lru::LruCache;
 use patchswarm_pacing::Bucket;
@@ -18,6 +24,41 @@ pub(crate) struct Holdings<K> {
 
 /// What each address has spent and not yet earned back. One that owes nothing soon takes no memory.
 pub(crate) struct Debts<K>(LruCache<K, Bucket<Instant>>);
+
+/// A queue that takes the addresses in turn, so a newcomer waits for one item of each at most.
+/// Its user must limit what goes in.
+pub(crate) struct Turns<K, T> {
+    waiting: HashMap<K, VecDeque<T>>,
+    /// Each address that has anything waiting.
+    order: VecDeque<K>,
+}
+
+impl<K, T> Default for Turns<K, T> {
+    fn default() -> Self {
+        Self { waiting: HashMap::new(), order: VecDeque::new() }
+    }
+}
+
+impl<K: Hash + Eq + Copy, T> Turns<K, T> {
+    pub(crate) fn push(&mut self, address: K, item: T) {
+        let queue = self.waiting.entry(address).or_default();
+        if queue.is_empty() {
+            self.order.push_back(address);
+        }
+        queue.push_back(item);
+    }
+
+    pub(crate) fn pop(&mut self) -> Option<T> {
+        let address = self.order.pop_front()?;
+        let queue = self.waiting.get_mut(&address)?;
+        let item = queue.pop_front();
+        match queue.is_empty() {
+            true => drop(self.waiting.remove(&address)),
+            false => self.order.push_back(address),
+        }
+        item
+    }
+}
 
 impl<K> Default for Holdings<K> {
     fn default() -> Self {

@@ -105,7 +105,10 @@ impl Router {
             ),
             Protocol::Upnp => {
                 return self
-                    .ask_service(upnp::find(*self.inside.ip(), self.searches).await?, wanted)
+                    .ask_service(
+                        upnp::find(*self.inside.ip(), self.gateway, self.searches).await?,
+                        wanted,
+                    )
                     .await;
             }
         };

@@ -15,13 +15,14 @@ use tokio::{
 use super::{HANDSHAKE_WAIT_MAX, room_for_handshake};
 use crate::{
     callers::{Callers, Room, Share},
+    fair::Turns,
     handshake::{
         self, Body, COOKIE_PERIOD, Callee, Cookies, Datagram, HANDSHAKE_MAX, PADDED_LEN, Refusal,
     },
     host::Host,
     linked::{self, Opened},
     locks::lock,
-    path::Path,
+    path::{Path, Source},
 };
 
 /// Callers are answered this far apart. A crowd's handshakes, all at once, would hold up every
@@ -42,7 +43,19 @@ struct State {
     callers: Callers,
     /// By their numbers. Each has held a place, and is forgotten [`HANDSHAKE_MAX`] after its answer.
     calls: HashMap<u64, Option<Box<Answered>>>,
+    /// There is a task for each, which sleeps until a turn is due and then answers whichever is next.
+    waiting: Turns<Source, Waiting>,
     free_at: Instant,
+}
+
+/// A call that waits for its answer.
+struct Waiting {
+    number: u64,
+    path: Path,
+    bytes: Vec<u8>,
+    came_at: Instant,
+    place: OwnedSemaphorePermit,
+    share: Share,
 }
 
 /// A call that waits for its last flight. Before and after that, its repeats are ignored.
@@ -57,7 +70,8 @@ impl Door {
     pub(crate) fn new(host: Arc<Host>) -> Arc<Self> {
         let now = Instant::now();
         let callers = Callers::new(host.config.links_max, host.extras.clone(), now);
-        let state = Mutex::new(State { callers, calls: HashMap::new(), free_at: now });
+        let (calls, waiting) = Default::default();
+        let state = Mutex::new(State { callers, calls, waiting, free_at: now });
         let cookies = Cookies::new(rand::random(), COOKIE_PERIOD, now);
         Arc::new(Self { host, cookies, state, turns: Semaphore::new(1) })
     }
@@ -109,14 +123,25 @@ impl Door {
         let place = host.places.clone().try_acquire_owned().ok()?;
         state.free_at = now + wait + ANSWER_GAP;
         state.calls.insert(call.call, None);
-        let (door, number, call) = (self.clone(), call.call, (from.clone(), bytes.to_vec()));
-        tokio::spawn(async move {
-            if door.answer(call, wait, (place, share)).await.is_some() {
-                sleep(HANDSHAKE_MAX).await;
-            }
-            lock(&door.state).calls.remove(&number);
-        });
+        let (number, path, bytes) = (call.call, from.clone(), bytes.to_vec());
+        state
+            .waiting
+            .push(from.source(), Waiting { number, path, bytes, came_at: now, place, share });
+        tokio::spawn(self.clone().take_turn(wait));
         Some(())
+    }
+
+    async fn take_turn(self: Arc<Self>, wait: Duration) {
+        if !wait.is_zero() {
+            sleep(wait).await;
+            self.give_way().await;
+        }
+        let Some(call) = lock(&self.state).waiting.pop() else { return };
+        let number = call.number;
+        if call.came_at.elapsed() < HANDSHAKE_MAX && self.answer(call).await.is_some() {
+            sleep(HANDSHAKE_MAX).await;
+        }
+        lock(&self.state).calls.remove(&number);
     }
 
     /// The answer to a padded call is a small part of it. That is not counted, or a flood of signals or
@@ -151,17 +176,8 @@ impl Door {
         None
     }
 
-    async fn answer(
-        &self,
-        (path, bytes): (Path, Vec<u8>),
-        wait: Duration,
-        (place, _share): (OwnedSemaphorePermit, Share),
-    ) -> Option<()> {
+    async fn answer(&self, Waiting { path, bytes, place, share, .. }: Waiting) -> Option<()> {
         let host = &self.host;
-        if !wait.is_zero() {
-            sleep(wait).await;
-            self.give_way().await;
-        }
         // Only a known rate is worth waiting for. A guess would hold up a seeder's first callers.
         let is_paced = host.pacer().is_at_limit();
         if is_paced && timeout(HANDSHAKE_WAIT_MAX, room_for_handshake(host)).await.is_err() {
@@ -183,7 +199,7 @@ impl Door {
             return None;
         };
         let answer = callee.answer(&call, Instant::now())?;
-        let answered = Box::new(Answered { callee, path: path.clone(), place, _share });
+        let answered = Box::new(Answered { callee, path: path.clone(), place, _share: share });
         lock(&self.state).calls.insert(call.call, Some(answered));
         host.send_handshake(line, &path, &answer);
         Some(())

@@ -2,8 +2,8 @@
 //!
 //! An address may hold no more than is still free, and a connection no more than its address may still
 //! take. So a crowd always leaves room for others, even for those behind its own NAT. In the same way,
-//! a relay's clients at one address leave half of a receiver's queue for other senders. Frames that
-//! find no room are dropped, as a full link would drop them.
+//! a relay's clients at one address leave half of a receiver's queue for other senders, and
+//! the senders take turns. Frames that find no room are dropped, as a full link would drop them.
 
 use std::{
     net::IpAddr,
@@ -18,7 +18,11 @@ use tokio::{
     sync::mpsc,
 };
 
-use crate::{fair::Holdings, locks::lock, path::subscriber};
+use crate::{
+    fair::{Holdings, Turns},
+    locks::lock,
+    path::subscriber,
+};
 
 /// Bytes that all of a server's connections may hold, and likewise all of a client's.
 const HELD_MAX: usize = 64 << 20;
@@ -51,7 +55,10 @@ pub(super) struct Queue {
 }
 
 /// The way out of it.
-pub(super) struct Backlog(mpsc::UnboundedReceiver<Entry>);
+pub(super) struct Backlog {
+    arriving: mpsc::UnboundedReceiver<Entry>,
+    turns: Turns<Option<Sender>, Entry>,
+}
 
 /// Whole frames, which hold their room until they are dropped.
 pub(super) struct Entry {
@@ -71,11 +78,12 @@ struct Account {
 impl Ledger {
     /// A queue for a connection whose other end is at this address.
     pub(super) fn open(self: &Arc<Self>, other_end: IpAddr) -> (Queue, Backlog) {
-        let (sender, receiver) = mpsc::unbounded_channel();
+        let (sender, arriving) = mpsc::unbounded_channel();
         let (ledger, address, held) = (self.clone(), subscriber(other_end), AtomicUsize::new(0));
         let account =
             Account { ledger, number: self.accounts.fetch_add(1, Relaxed), address, held };
-        (Queue { account: Arc::new(account), sender }, Backlog(receiver))
+        let backlog = Backlog { arriving, turns: Turns::default() };
+        (Queue { account: Arc::new(account), sender }, backlog)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -113,12 +121,19 @@ impl Queue {
 
 impl Backlog {
     pub(super) async fn next(&mut self) -> Option<Entry> {
-        self.0.recv().await
+        while let Ok(entry) = self.arriving.try_recv() {
+            self.turns.push(entry.sender, entry);
+        }
+        match self.turns.pop() {
+            None => self.arriving.recv().await,
+            entry => entry,
+        }
     }
 
     /// Drops all that waits.
     pub(super) fn clear(&mut self) {
-        while self.0.try_recv().is_ok() {}
+        while self.arriving.try_recv().is_ok() {}
+        self.turns = Turns::default();
     }
 
     /// Writes until the connection fails.
@@ -163,6 +178,17 @@ mod tests {
             assert!((HELD_MAX / 3..HELD_MAX).contains(&lock(&ledger.held).by_receiver.total()));
             let (queue, _backlog) = ledger.open(honest.into());
             assert!(queue.push(vec![0; 15_000]).is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_frame_waits_behind_one_frame_of_each_flooder() {
+        let (queue, mut backlog) = Arc::<Ledger>::default().open([192, 0, 2, 1].into());
+        let push = |host| queue.push_for(Some([198, 18, 0, host].into()), vec![host]).unwrap();
+        (1..=3).cycle().take(3_000).for_each(push);
+        push(9);
+        for sender in [1, 2, 3, 9, 1] {
+            assert_eq!(backlog.next().await.unwrap().frames, [sender]);
         }
     }
 

@@ -56,6 +56,9 @@ const FRAME_OVERHEAD: usize = 64;
 const PING_COST: usize = 4096;
 /// We call ourselves busy for this long after turning a caller away, which outlasts its dial.
 const BUSY_FOR: Duration = Duration::from_secs(4);
+/// What the system may hold unsent for a relay's client. The rest waits where senders take turns.
+#[cfg(target_os = "linux")]
+const UNSENT_MAX: u32 = 16 << 10;
 /// Addresses that we remember having turned away.
 const TURNED_AWAY_MAX: NonZero<usize> = NonZero::new(16_384).unwrap();
 
@@ -180,6 +183,10 @@ impl Server {
         let (reader, mut writer) = stream.split();
         let mut reader = BufReader::with_capacity(READ_BUFFER, reader);
         let key = timeout(OPENING_MAX, self.admit(from, &mut reader, &mut writer)).await.ok()??;
+        #[cfg(target_os = "linux")]
+        if key.is_some() {
+            socket2::SockRef::from(writer.as_ref()).set_tcp_notsent_lowat(UNSENT_MAX).ok();
+        }
         let (queue, mut backlog) = self.ledger.open(from);
         let guest = Guest::enter(self, from, key, queue);
         tokio::select! {

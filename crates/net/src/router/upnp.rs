@@ -55,12 +55,17 @@ struct Location {
     path: String,
 }
 
-/// Searches from our address `inside`, and returns the first service that has an outside address.
-pub(super) async fn find(inside: Ipv4Addr, searches: SocketAddrV4) -> Option<Service> {
+/// Searches from our address `inside`, for a service that has an outside address. Any device can claim
+/// to have one, so another's than the `gateway`'s counts only once the search has ended without that.
+pub(super) async fn find(
+    inside: Ipv4Addr,
+    gateway: Ipv4Addr,
+    searches: SocketAddrV4,
+) -> Option<Service> {
     let socket = UdpSocket::bind((inside, 0)).await.ok()?;
     socket2::SockRef::from(&socket).set_multicast_if_v4(&inside).ok();
     let (mut ticks, mut sent, mut buffer) = (interval(SEARCHING.1), 0, [0; 1500]);
-    let (mut known, mut reading) = (Vec::<Location>::new(), JoinSet::new());
+    let (mut known, mut reading, mut other) = (Vec::<Location>::new(), JoinSet::new(), None);
     loop {
         tokio::select! {
             _ = ticks.tick() => {
@@ -68,20 +73,22 @@ pub(super) async fn find(inside: Ipv4Addr, searches: SocketAddrV4) -> Option<Ser
                     socket.send_to(SEARCH.as_bytes(), searches).await.ok()?;
                     sent += 1;
                 } else if reading.is_empty() {
-                    return None;
+                    return other;
                 }
             }
-            Ok((len, from)) = socket.recv_from(&mut buffer), if known.len() < DEVICES_MAX => {
+            Ok((len, from)) = socket.recv_from(&mut buffer) => {
                 // One description from each, so that no device can crowd the router out.
                 let is_new = known.iter().all(|it| it.at.ip() != from.ip());
-                if let Some(location) = location_in(&buffer[..len], from).filter(|_| is_new) {
+                let has_room = known.len() < DEVICES_MAX || from.ip() == gateway;
+                if is_new && has_room && let Some(location) = location_in(&buffer[..len], from) {
                     known.push(location.clone());
                     reading.spawn(service_at(location));
                 }
             }
             Some(read) = reading.join_next() => {
-                if let Ok(Some(service)) = read {
-                    return Some(service);
+                match read.ok().flatten() {
+                    Some(service) if service.control.at.ip() == gateway => return Some(service),
+                    service => other = other.or(service),
                 }
             }
         }

@@ -58,10 +58,19 @@ impl Device {
         description: impl Into<Vec<u8>>,
         refusal: fn(&str) -> Option<u16>,
     ) -> Self {
-        let (searches, web) =
-            (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let (port, site) = (searches.local_addr().unwrap().port(), web.local_addr().unwrap());
-        let (description, (log, requests)) = (description.into(), mpsc::channel());
+        Self::at("127.0.0.1:0", host, description.into(), refusal)
+    }
+
+    fn at(
+        own: &str,
+        host: &'static str,
+        description: Vec<u8>,
+        refusal: fn(&str) -> Option<u16>,
+    ) -> Self {
+        let (searches, web) = (UdpSocket::bind(own).unwrap(), TcpListener::bind(own).unwrap());
+        let SocketAddr::V4(listens_at) = searches.local_addr().unwrap() else { unreachable!() };
+        let site = web.local_addr().unwrap();
+        let (log, requests) = mpsc::channel();
         thread::spawn(move || {
             searches.set_read_timeout(Some(PATIENCE)).ok()?;
             let (_, asker) = searches.recv_from(&mut [0; 1500]).ok()?;
@@ -92,7 +101,7 @@ impl Device {
         });
         let at = |port| SocketAddrV4::new([127, 0, 0, 1].into(), port);
         let router =
-            Router { gateway: *at(0).ip(), searches: at(port), inside: at(7_000), nonce: [0; 3] };
+            Router { gateway: *at(0).ip(), searches: listens_at, inside: at(7_000), nonce: [0; 3] };
         Self { router, site, requests }
     }
 }
@@ -183,4 +192,32 @@ async fn a_router_whose_port_is_taken_and_that_has_no_leases_gives_a_port_renews
         "{last}"
     );
     assert!(last.contains(&format!("<NewExternalPort>{}<", outside.port())));
+}
+
+/// Only Linux has more than one address on loopback.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_device_that_answers_a_search_first_does_not_displace_the_gateway() {
+    let impostor = Device::new("127.0.0.1", ROUTER, |_| None);
+    let gateway = Device::at("127.0.0.2:0", "127.0.0.2", ROUTER.into(), |_| None);
+    let network = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let SocketAddr::V4(searches) = network.local_addr().unwrap() else { unreachable!() };
+    // The impostor gets the first search, and the gateway only its repeat.
+    let deliver = async {
+        for device in [&impostor, &gateway] {
+            let (mut buffer, socket) = ([0; 1500], UdpSocket::bind((device.site.ip(), 0)).unwrap());
+            let (len, asker) = network.recv_from(&mut buffer).await.unwrap();
+            socket.send_to(&buffer[..len], device.router.searches).unwrap();
+            let len = socket.recv(&mut buffer).unwrap();
+            socket.send_to(&buffer[..len], asker).unwrap();
+        }
+        std::future::pending().await
+    };
+    let router = Router { gateway: [127, 0, 0, 2].into(), searches, ..impostor.router };
+    let lease = tokio::select! {
+        lease = router.ask(Protocol::Upnp) => lease,
+        never = deliver => never,
+    };
+    let was_asked = |it: &Device| it.requests.try_iter().any(|it| it.contains("#AddPortMapping"));
+    assert_eq!((lease.is_some(), was_asked(&impostor), was_asked(&gateway)), (true, false, true));
 }

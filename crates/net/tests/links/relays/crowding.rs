@@ -15,7 +15,7 @@ use patchswarm_net::{
     handshake::{Body, Datagram},
 };
 use socket2::{Domain, Socket, Type};
-use tokio::task::spawn_blocking;
+use tokio::{net::UdpSocket, task::spawn_blocking};
 
 use super::raw::{self, frame, is_served, join, key, read_frame};
 use crate::peer::{PATIENCE, Peer, config};
@@ -66,6 +66,44 @@ async fn one_address_cannot_queue_more_calls_than_a_newcomer_can_wait_for() {
     player.link(&mut seeder).await;
 }
 
+/// A socket at this address, and so many calls that have their cookies. Each will be refused in its turn.
+async fn proved_calls(
+    seeder: SocketAddr,
+    from: [u8; 4],
+    count: usize,
+) -> (UdpSocket, Vec<Vec<u8>>) {
+    let socket = UdpSocket::bind(SocketAddr::from((from, 0))).await.unwrap();
+    socket.connect(seeder).await.unwrap();
+    let (mut calls, mut buffer) = (Vec::new(), [0; 1500]);
+    for _ in 0..count {
+        let call = Datagram { call: rand::random(), count: 0, body: Body::Call([0; 8], &[]) };
+        socket.send(&call.encode_padded()).await.unwrap();
+        let len = socket.recv(&mut buffer).await.unwrap();
+        let Body::Cookie(cookie) = Datagram::decode(&buffer[..len]).unwrap().body else {
+            panic!("the seeder sent no cookie")
+        };
+        calls.push(Datagram { body: Body::Call(cookie, &[]), ..call }.encode());
+    }
+    (socket, calls)
+}
+
+#[tokio::test]
+async fn a_newcomers_call_does_not_wait_behind_all_that_a_crowd_has_queued() {
+    let seeder = seeder(2_000).await;
+    let mut callers = Vec::new();
+    for (host, count) in [(3, 30), (4, 30), (5, 30), (6, 30), (7, 1)] {
+        callers.push(proved_calls(seeder.network.local_addr(), [127, 0, 0, host], count).await);
+    }
+    // The seeder shares this thread, so it does nothing between one `await` and the next.
+    for (socket, calls) in &callers {
+        calls.iter().for_each(|call| _ = socket.try_send(call).unwrap());
+    }
+    callers.pop().unwrap().0.recv(&mut [0; 1500]).await.unwrap();
+    let crowd = callers.into_iter().map(|(socket, _)| socket.into_std().unwrap());
+    let answered = crowd.flat_map(|it| std::iter::from_fn(move || it.recv(&mut [0; 1500]).ok()));
+    assert!(answered.count() < 115);
+}
+
 /// A player that is told so does not blame its firewall, and stays away from TCP.
 #[tokio::test]
 async fn a_source_is_busy_only_to_the_address_that_has_called_beyond_its_share() {
@@ -87,6 +125,7 @@ async fn a_flood_of_frames_for_a_slow_client_leaves_room_for_another_senders() {
     let at = seeder.network.local_addr();
     let attack = move || {
         let [mut slow, mut stranger] = [1, 2].map(|it| join(at, it).unwrap());
+        socket2::SockRef::from(&slow).set_recv_buffer_size(64 << 10).unwrap();
         let mut friend = connect(at, PLAYER);
         friend.write_all(raw::request("relay").as_bytes()).unwrap();
         raw::read_head(&mut friend).unwrap();
@@ -103,7 +142,9 @@ async fn a_flood_of_frames_for_a_slow_client_leaves_room_for_another_senders() {
         assert!(is_served(&mut friend));
         let from_friend = key(3);
         let frames = std::iter::from_fn(|| read_frame(&mut slow));
-        frames.filter(|it| it.starts_with(&from_friend)).take(100).count()
+        frames.enumerate().filter(|(_, it)| it.starts_with(&from_friend)).nth(99).unwrap().0
     };
-    assert_eq!(spawn_blocking(attack).await.unwrap(), 100);
+    // The flooder's half of the queue alone has 1,280 frames.
+    let before_the_last = spawn_blocking(attack).await.unwrap();
+    assert!(before_the_last < 1_000, "{before_the_last}");
 }
