@@ -29,10 +29,18 @@ impl Sub for Totals {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Ledger {
     entries: VecDeque<Totals>,
     latest: Totals,
+}
+
+impl Default for Ledger {
+    /// With all its room. Anybody can make us send a cookie, and must not make us take memory by that.
+    fn default() -> Self {
+        let entries = VecDeque::with_capacity((MEMORY / GRAIN) as usize + 2);
+        Self { entries, latest: Totals::default() }
+    }
 }
 
 impl Ledger {
@@ -64,5 +72,20 @@ impl Ledger {
         // A chunk's time has been rounded to a microsecond.
         let after = self.entries.partition_point(|entry| entry.time <= time + 2e-6);
         self.entries.get(after.checked_sub(1)?).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_rate_of_sending_makes_it_grow() {
+        for gap in [GRAIN / 7.0, GRAIN, GRAIN * 1.000_001] {
+            let mut ledger = Ledger::default();
+            let room = ledger.entries.capacity();
+            (0..50_000).for_each(|step| ledger.record(f64::from(step) * gap, 60.0, 1e6));
+            assert_eq!(ledger.entries.capacity(), room);
+        }
     }
 }
