@@ -74,7 +74,7 @@ pub struct GetArgs {
 
 #[derive(Debug, Args)]
 pub(crate) struct PeerArgs {
-    /// The patch's manifest: a file, an https:// URL or, with --publisher, an http:// URL
+    /// The patch's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
     pub(crate) manifest: PathBuf,
     /// Refuse a manifest that this key, which `publish` or `release` printed, did not sign
     #[arg(long, value_name = "KEY")]
@@ -88,7 +88,7 @@ pub(crate) struct PeerArgs {
     listen: Option<SocketAddr>,
     /// A file with this peer's ticket; origins and open patches need none
     #[arg(long, value_name = "FILE")]
-    ticket: Option<PathBuf>,
+    pub(crate) ticket: Option<PathBuf>,
     /// The most to send, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     up_mbit: Option<u64>,

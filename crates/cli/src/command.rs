@@ -7,6 +7,7 @@ use clap_complete::Shell;
 use patchswarm_trust::PeerId;
 
 use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
+use crate::channels::{PromoteArgs, RenewArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::statements::{AmendArgs, WithdrawArgs};
@@ -24,6 +25,10 @@ pub struct Cli {
 pub(crate) enum Command {
     /// Compress a game's build, make deltas from older ones, and sign it all with new keys
     Release(ReleaseArgs),
+    /// Make a release the live one of a channel, which players and servers follow
+    Promote(PromoteArgs),
+    /// Put off a channel's expiry, with a key that can sign no release
+    Renew(RenewArgs),
     /// Install, update or repair a game; exits 0 only once it is verified and synced
     Update(UpdateArgs),
     /// Name each file of an installed game that is wrong or missing, and change nothing

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use patchswarm_runtime::{Code, Error};
-use patchswarm_trust::{ManifestError, ProofError, StatementError};
+use patchswarm_trust::{ChannelError, ManifestError, PeerId, ProofError, StatementError};
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Failure {
@@ -99,6 +99,28 @@ pub(crate) enum Failure {
          one again, and start no origin with a key that it wrote"
     )]
     ReplacedAnother,
+    #[error("{path}: {reason}")]
+    Channel { path: PathBuf, reason: ChannelError },
+    #[error(
+        "the channel is of the product {held:?}, but the release is of {offered:?}; give each product \
+         channels of its own"
+    )]
+    OtherChannel { held: String, offered: String },
+    #[error(
+        "the channel's publisher is {key}, and not {path}; use that key or, to change it, give it with \
+         --previous-key"
+    )]
+    NotTheChannelsKey { path: PathBuf, key: PeerId },
+    #[error("no path leads from the channel's folder to {0}; give the manifest's URL with --url")]
+    NoPathFromChannel(PathBuf),
+    #[error("a channel cannot be written to a URL; give its file, and then upload that")]
+    ChannelOnTheWeb,
+    #[error("another patchswarm is writing to {0}; wait for it, and run this again")]
+    ChannelInUse(PathBuf),
+    #[error(
+        "the live release of {0} is withdrawn, so the channel was not renewed; promote another"
+    )]
+    LiveIsWithdrawn(PathBuf),
 }
 
 impl Failure {
@@ -132,6 +154,15 @@ impl Failure {
             | Self::OnlyFormerTold
             | Self::NotAsked(_) => Code::Network,
             Self::Unfinished | Self::Cancelled => Code::Stopped,
+            Self::NotTheChannelsKey { .. }
+            | Self::Channel {
+                reason: ChannelError::NotTheRenewer | ChannelError::RetiredKey,
+                ..
+            } => Code::Credentials,
+            Self::Channel { .. } | Self::OtherChannel { .. } => Code::Usage,
+            Self::NoPathFromChannel(_) | Self::ChannelOnTheWeb => Code::Usage,
+            Self::ChannelInUse(_) => Code::InUse,
+            Self::LiveIsWithdrawn(_) => Code::Withdrawn,
             Self::Proof { .. } => Code::BadProof,
         }
     }

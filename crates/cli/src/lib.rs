@@ -4,6 +4,7 @@
 
 mod args;
 mod blocking;
+mod channels;
 mod command;
 mod earlier;
 mod environment;
@@ -83,8 +84,8 @@ impl Cli {
         };
         let result = match self.command {
             Command::Publish(args) => publish::publish(&args),
-            Command::Withdraw(args) => statements::withdraw(&args),
-            Command::Amend(args) => statements::amend(&args),
+            Command::Withdraw(args) => statements::withdraw(args),
+            Command::Amend(args) => statements::amend(args),
             Command::Origin(args) => serve::run(
                 Role::Origin,
                 |controls| args.options(controls),
@@ -99,6 +100,8 @@ impl Cli {
                 serve::run(Role::Player, load, &args.peer, voice)
             }
             Command::Release(args) => release::release(&args),
+            Command::Promote(args) => channels::promote(&args),
+            Command::Renew(args) => channels::renew(&args),
             Command::Update(args) => update::update(&args, voice),
             Command::Verify(args) => update::verify(&args),
             Command::Installed(args) => update::installed(&args),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use clap_complete::Shell;
-use patchswarm_runtime::{files, peer_key};
+use patchswarm_runtime::{files, load_manifest_as_published, peer_key};
 use patchswarm_trust::{Grant, PeerId, Proof, Ticket};
 
 use crate::failure::Failure;
@@ -44,7 +44,7 @@ pub(crate) fn ticket(
     key: &Path,
     grant: Grant,
 ) -> Result<(), Failure> {
-    let manifest = files::read_manifest(manifest)?;
+    let manifest = load_manifest_as_published(manifest, None)?;
     let ticket = Ticket::grant(&manifest, &peer, &files::read_key(key)?, grant);
     ticket.verify(&manifest, &peer).map_err(|_| Failure::NotAnIssuer(key.into()))?;
     answer(ticket)
@@ -58,7 +58,7 @@ pub(crate) fn completions(shell: Shell, mut command: clap::Command) -> Result<()
 }
 
 pub(crate) fn verify(manifest: &Path, path: &Path) -> Result<(), Failure> {
-    let manifest = files::read_manifest(manifest)?;
+    let manifest = load_manifest_as_published(manifest, None)?;
     let conviction = Proof::from_bytes(&files::read_small(path)?)
         .and_then(|proof| proof.verify(&manifest))
         .map_err(|reason| Failure::Proof { path: path.into(), reason })?;

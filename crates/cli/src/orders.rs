@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use patchswarm_runtime::{Controls, Error, Goal, Limits, files, on_stop_signal};
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, Ticket};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -26,6 +26,7 @@ enum Order {
     SetPlaying { playing: bool },
     SetUploadBudget { bytes: Option<u64> },
     FetchProof { culprit: PeerId },
+    SetTicket { ticket: String },
     GoOnUnconfirmed,
     Stop,
     Cancel,
@@ -119,6 +120,9 @@ fn obey(line: &[u8], controls: &Controls) -> Result<Value, String> {
         Order::SetPlaying { playing } => controls.set_playing(playing),
         Order::SetUploadBudget { bytes } => controls.set_upload_budget(bytes),
         Order::FetchProof { culprit } => controls.fetch_proof(culprit),
+        Order::SetTicket { ticket } => {
+            controls.set_ticket(ticket.parse::<Ticket>().map_err(|error| error.to_string())?);
+        }
         Order::GoOnUnconfirmed => controls.go_on_unconfirmed(),
         Order::Stop => controls.stop(),
         Order::Cancel => controls.cancel(),

@@ -175,6 +175,7 @@ impl Screen {
             }
             Report::Fetching { .. } => return None,
             Report::Amended { .. } => "the publisher has changed the origins or mirrors".into(),
+            Report::Superseded { .. } => "the channel now names another release".into(),
             // The error that follows says it all.
             Report::Withdrawn { .. } => return None,
             Report::BudgetSpent { sent_bytes } => {

@@ -71,14 +71,22 @@ pub(crate) struct AmendArgs {
     origins_down: bool,
 }
 
-pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
+pub(crate) fn withdraw(mut args: WithdrawArgs) -> Result<(), Failure> {
     log::install_for_warnings();
+    args.common.look_past_a_channel();
     let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open_at_any_cost()?;
     let change = Change::withdrawal(manifest.id(), &args.reason);
     let peers = args.common.peers(&manifest.terms().origins);
     let withdrawn = sign(&manifest, &publisher, change)?;
-    let exchange = args.common.announce((&manifest, &withdrawn), &publisher, peers)?;
+    let exchange = args.common.announce((&manifest, &withdrawn), &publisher, peers);
+    if manifest.index().is_some() {
+        print(
+            "to promote another release on each channel that lists this one, even after a rollback; \
+             until then, or until it expires, such a channel vouches for it",
+        );
+    }
+    let exchange = exchange?;
     let silent = Vec::from_iter(exchange.uninformed_origins().map(|it| it.address.as_str()));
     match silent.is_empty() {
         true => Ok(()),
@@ -90,8 +98,9 @@ pub(crate) fn withdraw(args: &WithdrawArgs) -> Result<(), Failure> {
     }
 }
 
-pub(crate) fn amend(args: &AmendArgs) -> Result<(), Failure> {
+pub(crate) fn amend(mut args: AmendArgs) -> Result<(), Failure> {
     log::install_for_warnings();
+    args.common.look_past_a_channel();
     let _turn = args.common.take_turn();
     let (manifest, publisher) = args.common.open()?;
     let mut earlier = Earlier::read(&args.common.publisher_key, &manifest);
@@ -195,6 +204,23 @@ impl AmendArgs {
 }
 
 impl StatementArgs {
+    /// A statement belongs beside the manifest that a channel names. Any failure is met again.
+    fn look_past_a_channel(&mut self) {
+        // A pipe can be read only once.
+        let is_a_file = self.publisher_key.is_file();
+        let key = is_a_file.then(|| files::read_key(&self.publisher_key).ok()).flatten();
+        if (is_url(&self.manifest) || self.manifest.is_file())
+            && let Ok(manifest) = load_manifest_as_published(&self.manifest, key.map(|it| it.id()))
+            && let Some(via) = manifest.via()
+        {
+            self.manifest.clone_from(&via.manifest_at[0]);
+            print(format_args!(
+                "release    {}",
+                without_password(&self.manifest.to_string_lossy())
+            ));
+        }
+    }
+
     /// Waits for any other command that uses this key's folder, since each builds on what the last
     /// one wrote. Without the lock it goes on: nothing may keep a patch from being withdrawn.
     fn take_turn(&self) -> Option<Lock> {

@@ -21,6 +21,8 @@ use crate::screen::{Screen, Voice, answer};
 /// Outlasts an origin's restart. A script that nobody watches must end, and can run the command again.
 const ASK_FOR: Duration = Duration::from_secs(90);
 
+const TICKET_LOOK_EVERY: Duration = Duration::from_millis(250);
+
 #[derive(Debug, Args)]
 pub(crate) struct UpdateArgs {
     #[command(flatten)]
@@ -69,7 +71,7 @@ pub(crate) struct UpdateArgs {
 
 #[derive(Debug, Args)]
 pub(crate) struct VerifyArgs {
-    /// The release's manifest: a file, an https:// URL or, with --publisher, an http:// URL
+    /// The release's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
     manifest: PathBuf,
     /// The game's folder
     #[arg(long, value_name = "DIR")]
@@ -121,6 +123,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
+    let mut ticket_file = args.peer.ticket.clone();
     while let Some(report) = updater.next_report() {
         let for_monitor = match &report {
             Report::Peer(report) => Some((**report).clone()),
@@ -131,10 +134,24 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         };
         monitor.iter().zip(&for_monitor).for_each(|(monitor, report)| monitor.observe(report));
         show(&mut screen, &report, &args.install);
+        if let Report::NeedsTicket { .. } = report
+            && let Some(path) = ticket_file.take()
+        {
+            watch_ticket(path, updater.controls().clone())?;
+        }
     }
     updater.wait().map_err(told)?;
     screen.show_end();
     Ok(())
+}
+
+/// Gives the update each ticket that is written to this file, until the process ends.
+fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtime::Error> {
+    let watch = move || loop {
+        runtime::files::read_ticket(&path).into_iter().for_each(|it| controls.set_ticket(it));
+        std::thread::sleep(TICKET_LOOK_EVERY);
+    };
+    std::thread::Builder::new().spawn::<_, ()>(watch).map(drop).map_err(runtime::Error::System)
 }
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
@@ -218,6 +235,9 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
         }
         Report::Left { path } => {
             format!("{path} may be left from an old version; delete it unless it is your own")
+        }
+        Report::NeedsTicket { release, peer } => {
+            format!("waiting for a ticket for the release {release} and the peer key {peer}")
         }
         Report::Saved { version, .. } => {
             screen.end_bar();

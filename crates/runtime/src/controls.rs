@@ -3,14 +3,14 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, Ticket};
 use tokio::sync::watch;
 
 use crate::{Goal, Limits, Manners};
 
 /// Steers a [`Peer`](crate::Peer) from any thread. No call waits, and after the end none matters.
 #[derive(Clone, Debug)]
-pub struct Controls(watch::Sender<Wishes>, WantedProofs);
+pub struct Controls(watch::Sender<Wishes>, WantedProofs, Arc<Mutex<Option<Ticket>>>);
 
 /// Culprits whose proofs have been asked for since the peer last looked.
 type WantedProofs = Arc<Mutex<Vec<PeerId>>>;
@@ -54,7 +54,7 @@ impl Controls {
             stop: false,
             discard: false,
         };
-        Self(watch::Sender::new(wishes), WantedProofs::default())
+        Self(watch::Sender::new(wishes), WantedProofs::default(), Arc::default())
     }
 
     /// Stops fetching and serving blocks. Links stay up, so that resuming is quick.
@@ -117,6 +117,16 @@ impl Controls {
         self.0.send_modify(|wishes| wishes.unconfirmed = true);
     }
 
+    /// Gives an update the ticket for the next release, when its channel has gone on to that.
+    pub fn set_ticket(&self, ticket: Ticket) {
+        *self.2.lock().unwrap_or_else(PoisonError::into_inner) = Some(ticket);
+    }
+
+    /// The last that was [set](Self::set_ticket).
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.2.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     /// Ends the peer. A later start resumes the download.
     pub fn stop(&self) {
         self.0.send_modify(|wishes| wishes.stop = true);
@@ -160,6 +170,7 @@ impl Controls {
     fn give(&self, mut ours: Wishes, other: &Self) {
         let culprits = std::mem::take(&mut *self.wanted_proofs());
         culprits.into_iter().for_each(|culprit| other.fetch_proof(culprit));
+        self.ticket().into_iter().for_each(|ticket| other.set_ticket(ticket));
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.
             ours.time_after = ours.time_after.max(theirs.time_after);

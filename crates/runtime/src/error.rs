@@ -4,7 +4,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use patchswarm_net::BindError;
-use patchswarm_trust::{ManifestError, ParseError, PeerId, StatementError, VerifyError};
+use patchswarm_trust::{
+    ChannelError, ManifestError, ParseError, PeerId, StatementError, VerifyError,
+};
 
 use crate::Code;
 
@@ -14,6 +16,8 @@ use crate::Code;
 pub enum Error {
     #[error("{path}: {reason}")]
     Manifest { path: PathBuf, reason: ManifestError },
+    #[error("{path}: {reason}")]
+    Channel { path: PathBuf, reason: ChannelError },
     #[error(
         "the manifest is signed by {signer}, not by the pinned publisher {pinned}; get it again \
          from the publisher"
@@ -185,7 +189,7 @@ impl Error {
             | Self::OutputTaken(_) => Code::Conflict,
             Self::StateInUse(_) | Self::OutputInUse(_) | Self::OutputHeld(_) => Code::InUse,
             Self::Network(_) | Self::Fetch { .. } => Code::Network,
-            Self::Statement { .. } | Self::NoAddress => Code::Manifest,
+            Self::Statement { .. } | Self::Channel { .. } | Self::NoAddress => Code::Manifest,
             Self::Stopped | Self::Cancelled | Self::CancelledButKept(_) => Code::Stopped,
             Self::Unconfirmed => Code::Unconfirmed,
             Self::Withdrawn(_) => Code::Withdrawn,

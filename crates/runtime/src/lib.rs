@@ -73,7 +73,8 @@ pub use driver::{ask_without_a_peer, exchange_statements};
 pub use error::Error;
 pub use host::Host;
 pub use location::{
-    Loaded, load_manifest, load_manifest_as_published, load_manifest_unless_stopped,
+    Loaded, LoadedChannel, file_name_of, load_channel, load_manifest, load_manifest_as_published,
+    load_manifest_unless_stopped,
 };
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{PARTIAL, Selected, cancel_download};
@@ -92,6 +93,11 @@ pub use statements::{
     Asker, read_statements, read_with_servers, servers_location, statement_location,
 };
 pub use totals::Totals;
+
+/// The system's Unix time, in milliseconds.
+pub fn unix_ms() -> u64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
 
 /// Saves a player about 5 MiB, by having its few threads allocate from one heap. This holds for
 /// the whole process, so it is the program's choice; call it before starting any thread.

@@ -1,15 +1,15 @@
-//! Reading a manifest from a file or from the web.
+//! Reading a manifest, or a channel and the manifests that it names, from a file or from the web.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Throttle, Wanted, without_password};
-use patchswarm_protocol::statements::{Meaning, Place, Reading};
-use patchswarm_trust::{Manifest, PeerId};
+use patchswarm_protocol::statements::{Meaning, Reading};
+use patchswarm_trust::{Channel, ChannelError, Listed, Manifest, PeerId, Via, WebUrl};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
-use crate::paths::as_url;
+use crate::paths::{as_url, is_url};
 use crate::statements::{FIRST_TRIES, damage_at, fetch, place_of, read_beside};
 use crate::{Controls, Error, Report, Tell, workers};
 
@@ -18,10 +18,10 @@ const LOOKUP_WAIT: Duration = Duration::from_secs(1);
 
 /// Eight tries span about 5 s, so a player that is offline soon hears so. A server that asks for
 /// more time gets up to a minute and a half.
-const MANIFEST: Wanted = Wanted {
+const MANIFEST_OR_CHANNEL: Wanted = Wanted {
     len_max: SMALL_FILE_MAX as usize,
-    begins_right: Manifest::looks_like_file,
-    is_whole: |bytes| Manifest::from_bytes(bytes).is_ok(),
+    begins_right: |bytes| Manifest::looks_like_file(bytes) || Channel::looks_like_file(bytes),
+    is_whole: |bytes| Manifest::from_bytes(bytes).is_ok() || Channel::from_bytes(bytes).is_ok(),
     is_last: |_| false,
     tries: 8,
     within: Duration::from_secs(90),
@@ -38,9 +38,21 @@ pub struct Loaded {
     pub found_at: Option<PathBuf>,
 }
 
+/// A channel, and where it came from. It may have expired.
+#[derive(Clone, Debug)]
+pub struct LoadedChannel {
+    /// Its name is that of its file.
+    pub channel: Channel,
+    /// The path or URL that was given.
+    pub location: PathBuf,
+    /// Where a redirect led from there.
+    pub found_at: Option<PathBuf>,
+}
+
 /// Reads and checks the manifest at a path or an `http://` or `https://` URL, blocking meanwhile.
 /// If the publisher's [statement](crate::statement_location) lies beside it, or beside the file to which
-/// it redirects or links, that is applied.
+/// it redirects or links, that is applied. A channel there gives its live release, which
+/// [remembers](Manifest::via) the channel.
 ///
 /// A manifest carries its own key, so whoever serves it could substitute another patch. Over plain
 /// HTTP that is anyone on the path, and so there the publisher must be `pinned`.
@@ -57,17 +69,25 @@ pub fn load_manifest_unless_stopped(
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
-    let Loaded { mut manifest, found_at } = load_alone(location, pinned, controls, tell)?;
+    with_statements(load_alone(location, pinned, controls, tell)?, location, controls, tell)
+}
+
+fn with_statements(
+    Loaded { mut manifest, found_at }: Loaded,
+    location: &Path,
+    controls: &Controls,
+    tell: Tell,
+) -> Result<Loaded, Error> {
+    let given = manifest.via().map_or_else(|| vec![location.into()], |via| via.manifest_at.clone());
     // A name such as `latest.manifest` often leads to the release's own folder.
-    for place in std::iter::once(location).chain(found_at.as_deref()).map(place_of) {
-        let answer = match &place {
-            Place::File(path) => read_beside(path)?,
-            Place::Site(url) | Place::Mirror(url) => {
-                on_the_web(url, controls, tell, async |client, throttle| {
-                    fetch(url, client, throttle, FIRST_TRIES).await
-                })?
-            }
+    for beside in given.iter().chain(&found_at) {
+        let answer = match as_url(beside) {
+            None => read_beside(beside)?,
+            Some(url) => on_the_web(url, controls, tell, async |client, throttle| {
+                fetch(url, client, throttle, FIRST_TRIES).await
+            })?,
         };
+        let place = place_of(beside);
         let Reading { statements, meaning } = answer.read(&manifest, &place, 0);
         if meaning.stops_a_start() {
             return Err(damage_at(&place));
@@ -81,9 +101,83 @@ pub fn load_manifest_unless_stopped(
     Ok(Loaded { manifest, found_at })
 }
 
-/// The manifest as it was published, whatever lies beside it. That is enough only to withdraw it.
-pub fn load_manifest_as_published(location: &Path, pinned: PeerId) -> Result<Manifest, Error> {
-    load_alone(location, Some(pinned), &Controls::default(), &drop).map(|it| it.manifest)
+/// The manifest as it was published, whatever lies beside it. That is not enough to fetch or serve it.
+pub fn load_manifest_as_published(
+    location: &Path,
+    pinned: impl Into<Option<PeerId>>,
+) -> Result<Manifest, Error> {
+    load_alone(location, pinned.into(), &Controls::default(), &drop).map(|it| it.manifest)
+}
+
+/// Reads and checks a channel as [`load_manifest`] would, and none of its releases.
+pub fn load_channel(
+    location: &Path,
+    pinned: Option<PeerId>,
+    controls: &Controls,
+) -> Result<LoadedChannel, Error> {
+    let (bytes, found_at) = read(location, pinned.is_some(), controls, &drop)?;
+    LoadedChannel::check(&bytes, location, found_at, pinned)
+}
+
+/// The last name in a path, or in a URL's path.
+pub fn file_name_of(location: &Path) -> String {
+    match as_url(location).map(WebUrl::parse) {
+        Some(url) => url.map(|url| url.file_name().into()).unwrap_or_default(),
+        None => location.file_name().unwrap_or_default().to_string_lossy().into(),
+    }
+}
+
+impl LoadedChannel {
+    fn check(
+        bytes: &[u8],
+        location: &Path,
+        found_at: Option<PathBuf>,
+        pinned: Option<PeerId>,
+    ) -> Result<Self, Error> {
+        let channel = Channel::from_bytes(bytes).map_err(|reason| refusal(location, reason))?;
+        if let Some(pinned) = pinned.filter(|&pinned| !channel.has_key(pinned)) {
+            return Err(Error::WrongPublisher { signer: channel.publisher(), pinned });
+        } else if channel.grant().name != file_name_of(location) {
+            return Err(refusal(location, ChannelError::Misplaced(channel.grant().name.clone())));
+        }
+        // A web server shows no link, and a place must mean the same with one as without.
+        Ok(Self { channel, location: location.into(), found_at: found_at.filter(|it| is_url(it)) })
+    }
+
+    /// The path or URL of one of its releases' manifests.
+    pub fn place_of(&self, Listed { place, .. }: &Listed) -> PathBuf {
+        let own = self.found_at.as_ref().unwrap_or(&self.location);
+        match as_url(own).map(WebUrl::parse) {
+            _ if is_url(place.as_ref()) => place.into(),
+            Some(Ok(url)) => url.beside(place).to_string().into(),
+            _ => own.with_file_name(PathBuf::from_iter(place.split('/'))),
+        }
+    }
+
+    /// That release's manifest, under the statements beside it.
+    pub fn load(&self, listed: &Listed, controls: &Controls) -> Result<Manifest, Error> {
+        let loaded = self.load_alone(listed, controls, &drop)?;
+        with_statements(loaded, &self.location, controls, &drop).map(|it| it.manifest)
+    }
+
+    fn load_alone(
+        &self,
+        listed: &Listed,
+        controls: &Controls,
+        tell: Tell,
+    ) -> Result<Loaded, Error> {
+        let place = self.place_of(listed);
+        // The channel has its hash, which is as good as a pin.
+        let (bytes, found_at) = read(&place, true, controls, tell)?;
+        let manifest = parse(&bytes, &place)?;
+        if manifest.id() != listed.patch {
+            return Err(refusal(&place, ChannelError::OtherRelease));
+        }
+        let manifest_at = std::iter::once(place).chain(found_at).collect();
+        let via =
+            Via { channel: self.channel.clone(), location: self.location.clone(), manifest_at };
+        Ok(Loaded { manifest: manifest.found_via(via), found_at: None })
+    }
 }
 
 fn load_alone(
@@ -92,14 +186,32 @@ fn load_alone(
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
-    let (manifest, found_at) = match as_url(location) {
-        Some(url) => fetch_manifest(url, pinned.is_some(), controls, tell)?,
-        None => (files::read_manifest(location)?, behind_link(location)?),
-    };
+    let (bytes, found_at) = read(location, pinned.is_some(), controls, tell)?;
+    let is_named_so = file_name_of(location).ends_with(Channel::SUFFIX);
+    if is_named_so && Manifest::looks_like_file(&bytes) {
+        // It has no serial and no expiry, so whoever could put one there could freeze players.
+        return Err(refusal(location, ChannelError::NotAChannel));
+    } else if is_named_so || Channel::looks_like_file(&bytes) {
+        let loaded = LoadedChannel::check(&bytes, location, found_at, pinned)?;
+        return loaded.load_alone(loaded.channel.live(), controls, tell);
+    }
+    let manifest = parse(&bytes, location)?;
     match pinned.filter(|&pinned| pinned != manifest.publisher()) {
         Some(pinned) => Err(Error::WrongPublisher { signer: manifest.publisher(), pinned }),
         None => Ok(Loaded { manifest, found_at }),
     }
+}
+
+fn parse(bytes: &[u8], location: &Path) -> Result<Manifest, Error> {
+    Manifest::from_bytes(bytes).map_err(|reason| Error::Manifest { path: shown(location), reason })
+}
+
+fn refusal(location: &Path, reason: ChannelError) -> Error {
+    Error::Channel { path: shown(location), reason }
+}
+
+fn shown(location: &Path) -> PathBuf {
+    as_url(location).map_or_else(|| location.into(), |url| without_password(url).into())
 }
 
 /// Where a link leads, or one on the way, which may be pointed elsewhere while we run. One to a
@@ -116,22 +228,23 @@ fn failure_at(url: &str) -> impl FnOnce(FetchError) -> Error {
     move |reason| Error::Fetch { url: without_password(url), reason }
 }
 
-/// Also returns the URL at which it lay, if that is another.
-fn fetch_manifest(
-    url: &str,
+/// Also returns the path or URL at which the file lay, if that is another.
+fn read(
+    location: &Path,
     is_pinned: bool,
     controls: &Controls,
     tell: Tell,
-) -> Result<(Manifest, Option<PathBuf>), Error> {
+) -> Result<(Vec<u8>, Option<PathBuf>), Error> {
+    let Some(url) = as_url(location) else {
+        return Ok((files::read_small(location)?, behind_link(location)?));
+    };
     if !is_pinned && url[..5].eq_ignore_ascii_case("http:") {
         return Err(Error::UnpinnedUrl(without_password(url)));
     }
     let file = on_the_web(url, controls, tell, async |client, throttle| {
-        client.get_fresh(url, &MANIFEST, throttle).await.map_err(failure_at(url))
+        client.get_fresh(url, &MANIFEST_OR_CHANNEL, throttle).await.map_err(failure_at(url))
     })?;
-    let manifest = Manifest::from_bytes(&file.bytes)
-        .map_err(|reason| Error::Manifest { path: without_password(url).into(), reason })?;
-    Ok((manifest, file.moved_to.map(PathBuf::from)))
+    Ok((file.bytes, file.moved_to.map(PathBuf::from)))
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.

@@ -175,11 +175,18 @@ impl Options {
 
     /// Where statements may lie, besides on the publisher's mirrors.
     pub(crate) fn places(&self) -> Vec<patchswarm_protocol::statements::Place> {
-        let manifests = self.location.iter().chain(&self.found_at).chain(&self.also_at);
+        let via = self.manifest.via();
+        let given = via.map_or(self.location.as_slice(), |via| &via.manifest_at);
+        let manifests = given.iter().chain(&self.found_at).chain(&self.also_at);
         // What an origin has kept may be the only sign of a withdrawal, even if it is damaged.
         let kept = (self.part.role() == Role::Origin)
             .then(|| self.state.join(self.manifest.id().to_string()));
-        statements::places(manifests.chain(&kept), &self.mirrors)
+        let mut places = statements::places(manifests.chain(&kept), &self.mirrors);
+        places.extend(via.map(|via| patchswarm_protocol::statements::Place::Channel {
+            location: via.location.clone(),
+            is_on_the_web: crate::is_url(&via.location),
+        }));
+        places
     }
 
     /// How the state folder or the output is reached.

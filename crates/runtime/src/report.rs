@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Census, Progress, Role, Time};
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Channel, PatchId, PeerId};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
@@ -50,6 +50,12 @@ pub enum Report {
     /// The publisher has withdrawn the patch. No block moves any more, and nothing is deleted. A
     /// player ends in [`Error::Withdrawn`](crate::Error::Withdrawn) once it has told its neighbours.
     Withdrawn { reason: String },
+    /// The channel now names this other release. An update that has not yet made the game ready goes on to it.
+    Superseded {
+        release: PatchId,
+        #[serde(skip)]
+        channel: Channel,
+    },
     /// An update has no yes, and so leaves the game as it is. It keeps asking, unless its owner chooses to
     /// [go on](crate::Controls::go_on_unconfirmed). This comes again if the reason changes.
     Unconfirmed { reason: Why, message: String },

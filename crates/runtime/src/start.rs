@@ -86,8 +86,8 @@ fn open(
     controls: &Controls,
 ) -> Result<Option<Opened>, Error> {
     let manifest = &options.manifest;
-    if let Some(pinned) = options.publisher.filter(|&pinned| pinned != manifest.publisher()) {
-        return Err(Error::WrongPublisher { signer: manifest.publisher(), pinned });
+    if let Some(pinned) = options.publisher.filter(|&pinned| !manifest.is_from(pinned)) {
+        return Err(Error::WrongPublisher { signer: manifest.signer(), pinned });
     }
     if let Part::Player { output, .. } = &options.part
         && platform::is_reserved(output)

@@ -15,6 +15,14 @@ pub(crate) enum Kind {
     Statement,
 }
 
+/// The signed parts of a channel, which belong to no one patch.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ChannelPart {
+    Handover,
+    Grant,
+    Renewal,
+}
+
 /// The manifest's label, and so the first bytes of its file. It is followed by no patch id,
 /// because the id is this message's hash.
 pub(crate) const MANIFEST_LABEL: &[u8] = b"patchswarm manifest\n";
@@ -53,6 +61,15 @@ impl Message {
 
     pub(crate) fn studio_ticket(admission: PeerId) -> Self {
         Self([STUDIO_TICKET_LABEL, &admission.0].concat())
+    }
+
+    pub(crate) fn channel(part: ChannelPart, fields: &impl serde::Serialize) -> Self {
+        let label: &[u8] = match part {
+            ChannelPart::Handover => b"patchswarm handover\n",
+            ChannelPart::Grant => b"patchswarm channel grant\n",
+            ChannelPart::Renewal => b"patchswarm channel renewal\n",
+        };
+        Self(postcard::to_extend(fields, label.to_vec()).expect("a channel is plain data"))
     }
 
     /// Appends a field whose length the message's type fixes.

@@ -83,6 +83,15 @@ impl WebUrl {
         self.with_path(&format!("{folder}{}", own.replace('+', "%2B")))
     }
 
+    /// The same for a `path` from the folder that holds this file. It may begin with `../`.
+    pub fn beside(&self, path: &str) -> Self {
+        let folder = self.with_path(self.folder().rsplit_once('/').map_or("", |it| it.0));
+        match path.strip_prefix("../") {
+            Some(rest) => folder.beside(rest),
+            None => folder.inside(path),
+        }
+    }
+
     /// The file that lies beside this file or folder, and has its name and then `suffix`. A site's
     /// root has no name, and is called `patch`.
     pub fn with_suffix(&self, suffix: &str) -> Self {
@@ -149,6 +158,14 @@ mod tests {
             assert_eq!(file.to_string(), expected);
         }
         assert_eq!(url("http://cdn?t").inside("a").to_string(), "http://cdn/a?t");
+    }
+
+    #[test]
+    fn a_path_from_a_files_folder_may_lead_up_and_keeps_the_token() {
+        let channel = url("http://cdn/a/b/live.channel?t");
+        assert_eq!(channel.beside("1 0/m").to_string(), "http://cdn/a/b/1%200/m?t");
+        assert_eq!(channel.beside("../1/m").to_string(), "http://cdn/a/1/m?t");
+        assert_eq!(channel.beside("../../../m").to_string(), "http://cdn/m?t");
     }
 
     #[test]

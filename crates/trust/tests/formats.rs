@@ -226,3 +226,32 @@ fn statement_file() {
         assert_eq!(Statement::to_file([&statement]), file);
     }
 }
+
+#[test]
+fn channel_file() {
+    use patchswarm_trust::{Channel, ChannelGrant, Lineage, Listed};
+
+    let (first, key, patch) =
+        (Identity::from_bytes(&UPLOADER_SEED), identity().id(), manifest().id());
+    let handover = [b"patchswarm handover\n\x01g", &key.0[..]].concat();
+    let handed = SigningKey::from_bytes(&UPLOADER_SEED).sign(&handover).to_bytes();
+    let keys = [&first.id().0[..], &[1], &key.0, &handed].concat();
+    let grant = [b"\x01g\x01c\x05\x06\x01", &patch.0[..], b"\x01m\x01", &[3; 32], &[20]].concat();
+    let granted = [b"patchswarm channel grant\n", &keys[..], &grant].concat();
+    let renewed =
+        sign(&[b"patchswarm channel renewal\n", blake3::hash(&granted).as_bytes(), &[30]]);
+    let file = [b"patchswarm channel 1\n", &keys[..], &grant, &sign(&[&granted]), &[30], &renewed];
+
+    let mut lineage = Lineage::new(first.id());
+    lineage.hand_over("g", &first, key);
+    let grant = ChannelGrant {
+        product: "g".into(),
+        name: "c".into(),
+        serial: 5,
+        highest_number: 6,
+        releases: vec![Listed { patch, place: "m".into(), is_served: true }],
+        renewer: patchswarm_trust::PeerId([3; 32]),
+        valid_ms: 20,
+    };
+    assert_eq!(Channel::sign(lineage, grant, &identity(), 10).unwrap().to_bytes(), file.concat());
+}

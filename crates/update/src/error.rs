@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Code;
 use patchswarm_runtime::Error::{File, HeldOpen};
-use patchswarm_trust::{ManifestError, PeerId};
+use patchswarm_trust::{Channel, ManifestError, PeerId};
 
 use crate::format::{DELTAS_MAX, FormatError};
 use crate::{Mistake, platform};
@@ -77,6 +77,23 @@ pub enum Error {
          you mean to go back"
     )]
     Older { installed: String, offered: String },
+    #[error(
+        "this channel has the serial {offered}, and is older than the one that this install has seen, \
+         {seen}; a cache may be behind, so try again later"
+    )]
+    OlderChannel { seen: u64, offered: u64 },
+    #[error(
+        "the channel has expired, so it may no longer name the right release; the game is unchanged; \
+         check this computer's clock, and try again once the publisher has renewed the channel"
+    )]
+    ChannelExpired,
+    #[error(
+        "this rests on the publisher's key {old}, which has been handed over to {new}; use a channel \
+         that the new key has signed"
+    )]
+    RetiredKey { old: PeerId, new: PeerId },
+    #[error("the channel has gone on to another release; update again")]
+    Superseded(Channel),
 
     #[error("another patchswarm is updating {0}; wait for it, or stop it")]
     InstallInUse(PathBuf),
@@ -162,7 +179,10 @@ impl Error {
             | Self::OtherProduct { .. }
             | Self::OtherGame { .. }
             | Self::EmptyRelease { .. }
+            | Self::OlderChannel { .. }
+            | Self::RetiredKey { .. }
             | Self::Older { .. } => Code::Manifest,
+            Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
             Self::InTheWay(_)
             | Self::BehindLink { .. }
             | Self::NewerInstall(_)

@@ -47,6 +47,7 @@ mod mistake;
 mod platform;
 mod release;
 mod swarm;
+mod switching;
 mod updater;
 
 pub use error::Error;

@@ -54,10 +54,14 @@ fn load(
     let loaded =
         runtime::load_manifest_unless_stopped(location, pinned.or(recorded), controls, tell);
     // A captive portal answers with a web page.
-    if let Err(error @ (Failed::Fetch { .. } | Failed::Manifest { .. } | Failed::Statement { .. })) =
-        &loaded
+    if let Err(
+        error @ (Failed::Fetch { .. }
+        | Failed::Manifest { .. }
+        | Failed::Channel { .. }
+        | Failed::Statement { .. }),
+    ) = &loaded
         && let Some(kept) = kept_manifest(install, location)?
-        && pinned.or(recorded).is_none_or(|key| key == kept.manifest.publisher())
+        && pinned.or(recorded).is_none_or(|key| kept.manifest.is_from(key))
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
         return Ok(kept);

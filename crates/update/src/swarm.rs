@@ -3,13 +3,15 @@
 use std::io;
 use std::num::NonZero;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use patchswarm_runtime::{self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected};
+use patchswarm_runtime::{
+    self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected, UnconfirmedReason,
+};
+use patchswarm_trust::Channel;
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::{Error, Report};
@@ -26,8 +28,32 @@ pub(crate) struct Swarm {
     received: Vec<Arc<Mutex<(u64, u64)>>>,
     /// Each is told once, whichever peer gives it.
     mirror_reasons: Arc<Mutex<Vec<runtime::MirrorReason>>>,
-    /// Whether the owner has been told that the open question has no yes.
-    is_unconfirmed: Arc<AtomicBool>,
+    heard: Heard,
+}
+
+/// What the update's peers and its own questions have reported.
+#[derive(Clone, Default)]
+struct Heard {
+    /// Why the open question has no yes, once the owner has been told so.
+    unconfirmed: Arc<Mutex<Option<UnconfirmedReason>>>,
+    /// The channel that names another release.
+    superseded: Arc<OnceLock<Channel>>,
+}
+
+impl Heard {
+    fn note(&self, report: &runtime::Report) {
+        match report {
+            runtime::Report::Unconfirmed { reason, .. } => *self.unconfirmed() = Some(*reason),
+            runtime::Report::Superseded { channel, .. } => {
+                self.superseded.get_or_init(|| channel.clone());
+            }
+            _ => {}
+        }
+    }
+
+    fn unconfirmed(&self) -> MutexGuard<'_, Option<UnconfirmedReason>> {
+        self.unconfirmed.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 struct Running {
@@ -41,18 +67,9 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        let (received, mirror_reasons, is_unconfirmed) = Default::default();
+        let (received, mirror_reasons, heard) = Default::default();
         let ask_for = Duration::MAX;
-        Self {
-            options,
-            lingers,
-            ask_for,
-            pace,
-            running: None,
-            received,
-            mirror_reasons,
-            is_unconfirmed,
-        }
+        Self { options, lingers, ask_for, pace, running: None, received, mirror_reasons, heard }
     }
 
     pub(crate) fn received(&self) -> (u64, u64) {
@@ -63,6 +80,11 @@ impl Swarm {
 
     pub(crate) fn is_running(&self) -> bool {
         self.running.as_ref().is_some_and(|running| !running.thread.is_finished())
+    }
+
+    /// Fails once the channel is known to name another release.
+    pub(crate) fn ensure_live(&self) -> Result<(), Error> {
+        self.heard.superseded.get().map_or(Ok(()), |it| Err(Error::Superseded(it.clone())))
     }
 
     /// Stops the peer, and says why if it had failed.
@@ -106,7 +128,7 @@ impl Supply for Swarm {
         let (controls, pace) = (peer.controls().clone(), self.pace.clone());
         let ((ours, reports), received) = (mpsc::channel(), Arc::new(Mutex::default()));
         self.received.push(received.clone());
-        let (reasons, is_unconfirmed) = (self.mirror_reasons.clone(), self.is_unconfirmed.clone());
+        let (reasons, heard) = (self.mirror_reasons.clone(), self.heard.clone());
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
             let owner = &pace.controls;
@@ -125,9 +147,7 @@ impl Supply for Swarm {
                     if let Some(bytes) = bytes_in(&report) {
                         *received.lock().unwrap_or_else(PoisonError::into_inner) = bytes;
                     }
-                    if let runtime::Report::Unconfirmed { .. } = report {
-                        is_unconfirmed.store(true, Ordering::SeqCst);
-                    }
+                    heard.note(&report);
                     match report {
                         runtime::Report::Decoded { .. } | runtime::Report::Saved { .. } => {
                             ours.send(report).ok();
@@ -149,6 +169,7 @@ impl Supply for Swarm {
     }
 
     fn news(&mut self, is_idle: bool) -> Result<News, Error> {
+        self.ensure_live()?;
         let (mut news, mut wait) = (News::default(), if is_idle { POLL } else { Duration::ZERO });
         while let Some(running) = self.running.as_ref().filter(|_| !news.is_saved) {
             match running.reports.recv_timeout(std::mem::take(&mut wait)) {
@@ -176,19 +197,23 @@ impl Supply for Swarm {
     /// The peer asks if it is running, so that there is one socket, and neighbours carry the answer.
     fn clearance(&mut self) -> Result<Cleared, Error> {
         let (since, controls) = (Instant::now(), &self.pace.controls);
-        self.is_unconfirmed.store(false, Ordering::SeqCst);
+        let (heard, id) = (&self.heard, self.options.manifest.id());
+        *heard.unconfirmed() = None;
+        // A half updated game's kept manifest may be behind the channel from the start.
+        if let Some(later) = self.options.manifest.channel().filter(|it| it.live().patch != id) {
+            heard.superseded.get_or_init(|| later.clone());
+        }
         let give_up = || {
-            let is_late =
-                self.is_unconfirmed.load(Ordering::SeqCst) && since.elapsed() >= self.ask_for;
-            is_late || controls.is_stopped()
+            let is_late = heard.unconfirmed().is_some() && since.elapsed() >= self.ask_for;
+            is_late || controls.is_stopped() || heard.superseded.get().is_some()
         };
         let peer = self.running.as_ref().map(|it| &it.asker);
         let mut cleared =
             peer.and_then(|it| it.ask(Act::Commit, &|| give_up() || !self.is_running()));
         if cleared.is_none() && !give_up() && self.withdrawal()?.is_none() {
-            let (is_unconfirmed, tell) = (&self.is_unconfirmed, &self.pace.tell);
+            let tell = &self.pace.tell;
             let tell = |report| {
-                is_unconfirmed.store(true, Ordering::SeqCst);
+                heard.note(&report);
                 tell(Report::Peer(Box::new(report)));
             };
             let manifest;
@@ -200,10 +225,13 @@ impl Supply for Swarm {
             runtime::remember_withdrawal(self.options.place(&self.options.state), &manifest);
             self.options.manifest = manifest;
         }
+        self.ensure_live()?;
+        let has_expired = *heard.unconfirmed() == Some(UnconfirmedReason::Expired);
         match (self.withdrawal()?, cleared) {
             (Some(reason), _) => Err(runtime::Error::Withdrawn(reason).into()),
             (None, Some(cleared)) => Ok(cleared),
             (None, None) if self.pace.controls.is_stopped() => Err(Error::Stopped),
+            (None, None) if has_expired => Err(Error::ChannelExpired),
             (None, None) => Err(runtime::Error::Unconfirmed.into()),
         }
     }

@@ -11,9 +11,12 @@ use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
-use crate::install::{Disk, Download, Job, POLL, Pace, Supply, WebPlace, Wishes, kept_manifest};
+use crate::install::{
+    Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
+    kept_manifest,
+};
 use crate::swarm::Swarm;
-use crate::{Error, Release, Report};
+use crate::{Error, Release, Report, switching};
 
 /// An update never waits for its owner, so beyond this many reports are lost. Progress is left out
 /// much sooner. The save is always told, and so is each file that is set aside: there are only so many.
@@ -96,7 +99,7 @@ impl Updater {
         let (tell, reports) = report_queue();
         let pace = Pace::new(controls.clone(), Arc::new(tell));
         let thread =
-            thread::Builder::new().name("update".into()).spawn(move || run(&options, &pace));
+            thread::Builder::new().name("update".into()).spawn(move || run(options, &pace));
         Ok(Self { controls, reports, thread: Some(thread.map_err(runtime::Error::System)?) })
     }
 
@@ -153,11 +156,50 @@ fn backlog_max(report: &Report) -> usize {
     }
 }
 
-/// A URL may have gone back to an older release, which is refused, while the game is half updated to
-/// the one that it gave before. That one must then be finished, as if the URL gave nothing.
-fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
-    let updated = update(options, pace);
-    if let (Err(error @ Error::Older { .. }), Some(location)) = (&updated, &options.peer.location)
+/// Updates to one release after another, for as long as the channel goes on before the game is ready.
+fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
+    loop {
+        // What was heard of one release does not hold for the next.
+        let pace = &Pace::new(pace.controls.clone(), pace.tell.clone());
+        let (error, manifest) = match update_or_finish(&options, pace) {
+            Ok(served) => return served,
+            Err(error) => (error, &options.peer.manifest),
+        };
+        let next = match (&error, manifest.via()) {
+            (Error::Superseded(seen), Some(via)) => {
+                switching::await_release(via, seen, options.ask_for, pace)
+            }
+            _ if error.code() == runtime::Code::Withdrawn => {
+                switching::successor(manifest, pace).ok_or(error)
+            }
+            _ => return Err(error),
+        };
+        match next.and_then(|it| switching::options_for(it, &options.peer, options.ask_for, pace)) {
+            Err(Error::Stopped) if pace.controls.is_cancelled() => {
+                return cancel(&options.install).and(Err(Error::Stopped));
+            }
+            peer => options.peer = peer?,
+        }
+    }
+}
+
+/// How the serving has ended that follows an update's success.
+type Served = Result<(), Error>;
+
+/// A URL may give what is refused, such as an older release, while the game is half updated to the one
+/// that it gave before. That one must then be finished, as if the URL gave nothing.
+fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
+    let updated = remember_pin(&options.install, options.peer.publisher)
+        .and_then(|()| ensure_unexpired(&options.peer.manifest))
+        .and_then(|()| update(options, pace));
+    if let (Err(error), Some(location)) = (&updated, &options.peer.location)
+        && matches!(
+            error,
+            Error::Older { .. }
+                | Error::OlderChannel { .. }
+                | Error::ChannelExpired
+                | Error::RetiredKey { .. }
+        )
         && let Some(runtime::Loaded { manifest, found_at }) =
             kept_manifest(&options.install, location)?
     {
@@ -168,11 +210,10 @@ fn run(options: &Options, pace: &Pace) -> Result<(), Error> {
     updated
 }
 
-fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
+fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let Options { install, linger, allow_older, replace, disk_max, peer, .. } = options;
-    remember_pin(install, peer.publisher)?;
-    let signer = peer.manifest.publisher();
-    if let Some(pinned) = peer.publisher.filter(|&pinned| pinned != signer) {
+    let signer = peer.manifest.signer();
+    if let Some(pinned) = peer.publisher.filter(|&pinned| !peer.manifest.is_from(pinned)) {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
     }
     let release = Release::new(peer.manifest.clone())?;
@@ -180,6 +221,7 @@ fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     let peer = kept_within(&disk, install, peer);
     runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
+    Seen::read(&disk)?.check(&peer.manifest, peer.location.as_deref(), is_pinned)?;
     let fetched_from = WebPlace::of(&peer);
     let wishes =
         Wishes { is_pinned, allow_older: *allow_older, replace: *replace, disk_max, fetched_from };
@@ -188,6 +230,8 @@ fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     swarm.ask_for = options.ask_for;
 
     let updated = job.run(&wishes, &mut swarm).map_err(Error::told_as_in_use);
+    // A game that was half updated has been finished without a question.
+    let updated = updated.and_then(|()| swarm.ensure_live());
     let mut served = Ok(());
     if updated.is_ok() {
         let (version, (swarm_bytes, mirror_bytes)) =
@@ -205,8 +249,11 @@ fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
     {
         return Err(Error::CancelledMidway);
     }
+    if let Err(Error::Superseded(later)) = &updated {
+        Seen::note(&disk, later)?;
+    }
     updated?;
-    match served.and(ended) {
+    Ok(match served.and(ended) {
         // The peer was there only to ask, and this came too late to keep the release out.
         Err(error) if error.code() == runtime::Code::Withdrawn && linger.is_zero() => Ok(()),
         Err(error) if error.code() != runtime::Code::Withdrawn => {
@@ -214,7 +261,7 @@ fn update(options: &Options, pace: &Pace) -> Result<(), Error> {
             Ok(())
         }
         ended => ended,
-    }
+    })
 }
 
 /// The download is a file of its own, so the game can run meanwhile.

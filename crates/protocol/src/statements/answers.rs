@@ -7,7 +7,8 @@
 //! | one that speaks for nobody | that origin's say, and no yes | | |
 //! | a current statement that has not expired | nothing: anyone can replay it | yes | yes where it was written, since a copy is never replaced |
 //! | no such file, or only a list of servers | | yes for a patch that has no current statement | nothing |
-//! | either of those, from a cache that says it is old | | nothing | |
+//! | a channel that names the patch, and has not expired | | yes | yes |
+//! | any of those, from a cache that says it is old | | nothing | |
 //! | another patch's statement | the link is cut | nothing | nothing |
 //! | a refusal, or a site's page for any missing file | | nothing, and it is asked again | |
 //! | a file that is empty, cut or garbled | | damaged | damaged |
@@ -26,6 +27,13 @@ pub enum Place {
     Site(String),
     /// The patch's URL on a mirror.
     Mirror(String),
+    /// The channel by which the manifest came. That file itself is read, and none beside it.
+    Channel {
+        /// Its path or URL.
+        location: PathBuf,
+        /// Which of the two.
+        is_on_the_web: bool,
+    },
 }
 
 /// What a driver finds at a [`Place`], as it is.
@@ -90,6 +98,9 @@ impl Answer {
         };
         let only = |meaning| Reading { statements: Vec::new(), meaning };
         let (bytes, servers, path) = match self {
+            Self::File { .. } | Self::Absent if matches!(place, Place::Channel { .. }) => {
+                return only(super::channel::meaning(manifest, self, wall_ms));
+            }
             Self::File { bytes, servers, path } => (bytes, servers, path),
             Self::Absent => return only(without_a_current),
             Self::Refused => return only(Meaning::Refused),

@@ -104,6 +104,8 @@ pub(super) struct Says {
     by_origin: BTreeMap<PeerId, Time>,
     yes: Option<Time>,
     unsure: Option<Time>,
+    /// The Unix time in the last stamp, and when that came.
+    clock: Option<(u64, Time)>,
     /// The first and the last failure of our dials to each, since it last answered.
     failing: BTreeMap<PeerId, (Time, Time)>,
 }
@@ -113,6 +115,7 @@ impl Says {
         if drawn_at < cx.awake_since {
             return;
         }
+        self.clock = Some((stamp.earliest_ms, cx.now));
         let (origins, is_yes) = read_stamp(stamp);
         let latest = if is_yes { &mut self.yes } else { &mut self.unsure };
         *latest = Some(drawn_at).max(*latest);
@@ -140,6 +143,12 @@ impl Says {
 
     pub(super) fn last_stamp(&self) -> Option<Time> {
         self.yes.max(self.unsure)
+    }
+
+    /// Our own clock or an origin's, whichever is later. So a clock that is behind keeps no channel alive.
+    fn latest_wall_ms(&self, cx: &Shared) -> u64 {
+        let by_now = |(ms, at): (u64, Time)| ms.saturating_add((cx.now - at).as_millis() as u64);
+        self.clock.map_or(0, by_now).max(cx.wall_ms)
     }
 
     /// Whether the node's own dials have just given this origin its time, so that it needs no more.
@@ -285,7 +294,9 @@ impl Statements {
         let has_moved = cx.other_origins().any(|it| former_place(&cx.manifest, it).is_some());
         let doubts = !has_yes || (has_moved && age >= DIAL_TIME);
         let everywhere = is_catching_up || (doubts && is_late);
-        self.places.hear_out(cx, hearing.began_at, everywhere) && have_called
+        let has_channel = !matches!(hearing.purpose, Purpose::Act(Act::Commit))
+            || self.places.hear_the_channel(cx, hearing.began_at);
+        self.places.hear_out(cx, hearing.began_at, everywhere) && have_called && has_channel
     }
 
     /// A node's neighbours carry its usual seal. Ours goes straight to the origins, or to everyone
@@ -341,7 +352,10 @@ impl Statements {
         let has_answered = |(place, meaning): &(Place, Meaning)| {
             !matches!(place, Place::File(_)) && *meaning != Meaning::Silence
         };
+        let forbidden = self.cx.channel_forbids(self.says.latest_wall_ms(&self.cx));
+        let needs_yes = act == Act::Commit && (forbidden.is_some() || !self.goes_on_unconfirmed);
         let lacks_yes = match () {
+            () if forbidden.is_some() => forbidden,
             () if self.says.yes >= Some(hearing.since) => None,
             () if self.says.unsure >= Some(hearing.since) => Some(Why::OriginUnsure),
             () if damaged.is_some() => Some(Why::Damaged),
@@ -352,7 +366,7 @@ impl Statements {
         };
         let (is_alone, cx) = (self.is_alone(), &mut self.cx);
         match (lacks_yes, damaged) {
-            (Some(why), _) if act == Act::Commit && !self.goes_on_unconfirmed => {
+            (Some(why), _) if needs_yes => {
                 hearing.again_at.get_or_insert(cx.now + hearing.pause);
                 if cx.now - hearing.asked_at >= UNTOLD_MAX && hearing.told.replace(why) != Some(why)
                 {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use patchswarm_trust::{Manifest, Origin, PeerId, Statement};
+use patchswarm_trust::{Channel, Manifest, Origin, PeerId, Statement};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Cleared, Place};
@@ -51,6 +51,8 @@ pub enum Order {
     Changed(Manifest),
     /// Tell the user. The withdrawal is kept by now, unless the disk has failed. It ends a caller's question.
     Withdrawn,
+    /// The channel now names another release. Tell the user.
+    Superseded(Channel),
     /// A player has passed the withdrawal on, and ends.
     Leave,
     /// The act may be done now.
@@ -77,6 +79,10 @@ pub enum Why {
     Damaged,
     /// An origin answers, but is still catching up or cannot read its own statement.
     OriginUnsure,
+    /// The channel has expired, so nobody's yes counts.
+    Expired,
+    /// The channel names another release.
+    Superseded,
 }
 
 /// What came of telling some peers.

@@ -8,6 +8,7 @@
 //! | `answers` | the table of what each answer means, from each source |
 //! | `hearing` | one question: whose say it waits for, and how it ends |
 //! | `calls`, `places` | when peers are dialled for it, and when files and URLs are read |
+//! | `channel` | what a channel's expiry and its later grants forbid |
 //! | `links` | statements and receipts on the open links |
 //! | `withdrawn` | all that a node still does once it holds a withdrawal |
 //!
@@ -15,6 +16,7 @@
 
 mod answers;
 mod calls;
+mod channel;
 mod hearing;
 mod io;
 mod links;
@@ -204,7 +206,8 @@ impl Statements {
     /// For an origin's next [stamp](Stamp::speaks_for). It speaks for those that it is linked to,
     /// since they would have told it. So one stamp is every origin's say while all is well.
     pub(crate) fn speaks_for(&self) -> u16 {
-        if self.hearing.is_some() || self.places.has_trouble(&self.cx) {
+        if self.hearing.is_some() || self.places.has_trouble(&self.cx) || !self.cx.channel_vouches()
+        {
             return 0;
         }
         let origins = self.links.live_origins(&self.cx).chain(self.cx.peer.map(|(_, id)| id));
@@ -245,6 +248,9 @@ impl Statements {
             Heard::GoOnUnconfirmed => self.goes_on_unconfirmed = true,
             Heard::Answer(place, answer) => {
                 let is_asked = self.hearing.is_some();
+                if let Place::Channel { .. } = place {
+                    self.cx.follow_channel(&answer);
+                }
                 for statement in self.places.answered(&mut self.cx, &place, &answer, is_asked) {
                     self.adopt(&statement).ok();
                 }

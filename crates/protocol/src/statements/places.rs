@@ -18,6 +18,10 @@ const FIRST_STAMP_MAX: Duration = Duration::from_secs(1);
 /// An origin reads the mirrors once in so many key intervals. They only back up the other origins.
 const ORIGINS_ROUND: u32 = 4;
 
+/// Seeders and players read a channel on the web once in so many key intervals: 250,000 of them then
+/// send about 8,000 requests a second. A commit reads it anyway.
+const CHANNELS_ROUND: u32 = 6;
+
 pub(super) struct Places {
     /// The manifest's own places and the user's mirrors, which no statement replaces.
     given: Vec<Place>,
@@ -104,10 +108,14 @@ impl Places {
             let every = match (&place, role) {
                 (Place::File(_), _) | (Place::Site(_), Role::Origin) => cx.interval(),
                 (Place::Mirror(_), Role::Origin) => cx.interval() * ORIGINS_ROUND,
+                (Place::Channel { is_on_the_web: false, .. }, _)
+                | (Place::Channel { .. }, Role::Origin) => cx.interval(),
+                (Place::Channel { .. }, _) => cx.interval() * CHANNELS_ROUND,
                 _ if is_cut_off => cx.interval() * 3 / 4,
                 _ => continue,
             };
-            let first = matches!(place, Place::File(_)).then_some(self.started_at);
+            let first =
+                matches!(place, Place::File(_) | Place::Channel { .. }).then_some(self.started_at);
             let spot = self.spots.entry(place.clone()).or_default();
             // An origin says yes meanwhile, so it must soon hear a place that was down when it started.
             let eager = (RETRY_PAUSE + (cx.now - self.started_at) / 16).min(every);
@@ -129,15 +137,18 @@ impl Places {
             let is_file = matches!(place, Place::File(_));
             let spot = self.spots.entry(place.clone()).or_default();
             let is_needed = everywhere || is_file || (spot.is_used && spot.last.is_none());
-            if is_needed && !spot.has_had_its_say(since, is_file) {
-                have_all = false;
-                let is_due = |it: &Last| it.asked_at < since || cx.now - it.came_at >= RETRY_PAUSE;
-                if spot.last.as_ref().is_none_or(is_due) {
-                    spot.ask(cx, &place);
-                }
-            }
+            have_all &= !is_needed || spot.hear_out(cx, &place, since);
         }
         have_all
+    }
+
+    /// The same for the channel alone, which may have gone on to another release.
+    pub(super) fn hear_the_channel(&mut self, cx: &mut Shared, since: Time) -> bool {
+        let channel = self.given.iter().find(|it| matches!(it, Place::Channel { .. }));
+        channel.is_none_or(|place| {
+            let spot = self.spots.entry(place.clone()).or_default();
+            spot.hear_out(cx, place, since)
+        })
     }
 
     /// What each has said since then. A removed mirror is left out: it is no longer kept up, and may
@@ -161,7 +172,7 @@ impl Places {
                     && !spot.was_clear
                     && self.present(cx).contains(place)
             }
-            (_, None) => false,
+            (Place::Channel { .. }, _) | (_, None) => false,
         })
     }
 
@@ -178,6 +189,16 @@ impl Spot {
             self.asked_at = Some(cx.now);
             cx.order(Order::Fetch(place.clone()));
         }
+    }
+
+    /// Says whether it has had its say, and otherwise asks when that is due.
+    fn hear_out(&mut self, cx: &mut Shared, place: &Place, since: Time) -> bool {
+        let has_spoken = self.has_had_its_say(since, matches!(place, Place::File(_)));
+        let is_due = |it: &Last| it.asked_at < since || cx.now - it.came_at >= RETRY_PAUSE;
+        if !has_spoken && self.last.as_ref().is_none_or(is_due) {
+            self.ask(cx, place);
+        }
+        has_spoken
     }
 
     fn has_had_its_say(&self, since: Time, is_file: bool) -> bool {

@@ -15,7 +15,7 @@ use super::turns::Turns;
 use crate::clock::Clock;
 use crate::report::Tell;
 use crate::state::{amended_manifest, remembered_contacts};
-use crate::statements::{Lookups, damage_at, unconfirmed};
+use crate::statements::{Lookups, damage_at, superseded, unconfirmed};
 use crate::{Controls, Error, Options, host};
 
 /// Calls these origins or other peers, gives each the manifest's statement, and takes theirs. They
@@ -140,6 +140,7 @@ impl Turns for Caller<'_> {
                     self.lookups.look_up(origin, self.links.local_addr());
                 }
                 Output::Statements(Order::Unconfirmed(why)) => tell(unconfirmed(why)),
+                Output::Statements(Order::Superseded(channel)) => tell(superseded(channel)),
                 Output::Statements(Order::Changed(_)) => {}
                 Output::Statements(last) => self.last = Some(last),
                 _ => {}

@@ -7,7 +7,7 @@ use patchswarm_protocol::statements::{Cleared, Heard, Order, Place};
 use patchswarm_trust::{Change, Manifest};
 
 use super::Driver;
-use crate::statements::{Question, damage_at, unconfirmed};
+use crate::statements::{Question, damage_at, superseded, unconfirmed};
 use crate::{Error, Report};
 
 /// How far the driver has come with the machine's statements.
@@ -55,6 +55,7 @@ impl Driver {
                 }
             }
             Order::Unconfirmed(why) => self.news.push(unconfirmed(why)),
+            Order::Superseded(channel) => self.news.push(superseded(channel)),
             Order::Halt(place) => return Err(damage_at(&place)),
             Order::Exchanged(_) => {}
         }

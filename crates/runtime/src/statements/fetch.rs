@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use patchswarm_mirror::{Client, FetchError, Miss, Throttle, Wanted, without_password};
 use patchswarm_protocol::statements::{Answer, Place};
-use patchswarm_trust::{Statement, StatementError, WebUrl};
+use patchswarm_trust::{Channel, Statement, StatementError, WebUrl};
 use tokio::time::timeout;
 
 use crate::Error;
@@ -108,10 +108,31 @@ pub(crate) async fn fetch(
     Ok(with_its_age(Answer::File { bytes, servers, path: None }))
 }
 
+/// The channel at this URL, unchecked.
+pub(crate) async fn fetch_channel(url: &str, client: &Client) -> Answer {
+    let wanted = Wanted {
+        len_max: Channel::LEN_MAX,
+        begins_right: Channel::looks_like_file,
+        is_whole: |bytes| Channel::from_bytes(bytes).is_ok(),
+        is_last: |_| false,
+        tries: 1,
+        within: Duration::from_secs(90),
+    };
+    match client.get_fresh(url, &wanted, &Throttle::default()).await {
+        Ok(file) => {
+            let answer = Answer::File { bytes: file.bytes, servers: Vec::new(), path: None };
+            if file.is_old { Answer::Cached(Box::new(answer)) } else { answer }
+        }
+        Err(error) if error.miss() == Miss::NoAnswer => Answer::Silent,
+        Err(_) => Answer::Refused,
+    }
+}
+
 /// The error for a damaged file at this place.
 pub(crate) fn damage_at(place: &Place) -> Error {
     let path = match place {
         Place::File(path) => statement_location(path),
+        Place::Channel { location, .. } => without_password(&location.to_string_lossy()).into(),
         Place::Site(url) | Place::Mirror(url) => statement_location(without_password(url).as_ref()),
     };
     Error::Statement { path, reason: StatementError::Malformed }
@@ -126,7 +147,7 @@ fn with_suffix(location: &Path, suffix: &str) -> PathBuf {
     }
 }
 
-fn read(path: &Path) -> Result<Answer, Error> {
+pub(crate) fn read(path: &Path) -> Result<Answer, Error> {
     let Some(found) = files::if_present(path.metadata()).to("read", path)? else {
         return Ok(Answer::Absent);
     };

@@ -13,7 +13,7 @@ use tokio::net::lookup_host;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::{damage_at, fetch, read_beside};
+use super::{damage_at, fetch, fetch_channel, read, read_beside};
 use crate::workers::joined;
 
 /// How long a server, a share that hangs or a name server can hold up a question. The last may lose
@@ -43,6 +43,12 @@ impl Lookups {
                 match place.clone() {
                     Place::File(path) => {
                         joined(spawn_blocking(move || read_beside(&path)).await).ok()
+                    }
+                    Place::Channel { location, is_on_the_web: false } => {
+                        joined(spawn_blocking(move || read(&location)).await).ok()
+                    }
+                    Place::Channel { location, .. } => {
+                        Some(fetch_channel(location.to_str()?, client.get().await.ok()?).await)
                     }
                     Place::Site(url) | Place::Mirror(url) => {
                         fetch(&url, client.get().await.ok()?, &Throttle::default(), 1).await.ok()

@@ -8,10 +8,11 @@ mod lookups;
 use std::path::{Path, PathBuf};
 
 use patchswarm_protocol::statements::{Place, Why};
+use patchswarm_trust::Channel;
 
 pub use asker::Asker;
 pub(crate) use asker::Question;
-pub(crate) use fetch::{FIRST_TRIES, damage_at, fetch, read_beside};
+pub(crate) use fetch::{FIRST_TRIES, damage_at, fetch, fetch_channel, read, read_beside};
 pub use fetch::{read_statements, read_with_servers, servers_location, statement_location};
 pub(crate) use lookups::Lookups;
 
@@ -31,6 +32,10 @@ pub(crate) fn places<'a>(
     manifests.map(|it| place_of(it)).chain(mirrors.iter().cloned().map(Place::Mirror)).collect()
 }
 
+pub(crate) fn superseded(channel: Channel) -> Report {
+    Report::Superseded { release: channel.live().patch, channel }
+}
+
 /// What the user is told while there is no yes.
 pub(crate) fn unconfirmed(reason: Why) -> Report {
     let cause = match reason {
@@ -42,6 +47,8 @@ pub(crate) fn unconfirmed(reason: Why) -> Report {
         }
         Why::Damaged => "no origin answers, and a copy of the publisher's statement is damaged",
         Why::OriginUnsure => "an origin answers, but cannot tell yet",
+        Why::Expired => "the channel has expired, and no renewal of it has come",
+        Why::Superseded => "the channel names another release",
     };
     let message = format!(
         "waiting to hear that this release has not been withdrawn: {cause}; the download is kept, \

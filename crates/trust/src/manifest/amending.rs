@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
-use crate::{Change, Digest, Identity, Origin, PeerId, Statement, StatementError, TermsError};
+use crate::{
+    Change, Channel, Digest, Identity, Origin, PeerId, Statement, StatementError, TermsError, Via,
+};
 
 impl Manifest {
     /// The same patch under this statement, or unchanged if it holds as good a one of that kind.
@@ -41,7 +43,33 @@ impl Manifest {
             amendment.terms.mirrors.clone_from(mirrors);
             amendment.terms.check()?;
         }
-        Ok(Self(self.0.clone(), Some(Arc::new(amendment))))
+        Ok(Self(self.0.clone(), Some(Arc::new(amendment)), self.2.clone()))
+    }
+
+    /// The same patch, as one that came by this channel.
+    pub fn found_via(&self, via: Via) -> Self {
+        Self(self.0.clone(), self.1.clone(), Some(Arc::new(via)))
+    }
+
+    /// How it was found, if that was by a channel.
+    pub fn via(&self) -> Option<&Via> {
+        self.2.as_deref()
+    }
+
+    /// That channel.
+    pub fn channel(&self) -> Option<&Channel> {
+        self.via().map(|via| &via.channel)
+    }
+
+    /// The key on whose word it is taken: its channel's, or else its own. A channel names it by its
+    /// hash, so it may have been signed with an earlier key.
+    pub fn signer(&self) -> PeerId {
+        self.channel().map_or(self.publisher(), Channel::publisher)
+    }
+
+    /// Whether that is the `pinned` key, or one to which that has handed over.
+    pub fn is_from(&self, pinned: PeerId) -> bool {
+        self.channel().map_or(self.publisher() == pinned, |channel| channel.has_key(pinned))
     }
 
     /// Fails if peers could not reach all of these origins from one socket. To be asked before a new

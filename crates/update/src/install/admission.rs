@@ -3,6 +3,7 @@
 //! Without a pin anyone can sign anything, so the other rules catch only mistakes: the wrong
 //! folder, a failed build, an add-on, or a manifest from a cache that is behind.
 
+use super::channels::Seen;
 use super::state::{State, Version};
 use super::times::seen_by_the_game;
 use super::{Job, Wishes};
@@ -10,7 +11,7 @@ use crate::Error;
 use crate::format::Build;
 
 impl Job<'_> {
-    /// Refuses the release, or else keeps the pin.
+    /// Refuses the release, or else keeps the pin and the channel.
     pub(super) fn admit(&mut self, wishes: &Wishes) -> Result<(), Error> {
         self.read_pin(wishes.is_pinned)?;
         if !self.is_committing() {
@@ -21,6 +22,9 @@ impl Job<'_> {
             }
             is_its_game?;
             self.check_not_older(wishes)?;
+        }
+        if let Some(channel) = self.release.manifest().channel() {
+            Seen::note(self.disk, channel)?;
         }
         self.keep_pin(wishes.is_pinned)
     }
@@ -59,11 +63,12 @@ impl Job<'_> {
 
     fn check_not_older(&mut self, wishes: &Wishes) -> Result<(), Error> {
         let offered = Version::of(self.release, false);
+        let may_go_back = wishes.allow_older || self.channel_may_go_back()?;
         let newer = |version: Option<&Version>| {
             // Naming another key starts afresh: that publisher may count otherwise.
             let is_in_line = |it: &&Version| it.publisher == offered.publisher || !wishes.is_pinned;
             let newer = version.filter(is_in_line).filter(|it| it.number > offered.number);
-            newer.filter(|_| !wishes.allow_older).map(|it| it.name.clone())
+            newer.filter(|_| !may_go_back).map(|it| it.name.clone())
         };
         // The newer one may never have reached the game, or the player may have gone back by hand.
         if matches!(self.record.state, State::Committing(_))

@@ -3,9 +3,10 @@
 
 use std::path::Path;
 
-use patchswarm_runtime::Loaded;
-use patchswarm_trust::{Digest, Manifest};
+use patchswarm_runtime::{Loaded, file_name_of};
+use patchswarm_trust::{Digest, Manifest, Via};
 
+use super::channels::Seen;
 use super::disk::Disk;
 use super::record::Record;
 use crate::Error;
@@ -15,11 +16,20 @@ pub(crate) fn kept_manifest(install: &Path, location: &Path) -> Result<Option<Lo
     let Some(disk) = Disk::existing(install)? else { return Ok(None) };
     let (record, given) =
         (Record::read(&disk)?, Digest::of(location.as_os_str().as_encoded_bytes()));
+    let channel = Seen::read(&disk)?.named(&file_name_of(location));
     Ok(record.as_ref().and_then(|record| {
         let target = &record.state.commit()?.to;
         let (place, bytes) = target.manifest.as_ref().filter(|(place, _)| place.given == given)?;
-        let manifest = Manifest::from_bytes(bytes).ok()?;
-        (manifest.id() == target.version.release)
-            .then(|| Loaded { manifest, found_at: place.found_at(location) })
+        let manifest = Manifest::from_bytes(bytes).ok();
+        let manifest = manifest.filter(|it| it.id() == target.version.release)?;
+        let found_at = place.found_at(location);
+        Some(match channel {
+            Some(channel) => {
+                let (location, manifest_at) = (location.into(), Vec::from_iter(found_at));
+                let manifest = manifest.found_via(Via { channel, location, manifest_at });
+                Loaded { manifest, found_at: None }
+            }
+            None => Loaded { manifest, found_at },
+        })
     }))
 }

@@ -66,14 +66,10 @@ impl Job<'_> {
         };
         // Only once more, since those checks may always be slow.
         match self.pace.go_on_after(&mut look)? {
-            Leave(Ground::Cleared(cleared)) if cleared.is_stale(unix_ms()) => {
+            Leave(Ground::Cleared(cleared)) if cleared.is_stale(patchswarm_runtime::unix_ms()) => {
                 self.pace.go_on_after(look)
             }
             leave => Ok(leave),
         }
     }
-}
-
-fn unix_ms() -> u64 {
-    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

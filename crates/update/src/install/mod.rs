@@ -14,6 +14,7 @@
 mod admission;
 mod aside;
 mod changes;
+mod channels;
 mod commit;
 mod condition;
 mod deadline;
@@ -57,6 +58,7 @@ mod web_place;
 
 use std::collections::BTreeSet;
 
+pub(crate) use channels::{Seen, ensure_unexpired};
 pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;

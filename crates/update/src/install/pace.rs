@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::Controls;
+use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
 use crate::Error;
@@ -41,6 +42,9 @@ pub enum Report {
     Left { path: String },
     /// The install is verified and synced, and the game may be started. The bytes are this run's.
     Saved { version: String, swarm_bytes: u64, mirror_bytes: u64 },
+    /// The channel has gone on to this release, and the update waits to be
+    /// [given](Controls::set_ticket) a ticket for it and for this peer key.
+    NeedsTicket { release: PatchId, peer: PeerId },
     /// From the peer that fetches the payload, and serves it afterwards.
     #[serde(untagged)]
     Peer(Box<patchswarm_runtime::Report>),

@@ -91,15 +91,15 @@ pub(crate) fn pinned_publisher(install: &Path) -> Result<Option<PeerId>, Error> 
 }
 
 impl Job<'_> {
-    /// Refuses another signer, unless the caller has named it: that is how a publisher changes its key.
+    /// Refuses another signer, unless the caller has named it, or the pinned key has handed over to it.
     pub(super) fn read_pin(&mut self, is_named: bool) -> Result<(), Error> {
         self.pin = match Pin::read(self.disk, self.record.state.version()) {
             Err(Error::PinDamaged(_)) if is_named => None,
             pin => pin?.map(|pin| pin.publisher),
         };
-        let signer = self.release.manifest().publisher();
-        match self.pin.filter(|&pinned| !is_named && pinned != signer) {
-            Some(pinned) => Err(Error::OtherPublisher { signer, pinned }),
+        let manifest = self.release.manifest();
+        match self.pin.filter(|&pinned| !is_named && !manifest.is_from(pinned)) {
+            Some(pinned) => Err(Error::OtherPublisher { signer: manifest.signer(), pinned }),
             None => Ok(()),
         }
     }
@@ -108,10 +108,10 @@ impl Job<'_> {
     /// It would keep this game's own releases out. But whoever serves the manifest can bring that
     /// about, so the pin passes to this game's signer, and is never dropped.
     pub(super) fn correct_stray_pin(&self) -> Result<(), Error> {
-        let (state, signer) = (&self.record.state, self.release.manifest().publisher());
+        let (state, manifest) = (&self.record.state, self.release.manifest());
         if let Some(version) = state.version().filter(|_| !matches!(state, State::Unrecorded(_)))
-            && self.pin == Some(signer)
-            && version.publisher != signer
+            && self.pin.is_some_and(|pinned| manifest.is_from(pinned))
+            && !manifest.is_from(version.publisher)
             && is_present(&self.disk.own(UNTRIED))?
         {
             Pin::new(version.publisher, Some(version)).keep(self.disk)?;
@@ -123,7 +123,7 @@ impl Job<'_> {
     /// For a release that has been admitted.
     pub(super) fn keep_pin(&mut self, is_named: bool) -> Result<(), Error> {
         if is_named || self.pin.is_some() {
-            self.pin = Some(self.release.manifest().publisher());
+            self.pin = Some(self.release.manifest().signer());
             self.disk.remove(&self.disk.own(UNTRIED))?;
         }
         self.copy_version_to_pin()

@@ -33,8 +33,12 @@ enum LedTo {
 
 impl WebPlace {
     pub(crate) fn of(options: &Options) -> Option<Self> {
-        let given = options.location.as_deref().filter(|it| is_url(it))?.to_str()?;
-        let found = options.found_at.as_deref().and_then(Path::to_str);
+        let (given, found) = match options.manifest.via() {
+            // Even as a file, a channel may have expired or gone on by the next run.
+            Some(via) => (&via.location, via.manifest_at.last()),
+            None => (options.location.as_ref().filter(|it| is_url(it))?, options.found_at.as_ref()),
+        };
+        let (given, found) = (given.to_str()?, found.and_then(|it| it.to_str()));
         let led_to = found.map_or(LedTo::Itself, |found| {
             // No two URLs get the same mask.
             let salt = blake3::derive_key(SALT_CONTEXT, [given, found].concat().as_bytes());

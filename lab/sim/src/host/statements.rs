@@ -68,6 +68,7 @@ impl Host {
             Order::Changed(_)
             | Order::Withdrawn
             | Order::Leave
+            | Order::Superseded(_)
             | Order::Unconfirmed(_)
             | Order::Exchanged(_) => {}
         }

@@ -1,0 +1,93 @@
+//! Going on to the release that a channel has come to name while an update was running.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use patchswarm_runtime::{self as runtime, Manifest, UnconfirmedReason};
+use patchswarm_trust::{Channel, Ticket, Via};
+
+use crate::install::{POLL, Pace};
+use crate::{Error, Report};
+
+/// Between tries at a release that may still be on its way to the web server.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// The release that the channel names now, if that is another.
+pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
+    let via = manifest.via()?;
+    load(via, &via.channel, pace).ok().filter(|it| it.id() != manifest.id())
+}
+
+/// The live release of the channel that has been `seen`, or of a later one. It asks for up to `patience`.
+pub(crate) fn await_release(
+    via: &Via,
+    seen: &Channel,
+    patience: Duration,
+    pace: &Pace,
+) -> Result<Manifest, Error> {
+    let (since, mut is_told) = (Instant::now(), false);
+    loop {
+        match load(via, seen, pace) {
+            _ if pace.controls.is_stopped() => return Err(Error::Stopped),
+            Err(error) if since.elapsed() < patience => {
+                if !std::mem::replace(&mut is_told, true) {
+                    let message = format!("waiting for the channel's new release: {error}");
+                    let reason = UnconfirmedReason::Superseded;
+                    (pace.tell)(Report::Peer(
+                        runtime::Report::Unconfirmed { reason, message }.into(),
+                    ));
+                }
+                wait_for(RETRY_PAUSE, pace, || None::<()>)?;
+            }
+            loaded => return loaded,
+        }
+    }
+}
+
+/// The peer's options for that release. A player's ticket holds for one release, so this may wait up
+/// to `patience` for the owner to give another.
+pub(crate) fn options_for(
+    manifest: Manifest,
+    peer: &runtime::Options,
+    patience: Duration,
+    pace: &Pace,
+) -> Result<runtime::Options, Error> {
+    let mut ticket = None;
+    if !manifest.terms().open {
+        let key = runtime::peer_key(&peer.state)?;
+        let fits = |ticket: &Ticket| ticket.verify(&manifest, &key).is_ok();
+        let given = || pace.controls.ticket().into_iter().chain(peer.ticket.clone()).find(fits);
+        if given().is_none() {
+            (pace.tell)(Report::NeedsTicket { release: manifest.id(), peer: key });
+        }
+        ticket = Some(wait_for(patience, pace, given)?.ok_or(runtime::Error::NoTicket(key))?);
+    }
+    Ok(runtime::Options { manifest, ticket, ..peer.clone() })
+}
+
+fn load(via: &Via, seen: &Channel, pace: &Pace) -> Result<Manifest, Error> {
+    let loaded = runtime::load_channel(&via.location, Some(seen.publisher()), &pace.controls)?;
+    let offered = &loaded.channel;
+    if !offered.follows(seen) {
+        return Err(Error::OlderChannel {
+            seen: seen.grant().serial,
+            offered: offered.grant().serial,
+        });
+    }
+    Ok(loaded.load(offered.live(), &pace.controls)?)
+}
+
+fn wait_for<T>(
+    time: Duration,
+    pace: &Pace,
+    look: impl Fn() -> Option<T>,
+) -> Result<Option<T>, Error> {
+    let since = Instant::now();
+    loop {
+        match look() {
+            _ if pace.controls.is_stopped() => return Err(Error::Stopped),
+            None if since.elapsed() < time => thread::sleep(POLL),
+            found => return Ok(found),
+        }
+    }
+}
