@@ -1,7 +1,8 @@
 // A launcher in one page: it trusts one publisher, shows progress, and obeys the keyboard.
 //
 //   npm install
-//   node launcher.js get|update MANIFEST PUBLISHER PATH [TICKET]
+//   node launcher.js get MANIFEST PUBLISHER PATH [TICKET]
+//   node launcher.js update|fetch|status CHANNEL PUBLISHER PATH [TICKET]
 //
 // A real launcher has the publisher's key built in, and gets its ticket from the studio's accounts.
 
@@ -20,7 +21,15 @@ function obeyTheKeyboard(job) {
   orders.set("play", () => job.setPlaying(true));
   orders.set("anyway", job.goOnUnconfirmed);
   orders.set("idle", () => job.setPlaying(false));
-  keyboard.on("line", (line) => (orders.get(line.trim()) ?? (() => console.log(KEYS)))());
+  orders.set("ticket", job.setTicket);
+  keyboard.on("line", (line) => {
+    const [order, word] = line.trim().split(/\s+/);
+    try {
+      (orders.get(order) ?? (() => console.log(KEYS)))(word);
+    } catch (error) {
+      console.log(error.message);
+    }
+  });
 }
 
 function show({ kind, phase, done_bytes, total_bytes, bytes_per_s, message }) {
@@ -31,6 +40,9 @@ function show({ kind, phase, done_bytes, total_bytes, bytes_per_s, message }) {
   if (kind === "stalled") console.log(`stalled: ${message}`);
   if (kind === "unconfirmed") console.log(`${message}; type anyway to go on`);
   if (kind === "saved") console.log("ready to play");
+  if (kind === "fetched") console.log("downloaded; update once the game is closed");
+  if (kind === "status") console.log(`the latest is ${message}, with ${total_bytes} bytes to download`);
+  if (kind === "needs_ticket") console.log(`type ticket, and then one for ${message}`);
   if (kind === "other" && message) console.log(message);
 }
 
@@ -40,7 +52,7 @@ try {
   const listen = process.env.LAUNCHER_LISTEN ?? null;
   // A real launcher stays for as long as it is open.
   const options = { manifest, publisher, path, ticket, state, listen, linger_s: 1 };
-  const job = verb === "update" ? patchswarm.update(options) : patchswarm.get(options);
+  const job = patchswarm[["update", "fetch", "status"].includes(verb) ? verb : "get"](options);
   obeyTheKeyboard(job);
   for await (const event of job.events()) show(event);
   if (verb === "update") console.log(`version ${patchswarm.installed(path).version} is installed`);

@@ -5,7 +5,7 @@ import { fileURLToPath } from "node:url";
 import { isMainThread } from "node:worker_threads";
 import koffi from "koffi";
 
-const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended", "unconfirmed"];
+const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended", "unconfirmed", "fetched", "status", "needs_ticket"];
 const PHASES = [null, "checking", "downloading", "applying", "rewriting", "committing"];
 const CONDITIONS = ["absent", "ready", "changed", "half_updated"];
 const POLL_MS = 50;
@@ -43,6 +43,9 @@ const c = Object.fromEntries(
   [
     "int patchswarm_get(const Options *, _Out_ Job **)",
     "int patchswarm_update(const Options *, _Out_ Job **)",
+    "int patchswarm_fetch(const Options *, _Out_ Job **)",
+    "int patchswarm_status(const Options *, _Out_ Job **)",
+    "int patchswarm_set_ticket(Job *, const char *)",
     "bool patchswarm_next_event(Job *, uint32_t, _Out_ Event *)",
     "void patchswarm_free(Job *)",
     "int patchswarm_peer_key(const char *, void *)",
@@ -158,6 +161,7 @@ class Job {
   setUploadBudget = (bytes) => c.set_upload_budget(this.#job, count("a budget", bytes));
   setGoal = (deadlineS, leastBitsPerS) =>
     c.set_goal(this.#job, count("a deadline", deadlineS), count("a rate", leastBitsPerS));
+  setTicket = (ticket) => check(c.set_ticket(this.#job, text("a ticket", ticket)));
   stop = () => c.stop(this.#job);
   cancel = () => c.cancel(this.#job);
   goOnUnconfirmed = () => c.go_on_unconfirmed(this.#job);
@@ -165,6 +169,8 @@ class Job {
 
 export const get = (options) => new Job(c.get, options);
 export const update = (options) => new Job(c.update, options);
+export const fetch = (options) => new Job(c.fetch, options);
+export const status = (options) => new Job(c.status, options);
 
 export function peerKey(state) {
   const key = Buffer.alloc(65);

@@ -1,6 +1,7 @@
 // A launcher in one page: it trusts one publisher, shows progress, and obeys the keyboard.
 //
-//   launcher get|update MANIFEST PUBLISHER PATH [TICKET]
+//   launcher get MANIFEST PUBLISHER PATH [TICKET]
+//   launcher update|fetch|status CHANNEL PUBLISHER PATH [TICKET]
 //
 // docs/launcher.md says how to build it. A real launcher has the publisher's key built in, gets its
 // ticket from the studio's accounts and, on Windows, converts its paths to UTF-8.
@@ -20,8 +21,9 @@ static pthread_mutex_t job_lock = PTHREAD_MUTEX_INITIALIZER;
 static PatchswarmJob *job;
 
 static void *obey_the_keyboard(void *unused) {
-    char word[16];
+    char word[16], ticket[1024];
     while (scanf("%15s", word) == 1) {
+        if (!strcmp(word, "ticket") && scanf("%1023s", ticket) != 1) break;
         pthread_mutex_lock(&job_lock);
         if (!strcmp(word, "pause")) patchswarm_pause(job);
         else if (!strcmp(word, "resume")) patchswarm_resume(job);
@@ -32,6 +34,7 @@ static void *obey_the_keyboard(void *unused) {
         else if (!strcmp(word, "stop")) patchswarm_stop(job);
         else if (!strcmp(word, "anyway")) patchswarm_go_on_unconfirmed(job);
         else if (!strcmp(word, "cancel")) patchswarm_cancel(job);
+        else if (!strcmp(word, "ticket")) puts(patchswarm_set_ticket(job, ticket) ? patchswarm_last_error() : "thanks");
         else puts(KEYS);
         pthread_mutex_unlock(&job_lock);
     }
@@ -52,6 +55,11 @@ static void show(const PatchswarmEvent *event) {
     case PATCHSWARM_KIND_UNCONFIRMED: printf("%s; type anyway to go on\n", event->message); break;
     case PATCHSWARM_KIND_STALLED: printf("stalled: %s\n", event->message); break;
     case PATCHSWARM_KIND_SAVED: puts("ready to play"); break;
+    case PATCHSWARM_KIND_FETCHED: puts("downloaded; update once the game is closed"); break;
+    case PATCHSWARM_KIND_STATUS:
+        printf("the latest is %s, with %" PRIu64 " bytes to download\n", event->message, event->total_bytes);
+        break;
+    case PATCHSWARM_KIND_NEEDS_TICKET: printf("type ticket, and then one for %s\n", event->message); break;
     default: if (*event->message && event->kind == PATCHSWARM_KIND_OTHER) puts(event->message);
     }
     fflush(stdout);
@@ -63,7 +71,7 @@ static int fail(PatchswarmCode code, const char *message) {
 }
 
 int main(int argc, char **argv) {
-    if (argc < 5) return fail(PATCHSWARM_CODE_USAGE, "give get or update, MANIFEST, PUBLISHER and PATH");
+    if (argc < 5) return fail(PATCHSWARM_CODE_USAGE, "give get, update, fetch or status, MANIFEST, PUBLISHER and PATH");
     bool is_update = !strcmp(argv[1], "update");
     PatchswarmOptions options = {
         .size = sizeof options,
@@ -81,7 +89,10 @@ int main(int argc, char **argv) {
     if (code) return fail(code, patchswarm_last_error());
     printf("a ticket must be for %s\n%s\n", key, KEYS);
 
-    code = is_update ? patchswarm_update(&options, &job) : patchswarm_get(&options, &job);
+    if (is_update) code = patchswarm_update(&options, &job);
+    else if (!strcmp(argv[1], "fetch")) code = patchswarm_fetch(&options, &job);
+    else if (!strcmp(argv[1], "status")) code = patchswarm_status(&options, &job);
+    else code = patchswarm_get(&options, &job);
     if (code) return fail(code, patchswarm_last_error());
     pthread_t keyboard;
     if (!pthread_create(&keyboard, NULL, obey_the_keyboard, NULL)) pthread_detach(keyboard);

@@ -58,6 +58,14 @@ typedef enum PatchswarmKind {
   // An update cannot learn whether the release is withdrawn. It leaves the game as it is, and keeps
   // asking until it is told, or until `patchswarm_go_on_unconfirmed`.
   PATCHSWARM_KIND_UNCONFIRMED = 6,
+  // `patchswarm_fetch` has all that the update needs. The job may linger.
+  PATCHSWARM_KIND_FETCHED = 7,
+  // The answer to `patchswarm_status`. `message` is the latest version, and `total_bytes` is what an
+  // update has yet to fetch. The JSON also has `installed`, `up_to_date` and `disk_bytes`.
+  PATCHSWARM_KIND_STATUS = 8,
+  // The channel has gone on to the release whose id is in `message`. The update waits for
+  // `patchswarm_set_ticket`.
+  PATCHSWARM_KIND_NEEDS_TICKET = 9,
 } PatchswarmKind;
 
 // What a job is doing. Only an update has the last three.
@@ -97,7 +105,7 @@ typedef struct PatchswarmJob PatchswarmJob;
 typedef struct PatchswarmOptions {
   // `sizeof(PatchswarmOptions)`, by which the library knows a header of another version.
   size_t size;
-  // The manifest: a file, an https:// URL or, given a publisher, an http:// URL.
+  // The manifest, or a channel: a file, an https:// URL or, given a publisher, an http:// URL.
   const char *manifest;
   // The key that must have signed it, as `publish` or `release` printed it. Anyone can sign a
   // manifest, so build this into the launcher.
@@ -195,6 +203,31 @@ enum PatchswarmCode patchswarm_get(const struct PatchswarmOptions *options,
 // As for `patchswarm_get`.
 enum PatchswarmCode patchswarm_update(const struct PatchswarmOptions *options,
                                       struct PatchswarmJob **job);
+
+// Starts to download what `patchswarm_update` would, while the game runs. It changes nothing in the
+// game, and has the event `FETCHED` in place of `SAVED`. Free the job before you start the update.
+//
+// # Safety
+//
+// As for `patchswarm_get`.
+enum PatchswarmCode patchswarm_fetch(const struct PatchswarmOptions *options,
+                                     struct PatchswarmJob **job);
+
+// Starts to find out what `patchswarm_update` would take. It calls no peer and writes nothing. The
+// answer is the event `STATUS`.
+//
+// # Safety
+//
+// As for `patchswarm_get`.
+enum PatchswarmCode patchswarm_status(const struct PatchswarmOptions *options,
+                                      struct PatchswarmJob **job);
+
+// Gives an update the ticket that it has asked for with `NEEDS_TICKET`.
+//
+// # Safety
+//
+// `ticket` must be a string.
+enum PatchswarmCode patchswarm_set_ticket(const struct PatchswarmJob *job, const char *ticket);
 
 // Waits up to `timeout_ms` for the job's next event, and returns whether it filled in `*event`.
 //

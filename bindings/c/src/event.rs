@@ -55,6 +55,14 @@ pub enum Kind {
     /// An update cannot learn whether the release is withdrawn. It leaves the game as it is, and keeps
     /// asking until it is told, or until `patchswarm_go_on_unconfirmed`.
     Unconfirmed = 6,
+    /// `patchswarm_fetch` has all that the update needs. The job may linger.
+    Fetched = 7,
+    /// The answer to `patchswarm_status`. `message` is the latest version, and `total_bytes` is what an
+    /// update has yet to fetch. The JSON also has `installed`, `up_to_date` and `disk_bytes`.
+    Status = 8,
+    /// The channel has gone on to the release whose id is in `message`. The update waits for
+    /// `patchswarm_set_ticket`.
+    NeedsTicket = 9,
 }
 
 /// What a job is doing. Only an update has the last three.
@@ -142,6 +150,11 @@ impl Told {
                 in_phase(phase.into(), done_bytes, total_bytes)
             }
             update::Report::Saved { .. } => Event { kind: Kind::Saved, ..OTHER },
+            update::Report::Fetched { .. } => Event { kind: Kind::Fetched, ..OTHER },
+            update::Report::NeedsTicket { release, .. } => {
+                let event = Event { kind: Kind::NeedsTicket, ..OTHER };
+                return Self::new(event, &release.to_string(), report);
+            }
             update::Report::SetAside { path, to } => {
                 return Self::new(OTHER, &format!("{path} is kept as {}", to.display()), report);
             }
@@ -155,6 +168,11 @@ impl Told {
             _ => OTHER,
         };
         Self::new(event, "", report)
+    }
+
+    pub(crate) fn of_status(status: &update::Status) -> Self {
+        let event = Event { kind: Kind::Status, total_bytes: status.download_bytes, ..OTHER };
+        Self::new(event, &status.latest.version, status)
     }
 
     pub(crate) fn ended(result: Result<(), Failure>) -> Self {

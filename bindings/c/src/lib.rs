@@ -73,6 +73,46 @@ pub unsafe extern "C" fn patchswarm_update(options: *const Options, job: *mut *m
     unsafe { start(options, job, work::update) }
 }
 
+/// Starts to download what `patchswarm_update` would, while the game runs. It changes nothing in the
+/// game, and has the event `FETCHED` in place of `SAVED`. Free the job before you start the update.
+///
+/// # Safety
+///
+/// As for `patchswarm_get`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn patchswarm_fetch(options: *const Options, job: *mut *mut Job) -> Code {
+    // SAFETY: The caller promises the same.
+    unsafe { start(options, job, work::fetch) }
+}
+
+/// Starts to find out what `patchswarm_update` would take. It calls no peer and writes nothing. The
+/// answer is the event `STATUS`.
+///
+/// # Safety
+///
+/// As for `patchswarm_get`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn patchswarm_status(options: *const Options, job: *mut *mut Job) -> Code {
+    // SAFETY: The caller promises the same.
+    unsafe { start(options, job, work::status) }
+}
+
+/// Gives an update the ticket that it has asked for with `NEEDS_TICKET`.
+///
+/// # Safety
+///
+/// `ticket` must be a string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn patchswarm_set_ticket(job: Option<&Job>, ticket: *const c_char) -> Code {
+    answer(|| {
+        // SAFETY: It is NULL or a string, as the caller promises.
+        let ticket = unsafe { options::parsed("ticket", ticket, Code::Credentials) }?;
+        let ticket = ticket.ok_or_else(|| Failure::usage("`ticket` is NULL"))?;
+        job.inspect(|job| job.controls(|it| it.set_ticket(ticket)));
+        Ok(())
+    })
+}
+
 unsafe fn start(options: *const Options, job: *mut *mut Job, work: work::Work) -> Code {
     answer(|| {
         if job.is_null() {

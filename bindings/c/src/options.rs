@@ -22,7 +22,7 @@ const RATE_MAX: u64 = 1_000_000_000_000;
 pub struct Options {
     /// `sizeof(PatchswarmOptions)`, by which the library knows a header of another version.
     pub size: usize,
-    /// The manifest: a file, an https:// URL or, given a publisher, an http:// URL.
+    /// The manifest, or a channel: a file, an https:// URL or, given a publisher, an http:// URL.
     pub manifest: *const c_char,
     /// The key that must have signed it, as `publish` or `release` printed it. Anyone can sign a
     /// manifest, so build this into the launcher.
@@ -198,7 +198,7 @@ fn mirror(url: &str) -> Result<String, Failure> {
     patchswarm_trust::WebUrl::parse_mirror(url).map(|_| url.into()).map_err(refusal)
 }
 
-unsafe fn parsed<T: FromStr<Err: Display>>(
+pub(crate) unsafe fn parsed<T: FromStr<Err: Display>>(
     name: &str,
     text: *const c_char,
     code: Code,

@@ -36,7 +36,25 @@ pub(crate) fn get(request: Request, owner: &Owner) -> Result<(), Failure> {
     }
 }
 
-pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure> {
+pub(crate) fn update(request: Request, owner: &Owner) -> Result<(), Failure> {
+    run_updater(update_options(request, owner)?, owner)
+}
+
+pub(crate) fn fetch(request: Request, owner: &Owner) -> Result<(), Failure> {
+    run_updater(update::Options { fetch_only: true, ..update_options(request, owner)? }, owner)
+}
+
+pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
+    let Request { manifest, publisher, path, .. } = &request;
+    let controls = owner.controls();
+    let manifest = update::load_manifest_for_status(manifest, *publisher, path, &controls)?;
+    let defaults = update::Options::new(manifest, path.clone());
+    let options = update::Options { peer: request.over(defaults.peer), ..defaults };
+    owner.tell(Told::of_status(&update::status(&options, &controls)?));
+    Ok(())
+}
+
+fn update_options(mut request: Request, owner: &Owner) -> Result<update::Options, Failure> {
     let Request { manifest, publisher, path, .. } = &request;
     let (early, tell) = (owner.controls(), |report| owner.tell_if_room(Told::of_peer(&report)));
     let loaded =
@@ -48,7 +66,10 @@ pub(crate) fn update(mut request: Request, owner: &Owner) -> Result<(), Failure>
     let defaults = update::Options::new(loaded.manifest, request.path.clone());
     let Request { linger, allow_older, replace, disk_max, .. } = request;
     let peer = runtime::Options { found_at: loaded.found_at, ..request.over(defaults.peer) };
-    let options = update::Options { linger, allow_older, replace, disk_max, peer, ..defaults };
+    Ok(update::Options { linger, allow_older, replace, disk_max, peer, ..defaults })
+}
+
+fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {
     let mut updater = Updater::start(options)?;
     let controls = updater.controls().clone();
     owner.steer_by(&controls);

@@ -31,6 +31,8 @@ pub(crate) enum Command {
     Renew(RenewArgs),
     /// Install, update or repair a game; exits 0 only once it is verified and synced
     Update(UpdateArgs),
+    /// Say which release is installed, which is the latest, and what an update would take
+    Status(VerifyArgs),
     /// Name each file of an installed game that is wrong or missing, and change nothing
     Verify(VerifyArgs),
     /// Say at once which version of a game a folder holds, and whether it is ready to play

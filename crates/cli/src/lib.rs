@@ -78,7 +78,7 @@ impl Cli {
             }
             Command::Get(args) => Voice::of_player(&args.peer),
             Command::Update(args) => Voice::of_player(&args.peer),
-            Command::Verify(args) => Voice::with_json(args.json),
+            Command::Verify(args) | Command::Status(args) => Voice::with_json(args.json),
             Command::Installed(args) => Voice::with_json(args.json),
             _ => Voice::default(),
         };
@@ -103,6 +103,7 @@ impl Cli {
             Command::Promote(args) => channels::promote(&args),
             Command::Renew(args) => channels::renew(&args),
             Command::Update(args) => update::update(&args, voice),
+            Command::Status(args) => update::status(&args),
             Command::Verify(args) => update::verify(&args),
             Command::Installed(args) => update::installed(&args),
             Command::Identity { state } => offline::identity(&state),

@@ -1,4 +1,4 @@
-//! `patchswarm update`, `verify` and `installed`.
+//! `patchswarm update`, `status`, `verify` and `installed`.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,8 +8,8 @@ use indicatif::HumanBytes;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
 use patchswarm_update::{
-    Condition, Error, Options, Phase, Problem, Release, Report, Updater, load_manifest_to_verify,
-    load_manifest_unless_stopped,
+    Condition, Error, Named, Options, Phase, Problem, Release, Report, Updater,
+    load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
 use serde_json::json;
 
@@ -58,6 +58,10 @@ pub(crate) struct UpdateArgs {
     /// Replace the installed game even if the release has little in common with it
     #[arg(long)]
     replace: bool,
+    // `Options::fetch_only` says why this is off.
+    /// Only download, and with --linger share, while the game runs; a later update installs it
+    #[arg(long)]
+    fetch_only: bool,
     /// The most extra disk to use, such as 1GB; large files are rewritten in place to keep to it
     /// [default: all that is free]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
@@ -117,9 +121,18 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let monitor = args.peer.http.start(&mut peer)?;
     let mut screen = Screen::new(&peer, voice);
     let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
-    let (install, unconfirmed) = (install.clone(), args.unconfirmed);
-    let options =
-        Options { install, linger, allow_older, replace, unconfirmed, ask_for, disk_max, peer };
+    let (install, unconfirmed, fetch_only) = (install.clone(), args.unconfirmed, args.fetch_only);
+    let options = Options {
+        install,
+        linger,
+        allow_older,
+        replace,
+        unconfirmed,
+        ask_for,
+        fetch_only,
+        disk_max,
+        peer,
+    };
     let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
     monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
@@ -127,7 +140,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     while let Some(report) = updater.next_report() {
         let for_monitor = match &report {
             Report::Peer(report) => Some((**report).clone()),
-            &Report::Saved { swarm_bytes, mirror_bytes, .. } => {
+            &Report::Saved { swarm_bytes, mirror_bytes, .. }
+            | &Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
                 Some(runtime::Report::Saved { swarm_bytes, mirror_bytes })
             }
             _ => None,
@@ -152,6 +166,30 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
         std::thread::sleep(TICKET_LOOK_EVERY);
     };
     std::thread::Builder::new().spawn::<_, ()>(watch).map(drop).map_err(runtime::Error::System)
+}
+
+pub(crate) fn status(args: &VerifyArgs) -> Result<(), Failure> {
+    let controls = runtime::Controls::default();
+    let manifest =
+        load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
+    let mut options = Options::new(manifest, args.install.clone());
+    (options.peer.publisher, options.peer.location) = (args.publisher, Some(args.manifest.clone()));
+    let status = patchswarm_update::status(&options, &controls)?;
+    if args.json {
+        return answer(json!(status));
+    }
+    let named = |it: &Named| format!("{} ({})", it.release, it.version);
+    answer(format_args!(
+        "installed  {}",
+        status.installed.as_ref().map_or("nothing on record".into(), named)
+    ))?;
+    answer(format_args!("latest     {}", named(&status.latest)))?;
+    let (download, disk) = (HumanBytes(status.download_bytes), HumanBytes(status.disk_bytes));
+    match status.withdrawn {
+        Some(reason) => answer(format_args!("withdrawn  {reason}")),
+        None if status.up_to_date => answer("needs      no update"),
+        None => answer(format_args!("needs      a download of {download}, and {disk} of disk")),
+    }
 }
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
@@ -235,6 +273,10 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
         }
         Report::Left { path } => {
             format!("{path} may be left from an old version; delete it unless it is your own")
+        }
+        Report::Fetched { version, .. } => {
+            screen.end_bar();
+            format!("version {version} is downloaded; update without --fetch-only to install it")
         }
         Report::NeedsTicket { release, peer } => {
             format!("waiting for a ticket for the release {release} and the peer key {peer}")

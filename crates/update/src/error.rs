@@ -101,6 +101,8 @@ pub enum Error {
         "{path} is in use by {user}; close it and update again, which keeps what was downloaded"
     )]
     FileInUse { path: PathBuf, user: String },
+    #[error("{0} is half updated, and cannot be played; update it without --fetch-only")]
+    HalfUpdated(PathBuf),
     #[error("{0} was last updated by a newer patchswarm; use that one")]
     NewerInstall(PathBuf),
     #[error(
@@ -185,6 +187,7 @@ impl Error {
             Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
             Self::InTheWay(_)
             | Self::BehindLink { .. }
+            | Self::HalfUpdated(_)
             | Self::NewerInstall(_)
             | Self::OtherOwner(_)
             | Self::OtherDisk(_)

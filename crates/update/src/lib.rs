@@ -6,7 +6,7 @@
 //! # const STUDIO_KEY: &str = "";
 //! # fn main() -> Result<(), Box<dyn std::error::Error>> {
 //! let publisher = Some(STUDIO_KEY.parse()?);
-//! let url = "https://example.com/release.manifest";
+//! let url = "https://example.com/live.channel";
 //! let manifest = load_manifest(url.as_ref(), publisher, "game".as_ref())?;
 //! let mut options = Options::new(manifest, "game".into());
 //! options.peer.publisher = publisher;
@@ -33,6 +33,8 @@
 //! | install, update or repair, and resume after any interruption | [`Updater::start`] |
 //! | pause, limit the rates, stop uploading, cancel | [`Updater::controls`] |
 //! | learn at once which version a folder holds, and whether it may be started | [`installed`] |
+//! | learn what an update would take | [`status()`] |
+//! | download it while the game runs | [`Options::fetch_only`] |
 //! | hash an install without changing it | [`verify`] |
 //!
 //! This layer sits above the swarm, which sees a release as one plain patch of which each player
@@ -46,14 +48,18 @@ mod make;
 mod mistake;
 mod platform;
 mod release;
+mod status;
 mod swarm;
 mod switching;
 mod updater;
 
 pub use error::Error;
 pub use install::{Condition, Fault, Installed, Phase, Problem, Report, installed, verify};
-pub use location::{load_manifest, load_manifest_to_verify, load_manifest_unless_stopped};
+pub use location::{
+    load_manifest, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
+};
 pub use make::{Recipe, Watcher, name_of};
 pub use mistake::Mistake;
 pub use release::Release;
+pub use status::{Named, Status, status};
 pub use updater::{Options, Updater};

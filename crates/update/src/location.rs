@@ -43,6 +43,18 @@ pub fn load_manifest_to_verify(
     load(location, pinned, install, &Controls::default(), &drop).map(|it| it.manifest)
 }
 
+/// Like [`load_manifest`], for [`status`](crate::status()). It writes nothing, and never gives the kept
+/// manifest, which may not be the latest.
+pub fn load_manifest_for_status(
+    location: &Path,
+    pinned: Option<PeerId>,
+    install: &Path,
+    controls: &Controls,
+) -> Result<Manifest, Error> {
+    let pinned = if pinned.is_none() { pinned_publisher(install)? } else { pinned };
+    Ok(runtime::load_manifest_unless_stopped(location, pinned, controls, &drop)?.manifest)
+}
+
 fn load(
     location: &Path,
     pinned: Option<PeerId>,

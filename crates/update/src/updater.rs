@@ -48,6 +48,10 @@ pub struct Options {
     // meant to (journal/one-state-for-an-install.md).
     /// Whether the release may take the place of a game with which it has little in common.
     pub replace: bool,
+    // Gains a download while the game runs, after which an update needs only a yes. Off because it leaves
+    // the game as it is. Turn it on while somebody plays. See journal/channels.md.
+    /// Whether only to download, and to end with [`Report::Fetched`].
+    pub fetch_only: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
@@ -75,6 +79,7 @@ impl Options {
             unconfirmed: false,
             ask_for: Duration::MAX,
             replace: false,
+            fetch_only: false,
             disk_max: None,
             peer,
         }
@@ -123,7 +128,8 @@ impl Updater {
         self.reports.recv().await
     }
 
-    /// Blocks until the update ends. It succeeds only if the install is verified and synced.
+    /// Blocks until the update ends. It succeeds only if the install, or what was only to be fetched, is
+    /// verified and synced.
     pub fn wait(mut self) -> Result<(), Error> {
         let joined = self.thread.take().map(JoinHandle::join).expect("nothing else has taken it");
         joined.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
@@ -149,7 +155,11 @@ fn report_queue() -> (impl Fn(Report), mpsc::Receiver<Report>) {
 
 fn backlog_max(report: &Report) -> usize {
     match report {
-        Report::Saved { .. } | Report::SetAside { .. } | Report::Left { .. } => UNLIMITED,
+        Report::Saved { .. }
+        | Report::Fetched { .. }
+        | Report::NeedsTicket { .. }
+        | Report::Left { .. }
+        | Report::SetAside { .. } => UNLIMITED,
         Report::Phase { done_bytes: 1.., .. } => BACKLOG_MAX,
         Report::Peer(report) if matches!(**report, runtime::Report::Progress(_)) => BACKLOG_MAX,
         _ => REPORTS_MAX,
@@ -229,18 +239,22 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     swarm.ask_for = options.ask_for;
 
-    let updated = job.run(&wishes, &mut swarm).map_err(Error::told_as_in_use);
+    let work = if options.fetch_only { Job::fetch } else { Job::run };
+    let updated = work(&mut job, &wishes, &mut swarm).map_err(Error::told_as_in_use);
     // A game that was half updated has been finished without a question.
     let updated = updated.and_then(|()| swarm.ensure_live());
     let mut served = Ok(());
     if updated.is_ok() {
         let (version, (swarm_bytes, mirror_bytes)) =
             (release.index().version.clone(), swarm.received());
-        (pace.tell)(Report::Saved { version, swarm_bytes, mirror_bytes });
+        (pace.tell)(match options.fetch_only {
+            true => Report::Fetched { version, swarm_bytes, mirror_bytes },
+            false => Report::Saved { version, swarm_bytes, mirror_bytes },
+        });
         served = serve(&job, &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
-    if matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
+    if !options.fetch_only && matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.
         job.clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled()

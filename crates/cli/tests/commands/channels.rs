@@ -8,8 +8,8 @@ use patchswarm_runtime::files::read_key;
 use patchswarm_trust::Channel;
 
 use crate::harness::{Launch, Process};
-use crate::update_faults::copy;
-use crate::updates::{assert_holds, release};
+use crate::update_faults::{can_run, copy, under};
+use crate::updates::{MANIFEST, assert_holds, release};
 use crate::uploads::site;
 
 pub(crate) const LIVE: &str = "live.channel";
@@ -69,7 +69,7 @@ pub(crate) fn assert_gives(launch: &Launch, channel: &str, build: &str) {
     assert_holds(launch, "game", build);
 }
 
-fn origin(launch: &Launch, public: &str, options: &str) -> Process {
+pub(crate) fn origin(launch: &Launch, public: &str, options: &str) -> Process {
     let line =
         format!("origin {public}/release.manifest {public} --key r1/origin-0.key --no-http --json");
     let mut origin = Process::spawn(
@@ -99,24 +99,31 @@ pub(crate) fn let_eight_days_pass(launch: &Launch) {
 }
 
 #[test]
-fn a_player_follows_releases_a_rollback_and_a_beta_by_file_or_by_url() {
-    for is_on_the_web in [false, true] {
-        let (launch, site) = mirrored_studio();
-        let at = |name: &str| if is_on_the_web { format!("{site}/{name}") } else { name.into() };
-        for number in [1, 2, 1] {
-            promote(&launch, number, "");
-            assert_gives(&launch, &at(LIVE), &format!("v{number}"));
-        }
-        launch.succeed(&promotion(3, "betas/beta.channel"));
-        assert_gives(&launch, &at("betas/beta.channel"), "v3");
-        assert_gives(&launch, &at(LIVE), "v1");
-        launch.succeed(&format!("verify {} --install game", at(LIVE)));
+fn a_player_follows_releases_a_rollback_and_a_beta_by_url() {
+    assert_a_player_follows(true);
+}
 
-        launch.succeed(
-            "promote betas/beta.channel --channel live.channel --publisher-key r1/publisher.key",
-        );
-        assert_gives(&launch, &at(LIVE), "v3");
+#[test]
+fn and_by_file() {
+    assert_a_player_follows(false);
+}
+
+fn assert_a_player_follows(is_on_the_web: bool) {
+    let (launch, site) = mirrored_studio();
+    let at = |name: &str| if is_on_the_web { format!("{site}/{name}") } else { name.into() };
+    for number in [1, 2, 1] {
+        promote(&launch, number, "");
+        assert_gives(&launch, &at(LIVE), &format!("v{number}"));
     }
+    launch.succeed(&promotion(3, "betas/beta.channel"));
+    assert_gives(&launch, &at("betas/beta.channel"), "v3");
+    assert_gives(&launch, &at(LIVE), "v1");
+    launch.succeed(&format!("verify {} --install game", at(LIVE)));
+
+    launch.succeed(
+        "promote betas/beta.channel --channel live.channel --publisher-key r1/publisher.key",
+    );
+    assert_gives(&launch, &at(LIVE), "v3");
 }
 
 #[test]
@@ -338,4 +345,28 @@ fn nor_are_they_if_the_channel_expires_during_the_download() {
     assert_eq!(player.expect("unconfirmed")["reason"], "expired");
     player.expect_failure(13, "has expired");
     assert!(!launch.has("game/pak"));
+}
+
+#[test]
+fn a_half_updated_game_is_finished_though_its_channel_has_expired() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = crate::updates::released("--open");
+    let promotion =
+        format!("promote {MANIFEST} --channel {LIVE} --publisher-key pub2/publisher.key");
+    launch.succeed(&promotion);
+    let (origin, line) =
+        (crate::updates::origin(&launch, ""), format!("update {LIVE} --install game"));
+    let fault = "strace -f -o trace -P position.new -e openat -e inject=openat:error=EIO";
+    let first = launch.command(&format!("{line} --max-disk 5MiB --listen 127.0.0.1:0"));
+    assert_eq!(under(&Vec::from_iter(fault.split(' ')), &first).end().0, Some(1));
+    drop(origin);
+    launch.start(&format!("{line} --fetch-only")).expect_failure(5, "half updated");
+
+    launch.succeed(&format!("{promotion} --valid 1s"));
+    std::thread::sleep(Duration::from_secs(1));
+    launch.start(&line).expect_success();
+    assert_holds(&launch, "game", "v2");
+    launch.start(&line).expect_failure(13, "has expired");
 }

@@ -9,6 +9,7 @@ use std::{fs, io};
 use patchswarm_runtime::files;
 use tempfile::TempDir;
 
+use crate::channels::{self, LIVE};
 use crate::harness::{BINARY, Launch, MIB, Process, ROOT};
 use crate::updates;
 
@@ -165,6 +166,30 @@ impl Launcher {
         updates::assert_holds(launch, "game", "v2");
     }
 
+    fn assert_asks_first_fetches_ahead_and_follows_a_channel(&self) {
+        let launch = channels::studio("");
+        let key = launch.succeed("identity --state launcher.state");
+        let ticket = || launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+        let line = format!("{LIVE} {} game", publisher(&launch, "r1/public/release.manifest"));
+        channels::promote(&launch, 1, "");
+        let (mut run, _keyboard) = self.start(&launch, &format!("status {line}"));
+        assert!(!run.expect_line("the latest is v1, with ").starts_with('0'));
+        run.expect_success();
+
+        let (mut run, mut keyboard) = self.start(&launch, &format!("fetch {line} {}", ticket()));
+        fetched(&mut run);
+        channels::promote(&launch, 2, "");
+        run.expect_line("type ticket");
+        writeln!(keyboard, "ticket {}", ticket()).unwrap();
+        let _origin = channels::origin(&launch, "r2/public", "");
+        run.expect_line("downloaded");
+        run.expect_success();
+        assert!(!launch.has("game/pak"));
+        let (mut run, _keyboard) = self.start(&launch, &format!("update {line} {}", ticket()));
+        run.expect_success();
+        updates::assert_holds(&launch, "game", "v2");
+    }
+
     fn assert_waits_for_a_yes_until_it_is_told_to_go_on(&self) {
         let launch = updates::released("--open");
         launch.write("copy", launch.read(updates::MANIFEST));
@@ -199,6 +224,7 @@ fn the_c_launcher_works_from_the_archive() {
     launcher.assert_gets_a_patch_and_obeys_the_keyboard();
     launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
     launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
+    launcher.assert_asks_first_fetches_ahead_and_follows_a_channel();
 
     // A write past this limit raises a signal, which ends any program that has not dealt with it.
     let limited =
@@ -226,6 +252,7 @@ fn the_node_launcher_works_from_the_archive() {
         launcher.assert_gets_a_patch_and_obeys_the_keyboard();
         launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
         launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
+        launcher.assert_asks_first_fetches_ahead_and_follows_a_channel();
     }
 }
 

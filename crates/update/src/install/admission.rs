@@ -29,7 +29,7 @@ impl Job<'_> {
         self.keep_pin(wishes.is_pinned)
     }
 
-    fn check_product(&self) -> Result<(), Error> {
+    pub(super) fn check_product(&self) -> Result<(), Error> {
         let offered = &self.release.index().product;
         match self.record.state.version().filter(|it| it.product != *offered) {
             Some(Version { product, .. }) => {

@@ -12,6 +12,7 @@
 //! | [`verified`], [`last_look`] | `Verified` and `Leave`, which the [`commit`] takes |
 
 mod admission;
+mod ahead;
 mod aside;
 mod changes;
 mod channels;
@@ -58,6 +59,7 @@ mod web_place;
 
 use std::collections::BTreeSet;
 
+pub(crate) use ahead::cost;
 pub(crate) use channels::{Seen, ensure_unexpired};
 pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
@@ -222,21 +224,27 @@ impl<'a> Job<'a> {
         self.copy_version_to_pin()
     }
 
+    fn tell_plan(&self, Fitted { plan, disk_bytes, .. }: &Fitted) {
+        let in_place = plan.in_place.iter().map(|&file| plan.files[file as usize].path.clone());
+        let payloads = &self.release.index().payloads;
+        (self.pace.tell)(Report::Planned {
+            from: (plan.payload > 0).then(|| payloads[plan.payload].name.clone()),
+            download_bytes: plan::bytes_of(&plan.generations, self.release.manifest().layout()),
+            disk_bytes: *disk_bytes,
+            in_place: in_place.collect(),
+        });
+    }
+
     /// Returns false if it was only a pause that kept a rewrite from beginning.
     fn carry_out(
         &mut self,
-        Fitted { plan, schedule, download, disk_bytes, rewrite_bytes, .. }: Fitted,
+        fitted: Fitted,
         (survey, finding): (&Survey, &Finding),
         supply: &mut dyn Supply,
     ) -> Result<bool, Error> {
+        self.tell_plan(&fitted);
+        let Fitted { plan, schedule, download, rewrite_bytes, .. } = fitted;
         let (disk, index) = (self.disk, self.release.index());
-        let in_place = plan.in_place.iter().map(|&file| plan.files[file as usize].path.clone());
-        (self.pace.tell)(Report::Planned {
-            from: (plan.payload > 0).then(|| index.payloads[plan.payload].name.clone()),
-            download_bytes: plan::bytes_of(&plan.generations, self.release.manifest().layout()),
-            disk_bytes,
-            in_place: in_place.collect(),
-        });
         disk.make_own_folder(&disk.stage())?;
         self.pace
             .controls

@@ -67,6 +67,12 @@ impl Job<'_> {
         self.fit(survey)
     }
 
+    /// The plan that fits, or else the one for a disk with room. The folder need not exist.
+    pub(super) fn fit_if_possible(&self, survey: &Survey) -> Result<Fitted, Error> {
+        self.fit(survey)
+            .or_else(|_| self.measure(survey, &BTreeSet::new(), &self.generations_held()?))
+    }
+
     /// Rewriting in place takes the game away for a while and cannot overlap the download, so as few
     /// files as possible go that way, the largest first.
     fn fit(&self, survey: &Survey) -> Result<Fitted, Error> {

@@ -1,0 +1,59 @@
+//! A launcher for a live game: it asks what an update takes, and then makes it or only downloads it.
+//!
+//! ```sh
+//! cargo run -p patchswarm-update --example live_game -- status|fetch|update CHANNEL PUBLISHER GAME
+//! ```
+
+use std::error::Error;
+use std::{env, io};
+
+use patchswarm_runtime::{Controls, Ticket, peer_key};
+use patchswarm_update::{Options, Report, Updater, load_manifest, status};
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let args: Vec<String> = env::args().skip(1).collect();
+    let [verb, channel, publisher, game] = &args[..] else {
+        return Err("give status, fetch or update, then CHANNEL PUBLISHER GAME".into());
+    };
+    // A real launcher has this key built in. It stays the same when the studio changes its own.
+    let publisher = Some(publisher.parse()?);
+    let manifest = load_manifest(channel.as_ref(), publisher, game.as_ref())?;
+    let mut options = Options::new(manifest, game.into());
+    (options.peer.publisher, options.peer.location) = (publisher, Some(channel.into()));
+    options.fetch_only = verb == "fetch";
+
+    let status = status(&options, &Controls::default())?;
+    println!("version {} needs {} more bytes", status.latest.version, status.download_bytes);
+    if verb == "status" || status.up_to_date {
+        return Ok(());
+    }
+    if !options.peer.manifest.terms().open {
+        println!(
+            "paste a ticket for {} and {}",
+            status.latest.release,
+            peer_key(&options.peer.state)?
+        );
+        options.peer.ticket = Some(read_ticket()?);
+    }
+    let mut updater = Updater::start(options)?;
+    while let Some(report) = updater.next_report() {
+        match report {
+            Report::Phase { phase, done_bytes, total_bytes } => {
+                println!("{phase:?}: {done_bytes} of {total_bytes} bytes");
+            }
+            Report::NeedsTicket { release, peer } => {
+                println!("the channel has gone on; paste a ticket for {release} and {peer}");
+                updater.controls().set_ticket(read_ticket()?);
+            }
+            Report::Fetched { version, .. } => println!("{version} is downloaded"),
+            Report::Saved { version, .. } => println!("{version} is ready to play"),
+            _ => {}
+        }
+    }
+    Ok(updater.wait()?)
+}
+
+/// A real launcher gets it from the studio's accounts.
+fn read_ticket() -> Result<Ticket, Box<dyn Error>> {
+    Ok(io::stdin().lines().next().ok_or("no ticket was given")??.parse()?)
+}

@@ -1,0 +1,68 @@
+//! What a launcher asks before it updates.
+
+use std::sync::Arc;
+
+use patchswarm_runtime::{self as runtime, Controls};
+use patchswarm_trust::PatchId;
+use serde::Serialize;
+
+use crate::install::{Disk, Pace, Seen, cost, ensure_unexpired};
+use crate::{Condition, Error, Options, Release, installed};
+
+/// See [`status`]. As JSON, it is what `patchswarm status --json` prints.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "event", rename = "status")]
+pub struct Status {
+    /// What the folder holds, or was last being brought to.
+    pub installed: Option<Named>,
+    /// What its files say.
+    pub condition: Option<Condition>,
+    /// The channel's live release, or the manifest's.
+    pub latest: Named,
+    /// The publisher's reason, if that release is known to be withdrawn.
+    pub withdrawn: Option<String>,
+    /// Whether the game is that release, and ready.
+    pub up_to_date: bool,
+    /// What an update has yet to fetch.
+    pub download_bytes: u64,
+    /// The disk that it needs, besides what is taken now.
+    pub disk_bytes: u64,
+}
+
+/// A release, for a program and for a player.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Named {
+    /// Its manifest's id, which a ticket names.
+    pub release: PatchId,
+    /// See [`Index::version`](crate::format::Index::version).
+    pub version: String,
+}
+
+/// What an update with these options would take. It calls no peer and writes nothing, so it may run beside
+/// an update. A channel that has expired, or is older than one that the install has seen, is an error.
+/// `controls` can stop it while it hashes a game.
+pub fn status(
+    Options { install, peer, .. }: &Options,
+    controls: &Controls,
+) -> Result<Status, Error> {
+    let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
+    ensure_unexpired(manifest)?;
+    if let Some(disk) = Disk::existing(install)? {
+        Seen::read(&disk)?.check(manifest, peer.location.as_deref(), peer.publisher.is_some())?;
+    }
+    let (release, found) = (Release::new(manifest.clone())?, installed(install)?);
+    let up_to_date = found.as_ref().is_some_and(|it| it.ready && it.release == manifest.id());
+    let (download_bytes, disk_bytes) = match up_to_date {
+        true => (0, 0),
+        false => cost(&release, install, &Pace::new(controls.clone(), Arc::new(drop)))?,
+    };
+    Ok(Status {
+        condition: found.as_ref().map(|it| it.condition),
+        installed: found.map(|it| Named { release: it.release, version: it.version }),
+        latest: Named { release: manifest.id(), version: release.index().version.clone() },
+        withdrawn: manifest.withdrawal().map(String::from),
+        up_to_date,
+        download_bytes,
+        disk_bytes,
+    })
+}
