@@ -97,6 +97,8 @@ pub enum Input {
     },
     /// A whole generation from elsewhere; see [`crate::Node::importable`].
     Import(patchswarm_trust::Generation),
+    /// The driver has no more use for this generation, and wants its room.
+    Free(u32),
     /// The user changed what the peer may do.
     Allow {
         /// Whether to fetch blocks.
@@ -162,6 +164,8 @@ pub enum Output {
     /// The patch has rotted since [`Output::Save`]: abandon the save that is under way, without an
     /// answer. Repairs are written next. This never comes once a player's patch is saved.
     Unsave,
+    /// Delete this generation, as [`Input::Free`] asked. No save needs it.
+    Free(u32),
     /// About the publisher's statements.
     Statements(Order),
     /// For the user and the record.

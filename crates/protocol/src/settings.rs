@@ -42,6 +42,8 @@ pub struct Selection {
     pub payload: NonZero<u8>,
     /// Generations of the patch.
     pub generations: BTreeSet<u32>,
+    /// The most of them that the disk can hold. [`crate::Input::Free`] makes room for more.
+    pub held_max: Option<NonZero<u32>>,
 }
 
 /// Everything that a node needs to start.

@@ -29,7 +29,9 @@ impl Node {
     pub fn importable(&self) -> impl Iterator<Item = (u32, u8)> {
         let is_here = |index| self.gate.imports.iter().any(|it| it.index() == index);
         let all = 0..if self.may_download && !self.saved { self.cx.generations() } else { 0 };
+        let mut room = 0..self.inventory.room();
         all.filter(move |&index| !is_here(index))
+            .filter(move |&index| !self.inventory.is_untouched(index) || room.next().is_some())
             .filter_map(|index| Some((index, self.inventory.held_if_lacking(index)?)))
     }
 

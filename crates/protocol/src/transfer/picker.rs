@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 
 use super::household::Household;
-use super::inventory::OPEN_MAX;
 use super::partial::Partial;
 use super::supplier::{Supplier, are_sources_scarce};
 use super::{FULL, Inventory};
@@ -101,7 +100,7 @@ impl Picker<'_> {
     fn room(&self, supplier: &Supplier, generation: u32) -> u8 {
         match self.inventory.open.get(&generation) {
             Some(partial) => self.gain(supplier, generation, partial),
-            None if self.inventory.open.len() < OPEN_MAX && self.is_new(supplier, generation) => {
+            None if self.inventory.may_open() && self.is_new(supplier, generation) => {
                 supplier.rank(generation)
             }
             None => 0,
@@ -147,7 +146,7 @@ impl Picker<'_> {
     }
 
     fn rarest(&self, cx: &mut Context, supplier: &Supplier) -> Option<Pick> {
-        if self.inventory.open.len() >= OPEN_MAX {
+        if !self.inventory.may_open() {
             return None;
         }
         let count = cx.generations();

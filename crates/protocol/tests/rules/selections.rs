@@ -3,7 +3,7 @@
 use std::num::NonZero;
 
 use patchswarm_protocol::wire::Message;
-use patchswarm_protocol::{Event, Selection, Verdict};
+use patchswarm_protocol::{Event, Input, Selection, Verdict};
 
 use crate::rig::{Flaw, INTERVAL, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
@@ -12,7 +12,7 @@ use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 fn finished_player() -> Rig {
     let mut rig = keyed_player(4);
     rig.settings.selection =
-        Some(Selection { payload: NonZero::<u8>::MIN, generations: [1, 2].into() });
+        Some(Selection { payload: NonZero::<u8>::MIN, generations: [1, 2].into(), held_max: None });
     rig.restart();
     rig.link(ORIGIN);
     rig.link_holder(HONEST);
@@ -56,4 +56,51 @@ fn it_stays_to_judge_a_block_of_a_generation_that_it_does_not_hold() {
         assert_eq!(rig.mac_verdicts(Verdict::Fail), usize::from(is_bad));
         assert_eq!(rig.node.stay_as_witness().is_zero(), !is_bad);
     }
+}
+
+/// It wants four generations, has room for two, and has fetched what it can.
+fn cramped_player() -> (Rig, Vec<u32>) {
+    let mut rig = keyed_player(4);
+    let (generations, held_max) = ((0..4).collect(), NonZero::new(2));
+    rig.settings.selection = Some(Selection { payload: NonZero::<u8>::MIN, generations, held_max });
+    rig.restart();
+    rig.link(ORIGIN);
+    rig.link_holder(HONEST);
+    let whole = fetch_what_fits(&mut rig);
+    (rig, whole)
+}
+
+fn fetch_what_fits(rig: &mut Rig) -> Vec<u32> {
+    for _ in 0..4 {
+        rig.upload_all(HONEST, Flaw::None);
+        rig.key_round(ORIGIN);
+    }
+    let whole =
+        |it: &Event| if let Event::Whole { generation } = *it { Some(generation) } else { None };
+    rig.events.iter().filter_map(whole).collect()
+}
+
+#[test]
+fn with_little_disk_it_fetches_one_more_generation_for_each_that_is_freed() {
+    let (mut rig, whole) = cramped_player();
+    assert_eq!((whole.len(), rig.node.importable().count()), (2, 0));
+    for (freed, generation) in (1..).zip(whole) {
+        assert!(!rig.saving);
+        rig.give(Input::Free(generation));
+        assert_eq!(fetch_what_fits(&mut rig).len(), 2 + freed);
+    }
+    assert!(rig.saving && !rig.events.iter().any(|it| matches!(it, Event::Damaged { .. })));
+}
+
+#[test]
+fn a_freed_generation_is_not_offered_and_a_bad_block_of_it_still_fails() {
+    let (mut rig, whole) = cramped_player();
+    rig.give(Input::Free(whole[0]));
+    rig.link(ATTACKER);
+    rig.wait(INTERVAL / 10);
+    assert!(rig.sent.contains(&(ATTACKER, Message::Have(vec![(whole[1], 32)]))));
+    let block = rig.mix(ATTACKER, whole[0], Flaw::Bit(0));
+    rig.say(ATTACKER, Message::Block(block));
+    rig.key_round(ORIGIN);
+    assert_eq!(rig.mac_verdicts(Verdict::Fail), 1);
 }

@@ -49,6 +49,7 @@ impl Driver {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }
                 Output::Save => self.saving.ask(),
+                Output::Free(generation) => self.saving.free(generation),
                 Output::Unsave => self.saving.unsave()?,
                 Output::Statements(order) => self.obey(order)?,
                 Output::Event(event) => self.note(event)?,
@@ -89,6 +90,10 @@ impl Driver {
             }
             Finished::Confirmed => {
                 self.news.push(Report::Matched);
+                return Ok(());
+            }
+            Finished::ToFree(generations) => {
+                self.inputs.extend(generations.into_iter().map(Input::Free));
                 return Ok(());
             }
             Finished::Readable(generations) => {

@@ -43,6 +43,8 @@ pub(super) enum Finished {
     /// Its file has these after all.
     Readable(Vec<Generation>),
     Damaged(Vec<u32>),
+    /// An update has put these to use, and wants their room.
+    ToFree(Vec<u32>),
 }
 
 /// Work on a thread of its own. Dropping this calls it off, and its result is never seen.
@@ -123,7 +125,9 @@ impl Saving {
         if let Some(verified) = self.found.take() {
             return Ok(Finished::Saved(verified));
         }
+        let selected = self.custody.patch().selected.as_ref();
         let finished = tokio::select! {
+            Some(generations) = async { Some(selected?.to_free().await) } => Some(Finished::ToFree(generations)),
             readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
             attempt = Background::result(&mut self.save) => match attempt? {
                 Attempt::Saved(verified) => Some(Finished::Saved(verified)),
@@ -175,6 +179,12 @@ impl Saving {
         }
         self.repairing = true;
         Ok(true)
+    }
+
+    pub(super) fn free(&self, generation: u32) {
+        if let Custody::Objects(download) = &self.custody {
+            tokio::task::spawn_blocking(download.free(generation));
+        }
     }
 
     pub(super) fn give_up(&mut self) {

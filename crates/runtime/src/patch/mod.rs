@@ -100,9 +100,10 @@ impl Patch {
         self.selected.as_ref().map_or(self.layout.size(), |selected| selected.size(&self.layout))
     }
 
+    /// Those that a save must find on the disk.
     fn wanted_generations(&self) -> Arc<[u32]> {
         let all = || (0..self.layout.generations()).collect();
-        self.selected.as_ref().map_or_else(all, Selected::generations)
+        self.selected.as_ref().map_or_else(all, Selected::unapplied)
     }
 }
 

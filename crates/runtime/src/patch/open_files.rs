@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lru::LruCache;
 
-/// By the entry's place in the listing.
+/// By the entry's place in the listing, or by the object's generation.
 pub(super) struct OpenFiles(LruCache<usize, OpenFile>);
 
 struct OpenFile {
@@ -32,6 +32,10 @@ impl OpenFiles {
         writable: bool,
     ) -> Option<Arc<File>> {
         self.0.push(index, OpenFile { file, writable }).map(|(_, displaced)| displaced.file)
+    }
+
+    pub(super) fn remove(&mut self, index: usize) -> Option<Arc<File>> {
+        self.0.pop(&index).map(|open| open.file)
     }
 
     pub(super) fn close_all(&mut self) {

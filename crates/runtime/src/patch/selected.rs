@@ -1,11 +1,13 @@
 //! The part of a release that an update wants.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::num::NonZero;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use patchswarm_protocol::Selection;
 use patchswarm_trust::Layout;
+use tokio::sync::Notify;
 
 use super::storage::Storage;
 
@@ -17,7 +19,16 @@ use super::storage::Storage;
 pub struct Selected {
     payload: NonZero<u8>,
     generations: Arc<[u32]>,
-    file: Arc<OnceLock<Arc<dyn Storage>>>,
+    held_max: Option<NonZero<u32>>,
+    shared: Arc<Shared>,
+}
+
+#[derive(Default)]
+struct Shared {
+    objects: OnceLock<Arc<dyn Storage>>,
+    applied: Mutex<BTreeSet<u32>>,
+    to_free: Mutex<Vec<u32>>,
+    has_any_to_free: Notify,
 }
 
 impl Selected {
@@ -25,12 +36,29 @@ impl Selected {
     pub fn new(payload: NonZero<u8>, mut generations: Vec<u32>) -> Self {
         generations.sort_unstable();
         generations.dedup();
-        Self { payload, generations: generations.into(), file: Arc::default() }
+        Self { payload, generations: generations.into(), held_max: None, shared: Arc::default() }
+    }
+
+    /// With so many generations on the disk, the download waits until one is [freed](Self::free).
+    pub fn holding_at_most(self, generations: NonZero<u32>) -> Self {
+        Self { held_max: Some(generations), ..self }
     }
 
     /// Reads within one generation, at an offset of the patch.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.get().ok_or(io::ErrorKind::NotFound)?.read(offset, buffer)
+        self.shared.objects.get().ok_or(io::ErrorKind::NotFound)?.read(offset, buffer)
+    }
+
+    /// The owner will not read this generation again, so the save need not hash it once more.
+    pub fn applied(&self, generation: u32) {
+        lock(&self.shared.applied).insert(generation);
+    }
+
+    /// The same, and its object is deleted unless all have come. It is then neither served nor fetched again.
+    pub fn free(&self, generation: u32) {
+        self.applied(generation);
+        lock(&self.shared.to_free).push(generation);
+        self.shared.has_any_to_free.notify_one();
     }
 
     /// The bytes of all its generations.
@@ -39,15 +67,27 @@ impl Selected {
     }
 
     pub(crate) fn selection(&self) -> Selection {
-        Selection { payload: self.payload, generations: self.generations.iter().copied().collect() }
+        let generations = self.generations.iter().copied().collect();
+        Selection { payload: self.payload, generations, held_max: self.held_max }
+    }
+
+    /// Waits until the owner has freed some. Safe to cancel.
+    pub(crate) async fn to_free(&self) -> Vec<u32> {
+        self.shared.has_any_to_free.notified().await;
+        std::mem::take(&mut lock(&self.shared.to_free))
     }
 
     pub(super) fn generations(&self) -> Arc<[u32]> {
         self.generations.clone()
     }
 
+    pub(super) fn unapplied(&self) -> Arc<[u32]> {
+        let applied = lock(&self.shared.applied);
+        self.generations.iter().copied().filter(|it| !applied.contains(it)).collect()
+    }
+
     pub(super) fn read_from(&self, objects: Arc<dyn Storage>) {
-        self.file.get_or_init(|| objects);
+        self.shared.objects.get_or_init(|| objects);
     }
 }
 
@@ -55,4 +95,8 @@ impl std::fmt::Debug for Selected {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Selected").field("payload", &self.payload).finish_non_exhaustive()
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -256,6 +256,9 @@ impl Rig {
                 Output::Statements(order) => self.orders.push(order),
                 Output::Save => self.saving = true,
                 Output::Unsave => self.saving = false,
+                Output::Free(it) => {
+                    self.disk.rot(self.launch.manifest.layout().offset(it) as usize)
+                }
                 Output::Event(event) => {
                     self.referee.sees_event(&self.launch, &event);
                     self.events.push(event);

@@ -1,6 +1,7 @@
 //! A player's objects: each is `HH/HASH.partial` until all are verified and synced, and `HH/HASH` only then.
 
 use std::path::Path;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
@@ -85,7 +86,7 @@ impl ObjectDownload {
     /// Returns false if it gave up.
     fn give_names(&self, give_up: GiveUp) -> Result<bool, Error> {
         let folder = &self.folder;
-        for &generation in folder.wanted.iter() {
+        for generation in folder.wanted() {
             let (_lock, mut name) = (self.lock(), folder.name_of(generation));
             if give_up() {
                 return Ok(false);
@@ -95,7 +96,7 @@ impl ObjectDownload {
                 *name = Name::Own;
             }
         }
-        folder.sync_names(&folder.wanted).to("sync", self.output()).map(|()| true)
+        folder.sync_names(&Vec::from_iter(folder.wanted())).to("sync", self.output()).map(|()| true)
     }
 
     /// Says whether the objects are still as they were verified, and if so writes to them no more.
@@ -116,6 +117,21 @@ impl ObjectDownload {
     /// Repairs may be written once this returns.
     pub(crate) fn unsave(&self) -> Result<(), Error> {
         if self.is_handed_over() { Err(Error::OutputChanged(self.output().into())) } else { Ok(()) }
+    }
+
+    /// Leaves a generation out of any save from now on. Returns the work of deleting it.
+    pub(crate) fn free(&self, generation: u32) -> impl FnOnce() + use<> {
+        let folder = self.folder.clone();
+        folder.is_wanted[generation as usize].store(false, Ordering::SeqCst);
+        move || {
+            let _not_opened_again = folder.name_of(generation);
+            let _closed = folder.open_files().remove(generation as usize);
+            for place in [Name::Partial, Name::Own].map(|name| folder.place(generation, name)) {
+                if let Err(error) = files::remove_if_present(&place).to("delete", &place) {
+                    tracing::warn!(%error, "an object that has been applied still takes its room");
+                }
+            }
+        }
     }
 
     /// Deletes what is unfinished.

@@ -31,7 +31,8 @@ pub(super) struct ObjectFolder {
     root_handle: Handle,
     owner: Owner,
     manifest: Manifest,
-    wanted: Arc<[u32]>,
+    /// For each generation.
+    is_wanted: Vec<AtomicBool>,
     /// For each generation. Locked while its file is opened or renamed.
     names: Vec<Mutex<Name>>,
     open: Mutex<OpenFiles>,
@@ -70,7 +71,7 @@ impl ObjectFolder {
             root,
             owner,
             manifest: manifest.clone(),
-            wanted,
+            is_wanted: all().map(|it| wanted.binary_search(&it).is_ok().into()).collect(),
             names: all().map(|_| Mutex::new(Name::Own)).collect(),
             open: Mutex::new(OpenFiles::new(platform::open_files_max())),
             writable: false.into(),
@@ -78,12 +79,16 @@ impl ObjectFolder {
             syncs: Syncs::default(),
             bad_sectors: BadSectors::default(),
         };
-        for &generation in folder.wanted.iter().filter(|_| owner == Owner::Player) {
+        for generation in folder.wanted().filter(|_| owner == Owner::Player) {
             if super::names::exists(&folder.place(generation, Name::Partial))? {
                 *folder.name_of(generation) = Name::Partial;
             }
         }
         Ok(folder)
+    }
+
+    fn wanted(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.is_wanted).filter(|it| it.1.load(Ordering::SeqCst)).map(|it| it.0)
     }
 
     fn place(&self, generation: u32, name: Name) -> Place {

@@ -20,7 +20,7 @@ impl ObjectFolder {
         &self,
         mut visit: impl FnMut(u32, &Place, Option<Metadata>) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        self.wanted.iter().try_for_each(|&generation| {
+        self.wanted().try_for_each(|generation| {
             let place = self.current(generation);
             let found = match self.owner {
                 Owner::Source => place.metadata(),
@@ -46,7 +46,7 @@ impl ObjectFolder {
 
     fn sync_objects(&self) -> io::Result<()> {
         let is_due = |&it: &u32| self.unsynced[it as usize].swap(false, Ordering::SeqCst);
-        let due = Vec::from_iter(self.wanted.iter().copied().filter(is_due));
+        let due = Vec::from_iter(self.wanted().filter(is_due));
         storage::sync_many(&self.root_handle, &due, |&it| storage::sync_file(&self.current(it)))?;
         self.sync_names(&due)
     }
@@ -119,7 +119,7 @@ impl Storage for ObjectFolder {
     /// Only partial objects go, since a finished one may be another release's too.
     fn empty(&self) -> Result<(), Error> {
         self.open_files().close_all();
-        self.wanted.iter().try_for_each(|&generation| {
+        self.wanted().try_for_each(|generation| {
             let place = self.place(generation, Name::Partial);
             files::remove_if_present(&place).to("delete", &place)
         })
@@ -141,7 +141,7 @@ impl Storage for ObjectFolder {
 
     /// Each object takes its space with its first block.
     fn reserve(&self, _len: u64) -> Result<(), Error> {
-        let size: u64 = self.wanted.iter().map(|&it| self.len_of(it)).sum();
+        let size: u64 = self.wanted().map(|it| self.len_of(it)).sum();
         storage::ensure_room(size.saturating_sub(self.version()?.held), &self.root.join("00"))
     }
 
@@ -162,12 +162,12 @@ impl Storage for ObjectFolder {
     fn finish_writing(&self, time: SystemTime) -> io::Result<()> {
         // Windows may move a file's time when its last handle closes.
         self.open_files().close_all();
-        let finish = |&generation: &u32| {
+        let finish = |generation| {
             let file = self.current(generation).open(Access::Write)?;
             platform::finish_writing(&file.metadata()?, || file.try_clone());
             file.set_modified(time)
         };
-        let partial = self.wanted.iter().filter(|&&it| *self.name_of(it) == Name::Partial);
+        let partial = self.wanted().filter(|&it| *self.name_of(it) == Name::Partial);
         partial.map(finish).fold(Ok(()), io::Result::and)
     }
 
