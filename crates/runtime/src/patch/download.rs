@@ -6,15 +6,15 @@ mod examining;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use patchswarm_protocol::statements::Cleared;
 use patchswarm_trust::{Identity, Manifest, PatchId};
 
 use super::aside::Aside;
 use super::careful::Careful;
 use super::lent::Lent;
 use super::names::{Names, Past, exists};
+use super::saving::{BACKDATING, Clear, Found, Verified};
 use super::scan::GiveUp;
 use super::spool::Spool;
 use super::storage::Version;
@@ -22,10 +22,6 @@ use super::{Attempt, Patch, open, working_len};
 use crate::Error;
 use crate::files::{self, FileContext, Place};
 use crate::state::{Ownership, State};
-
-/// A file's times move in steps, of up to 2 s on some file systems, so a write can hide in the
-/// step of the one before. Setting the time back further than that makes every write show.
-pub(super) const BACKDATING: Duration = Duration::from_secs(3);
 
 pub(crate) struct Download {
     pub(super) patch: Patch,
@@ -52,23 +48,6 @@ enum Stage {
     /// It is at `output`, and the player's own.
     HandedOver,
 }
-
-/// Asked just before a save, and before a repair on request takes an output apart, of which nothing
-/// is kept. `None` gives the work up.
-pub(crate) type Clear<'a> = &'a dyn Fn() -> Result<Option<Cleared>, Error>;
-
-/// What was on disk at the start.
-#[derive(Debug)]
-pub(crate) enum Found {
-    Nothing,
-    /// Something that an earlier run left.
-    Leftovers,
-    Output(Verified),
-}
-
-/// The file matched the manifest while these were its modification times.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Verified(pub(super) u64);
 
 impl Download {
     /// `None` if it gave up.
@@ -104,7 +83,7 @@ impl Download {
         if !was_output {
             names.drop_note()?;
         }
-        let labels = open::labels(&state.labels());
+        let labels = super::file::labels(&state.labels());
         let careful = Careful::new(file.clone(), (!repair).then(|| aside.clone()), layout);
         let spool = Spool::new(file.clone(), manifest, state.folder());
         let lent = Arc::new(Lent::new(file.clone(), spool, careful, names.clone()));

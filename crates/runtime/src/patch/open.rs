@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use patchswarm_protocol::store::Disk;
 use patchswarm_trust::Manifest;
 
 use super::aside::Aside;
@@ -111,13 +110,4 @@ pub(super) fn partial(
 
 fn locked(path: &Path, names: &Names) -> Result<Lock, Error> {
     names.lock(path)?.ok_or_else(|| Error::OutputInUse(names.output.to_path_buf()))
-}
-
-/// A download can do without its labels, so this is no reason to stop it.
-pub(super) fn labels(path: &Place) -> Option<Arc<dyn Disk>> {
-    let file = files::open_own(path).to("open", path);
-    let file = file.and_then(|file| PatchFile::writable(file, path, None));
-    let file =
-        file.inspect_err(|error| tracing::warn!(%error, "a restart will lose unfinished parts"));
-    Some(Arc::new(file.ok()?))
 }

@@ -68,7 +68,7 @@ impl Source {
         };
         let keeping = (!forced).then(|| aside.clone());
         let repair = Repair::new(file.clone(), keeping, manifest, path.into(), state.clone());
-        let (repair, labels) = (Arc::new(repair), open::labels(&state.labels()));
+        let (repair, labels) = (Arc::new(repair), super::file::labels(&state.labels()));
         let mut source = Self {
             path: path.into(),
             forced,

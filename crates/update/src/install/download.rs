@@ -10,9 +10,8 @@ use patchswarm_runtime::files::{FileContext, with_suffix};
 use patchswarm_trust::{Manifest, Object, PatchId};
 use serde::{Deserialize, Serialize};
 
-use super::disk::Disk;
+use super::disk::{Disk, OBJECTS};
 use super::pace::Pace;
-use super::packed;
 use super::plan::Plan;
 use super::reading::{self, Patience, is_folder};
 use super::step::{Body, Step};
@@ -21,7 +20,8 @@ use crate::format::Payload;
 
 const FOLDER: &str = "download";
 const NOTE: &str = "download/selection";
-pub(super) const OBJECTS: &str = "download/objects";
+/// Earlier releases of patchswarm kept the generations end to end in this file.
+pub(super) const PACKED: &str = "download/payload";
 
 /// Which generations are fetched.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub(crate) struct Download {
     /// Rising.
     pub(crate) generations: Vec<u32>,
     generation_len: u64,
-    /// One for each generation. Empty if an earlier release of patchswarm has [`packed`] them.
+    /// One for each generation. Empty if they lie in [`PACKED`].
     #[serde(skip)]
     pub(super) objects: Vec<Object>,
 }
@@ -205,7 +205,7 @@ impl Download {
             let place = self.generations.partition_point(|&it| u64::from(it) < offset / stride);
             let (path, start) = match self.objects.get(place) {
                 Some(&object) => (Self::path_of(disk, object), 0),
-                None => (disk.own(packed::FILE), place as u64 * stride),
+                None => (disk.own(PACKED), place as u64 * stride),
             };
             patience
                 .insist(|| reading::read_from(&disk.place(&path), start + offset % stride, bytes))

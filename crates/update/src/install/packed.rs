@@ -5,16 +5,14 @@ use patchswarm_runtime::files::{FileContext, with_suffix};
 use patchswarm_trust::Manifest;
 
 use super::disk::Disk;
-use super::download::Download;
+use super::download::{Download, PACKED};
 use super::reading;
 use crate::Error;
-
-pub(super) const FILE: &str = "download/payload";
 
 /// Cuts the file into objects if it is of this release, and deletes it. It shrinks as they are
 /// written, so that this takes no room.
 pub(super) fn unpack(disk: &Disk, manifest: &Manifest) -> Result<(), Error> {
-    for path in [disk.own(FILE), with_suffix(&disk.own(FILE), PARTIAL)] {
+    for path in [disk.own(PACKED), with_suffix(&disk.own(PACKED), PARTIAL)] {
         let Some(found) = reading::metadata(&path)?.filter(|it| it.is_file()) else { continue };
         let generations = Download::begun(disk, manifest)?.map(|it| it.generations);
         let (stride, mut len) = (manifest.layout().stride(), found.len());

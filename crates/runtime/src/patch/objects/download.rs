@@ -10,9 +10,9 @@ use patchswarm_trust::{Identity, Manifest};
 use super::{Name, ObjectFolder, Owner};
 use crate::Error;
 use crate::files::{self, FileContext, Lock, Place};
-use crate::patch::download::{BACKDATING, Clear, Found, Verified};
 use crate::patch::names::Names;
-use crate::patch::{Aside, Attempt, GiveUp, Patch, Selected, Storage, open};
+use crate::patch::saving::{BACKDATING, Clear, Found, Verified};
+use crate::patch::{Aside, Attempt, GiveUp, Patch, Selected, Storage, file};
 use crate::state::State;
 
 pub(crate) struct ObjectDownload {
@@ -43,7 +43,7 @@ impl ObjectDownload {
         let found = if folder.version()?.len == 0 { Found::Nothing } else { Found::Leftovers };
         selected.iter().for_each(|selected| selected.read_from(folder.clone()));
 
-        let (labels, aside) = (open::labels(&state.labels()), Aside::beside(&output, None).into());
+        let (labels, aside) = (file::labels(&state.labels()), Aside::beside(&output, None).into());
         let patch = Patch::new(folder.clone(), folder.clone(), labels, aside, manifest, identity);
         let patch = Patch { selected, ..patch };
         Ok((Self { patch, folder, lock: Mutex::new(Some(lock)) }, found))

@@ -3,8 +3,6 @@
 
 mod download;
 mod storage;
-#[cfg(all(test, unix))]
-mod tests;
 
 use std::fs::File;
 use std::io;

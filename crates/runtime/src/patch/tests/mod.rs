@@ -3,6 +3,7 @@
 mod intruders;
 mod large;
 mod model;
+mod objects;
 mod repairs;
 mod spooling;
 

@@ -235,7 +235,7 @@ fn no_link_in_a_state_folder_is_written_through() {
             link(home.path("thesis"), home.path("state").join(name)).unwrap();
             if let Ok(state) = State::open(home.path("state"), &patch.manifest) {
                 drop((state.identity(), state.memos()));
-                super::super::open::labels(&state.labels()).map(|labels| labels.write(0, b"label"));
+                super::super::file::labels(&state.labels()).map(|labels| labels.write(0, b"label"));
             }
             home.get(&patch, false, &mut || false).ok();
             assert_eq!(fs::read(home.path("thesis")).unwrap(), WORK, "{name}");

@@ -1,25 +1,12 @@
-use std::fs;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-
-use patchswarm_protocol::Stored;
-use patchswarm_trust::{Identity, Object, Terms};
-use tempfile::TempDir;
+use patchswarm_trust::Object;
 
 use super::*;
-use crate::patch::tests::CLEAR;
-use crate::patch::{Attempt, GiveUp, Source};
-use crate::state::State;
+use crate::patch::{ObjectDownload, PARTIAL};
 
-const NEVER: GiveUp = &|| false;
 const OLD: [&[u8]; 3] = [&[1; 100], &[2; 2048], &[3; 7]];
 const NEW: [&[u8]; 4] = [&[3; 7], &[4; 900], &[1; 100], &[0; 50]];
 
 struct Home(TempDir);
-
-fn identity() -> Identity {
-    Identity::from_bytes(&[1; 32])
-}
 
 fn release(contents: &[&[u8]]) -> Manifest {
     let objects = Vec::from_iter(contents.iter().map(|it| Object::of(it)));
