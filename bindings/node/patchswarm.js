@@ -24,7 +24,7 @@ const OPTIONS = {
   ...all("uint64_t", "deadline_s least_bits_per_s disk_max_bytes"),
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
-  ...all("bool", "playing map_port correct_clock repair allow_older replace"),
+  ...all("bool", "playing map_port correct_clock repair allow_older replace quick"),
 };
 const Options = koffi.struct("Options", OPTIONS);
 koffi.struct("Event", {

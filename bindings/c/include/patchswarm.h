@@ -147,6 +147,8 @@ typedef struct PatchswarmOptions {
   bool allow_older;
   // For an update: whether to replace a game with which the release has little in common.
   bool replace;
+  // For an update: whether to read only what changes, and trust files that have their recorded length and time.
+  bool quick;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.

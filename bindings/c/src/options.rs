@@ -80,6 +80,11 @@ pub struct Options {
     // meant to. See journal/one-state-for-an-install.md.
     /// For an update: whether to replace a game with which the release has little in common.
     pub replace: bool,
+    // Gains a hotfix in a second, where a full check reads the whole game. Off because rot that keeps
+    // a file's length and time then goes unseen. Turn it on when a player is waiting to play, and
+    // leave it off for a repair. See journal/installing-at-the-speed-of-the-disk.md.
+    /// For an update: whether to read only what changes, and trust files that have their recorded length and time.
+    pub quick: bool,
 }
 
 /// [`Options`], checked and copied.
@@ -95,6 +100,7 @@ pub(crate) struct Request {
     pub(crate) repair: bool,
     pub(crate) allow_older: bool,
     pub(crate) replace: bool,
+    pub(crate) quick: bool,
     pub(crate) state: Option<PathBuf>,
     ticket: Option<Ticket>,
     listen: Option<SocketAddr>,
@@ -133,6 +139,7 @@ impl Request {
                 repair: options.repair,
                 allow_older: options.allow_older,
                 replace: options.replace,
+                quick: options.quick,
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials)?,
                 listen: parsed("listen", options.listen, Code::Usage)?,

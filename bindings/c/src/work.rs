@@ -64,9 +64,9 @@ fn update_options(mut request: Request, owner: &Owner) -> Result<update::Options
         };
     request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
     let defaults = update::Options::new(loaded.manifest, request.path.clone());
-    let Request { linger, allow_older, replace, disk_max, .. } = request;
+    let Request { linger, allow_older, replace, quick, disk_max, .. } = request;
     let peer = runtime::Options { found_at: loaded.found_at, ..request.over(defaults.peer) };
-    Ok(update::Options { linger, allow_older, replace, disk_max, peer, ..defaults })
+    Ok(update::Options { linger, allow_older, replace, quick, disk_max, peer, ..defaults })
 }
 
 fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {

@@ -62,6 +62,12 @@ pub(crate) struct UpdateArgs {
     /// Only download, and with --linger share, while the game runs; a later update installs it
     #[arg(long)]
     fetch_only: bool,
+    // Gains a hotfix in a second, where a full check reads the whole game. Off because rot that keeps
+    // a file's length and time then goes unseen. Turn it on when a player is waiting to play, and
+    // leave it off for a repair. See journal/installing-at-the-speed-of-the-disk.md.
+    /// Read only what changes, and trust the files that have the length and the time on record
+    #[arg(long)]
+    quick: bool,
     /// The most extra disk to use, such as 1GB; large files are rewritten in place to keep to it
     /// [default: all that is free]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
@@ -103,7 +109,9 @@ pub(crate) struct InstalledArgs {
 }
 
 pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
-    let &UpdateArgs { ref install, linger, allow_older, replace, max_disk: disk_max, .. } = args;
+    let &UpdateArgs {
+        ref install, linger, allow_older, replace, quick, max_disk: disk_max, ..
+    } = args;
     args.peer.log.install();
     runtime::share_one_heap();
     runtime::reuse_freed_blocks();
@@ -127,6 +135,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         linger,
         allow_older,
         replace,
+        quick,
         unconfirmed,
         ask_for,
         fetch_only,

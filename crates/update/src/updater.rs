@@ -52,6 +52,11 @@ pub struct Options {
     // the game as it is. Turn it on while somebody plays. See journal/channels.md.
     /// Whether only to download, and to end with [`Report::Fetched`].
     pub fetch_only: bool,
+    // Gains a hotfix in a second, where a full check reads the whole game. Off because rot that keeps
+    // a file's length and time then goes unseen. Turn it on when a player is waiting to play, and
+    // leave it off for a repair. See journal/installing-at-the-speed-of-the-disk.md.
+    /// Whether to trust what the update does not write, if its file has the length and the time on record.
+    pub quick: bool,
     /// The most disk to use besides what the game takes now. By default, all that is free.
     pub disk_max: Option<u64>,
     /// The manifest, the pinned publisher, the ticket, the limits and all else about the swarm. The
@@ -80,6 +85,7 @@ impl Options {
             ask_for: Duration::MAX,
             replace: false,
             fetch_only: false,
+            quick: false,
             disk_max: None,
             peer,
         }
@@ -233,8 +239,14 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
     Seen::read(&disk)?.check(&peer.manifest, peer.location.as_deref(), is_pinned)?;
     let fetched_from = WebPlace::of(&peer);
-    let wishes =
-        Wishes { is_pinned, allow_older: *allow_older, replace: *replace, disk_max, fetched_from };
+    let wishes = Wishes {
+        is_pinned,
+        allow_older: *allow_older,
+        replace: *replace,
+        quick: options.quick,
+        disk_max,
+        fetched_from,
+    };
     let mut job = Job::new(&disk, &release, pace)?;
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     swarm.ask_for = options.ask_for;

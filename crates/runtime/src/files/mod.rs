@@ -189,6 +189,11 @@ pub fn forget_cached(path: &Path) -> io::Result<()> {
     patiently(|| platform::forget_cached(path))
 }
 
+/// Has the disk begin on what was just written there, and does not wait for it.
+pub fn start_write_back(file: &File, offset: u64, len: usize) {
+    platform::start_write_back(file, offset, len);
+}
+
 /// `None` only if the path, or a folder on the way to it, is not there.
 pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {

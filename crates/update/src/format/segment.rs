@@ -77,22 +77,40 @@ pub fn encode(made: &[u8], reference: &[u8], covers: &[Cover], level: i32) -> Ve
 }
 
 /// Makes `len` bytes. The caller checks them against the pieces' hashes.
-pub fn decode(mut body: &[u8], reference: &[u8], len: usize) -> Result<Vec<u8>, FormatError> {
+pub fn decode(body: &[u8], reference: &[u8], len: usize) -> Result<Vec<u8>, FormatError> {
+    let mut made = Vec::new();
+    decode_into(body, reference, len, &mut made).map(|()| made)
+}
+
+/// The same, into a buffer that is used again. Fresh memory costs as much as decompressing does.
+pub(crate) fn decode_into(
+    mut body: &[u8],
+    reference: &[u8],
+    len: usize,
+    made: &mut Vec<u8>,
+) -> Result<(), FormatError> {
     ensure(len <= MADE_MAX, "a segment is too long")?;
+    made.clear();
+    made.reserve_exact(len);
     if body.len() == len {
-        return Ok(body.into());
+        made.extend(body);
+        return Ok(());
     }
     let (mut streams, mut room) = (Streams::default(), 2 * len);
-    for stream in streams.all() {
-        *stream = unpack(&mut body, room)?;
+    let [numbers @ .., _] = streams.all();
+    for stream in numbers {
+        unpack(&mut body, room, stream)?;
         room -= stream.len();
     }
+    // With no covers, the literals are all that it makes.
+    let literals = if streams.cover_lens.is_empty() { &mut *made } else { &mut streams.literals };
+    unpack(&mut body, room, literals)?;
     ensure(body.is_empty(), "a segment has bytes left over")?;
 
     let [mut literal_lens, mut cover_lens, mut seeks, runs, corrections, mut literals] =
         streams.all().map(|stream| &stream[..]);
     let mut corrector = Corrector { runs, corrections, right: 0, wrong: 0 };
-    let (mut made, mut old_end) = (Vec::with_capacity(len), 0_usize);
+    let mut old_end = 0_usize;
     while !cover_lens.is_empty() {
         let (literal_len, cover_len) = (take(&mut literal_lens)?, take(&mut cover_lens)?);
         ensure(made.len() + literal_len + cover_len <= len, "a segment makes too much")?;
@@ -107,7 +125,7 @@ pub fn decode(mut body: &[u8], reference: &[u8], len: usize) -> Result<Vec<u8>, 
     }
     ensure(made.len() + literals.len() == len, "a segment makes the wrong length")?;
     made.extend(literals);
-    Ok(made)
+    Ok(())
 }
 
 /// How many bytes the two start with alike.
@@ -167,15 +185,17 @@ fn pack(body: &mut Vec<u8>, stream: &[u8], level: i32) {
     body.extend(stored);
 }
 
-fn unpack(body: &mut &[u8], room: usize) -> Result<Vec<u8>, FormatError> {
+/// `stream` is empty.
+fn unpack(body: &mut &[u8], room: usize, stream: &mut Vec<u8>) -> Result<(), FormatError> {
     let (len, stored_len) = (take(body)?, take(body)?);
     let stored = body.split_off(..stored_len).filter(|_| len <= room).ok_or(GARBLED)?;
-    match len == stored_len {
-        true => Ok(stored.into()),
-        false => {
-            zstd::bulk::decompress(stored, len).ok().filter(|it| it.len() == len).ok_or(GARBLED)
-        }
+    stream.reserve_exact(len);
+    if len == stored_len {
+        stream.extend(stored);
+    } else {
+        zstd::zstd_safe::decompress(stream, stored).map_err(|_| GARBLED)?;
     }
+    if stream.len() == len { Ok(()) } else { Err(GARBLED) }
 }
 
 /// Seven bits to a byte, the lowest first.

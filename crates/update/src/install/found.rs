@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -33,7 +34,8 @@ const BUFFER_LEN: usize = 128 << 10;
 const TIME_STEP: Duration = Duration::from_secs(2);
 
 /// A piece on a bad sector is a wrong piece like any other, and gets a hash that nothing has.
-const UNREADABLE: Digest = Digest([0; 32]);
+/// So does one that is still to be read.
+pub(super) const UNREAD: Digest = Digest([0; 32]);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Found {
@@ -58,6 +60,9 @@ pub(super) struct FoundFile {
     #[serde(skip)]
     has_other_names: bool,
     pub(super) pieces: Vec<Digest>,
+    /// Whether `pieces` come from the record, and not from the file.
+    #[serde(skip)]
+    pub(super) is_presumed: bool,
     stamp: Stamp,
     /// Whether the file was old enough that any later write must change its stamp.
     is_settled: bool,
@@ -105,12 +110,37 @@ impl Found {
 
 impl FoundFile {
     pub(super) fn has_unreadable_piece(&self) -> bool {
-        self.pieces.contains(&UNREADABLE)
+        self.pieces.contains(&UNREAD)
     }
 
     /// When it was last written to, before it was hashed.
     pub(super) fn time(&self) -> Option<Duration> {
         self.stamp.1
+    }
+
+    /// Takes over the hashes of an earlier look, if nothing can have been written since. Says whether.
+    pub(super) fn inherit(&mut self, then: &Self) -> bool {
+        self.stamp == then.stamp && self.inherit_after_a_move(then)
+    }
+
+    /// The same, for a caller that knows why the change time has moved.
+    pub(super) fn inherit_after_a_move(&mut self, then: &Self) -> bool {
+        let is_same = then.is_settled && self.is_unwritten_since(then);
+        if is_same {
+            (self.pieces, self.is_presumed) = (then.pieces.clone(), then.is_presumed);
+        }
+        is_same
+    }
+
+    /// The number and the bytes of each piece that has no hash yet.
+    fn unread(&self, piece_len: u32) -> impl Iterator<Item = (usize, Range<u64>)> {
+        let starts = (0..self.len).step_by(piece_len as usize).enumerate();
+        (starts.filter(|(place, _)| self.pieces.get(*place).is_none_or(|it| *it == UNREAD)))
+            .map(move |(place, start)| (place, start..self.len.min(start + u64::from(piece_len))))
+    }
+
+    pub(super) fn unread_bytes(&self, piece_len: u32) -> u64 {
+        self.unread(piece_len).map(|(_, bytes)| bytes.end - bytes.start).sum()
     }
 
     fn new(metadata: &Metadata, Marks { changed, names, .. }: Marks) -> Self {
@@ -124,6 +154,7 @@ impl FoundFile {
                 && platform::has_owners_rights(metadata),
             has_other_names: names > 1,
             pieces: Vec::new(),
+            is_presumed: false,
             stamp: (metadata.len(), time_of(metadata), mark),
             is_settled: modified.is_some_and(|at| at.elapsed().is_ok_and(|age| age > TIME_STEP)),
         }
@@ -259,27 +290,28 @@ pub(super) fn look(path: &Path) -> Result<Option<Found>, Error> {
     }))
 }
 
+/// Reads the pieces that have no hash yet.
 pub(super) fn hash_files(
-    files: Vec<(PathBuf, &mut FoundFile)>,
+    mut files: Vec<(PathBuf, &mut FoundFile)>,
     piece_len: u32,
     meter: &Meter,
 ) -> Result<(), Error> {
-    let step = u64::from(piece_len);
-    let jobs: Vec<_> = (files.iter())
-        .flat_map(|(path, file)| {
-            let starts = (0..file.len.div_ceil(step)).map(move |place| place * step);
-            starts.map(move |start| (path, start, step.min(file.len - start), OnceLock::new()))
+    let jobs: Vec<_> = (files.iter().enumerate())
+        .flat_map(|(number, (_, file))| {
+            file.unread(piece_len)
+                .map(move |(place, bytes)| (number, place, bytes, OnceLock::new()))
         })
         .collect();
-    let total: u64 = files.iter().map(|(_, file)| file.len).sum();
+    let total: u64 = files.iter().map(|(_, file)| file.unread_bytes(piece_len)).sum();
     let next = AtomicUsize::new(0);
     let work = || -> Result<(), Error> {
         let mut buffer = vec![0; BUFFER_LEN];
-        while let Some((path, start, len, hash)) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
-            let hash_of = |file| hash_piece(&file, *start..start + len, &mut buffer);
-            let hashed = reading::open(path).and_then(|file| file.map_or(Ok(UNREADABLE), hash_of));
+        while let Some((file, _, bytes, hash)) = jobs.get(next.fetch_add(1, Ordering::Relaxed)) {
+            let path = &files[*file].0;
+            let hash_of = |file| hash_piece(&file, bytes.clone(), &mut buffer);
+            let hashed = reading::open(path).and_then(|file| file.map_or(Ok(UNREAD), hash_of));
             hash.set(hashed.to("read", path)?).ok();
-            meter.add(*len)?;
+            meter.add(bytes.end - bytes.start)?;
         }
         Ok(())
     };
@@ -291,21 +323,22 @@ pub(super) fn hash_files(
         let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("hashing panicked");
         helpers.into_iter().map(join).fold(work(), Result::and)
     })?;
-    let hashes: Vec<_> = jobs.into_iter().filter_map(|(.., hash)| hash.into_inner()).collect();
-    let mut hashes = hashes.into_iter();
-    for (_, file) in files {
-        file.pieces = hashes.by_ref().take(file.len.div_ceil(step) as usize).collect();
+    for (_, file) in &mut files {
+        file.pieces.resize(file.len.div_ceil(piece_len.into()) as usize, UNREAD);
+    }
+    for (file, place, _, hash) in jobs {
+        files[file].1.pieces[place] = hash.into_inner().unwrap_or(UNREAD);
     }
     Ok(())
 }
 
-fn hash_piece(file: &File, range: std::ops::Range<u64>, buffer: &mut [u8]) -> io::Result<Digest> {
+fn hash_piece(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<Digest> {
     let mut hasher = blake3::Hasher::new();
     for start in range.clone().step_by(BUFFER_LEN) {
         let part = &mut buffer[..BUFFER_LEN.min((range.end - start) as usize)];
         part.fill(0);
         if !read_at(file, start, part)? {
-            return Ok(UNREADABLE);
+            return Ok(UNREAD);
         }
         hasher.update(part);
     }

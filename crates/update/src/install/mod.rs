@@ -13,6 +13,7 @@
 
 mod admission;
 mod ahead;
+mod appliers;
 mod aside;
 mod changes;
 mod channels;
@@ -26,6 +27,7 @@ mod flushes;
 mod found;
 mod in_place;
 mod kept_manifest;
+mod known;
 mod last_look;
 mod linked;
 mod litter;
@@ -67,6 +69,7 @@ pub(crate) use disk::Disk;
 pub(crate) use download::{Cleared, Download, News, Supply};
 use finding::Finding;
 pub(crate) use kept_manifest::kept_manifest;
+use known::{Known, Presume};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use patchswarm_runtime::Code;
@@ -81,7 +84,7 @@ use verified::Verified;
 pub use verify::{Fault, Problem, verify};
 pub(crate) use web_place::WebPlace;
 
-use crate::format::Build;
+use crate::format::{Build, Kind};
 use crate::{Error, Release};
 
 /// One plan is usual. A second mends what a faulty segment or a changed file spoiled, and a third
@@ -112,8 +115,20 @@ pub(crate) struct Wishes {
     pub(crate) allow_older: bool,
     /// The release may take the place of a game that it has little in common with.
     pub(crate) replace: bool,
+    /// See [`crate::Options::quick`].
+    pub(crate) quick: bool,
     pub(crate) disk_max: u64,
     pub(crate) fetched_from: Option<WebPlace>,
+}
+
+/// What came of a plan.
+enum Outcome {
+    /// With the survey that was last taken.
+    Made(Box<Survey>),
+    /// A step came out wrong, or a file was not as the survey had it.
+    Setback,
+    /// A pause kept a rewrite from beginning.
+    Paused,
 }
 
 impl<'a> Job<'a> {
@@ -159,10 +174,11 @@ impl<'a> Job<'a> {
             self.heed_withdrawal(&Finding::Untouched, supply)?;
         }
         self.fetch_ahead(supply)?;
-        let mut plans = 0;
+        let mut presume = if wishes.quick { Presume::All } else { Presume::AllForAPlan };
+        let (mut plans, mut is_first_plan, mut last) = (0, true, None);
         loop {
             found::settle_staged(self.disk)?;
-            let mut survey = self.survey()?;
+            let mut survey = self.survey_after(last.take().as_ref(), presume)?;
             let Some(finding) = self.take_stock(&survey)? else { continue };
             if matches!(self.record.state, State::Unrecorded(_)) {
                 self.check_kin(&self.earlier_builds(&survey), wishes)?;
@@ -170,10 +186,14 @@ impl<'a> Job<'a> {
             self.heed_withdrawal(&finding, supply)?;
             let changes = self.changes(&survey)?;
             self.check_way(&changes, &survey)?;
+            if survey.is_only_for_a_plan && survey.has_staged(&changes.placed) {
+                (presume, last) = (presume.for_a_commit(), Some(survey.into_recent()));
+                continue;
+            }
             let verified = Verified::check(changes, &survey);
             let is_complete = verified.is_some();
             if let Some(verified) = verified {
-                if let Some(behind_links) = self.commit(verified, &finding, supply)? {
+                if let Some(behind_links) = self.commit(verified, (&finding, presume), supply)? {
                     // Not left for after the lingering. If it fails, `clear_away` tries again.
                     self.disk.remove_own(&self.disk.stage()).ok();
                     return behind_links.refuse_any(self.disk);
@@ -185,11 +205,22 @@ impl<'a> Job<'a> {
             if plans == PLANS_MAX {
                 return Err(Error::NeverMatches);
             }
-            let counts = is_complete || {
-                let fitted = self.make_room(&mut survey)?;
-                self.carry_out(fitted, (&survey, &finding), supply)?
+            // A plan from the record comes before any rot could be seen.
+            let counts = !survey.is_only_for_a_plan;
+            presume = if is_first_plan { presume.for_a_commit() } else { Presume::Nothing };
+            let outcome = match is_complete {
+                true => Outcome::Setback,
+                false => {
+                    let fitted = self.make_room(&mut survey)?;
+                    self.carry_out(fitted, (survey, &finding, presume), supply)?
+                }
             };
-            plans += usize::from(counts);
+            match outcome {
+                Outcome::Made(survey) => last = Some(*survey).filter(|_| is_first_plan),
+                Outcome::Setback => presume = Presume::Nothing,
+                Outcome::Paused => continue,
+            }
+            (plans, is_first_plan) = (plans + usize::from(counts), false);
         }
     }
 
@@ -235,26 +266,42 @@ impl<'a> Job<'a> {
         });
     }
 
-    /// Returns false if it was only a pause that kept a rewrite from beginning.
     fn carry_out(
         &mut self,
         fitted: Fitted,
-        (survey, finding): (&Survey, &Finding),
+        (survey, finding, presume): (Survey, &Finding, Presume),
         supply: &mut dyn Supply,
-    ) -> Result<bool, Error> {
+    ) -> Result<Outcome, Error> {
         self.tell_plan(&fitted);
         let Fitted { plan, schedule, download, rewrite_bytes, .. } = fitted;
         let (disk, index) = (self.disk, self.release.index());
         disk.make_own_folder(&disk.stage())?;
         self.pace
             .controls
-            .leave_time_after_download(deadline::time_after_download(&plan, survey, disk));
-        self.trim_staged(&plan, survey)?;
-        if self.stage(&plan, &download, supply)? && !plan.in_place.is_empty() {
-            let rewrite = rewrite::Rewrite::new(&plan, schedule, (&index.build, survey), download);
-            return self.rewrite((&rewrite, rewrite_bytes), (survey, finding), supply);
+            .leave_time_after_download(deadline::time_after_download(&plan, &survey, disk));
+        self.trim_staged(&plan, &survey)?;
+        if !self.stage(&plan, &download, supply)? {
+            return Ok(Outcome::Setback);
         }
-        Ok(true)
+        self.mark_staged(&plan)?;
+        if plan.in_place.is_empty() {
+            return Ok(Outcome::Made(survey.into()));
+        }
+        let rewrite = rewrite::Rewrite::new(&plan, schedule, (&index.build, &survey), download);
+        self.rewrite((&rewrite, rewrite_bytes), (&survey, finding, presume), supply)
+    }
+
+    /// Before they are hashed, since a new mode cannot be told from a write.
+    fn mark_staged(&self, plan: &plan::Plan) -> Result<(), Error> {
+        for file in plan.files.iter().filter(|file| file.is_staged) {
+            let kind = self.release.index().build.find(&file.path).map(|entry| &entry.kind);
+            if let Some(Kind::File { executable: true, .. }) = kind
+                && reading::is_present(&self.disk.staged(&file.path))?
+            {
+                self.disk.set_executable(&self.disk.staged(&file.path), true)?;
+            }
+        }
+        Ok(())
     }
 
     /// What was staged for another release may have every piece right, and yet be too long.
@@ -267,9 +314,15 @@ impl<'a> Job<'a> {
         Ok(())
     }
 
+    /// Reads everything.
     fn survey(&self) -> Result<Survey, Error> {
+        self.survey_after(None, Presume::Nothing)
+    }
+
+    fn survey_after(&self, last: Option<&Survey>, presume: Presume) -> Result<Survey, Error> {
         let builds = (&self.release.index().build, &self.known_builds()[..]);
-        Survey::take(self.disk, builds, self.pace)
+        let record = if let State::Holds(held) = &self.record.state { Some(held) } else { None };
+        Survey::take(self.disk, builds, Known { presume, record, last }, self.pace)
     }
 
     /// Every version of the game that the record or the release describes.

@@ -7,6 +7,7 @@ use super::finding::Finding;
 use super::reading::is_present;
 use super::rewrite::Rewrite;
 use super::state::{Progress, State};
+use super::taking::Trusted;
 use super::{Job, found, packed};
 use crate::Error;
 use crate::format::Kind;
@@ -60,7 +61,7 @@ impl Job<'_> {
             self.leave_to_change(&finding, supply)?;
         }
         self.check_paths_unused(rewrite.paths())?;
-        rewrite.finish(self.disk, self.pace).map(drop)
+        rewrite.finish(self.disk, &Trusted::new(), self.pace).map(drop)
     }
 
     /// If another release has left the game mixed, its finished files are put where it meant them

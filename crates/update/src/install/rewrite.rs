@@ -17,8 +17,9 @@ use super::pace::{Meter, Pace, Phase};
 use super::plan::Plan;
 use super::reading::{self, Patience};
 use super::schedule::{Batch, Block, Schedule, blocks};
-use super::step::{FILE_LEN_MAX, Files, PlanFile, Span};
+use super::step::{Buffers, FILE_LEN_MAX, Files, PlanFile, Span};
 use super::survey::Survey;
+use super::taking::Trusted;
 use super::{mapping, taking};
 use crate::Error;
 use crate::format::{Build, is_listable};
@@ -115,6 +116,23 @@ impl Rewrite {
         files.filter(|file| !file.is_staged).map(|file| file.path.as_str()).collect()
     }
 
+    /// The hashes of the pieces that it neither writes to nor cuts off.
+    pub(super) fn unwritten_pieces(&self) -> Trusted {
+        let (step, mut kept) = (u64::from(self.piece_len), Trusted::new());
+        for (path, &len) in self.paths().zip(self.targets.values()) {
+            let Some(old) = self.surveyed[path].as_file() else { continue };
+            kept.insert(path.into(), old.pieces[..(len.min(old.len) / step) as usize].into());
+        }
+        let writes = self.schedule.steps().flat_map(|step| &step.writes);
+        for (file, place) in writes.flat_map(|write| blocks(write.to, self.piece_len)) {
+            let pieces = kept.get_mut(&self.files[file as usize].path);
+            if let Some(piece) = pieces.and_then(|it| it.get_mut(place as usize)) {
+                *piece = found::UNREAD;
+            }
+        }
+        kept
+    }
+
     /// Whether each file is still the one that the plan was made for.
     pub(super) fn may_begin(&self, disk: &Disk) -> Result<bool, Error> {
         self.paths().try_fold(true, |so_far, path| Ok(so_far && self.is_unchanged(disk, path)?))
@@ -172,7 +190,12 @@ impl Rewrite {
 
     /// A step that comes out wrong, since something has rotted, is left out. The next survey finds
     /// its pieces missing. Returns false if it was given up before it overwrote anything.
-    pub(super) fn finish(&self, disk: &Disk, pace: &Pace) -> Result<bool, Error> {
+    pub(super) fn finish(
+        &self,
+        disk: &Disk,
+        trusted: &Trusted,
+        pace: &Pace,
+    ) -> Result<bool, Error> {
         let stashed: Option<usize> = disk.recall_vital(POSITION)?;
         // The run that wrote the position may have died before it synced the name.
         disk.sync_way_to(&disk.own(FOLDER))?;
@@ -184,7 +207,7 @@ impl Rewrite {
         let Schedule { block_len, ref batches, .. } = self.schedule;
         let steps = batches.iter().skip(stashed.unwrap_or(0)).flat_map(|batch| &batch.steps);
         let meter = pace.start(Phase::Rewriting, steps.map(|step| step.written_bytes()).sum());
-        if stashed.is_none() && !self.take_files(disk, pace)? {
+        if stashed.is_none() && !self.take_files(disk, trusted, pace)? {
             return Ok(false);
         }
         let path = disk.own(STASH);
@@ -225,12 +248,12 @@ impl Rewrite {
 
     /// Moves the files to the stage, and gives them and the stash their room. If a file is no longer
     /// the one that the plan was made for, is in use, or cannot grow, the rewrite is given up.
-    fn take_files(&self, disk: &Disk, pace: &Pace) -> Result<bool, Error> {
+    fn take_files(&self, disk: &Disk, trusted: &Trusted, pace: &Pace) -> Result<bool, Error> {
         let old = |path| Some((path, self.surveyed.get(path)?.as_file()?));
         let paks: Vec<_> = self.paths().filter_map(old).collect();
         let take_all = || {
             mapping::put_back_last_byte(disk)?;
-            if !taking::take(disk, &paks, self.piece_len, pace)? {
+            if !taking::take(disk, (&paks, trusted), self.piece_len, pace)? {
                 return Ok(false);
             }
             for file in self.targets.keys().map(|&file| &self.files[file as usize]) {
@@ -259,11 +282,11 @@ impl Rewrite {
         disk: &Disk,
         meter: &Meter,
     ) -> Result<(), Error> {
-        let mut written = BTreeSet::new();
+        let (mut written, mut buffers) = (BTreeSet::new(), Buffers::default());
         for step in &batch.steps {
-            let body = self.download.read_saved(disk, step, &mut old.patience)?;
-            if let Some(made) = step.make(&body, |span, buffer| old.read(span, buffer))? {
-                step.writes.iter().try_for_each(|write| old.files.write(write, &made))?;
+            buffers.body = self.download.read_saved(disk, step, &mut old.patience)?;
+            if let Some(made) = step.make(&mut buffers, |span, buffer| old.read(span, buffer))? {
+                step.writes.iter().try_for_each(|write| old.files.write(write, made))?;
                 written.extend(step.writes.iter().map(|write| old.files.path(write.to.file)));
             }
             meter.add(step.written_bytes())?;

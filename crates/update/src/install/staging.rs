@@ -1,14 +1,23 @@
 //! Runs a plan's steps while their segments arrive. The game's own files are only read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use super::Job;
+use super::appliers::Appliers;
 use super::download::{Download, Supply};
-use super::pace::Phase;
+use super::pace::{POLL, Phase};
 use super::plan::Plan;
 use super::state::{Held, State};
-use super::step::{Files, Step};
+use super::step::Step;
 use crate::Error;
+
+/// The steps that run at once may take as much memory as the download brings in this time, within
+/// these bounds. So a player on a home line stays small.
+const MEMORY_TIME: Duration = Duration::from_millis(250);
+const MEMORY_MIN: u64 = 12 << 20;
+const MEMORY_MAX: u64 = 96 << 20;
 
 impl Job<'_> {
     /// Hashing a large install takes minutes, and the record nearly always tells which delta it
@@ -64,38 +73,51 @@ impl Job<'_> {
             supply.start(download, &Download::folder(disk))?;
         }
         let total = steps.iter().map(|step| step.written_bytes()).sum();
-        let (mut meter, mut files) = (
-            self.pace.start(if is_saved { Phase::Applying } else { Phase::Downloading }, total),
-            Files::new(disk, &plan.files),
-        );
+        let phase = if is_saved { Phase::Applying } else { Phase::Downloading };
+        let (mut meter, mut left) = (self.pace.start(phase, total), total);
+        let (began, mut fetched, mut memory) = (Instant::now(), 0, MEMORY_MIN);
         let mut failed = BTreeSet::new();
-        while !is_saved || !ready.is_empty() {
-            if !is_saved {
-                let news = supply.news(ready.is_empty())?;
-                is_saved = news.is_saved;
-                let come = if is_saved { waiting.keys().copied().collect() } else { news.decoded };
-                for number in come.iter().filter_map(|it| waiting.remove(it)).flatten() {
-                    awaited[number] -= 1;
-                    ready.extend((awaited[number] == 0).then_some(number));
+        thread::scope(|scope| {
+            let mut appliers = Appliers::start(scope, disk, plan);
+            while !is_saved || !ready.is_empty() || !appliers.are_idle() {
+                if !is_saved {
+                    let news = supply.news(ready.is_empty() && appliers.are_idle())?;
+                    is_saved = news.is_saved;
+                    let come =
+                        if is_saved { waiting.keys().copied().collect() } else { news.decoded };
+                    for number in come.iter().filter_map(|it| waiting.remove(it)).flatten() {
+                        awaited[number] -= 1;
+                        ready.extend((awaited[number] == 0).then_some(number));
+                    }
+                    fetched += come.iter().map(|&it| layout.file_len(it) as u64).sum::<u64>();
+                    memory = memory.max(memory_for(fetched, began.elapsed()));
+                    if is_saved {
+                        meter = self.pace.start(Phase::Applying, left);
+                    }
                 }
-                if is_saved {
-                    let left = ready.iter().map(|&number| steps[number].written_bytes());
-                    meter = self.pace.start(Phase::Applying, left.sum());
+                if let Some(number) = ready.pop_front_if(|_| appliers.have_room(memory)) {
+                    let read = |offset, bytes: &mut [u8]| supply.read(offset, bytes);
+                    let step = steps[number];
+                    appliers
+                        .begin(step, |body| download.read(disk, step, read).map(|it| *body = it))?;
                 }
+                let has_more = !ready.is_empty() && appliers.have_room(memory);
+                let ended = appliers.next_ended(if has_more { Duration::ZERO } else { POLL })?;
+                if let Some((step, false)) = ended {
+                    failed.insert(step.body.as_ref().map(|body| body.bytes.start));
+                }
+                let written = ended.map_or(0, |(step, _)| step.written_bytes());
+                left -= written;
+                meter.add(written)?;
             }
-            let Some(step) = ready.pop_front().map(|number| steps[number]) else {
-                meter.add(0)?;
-                continue;
-            };
-            let body = download.read(disk, step, |offset, bytes| supply.read(offset, bytes))?;
-            match step.make(&body, |span, buffer| files.read(span, buffer).map(drop))? {
-                Some(made) => (step.writes.iter().filter(|write| is_staged(write.to.file)))
-                    .try_for_each(|write| files.write(write, &made))?,
-                None => _ = failed.insert(step.body.as_ref().map(|body| body.bytes.start)),
-            }
-            meter.add(step.written_bytes())?;
-        }
+            Ok::<_, Error>(())
+        })?;
         self.failed.extend(failed.iter().flatten());
         Ok(failed.is_empty())
     }
+}
+
+fn memory_for(fetched: u64, elapsed: Duration) -> u64 {
+    let share = MEMORY_TIME.div_duration_f64(elapsed.max(MEMORY_TIME));
+    ((fetched as f64 * share) as u64).clamp(MEMORY_MIN, MEMORY_MAX)
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::web_place::WebPlace;
 use crate::Release;
-use crate::format::Build;
+use crate::format::{Build, Entry};
 
 /// All that an install remembers of itself, but for its pin.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -166,6 +166,15 @@ impl State {
             }
         };
         Commit { from, unfinished, to, progress: Progress::Announced(intent), runnable }
+    }
+}
+
+impl Held {
+    /// The file at `path`, and the time with which it was found right.
+    pub(super) fn verified(&self, path: &str) -> Option<(&Entry, Duration)> {
+        let entries = self.build.entries();
+        let place = entries.binary_search_by(|entry| entry.path.as_str().cmp(path)).ok()?;
+        Some((&entries[place], (*self.times.get(place)?)?))
     }
 }
 

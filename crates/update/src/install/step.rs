@@ -7,7 +7,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use patchswarm_runtime::files::FileContext;
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_trust::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ use crate::format::segment;
 
 /// Beyond any disk, and so far from overflowing that lengths and offsets can be added.
 pub(super) const FILE_LEN_MAX: u64 = 1 << 56;
+
+/// The system does better with shorter writes if it may gather them.
+const WRITE_BACK_MIN: usize = 256 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Step {
@@ -68,43 +71,69 @@ pub(super) struct Files<'a> {
     writing: Option<(u32, File, PathBuf)>,
 }
 
+/// The memory of one step, which the next uses again.
+#[derive(Default)]
+pub(super) struct Buffers {
+    /// The segment, if the step has one.
+    pub(super) body: Vec<u8>,
+    reference: Vec<u8>,
+    made: Vec<u8>,
+}
+
 impl Step {
-    /// `None` unless every piece comes out right. `body` holds the segment, if the step has one.
-    pub(super) fn make(
+    /// `None` unless every piece comes out right.
+    pub(super) fn make<'b>(
         &self,
-        body: &[u8],
+        Buffers { body, reference, made }: &'b mut Buffers,
         mut read: impl FnMut(Span, &mut [u8]) -> Result<(), Error>,
-    ) -> Result<Option<Vec<u8>>, Error> {
-        let mut reference = vec![0; self.reads.iter().map(|span| span.len as usize).sum()];
-        let mut unfilled = &mut reference[..];
+    ) -> Result<Option<&'b [u8]>, Error> {
+        let mut unfilled = zeroed(reference, self.read_bytes() as usize);
         for &span in &self.reads {
             read(span, unfilled.split_off_mut(..span.len as usize).expect("sized by the spans"))?;
         }
-        let made = match &self.body {
-            Some(Body { made, .. }) => segment::decode(body, &reference, *made as usize).ok(),
+        let made: Option<&[u8]> = match self.body.as_ref().map(|it| it.made as usize) {
+            Some(len) if len == body.len() => Some(body),
+            Some(len) => segment::decode_into(body, reference, len, made).ok().map(|()| &made[..]),
             None => Some(reference),
         };
-        let is_right = |made: &Vec<u8>| {
+        let is_right = |made: &&[u8]| {
             self.writes.iter().all(|it| made.get(it.source()).map(Digest::of) == Some(it.hash))
         };
         Ok(made.filter(is_right))
     }
 
+    fn read_bytes(&self) -> u64 {
+        self.reads.iter().map(|span| u64::from(span.len)).sum()
+    }
+
+    /// About what its [`Buffers`] take.
+    pub(super) fn memory(&self) -> u64 {
+        let of_body = |Body { bytes, made }: &Body| bytes.end - bytes.start + u64::from(*made);
+        self.read_bytes() + self.body.as_ref().map_or(0, of_body)
+    }
+
     /// Whether it keeps within these many files, and within the memory that a real step may take.
     pub(super) fn is_bounded(&self, files: usize) -> bool {
         let mut spans = self.reads.iter().chain(self.writes.iter().map(|write| &write.to));
-        let read: u64 = self.reads.iter().map(|span| u64::from(span.len)).sum();
         let is_short = |Body { bytes, .. }: &Body| {
             bytes.end.checked_sub(bytes.start).is_some_and(|len| len <= segment::MADE_MAX as u64)
         };
         spans.all(|span| (span.file as usize) < files && span.offset <= FILE_LEN_MAX)
-            && read <= segment::READS_MAX as u64
+            && self.read_bytes() <= segment::READS_MAX as u64
             && self.body.iter().all(is_short)
     }
 
     pub(super) fn written_bytes(&self) -> u64 {
         self.writes.iter().map(|write| u64::from(write.to.len)).sum()
     }
+}
+
+/// What a read leaves unfilled must not hold an earlier step's bytes.
+pub(super) fn zeroed(buffer: &mut Vec<u8>, len: usize) -> &mut [u8] {
+    buffer.clear();
+    buffer.reserve_exact(len);
+    buffer.resize(len, 0);
+    buffer
 }
 
 impl Write {
@@ -147,5 +176,18 @@ impl<'a> Files<'a> {
             }
         };
         self.disk.write((file, path), offset, &made[write.source()])
+    }
+
+    /// Writes these, and has the disk begin on them, so that the last sync finds little left to do.
+    pub(super) fn write_through(&mut self, writes: &[&Write], made: &[u8]) -> Result<(), Error> {
+        let end = |write: &Write| (write.to.file, write.to.offset + u64::from(write.to.len));
+        for run in writes.chunk_by(|last, next| end(last) == (next.to.file, next.to.offset)) {
+            run.iter().try_for_each(|write| self.write(write, made))?;
+            let len = run.iter().map(|write| write.to.len as usize).sum();
+            if let Some((_, file, _)) = self.writing.as_ref().filter(|_| len >= WRITE_BACK_MIN) {
+                files::start_write_back(file, run[0].to.offset, len);
+            }
+        }
+        Ok(())
     }
 }

@@ -7,20 +7,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::FileContext;
+use patchswarm_trust::Digest;
 
 use super::disk::Disk;
 use super::found::{self, Found, FoundFile};
 use super::mapping;
-use super::pace::Pace;
+use super::pace::{Pace, Phase};
 use super::reading::{self, is_present};
 use crate::Error;
 use crate::platform::{SOME_PROGRAM, Sight};
+
+/// For some paks, the hashes that a quick update does not check. It reads any that are
+/// [unread](found::UNREAD), or lie past the end.
+pub(super) type Trusted = BTreeMap<String, Vec<Digest>>;
 
 /// Returns false if a file is no longer what the survey found, and fails if one is in use. They
 /// are taken together, since it is slow to look for a file's users, or to sync a folder.
 pub(super) fn take(
     disk: &Disk,
-    paks: &[(&str, &FoundFile)],
+    (paks, trusted): (&[(&str, &FoundFile)], &Trusted),
     piece_len: u32,
     pace: &Pace,
 ) -> Result<bool, Error> {
@@ -45,9 +50,21 @@ pub(super) fn take(
         return Err(in_use(unjudged[&file].0, user));
     }
     for (file, &(path, old)) in &unjudged {
-        match found::hashed(file, old.len, piece_len, &pace.untold())? {
-            Some(Found::File(now)) if now.pieces == old.pieces && now.is_rewritable => {}
+        let mut now = match found::look(file)? {
+            Some(Found::File(now)) if now.len == old.len && now.is_rewritable => now,
             _ => return Ok(false),
+        };
+        if let Some(pieces) = trusted.get(path).filter(|_| now.inherit_after_a_move(old)) {
+            now.pieces.clone_from(pieces);
+        }
+        let pace = pace.untold();
+        found::hash_files(
+            vec![(file.clone(), &mut now)],
+            piece_len,
+            &pace.start(Phase::Checking, 0),
+        )?;
+        if now.pieces != old.pieces {
+            return Ok(false);
         }
         if disk.sight == Sight::AllButMappings {
             disk.sync_way_to(file.parent().unwrap_or(disk.root()))?;

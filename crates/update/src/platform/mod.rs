@@ -8,6 +8,7 @@ mod linux;
 mod lsof;
 #[cfg(unix)]
 mod unix;
+mod watch;
 #[cfg(windows)]
 mod windows;
 
@@ -22,6 +23,7 @@ pub(crate) use linux::*;
 pub(crate) use lsof::find_users;
 #[cfg(unix)]
 pub(crate) use unix::*;
+pub(crate) use watch::{WATCHED_MAX, Watch};
 #[cfg(windows)]
 pub(crate) use windows::*;
 

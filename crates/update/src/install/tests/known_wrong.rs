@@ -97,7 +97,7 @@ fn any_change_to_a_listed_file_shows_at_once_and_a_save_does_not() {
 #[test]
 fn rot_shows_once_any_update_has_seen_it_though_that_is_stopped() {
     let game = tree([("game", file(1, 9)), ("pak", file(2, 9))]);
-    for next in [release(&game, &[]), release(&tree([("game", file(3, 9))]), &[])] {
+    for next in [release(&game, &[]), release(&tree([("pak", file(2, 9))]), &[])] {
         let (mut player, _) = installed_as(&game);
         super::outcomes::flip(&player.path("pak"), 0);
         assert!(is_ready(&player));

@@ -1,0 +1,79 @@
+//! What a survey may take as known, and so need not read.
+//!
+//! A plan needs no hashes from the disk: the record tells what is there, and each step checks what
+//! it makes. So the game is read once, after the download. An old file is hashed when it has been
+//! taken out, before it is deleted or rewritten.
+
+use patchswarm_trust::Digest;
+
+use super::found::FoundFile;
+use super::state::Held;
+use super::survey::Survey;
+use crate::format::Build;
+
+/// Which files are presumed to be as on record, if they have its length and time.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Presume {
+    #[default]
+    Nothing,
+    /// Those that are no part of the new build.
+    OldFiles,
+    /// All. That is enough for a plan, but not for a commit.
+    AllForAPlan,
+    /// All, since the player has asked for a quick update.
+    All,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Known<'a> {
+    pub(super) presume: Presume,
+    pub(super) record: Option<&'a Held>,
+    /// The survey before, if nothing has gone wrong since.
+    pub(super) last: Option<&'a Survey>,
+}
+
+impl Presume {
+    /// For the survey that is to let the game be changed.
+    pub(super) fn for_a_commit(self) -> Self {
+        if self == Self::AllForAPlan { Self::OldFiles } else { self }
+    }
+}
+
+impl Known<'_> {
+    /// Gives the file at a listed path the hashes that it is known to have.
+    pub(super) fn fill_installed(&self, path: &str, file: &mut FoundFile, new: &Build) {
+        let stays =
+            |pieces: &[Digest]| new.find(path).is_some_and(|entry| entry.hashes() == pieces);
+        let may_presume = |pieces: &[Digest]| match self.presume {
+            Presume::Nothing => false,
+            Presume::OldFiles => !stays(pieces),
+            Presume::AllForAPlan | Presume::All => true,
+        };
+        let earlier = self.last.and_then(|last| {
+            last.file(path).filter(|then| match then.is_presumed {
+                true => may_presume(&then.pieces),
+                false => last.is_recent() || !stays(&then.pieces),
+            })
+        });
+        if earlier.is_some_and(|then| file.inherit(then)) {
+            return;
+        }
+        if let Some(held) = self.record.filter(|it| it.build.piece_len() == new.piece_len())
+            && let Some((entry, time)) = held.verified(path)
+            && (entry.size(), Some(time)) == (file.len, file.time())
+            && may_presume(entry.hashes())
+        {
+            (file.pieces, file.is_presumed) = (entry.hashes().into(), true);
+        }
+    }
+
+    /// The same for the staged file.
+    pub(super) fn fill_staged(&self, path: &str, file: &mut FoundFile) {
+        let Some(last) = self.last.filter(|last| last.is_recent()) else { return };
+        match (last.rewritten.get(path), last.staged_file(path)) {
+            (Some(unwritten), _) => file.pieces.clone_from(unwritten),
+            (None, Some(then)) => _ = file.inherit(then),
+            (None, None) => {}
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! How much an update reads, and what it must still notice.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use super::outcomes::flip;
+use super::*;
+use crate::install::disk::Change;
+use crate::{Phase, verify};
+
+/// Less than takes a second thread to hash, and enough to be rewritten in place.
+const PAK: usize = 900 * PIECE;
+
+/// A player with a game on record, the next build, and its release. One byte of `path` changes.
+fn hotfix_to(path: &str) -> (Player, Tree, Made) {
+    let old = tree([("game", file(1, 4 * PIECE)), ("pak", file(2, PAK))]);
+    let mut new = old.clone();
+    let Some(Node::File(bytes)) = new.get_mut(path) else { unreachable!() };
+    bytes[PIECE + 7] ^= 1;
+    let mut player = Player::with(&Tree::new());
+    player.update(&release(&old, &[])).unwrap();
+    let made = release(&new, &[&old]);
+    (player, new, made)
+}
+
+/// In copies of the pak. `None` on a system that does not count.
+fn reads_of(player: &mut Player, made: &Made) -> Option<f64> {
+    let so_far = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").ok()?;
+        counts.lines().find_map(|line| line.strip_prefix("rchar: "))?.parse::<f64>().ok()
+    };
+    let before = so_far();
+    player.update(made).unwrap();
+    Some((so_far()? - before?) / PAK as f64)
+}
+
+#[test]
+fn a_hotfix_reads_the_game_once_and_a_quick_one_only_what_changes() {
+    let cases =
+        [("game", false, 1.0), ("pak", false, 2.0), ("game", true, 0.0), ("pak", true, 0.0)];
+    for (path, quick, copies) in cases {
+        let (mut player, new, made) = hotfix_to(path);
+        player.wishes.quick = quick;
+        // The rest is notes, which list a hash for each of these very short pieces.
+        let read = reads_of(&mut player, &made).unwrap_or(copies);
+        assert!((copies..copies + 0.3).contains(&read), "{path}, quick: {quick}: {read}");
+        player.assert_holds(&[&new]);
+        assert_eq!(player.condition(), Some(Condition::Ready));
+    }
+}
+
+#[test]
+fn rot_that_the_record_cannot_show_is_found_before_the_game_is_called_ready() {
+    for (changed, rotten) in [("game", "game"), ("game", "pak"), ("pak", "game"), ("pak", "pak")] {
+        for offset in [PIECE, 3 * PIECE] {
+            let (mut player, new, made) = hotfix_to(changed);
+            flip(&player.path(rotten), offset);
+            let before = read_tree(player.root());
+            player.update(&made).unwrap();
+            player.assert_holds(&[&new]);
+            assert!(player.set_aside().get(rotten) == before.get(rotten), "{changed} {rotten}");
+        }
+    }
+}
+
+#[test]
+fn a_quick_update_mends_an_edit_and_overwrites_none() {
+    for (changed, edited) in [("game", "pak"), ("pak", "pak"), ("game", "game")] {
+        for keeps_time in [false, changed == edited] {
+            let (mut player, new, made) = hotfix_to(changed);
+            flip(&player.path(edited), if keeps_time { PIECE } else { 3 * PIECE });
+            if !keeps_time {
+                let file = File::open(player.path(edited)).unwrap();
+                file.set_modified(std::time::UNIX_EPOCH).unwrap();
+            }
+            let before = read_tree(player.root());
+            player.wishes.quick = true;
+            player.update(&made).unwrap();
+            player.assert_holds(&[&new]);
+            assert!(player.set_aside().get(edited) == before.get(edited), "{changed} {edited}");
+        }
+    }
+}
+
+#[test]
+fn rot_that_a_quick_update_has_trusted_is_mended_by_the_next_full_one() {
+    let (mut player, new, made) = hotfix_to("game");
+    flip(&player.path("pak"), 0);
+    for (quick, faults) in [(true, 1), (false, 0)] {
+        player.wishes.quick = quick;
+        player.update(&made).unwrap();
+        assert_eq!(verify(&made.release, player.root()).unwrap().len(), faults);
+    }
+    player.assert_holds(&[&new]);
+}
+
+/// Large enough to be made on several threads, and to be watched.
+fn large_game() -> (Tree, Made) {
+    let game = tree([("game", Node::Program(noise(1, 3 << 20))), ("pak", file(2, 2 << 20))]);
+    let made = release_as(&game, &[], 1, |recipe| recipe.block_len = Some(16 << 10));
+    (game, made)
+}
+
+#[test]
+fn large_files_are_read_after_their_move_only_if_somebody_has_touched_them() {
+    let (game, made) = large_game();
+    for meddling in [None, Some(("game", false)), Some(("pak", true))] {
+        let mut player = Player::with(&Tree::new());
+        let (disk, has_meddled) = (Disk::new(player.root()).unwrap(), AtomicBool::new(false));
+        player.gate = Some(Box::new(move |change, path| {
+            if let Some((moved, is_after)) = meddling
+                && (change, path) == (Change::Name, &disk.listed(moved))
+                && !has_meddled.swap(true, Ordering::SeqCst)
+            {
+                flip(&if is_after { disk.listed("game") } else { disk.staged("game") }, 9);
+            }
+            Ok(())
+        }));
+        let reports = player.update(&made).unwrap().reports;
+        let is_read =
+            |it| matches!(it, &Report::Phase { phase: Phase::Committing, total_bytes: 1.., .. });
+        assert_eq!(
+            reports.iter().any(is_read),
+            meddling.is_some() || cfg!(not(target_os = "linux"))
+        );
+        player.assert_holds(&[&game]);
+    }
+}
+
+#[test]
+fn an_error_on_any_of_the_threads_ends_the_update_and_the_next_one_finishes() {
+    let (game, made) = large_game();
+    for failing in 0.. {
+        let (mut player, writes) = (Player::with(&Tree::new()), Mutex::new(0..));
+        let stage = player.path(".patchswarm/stage");
+        player.gate = Some(Box::new(move |change, path| {
+            let counts = change == Change::Write && path.starts_with(&stage);
+            match counts && writes.lock().unwrap().next() == Some(failing) {
+                true => Err(io::Error::other("injected")),
+                false => Ok(()),
+            }
+        }));
+        let Err(error) = player.update(&made) else {
+            assert!(failing > 10);
+            break;
+        };
+        assert!(error.to_string().contains("injected") && player.condition().is_none(), "{error}");
+        player.update(&made).unwrap();
+        player.assert_holds(&[&game]);
+    }
+}
