@@ -30,7 +30,7 @@ fn reads_of(player: &mut Player, made: &Made) -> Option<f64> {
     };
     let before = so_far();
     player.update(made).unwrap();
-    Some((so_far()? - before?) / PAK as f64)
+    Some((so_far().filter(|&it| it > 0.0)? - before?) / PAK as f64)
 }
 
 #[test]
