@@ -7,6 +7,7 @@ use patchswarm_runtime::files::{FileContext, Place};
 use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::finding::Finding;
+use super::known::Presume;
 use super::pace::{Pace, Phase};
 use super::room::Fitted;
 use super::{Job, Wishes};
@@ -23,7 +24,8 @@ pub(crate) fn cost(release: &Release, install: &Path, pace: &Pace) -> Result<(u6
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
     let job = Job::new(&disk, release, pace)?;
     job.check_product()?;
-    let Fitted { mut plan, disk_bytes, .. } = job.fit_if_possible(&job.survey()?)?;
+    let Fitted { mut plan, disk_bytes, .. } =
+        job.fit_if_possible(&job.survey_after(None, Presume::AllForAPlan)?)?;
     for generation in Download::generations_held(&disk, release.manifest(), pace)? {
         plan.generations.remove(&generation);
     }
@@ -42,7 +44,8 @@ impl Job<'_> {
         self.disk.check_own_folders()?;
         self.admit(wishes)?;
         self.heed_withdrawal(&Finding::Untouched, supply)?;
-        let fitted = self.make_room(&mut self.survey()?)?;
+        let presume = if wishes.quick { Presume::All } else { Presume::Nothing };
+        let fitted = self.make_room(&mut self.survey_after(None, presume)?)?;
         self.tell_plan(&fitted);
         if !fitted.plan.generations.is_empty() {
             fitted.download.prepare(self.disk, self.release.manifest())?;

@@ -14,7 +14,7 @@ use super::disk::{Disk, OBJECTS};
 use super::pace::Pace;
 use super::plan::Plan;
 use super::reading::{self, Patience, is_folder};
-use super::step::{Body, Step};
+use super::step::{Body, Step, zeroed};
 use crate::Error;
 use crate::format::Payload;
 
@@ -174,23 +174,24 @@ impl Download {
         disk.remove_own(&disk.own(FOLDER))
     }
 
-    /// The step's segment, or nothing if it has none. `read` is given offsets of the patch, and
+    /// Fills `buffer` with the step's segment, if it has one. `read` is given offsets of the patch, and
     /// never a range that crosses the end of a generation.
     pub(super) fn read(
         &self,
         disk: &Disk,
         step: &Step,
+        buffer: &mut Vec<u8>,
         mut read: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
-    ) -> Result<Vec<u8>, Error> {
-        let Some(Body { bytes: range, .. }) = &step.body else { return Ok(Vec::new()) };
-        let (mut bytes, mut at) = (vec![0; (range.end - range.start) as usize], range.start);
+    ) -> Result<(), Error> {
+        let Some(Body { bytes: range, .. }) = &step.body else { return Ok(()) };
+        let (bytes, mut at) = (zeroed(buffer, (range.end - range.start) as usize), range.start);
         while at < range.end {
             let len = (self.generation_len - at % self.generation_len).min(range.end - at);
             let part = &mut bytes[(at - range.start) as usize..][..len as usize];
             read(at, part).to("read", &Self::folder(disk))?;
             at += len;
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// The same, from the saved objects. If one has gone, the step fails its hash.
@@ -198,10 +199,11 @@ impl Download {
         &self,
         disk: &Disk,
         step: &Step,
+        buffer: &mut Vec<u8>,
         patience: &mut Patience,
-    ) -> Result<Vec<u8>, Error> {
+    ) -> Result<(), Error> {
         let stride = self.generation_len;
-        self.read(disk, step, |offset, bytes| {
+        self.read(disk, step, buffer, |offset, bytes| {
             let place = self.generations.partition_point(|&it| u64::from(it) < offset / stride);
             let (path, start) = match self.objects.get(place) {
                 Some(&object) => (Self::path_of(disk, object), 0),

@@ -8,13 +8,12 @@ use patchswarm_trust::Digest;
 
 use super::found::FoundFile;
 use super::state::Held;
-use super::survey::Survey;
+use super::survey::{Survey, files_of};
 use crate::format::Build;
 
 /// Which files are presumed to be as on record, if they have its length and time.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Presume {
-    #[default]
     Nothing,
     /// Those that are no part of the new build.
     OldFiles,
@@ -24,7 +23,6 @@ pub(super) enum Presume {
     All,
 }
 
-#[derive(Clone, Copy, Default)]
 pub(super) struct Known<'a> {
     pub(super) presume: Presume,
     pub(super) record: Option<&'a Held>,
@@ -40,8 +38,16 @@ impl Presume {
 }
 
 impl Known<'_> {
-    /// Gives the file at a listed path the hashes that it is known to have.
-    pub(super) fn fill_installed(&self, path: &str, file: &mut FoundFile, new: &Build) {
+    /// Gives the survey's files the hashes that they are known to have.
+    pub(super) fn fill_in(&self, survey: &mut Survey, new: &Build) {
+        for (path, file) in files_of(&mut survey.installed) {
+            self.fill_installed(path, file, new);
+            survey.is_only_for_a_plan |= file.is_presumed && self.presume == Presume::AllForAPlan;
+        }
+        files_of(&mut survey.staged).for_each(|(path, file)| self.fill_staged(path, file));
+    }
+
+    fn fill_installed(&self, path: &str, file: &mut FoundFile, new: &Build) {
         let stays =
             |pieces: &[Digest]| new.find(path).is_some_and(|entry| entry.hashes() == pieces);
         let may_presume = |pieces: &[Digest]| match self.presume {
@@ -67,8 +73,7 @@ impl Known<'_> {
         }
     }
 
-    /// The same for the staged file.
-    pub(super) fn fill_staged(&self, path: &str, file: &mut FoundFile) {
+    fn fill_staged(&self, path: &str, file: &mut FoundFile) {
         let Some(last) = self.last.filter(|last| last.is_recent()) else { return };
         match (last.rewritten.get(path), last.staged_file(path)) {
             (Some(unwritten), _) => file.pieces.clone_from(unwritten),

@@ -322,7 +322,8 @@ impl<'a> Job<'a> {
     fn survey_after(&self, last: Option<&Survey>, presume: Presume) -> Result<Survey, Error> {
         let builds = (&self.release.index().build, &self.known_builds()[..]);
         let record = if let State::Holds(held) = &self.record.state { Some(held) } else { None };
-        Survey::take(self.disk, builds, Known { presume, record, last }, self.pace)
+        let known = Known { presume, record, last: last.filter(|it| !it.is_stale(self.pace)) };
+        Survey::take(self.disk, builds, |survey| known.fill_in(survey, builds.0), self.pace)
     }
 
     /// Every version of the game that the record or the release describes.

@@ -284,7 +284,7 @@ impl Rewrite {
     ) -> Result<(), Error> {
         let (mut written, mut buffers) = (BTreeSet::new(), Buffers::default());
         for step in &batch.steps {
-            buffers.body = self.download.read_saved(disk, step, &mut old.patience)?;
+            self.download.read_saved(disk, step, &mut buffers.body, &mut old.patience)?;
             if let Some(made) = step.make(&mut buffers, |span, buffer| old.read(span, buffer))? {
                 step.writes.iter().try_for_each(|write| old.files.write(write, made))?;
                 written.extend(step.writes.iter().map(|write| old.files.path(write.to.file)));

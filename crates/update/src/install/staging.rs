@@ -95,11 +95,12 @@ impl Job<'_> {
                         meter = self.pace.start(Phase::Applying, left);
                     }
                 }
-                if let Some(number) = ready.pop_front_if(|_| appliers.have_room(memory)) {
+                if appliers.have_room(memory)
+                    && let Some(number) = ready.pop_front()
+                {
                     let read = |offset, bytes: &mut [u8]| supply.read(offset, bytes);
                     let step = steps[number];
-                    appliers
-                        .begin(step, |body| download.read(disk, step, read).map(|it| *body = it))?;
+                    appliers.begin(step, |body| download.read(disk, step, body, read))?;
                 }
                 let has_more = !ready.is_empty() && appliers.have_room(memory);
                 let ended = appliers.next_ended(if has_more { Duration::ZERO } else { POLL })?;

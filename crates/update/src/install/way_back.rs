@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use super::Job;
 use super::finding::Finding;
 use super::found::Found;
-use super::known::Known;
 use super::reading::is_folder;
 use super::record::Record;
 use super::state::{Held, Start, State, Was};
@@ -45,12 +44,8 @@ impl Job<'_> {
 
     pub(super) fn turn_back_if_untouched(&mut self) -> Result<Option<(Finding, Survey)>, Error> {
         let Some(commit) = self.record.state.commit() else { return Ok(None) };
-        let survey = Survey::take(
-            self.disk,
-            (&commit.to.build, &self.known_builds()),
-            Known::default(),
-            self.pace,
-        )?;
+        let survey =
+            Survey::take(self.disk, (&commit.to.build, &self.known_builds()), |_| (), self.pace)?;
         let finding = self.judge(&survey)?;
         if matches!(finding, Finding::Untouched) {
             self.take_back(&survey)?;
