@@ -255,7 +255,9 @@ impl Node {
         if self.keyring.offer(&mut self.cx, link, release) {
             self.gate.stirred = true;
             self.timers.pages = self.cx.now;
-            self.clock.disclosed(&self.cx, release);
+            if self.authority.is_none() {
+                self.clock.disclosed(&self.cx, release);
+            }
             self.spread_key(release.clone());
         }
     }
