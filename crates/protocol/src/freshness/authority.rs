@@ -34,11 +34,6 @@ pub(crate) struct Authority {
 
 impl Authority {
     pub(crate) fn new(cx: &mut Context, origin: u8, chain_len: u32) -> Self {
-        // Each origin has its own phase. No check rests on it, so the wall clock will do.
-        let (interval, count) = (cx.interval.as_millis() as u64, cx.manifest.terms().origins.len());
-        let phase = interval * u64::from(origin) / count as u64;
-        let wait =
-            if count > 1 { (phase + interval - cx.wall_ms % interval) % interval } else { 0 };
         Self {
             origin,
             chain: Chain::new(&cx.manifest, origin, chain_len, &mut cx.rng),
@@ -46,7 +41,7 @@ impl Authority {
             next: 1,
             // No stamp will have covered the first key, so it passes nothing. But it can fail the
             // blocks that came while we were away, whose deadline runs from now.
-            disclose_at: cx.now + std::time::Duration::from_millis(wait),
+            disclose_at: cx.now,
             expanded: BTreeMap::new(),
             wanted: vec![false; cx.generations() as usize],
             swept: 0,

@@ -205,16 +205,6 @@ impl Seals {
         if !batch.members.is_empty() {
             let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx), speaks_for);
             batch.pass_down(cx, routes, &stamp, &NoncePath::default(), authority.newest());
-            // The other origins stamp it too, so that our children follow every chain.
-            let parents = routes.origins();
-            if batch.members.iter().any(|&(link, _)| !routes.is_origin(link)) && !parents.is_empty()
-            {
-                parents.iter().for_each(|&link| cx.send(link, Message::Seal(batch.tree.root())));
-                if self.batches.len() == BATCHES_MAX {
-                    self.batches.pop_front();
-                }
-                self.batches.push_back(Batch { parents, overdue: true, ..batch });
-            }
         }
     }
 
@@ -255,7 +245,7 @@ impl Seals {
         batch.padded &= is_padded;
         if is_first || !batch.answers.iter().any(|&(_, chain)| chain == stamp.chain) {
             keyring.stamped(cx, cover);
-            let misleads = cx.role != Role::Origin && clock.stamped(cx, stamp, batch.sent_at);
+            let misleads = clock.stamped(cx, stamp, batch.sent_at);
             // One stamp is enough. Stamps go ahead of evidence, and must leave it a slow uplink.
             let mut has_room = || self.passed_down.take(cx.now, STAMPS_PER_INTERVAL, cx.interval);
             let has_room = cx.is_source() || batch.members.iter().all(|_| has_room());
@@ -318,9 +308,6 @@ impl Batch {
         newest: Option<patchswarm_trust::KeyRelease>,
     ) {
         for (leaf, &(link, seal)) in (1..).zip(&self.members) {
-            if cx.role == Role::Origin && routes.is_origin(link) && !self.parents.is_empty() {
-                continue;
-            }
             let reply =
                 StampReply { seal, path: self.tree.path(leaf).then(above), stamp: stamp.clone() };
             cx.send(link, Message::Stamp(Box::new(reply)));

@@ -255,9 +255,7 @@ impl Node {
         if self.keyring.offer(&mut self.cx, link, release) {
             self.gate.stirred = true;
             self.timers.pages = self.cx.now;
-            if self.authority.is_none() {
-                self.clock.disclosed(&self.cx, release);
-            }
+            self.clock.disclosed(&self.cx, release);
             self.spread_key(release.clone());
         }
     }

@@ -15,6 +15,8 @@ use crate::{Arrival, Event, Unjudged, Verdict};
 
 impl Gate {
     /// The pages that waiting blocks need now, and those that they will need at the next key.
+    ///
+    /// Only the primary chain's are fetched, unless a block has waited for longer than it should.
     pub(crate) fn wanted_pages(
         &self,
         cx: &Context,
@@ -23,19 +25,22 @@ impl Gate {
     ) -> BTreeSet<PageId> {
         let mut wanted = BTreeSet::new();
         let next = keyring.primary().and_then(|chain| Some((chain, keyring.next_index(chain)?)));
-        let coming = keyring.coming(cx);
         let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
         for waiting in slotted.chain(&self.spares).filter(|waiting| !waiting.on_trial) {
             let generation = waiting.held.header().generation();
+            let overdue = cx.now - waiting.since > cx.interval * 9 / 8;
             let mut released = false;
-            for key in keyring.newest_keys() {
+            for key in keyring
+                .newest_keys()
+                .filter(|key| overdue || Some(key.mac.chain()) == keyring.primary())
+            {
                 let fresh = keyring.cover(&waiting.held, &key.mac).is_some();
                 released |= fresh;
                 if fresh || key.serial > waiting.tried {
                     wanted.insert(page_for(key, generation));
                 }
             }
-            for &(chain, index) in coming.iter().chain(&next).filter(|_| !released) {
+            if let Some((chain, index)) = next.filter(|_| !released) {
                 wanted.insert(PageId { chain, index, generation });
             }
         }
