@@ -164,6 +164,7 @@ fn message(frame: &[u8]) {
             Message::Block(block) => _ = block.verify(manifest, &id(2)),
             Message::Stamp(reply) => _ = reply.stamp.verify(manifest, &reply.seal, &reply.path),
             Message::Statement(statement) => _ = manifest.amended(&statement),
+            Message::Tripwire(tripwire) => _ = tripwire.verify(manifest),
             Message::Key(key) => _ = key.verify(manifest, None),
             Message::Pages(pages) => pages.into_iter().for_each(|page| _ = page.verify(manifest)),
             Message::Proof(proof) => _ = proof.verify(manifest),

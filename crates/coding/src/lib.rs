@@ -36,7 +36,7 @@ mod reference;
 mod span;
 
 pub use coefficients::Coefficients;
-pub use mac::{LinearMac, SourceTagger, Tag};
+pub use mac::{LinearMac, Mac, SourceTagger, Tag};
 pub use mix::{decode, encode, recode};
 pub use span::{Span, invert};
 

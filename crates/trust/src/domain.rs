@@ -8,6 +8,7 @@ pub(crate) enum Kind {
     Ticket,
     Block,
     TagPage,
+    Tripwire,
     Stamp,
     Log,
     Survey,
@@ -38,6 +39,7 @@ impl Kind {
             Self::Ticket => b"patchswarm ticket\n",
             Self::Block => b"patchswarm block\n",
             Self::TagPage => b"patchswarm tag page\n",
+            Self::Tripwire => b"patchswarm tripwire\n",
             Self::Stamp => b"patchswarm stamp\n",
             Self::Log => b"patchswarm culprit log\n",
             Self::Survey => b"patchswarm survey\n",
@@ -96,6 +98,8 @@ pub(crate) enum Derive {
     MacA,
     MacM,
     MaskKey,
+    Tripwire,
+    TripwireMasks,
     NonceNode,
     SurveyDraw,
     PrintKey,
@@ -113,6 +117,8 @@ impl Derive {
             Self::MacA => "patchswarm 1 mac matrix a",
             Self::MacM => "patchswarm 1 mac matrix m",
             Self::MaskKey => "patchswarm 1 mask key",
+            Self::Tripwire => "patchswarm 1 tripwire",
+            Self::TripwireMasks => "patchswarm 1 tripwire masks",
             Self::NonceNode => "patchswarm 1 nonce node",
             Self::SurveyDraw => "patchswarm 1 survey draw",
             Self::PrintKey => "patchswarm 1 print key",
@@ -152,7 +158,7 @@ mod tests {
         let mut messages = Vec::new();
         for patch in [PatchId([1; 32]), PatchId([2; 32])] {
             use Kind::*;
-            for kind in [Ticket, Block, TagPage, Stamp, Log, Survey, Answer, Statement] {
+            for kind in [Ticket, Block, TagPage, Tripwire, Stamp, Log, Survey, Answer, Statement] {
                 messages.push(Message::new(kind, patch).field([7; 32]));
             }
             messages.push(Message::manifest(&patch.0).field([7; 32]));
@@ -176,6 +182,8 @@ mod tests {
             MacA,
             MacM,
             MaskKey,
+            Tripwire,
+            TripwireMasks,
             NonceNode,
             SurveyDraw,
             PrintKey,

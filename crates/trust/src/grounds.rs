@@ -3,9 +3,9 @@
 use patchswarm_coding::Tag;
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyRelease, Manifest, SignedHeader, TagPage};
+use crate::{KeyRelease, Manifest, SignedHeader, TagPage, TripwireRelease};
 
-/// An origin's tags for a generation, and the disclosed key that unmasks them.
+/// An origin's tags for a generation, and the disclosed key or tripwire that unmasks them.
 ///
 /// A good block passes under all true grounds, so nobody has any against it. They justify asking
 /// for a proof, and no more: the origin's tags could be wrong (design rule 5).
@@ -13,8 +13,17 @@ use crate::{KeyRelease, Manifest, SignedHeader, TagPage};
 pub struct Grounds {
     /// It names the key.
     pub page: TagPage,
-    /// The key.
-    pub secret: [u8; 32],
+    /// What the block failed under.
+    pub secret: Disclosed,
+}
+
+/// What unmasks some of a page's tags.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disclosed {
+    /// The key that the page names.
+    Key([u8; 32]),
+    /// One of that key's tripwires.
+    Tripwire(TripwireRelease),
 }
 
 impl Grounds {
@@ -24,7 +33,13 @@ impl Grounds {
         let id = self.page.id;
         let fails = || {
             let page = self.page.clone().verify(manifest).ok()?;
-            let release = KeyRelease { chain: id.chain, index: id.index, secret: self.secret };
+            let secret = match &self.secret {
+                Disclosed::Key(secret) => *secret,
+                Disclosed::Tripwire(release) => {
+                    return Some(release.verify(manifest).ok()?.fails(&page, header, payload));
+                }
+            };
+            let release = KeyRelease { chain: id.chain, index: id.index, secret };
             let key = release.verify(manifest, None).ok()?.expand(manifest);
             Some(key.tag(payload) != Tag::combine(header.coefficients(), &key.unmask(&page)?))
         };
@@ -40,11 +55,14 @@ mod tests {
     use super::*;
     use crate::fixture::{ORIGINS, Patch, STRANGER, alterations, flipped, identity};
 
-    fn grounds(patch: &Patch, signer: u8, generation: u32) -> Grounds {
-        let (key, bytes) = (patch.chain(3, 0).key(2), patch.generation(generation));
-        let mac = key.expand(&patch.manifest);
-        let page = TagPage::issue(&patch.manifest, &identity(signer), &mac, generation, &bytes);
-        Grounds { page: page.signed().clone(), secret: key.release().secret }
+    /// Under key `index`, and under each of its tripwires.
+    fn grounds(patch: &Patch, signer: u8, index: u32, generation: u32) -> [Grounds; 4] {
+        let (key, bytes) = (patch.chain(3, 0).key(index), patch.generation(generation));
+        let (manifest, signer) = (&patch.manifest, identity(signer));
+        let page = TagPage::issue(manifest, &signer, &key.expand(manifest), generation, &bytes);
+        let tripwire = |number| Disclosed::Tripwire(key.tripwire(manifest, &signer, number));
+        [Disclosed::Key(key.release().secret), tripwire(0), tripwire(1), tripwire(2)]
+            .map(|secret| Grounds { page: page.signed().clone(), secret })
     }
 
     #[test]
@@ -52,18 +70,24 @@ mod tests {
         let patch = Patch::typical();
         let (good, _) = patch.good_block(2, 0);
         let (bad, header) = patch.sign(2, good.coefficients, &flipped(&good.payload, 9));
-        assert!(grounds(&patch, ORIGINS[0], 2).condemn(&patch.manifest, &header, &bad.payload));
+        for grounds in grounds(&patch, ORIGINS[0], 2, 2) {
+            assert!(grounds.condemn(&patch.manifest, &header, &bad.payload));
+        }
     }
 
     #[test]
     fn there_are_none_against_a_good_block() {
         let patch = Patch::typical();
         let (block, header) = patch.good_block(0, 0);
-        let real = grounds(&patch, ORIGINS[0], 0);
-        assert!(!real.condemn(&patch.manifest, &header, &flipped(&block.payload, 9)));
-
-        let others = [real.clone(), grounds(&patch, ORIGINS[0], 1), grounds(&patch, STRANGER, 0)];
-        for grounds in alterations(&real).into_iter().chain(others) {
+        let mut all = Vec::new();
+        for real in grounds(&patch, ORIGINS[0], 2, 0) {
+            assert!(!real.condemn(&patch.manifest, &header, &flipped(&block.payload, 9)));
+            let of_next_key = grounds(&patch, ORIGINS[0], 3, 0);
+            all.extend(of_next_key.map(|it| Grounds { page: real.page.clone(), ..it }));
+            all.extend(alterations(&real).into_iter().chain([real]));
+        }
+        all.extend([grounds(&patch, ORIGINS[0], 2, 1), grounds(&patch, STRANGER, 2, 0)].concat());
+        for grounds in all {
             assert!(!grounds.condemn(&patch.manifest, &header, &block.payload));
         }
     }

@@ -9,6 +9,7 @@
 //! | [`TagPage`] | [`Page`] | an origin made these tags |
 //! | [`Stamp`] | [`Fresh`] | a key was still secret after our nonce was drawn |
 //! | [`KeyRelease`] | [`Key`] | this key belongs to the chain that it names |
+//! | [`TripwireRelease`] | [`Tripwire`] | an origin disclosed this, to fail blocks by |
 //! | [`Proof`] | [`Conviction`] | this uploader vouched for a wrong payload |
 //!
 //! `docs/formats.md` gives the exact bytes.
@@ -47,6 +48,7 @@ mod terms;
 mod ticket;
 mod time;
 mod tree;
+mod tripwire;
 mod web_url;
 
 pub use audit::{Audit, AuditId, Blend, CHUNK_COLUMNS, Review, Scope, first_difference};
@@ -58,7 +60,7 @@ pub use channel::{Channel, ChannelError, ChannelGrant, Lineage, Listed, Via};
 pub use error::{ParseError, VerifyError};
 pub use excerpt::{Excerpt, PRINTS_MAX, Print, Sketch};
 pub use generation::Generation;
-pub use grounds::Grounds;
+pub use grounds::{Disclosed, Grounds};
 pub use identity::Identity;
 pub use ids::{Digest, PatchId, PeerId, Signature};
 pub use layout::{Layout, LayoutError};
@@ -68,7 +70,7 @@ pub use mac::{MacKey, PrivateMac, Tagger};
 pub use manifest::{Additions, Manifest, ManifestError, PatchKind, Salt};
 pub use nonce::{NONCE_STEPS_MAX, NonceBatch, NoncePath, NonceStep};
 pub use object::{OBJECT_LEN_MAX, Object};
-pub use page::{Page, PageId, TagPage};
+pub use page::{Page, PageId, PageKey, PageTagger, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};
 pub use register::{PeerSet, Register};
 pub use stamp::{Fresh, Stamp};
@@ -80,4 +82,5 @@ pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
 pub use ticket::{Grant, Ticket};
 pub use time::{OriginTimes, TimeBounds};
 pub use tree::Opening;
+pub use tripwire::{TRIPWIRES, Tripwire, TripwireRelease, TripwireTags};
 pub use web_url::{UrlError, WebUrl};

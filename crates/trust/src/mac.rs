@@ -11,8 +11,7 @@ use crate::{ChainId, Key, KeyRelease, Layout, Manifest};
 
 /// A chain's key, expanded so that it can tag blocks and unmask pages.
 pub struct MacKey {
-    chain: ChainId,
-    index: u32,
+    pub(crate) release: KeyRelease,
     secrets: Secrets,
 }
 
@@ -38,25 +37,21 @@ pub struct Tagger<'a> {
 }
 
 impl MacKey {
-    fn new(manifest: &Manifest, key: &KeyRelease) -> Self {
+    pub(crate) fn new(manifest: &Manifest, key: &KeyRelease) -> Self {
         let KeyRelease { chain, index, secret } = key;
         let material: [&[u8]; _] =
             [&manifest.id().0, &[chain.origin], &chain.anchor, &index.to_le_bytes(), secret];
-        Self {
-            chain: *chain,
-            index: *index,
-            secrets: Secrets::derive(manifest.layout(), &material),
-        }
+        Self { release: key.clone(), secrets: Secrets::derive(manifest.layout(), &material) }
     }
 
     /// The chain that the key is from.
     pub fn chain(&self) -> ChainId {
-        self.chain
+        self.release.chain
     }
 
     /// The key's place in its chain.
     pub fn index(&self) -> u32 {
-        self.index
+        self.release.index
     }
 
     /// The MAC of a payload. A good block's is its coefficients' mix of the unmasked tags.
@@ -75,11 +70,11 @@ impl MacKey {
         self.secrets.toggle_masks(generation, tags)
     }
 
-    /// For the tags of a page.
-    pub fn tagger(&self, generation: u32) -> Tagger<'_> {
+    pub(crate) fn tagger(&self, generation: u32) -> Tagger<'_> {
         self.secrets.tagger(generation)
     }
 
+    #[cfg(test)]
     pub(crate) fn masked_tags(&self, generation: u32, bytes: &[u8]) -> [Tag; GENERATION_BLOCKS] {
         self.secrets.masked_tags(generation, bytes)
     }
@@ -145,7 +140,7 @@ impl Tagger<'_> {
 
 impl fmt::Debug for MacKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "MacKey({}, {})", self.chain, self.index)
+        write!(f, "MacKey({}, {})", self.chain(), self.index())
     }
 }
 

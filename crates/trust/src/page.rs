@@ -1,10 +1,14 @@
 //! Tags that origins hand out ahead of their key. They are signed, so anyone may forward them.
 
-use patchswarm_coding::{GENERATION_BLOCKS, Tag};
+use patchswarm_coding::{GENERATION_BLOCKS, SourceTagger, Tag};
 use serde::{Deserialize, Serialize};
 
 use crate::domain::{Kind, Message};
-use crate::{ChainId, Identity, MacKey, Manifest, Signature, VerifyError};
+use crate::tripwire::{TAGS_LEN, Tripwires};
+use crate::{
+    ChainId, Identity, Key, KeyRelease, MacKey, Manifest, Signature, SignedHeader, Tagger,
+    Tripwire, TripwireTags, VerifyError,
+};
 
 /// Names the tags of one generation under one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,6 +28,8 @@ pub struct TagPage {
     pub id: PageId,
     /// Each source block's tag, hidden until the key is disclosed.
     pub masked: [Tag; GENERATION_BLOCKS],
+    /// Its tags under the key's tripwires, each hidden until that tripwire is disclosed.
+    pub tripwires: TripwireTags,
     /// By the chain's origin.
     pub signature: Signature,
 }
@@ -31,6 +37,57 @@ pub struct TagPage {
 /// A page that its chain's origin signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page(TagPage);
+
+/// A key with its tripwires: all that its origin needs to make its pages.
+pub struct PageKey {
+    key: MacKey,
+    tripwires: Tripwires,
+}
+
+/// Gathers one page's tags, so that one reading of a generation can serve many keys.
+pub struct PageTagger<'a> {
+    id: PageId,
+    key: &'a PageKey,
+    tags: Tagger<'a>,
+    tripwire_tags: SourceTagger<'a, TAGS_LEN>,
+}
+
+impl PageKey {
+    /// Expands a key of one's own chain.
+    pub fn new(manifest: &Manifest, key: &Key) -> Self {
+        Self::of(manifest, &key.release())
+    }
+
+    fn of(manifest: &Manifest, key: &KeyRelease) -> Self {
+        Self { key: MacKey::new(manifest, key), tripwires: Tripwires::of(manifest, key) }
+    }
+
+    /// Begins a generation's page.
+    pub fn tagger(&self, generation: u32) -> PageTagger<'_> {
+        PageTagger {
+            id: PageId { chain: self.key.chain(), index: self.key.index(), generation },
+            key: self,
+            tags: self.key.tagger(generation),
+            tripwire_tags: self.tripwires.mac.source_tagger(),
+        }
+    }
+}
+
+impl PageTagger<'_> {
+    /// Takes the next piece. All but the last must be multiples of 2 KiB; padding is optional.
+    pub fn add(&mut self, piece: &[u8]) {
+        self.tags.add(piece);
+        self.tripwire_tags.add(piece);
+    }
+
+    /// The caller must have checked the very bytes that it added, as for [`TagPage::issue`].
+    pub fn sign(self, manifest: &Manifest, origin: &Identity) -> Page {
+        let Self { id, key, tags, tripwire_tags } = self;
+        let tripwires = key.tripwires.mask(id.generation, tripwire_tags.finish());
+        let page = TagPage { id, masked: tags.finish(), tripwires, signature: Signature([0; 64]) };
+        Page(TagPage { signature: origin.sign(&page.message(manifest)), ..page })
+    }
+}
 
 impl TagPage {
     /// Tags a generation. The caller must have passed this very buffer through
@@ -45,27 +102,26 @@ impl TagPage {
         generation: u32,
         bytes: &[u8],
     ) -> Page {
-        Self::sign(manifest, origin, key, generation, key.masked_tags(generation, bytes))
-    }
-
-    /// Like [`issue`](Self::issue), with the tags from [`MacKey::tagger`].
-    pub fn sign(
-        manifest: &Manifest,
-        origin: &Identity,
-        key: &MacKey,
-        generation: u32,
-        masked: [Tag; GENERATION_BLOCKS],
-    ) -> Page {
-        let id = PageId { chain: key.chain(), index: key.index(), generation };
-        Page(Self { id, masked, signature: origin.sign(&message(manifest, id, &masked)) })
+        let key = PageKey::of(manifest, &key.release);
+        let mut tagger = key.tagger(generation);
+        tagger.add(&bytes[..manifest.layout().file_len(generation)]);
+        tagger.sign(manifest, origin)
     }
 
     /// Checks that the origin which the page names signed it, for this patch.
     pub fn verify(self, manifest: &Manifest) -> Result<Page, VerifyError> {
         manifest.check_generation(self.id.generation)?;
         let origin = manifest.origin_key(self.id.chain.origin)?;
-        origin.verify(&message(manifest, self.id, &self.masked), &self.signature)?;
+        origin.verify(&self.message(manifest), &self.signature)?;
         Ok(Page(self))
+    }
+
+    fn message(&self, manifest: &Manifest) -> Message {
+        Message::new(Kind::TagPage, manifest.id())
+            .key(self.id.chain, self.id.index)
+            .field(self.id.generation.to_le_bytes())
+            .field(self.masked.map(|tag| tag.0).as_flattened())
+            .field(self.tripwires.as_flattened())
     }
 }
 
@@ -81,11 +137,18 @@ impl Page {
     }
 }
 
-fn message(manifest: &Manifest, id: PageId, masked: &[Tag; GENERATION_BLOCKS]) -> Message {
-    Message::new(Kind::TagPage, manifest.id())
-        .key(id.chain, id.index)
-        .field(id.generation.to_le_bytes())
-        .field(masked.map(|tag| tag.0).as_flattened())
+impl Tripwire {
+    /// Whether this payload is wrong for the header, by a page that is for both it and this tripwire.
+    /// A no means nothing, since the tag is short and the tripwire may have been public.
+    ///
+    /// # Panics
+    /// If the payload has a length that no block of this patch could have.
+    pub fn fails(&self, page: &Page, header: &SignedHeader, payload: &[u8]) -> bool {
+        let (release, generation) = (self.release(), header.generation());
+        let expected = || self.expected(generation, &page.0.tripwires, header.coefficients());
+        page.id() == PageId { chain: release.chain, index: release.index, generation }
+            && self.tag(payload) != expected()
+    }
 }
 
 impl MacKey {

@@ -176,15 +176,32 @@ fn tag_page() {
     let mut masked = [0; 256];
     let mut masks = blake3::Hasher::new_keyed(&derive("mask key", &material));
     masks.update(&[1, 0, 0, 0]).finalize_xof().fill(&mut masked);
-    for (at, byte) in masked.iter_mut().enumerate() {
-        let (source, t) = (at / 8, at % 8);
-        for (k, j) in (0..8).flat_map(|k| (0..64).map(move |j| (k, j))) {
+    let mac = |a: &[u8], m: &[u8], source: usize, t: usize| {
+        (0..64 * a.len()).fold(0, |sum, n| {
+            let (k, j) = (n / 64, n % 64);
             let y = generation[1024 * (j / 32) + 32 * source + j % 32];
-            *byte ^= field::mul(m[512 * t + 64 * k + j], field::mul(a[k], y));
+            sum ^ field::mul(m[64 * a.len() * t + n], field::mul(a[k], y))
+        })
+    };
+    masked.iter_mut().enumerate().for_each(|(at, byte)| *byte ^= mac(&a, &m, at / 8, at % 8));
+
+    let mut tripwires = [0; 192];
+    for number in 0..3 {
+        let secret: [u8; 32] = derive("tripwire", &[&material.concat(), &[number]]);
+        let a: [u8; 2] = derive("mac matrix a", &[&secret]);
+        let m: [u8; 256] = derive("mac matrix m", &[&secret]);
+        let masks: [u8; 64] = derive("tripwire masks", &[&secret, &[1, 0, 0, 0]]);
+        for (at, mask) in masks.into_iter().enumerate() {
+            let (source, t) = (at / 2, at % 2);
+            tripwires[6 * source + 2 * usize::from(number) + t] = mask ^ mac(&a, &m, source, t);
         }
+        let place = [2, 0, 0, 0, number];
+        let signature = sign(&[b"patchswarm tripwire\n", &patch, &[0], &anchor, &place, &secret]);
+        let expected = [&[0][..], &anchor, &[2, number], &secret, &signature].concat();
+        assert_eq!(wire(&key.tripwire(&manifest, &identity(), number)), expected);
     }
 
-    let numbers = [2, 0, 0, 0, 1, 0, 0, 0];
+    let (numbers, masked) = ([2, 0, 0, 0, 1, 0, 0, 0], [&masked[..], &tripwires].concat());
     let signature = sign(&[b"patchswarm tag page\n", &patch, &[0], &anchor, &numbers, &masked]);
     let page = TagPage::issue(&manifest, &identity(), &key.expand(&manifest), 1, generation);
     assert_eq!(wire(page.signed()), [&[0][..], &anchor, &[2, 1], &masked, &signature].concat());

@@ -38,6 +38,7 @@ pub(crate) fn screen(stage: &mut Stage, id: LinkId, mut message: Message) -> Opt
         Message::Peers(contacts) | Message::Stranded { contacts, .. } => {
             contacts.iter().for_each(|&contact| stage.coven.share(Note::Contact(contact)));
         }
+        Message::Tripwire(tripwire) => stage.coven.share(Note::Tripwire(tripwire.clone())),
         Message::Key(key) => stage.coven.share(Note::Key(key.clone())),
         Message::Status(status) => {
             status.key.iter().for_each(|key| stage.coven.share(Note::Key(key.clone())));

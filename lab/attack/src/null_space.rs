@@ -1,10 +1,9 @@
 //! Errors that disclosed keys cannot see.
 //!
-//! A key is eight linear equations in a block's bytes. Whatever solves the equations of many keys
+//! A key is eight linear equations in a block's bytes, and a tripwire two. Whatever solves many
 //! can be added to a true payload, and the sum passes under every one of them.
 
 use patchswarm_coding::{Coefficients, field, recode};
-use patchswarm_trust::MacKey;
 use rand::{Rng, RngExt};
 
 /// Errors lie within this many bytes at a block's start, which is room for 511 keys: more than a
@@ -42,18 +41,18 @@ impl NullSpace {
         (self.equations.len() - 1) / 8
     }
 
-    /// Adds the newest key. Its equations are read off the tags of the unit vectors.
-    pub(crate) fn add(&mut self, key: &MacKey) {
+    /// Adds the newest key or tripwire. Its equations are read off the tags of the unit vectors.
+    pub(crate) fn add<const N: usize>(&mut self, tag: impl Fn(&[u8]) -> [u8; N]) {
         let width = self.equations.len();
         let mut unit = vec![0; width];
         let mut columns = Vec::with_capacity(width);
         for at in 0..width {
             unit[at] = 1;
-            columns.push(key.tag(&unit[..(at + 1).next_multiple_of(ROW_LEN)]).0);
+            columns.push(tag(&unit[..(at + 1).next_multiple_of(ROW_LEN)]));
             unit[at] = 0;
         }
         self.keys += 1;
-        for byte in 0..8 {
+        for byte in 0..N {
             let weights = columns.iter().map(|tag| tag[byte]).collect();
             self.insert(Equation { key: self.keys, weights });
         }
@@ -113,7 +112,7 @@ mod tests {
         let keys: Vec<_> =
             (1..=40).map(|at| launch.chain.key(at).expand(&launch.manifest)).collect();
         let mut space = NullSpace::new(256);
-        keys.iter().for_each(|key| space.add(key));
+        keys.iter().for_each(|key| space.add(|block| key.tag(block).0));
         for (block_len, room) in [(64, 7), (128, 15), (256, 31)] {
             let mut error = space.error(block_len, &mut launch.rng);
             error.resize(block_len, 0);

@@ -36,7 +36,7 @@ pub(crate) const PROOF: f32 = 3000.0;
 pub(crate) const WORD_OF_CULPRIT: f32 = 300.0;
 /// What an origin takes to check and keep a proof.
 pub(crate) const PROOF_CHECK: f32 = 0.000_25;
-pub(crate) const PAGE: f32 = 340.0;
+pub(crate) const PAGE: f32 = 532.0;
 pub(crate) const NAME: f32 = 33.0;
 
 /// Assumed: a player reads and hashes its file this fast, after a restart and before the save.

@@ -46,11 +46,11 @@ impl Kernel {
     }
 
     /// Adds `A · y` to `folded`, where `y` is `data` cut into rows of `LEN` bytes and `a` has a column for each.
-    pub(crate) fn fold<const LEN: usize>(
+    pub(crate) fn fold<const LEN: usize, const N: usize>(
         self,
-        a: &[[u8; 8]],
+        a: &[[u8; N]],
         data: &[u8],
-        folded: &mut [[u8; LEN]; 8],
+        folded: &mut [[u8; LEN]; N],
     ) {
         let (rows, rest) = data.as_chunks::<LEN>();
         assert!(rest.is_empty(), "block lengths are multiples of 64");
@@ -59,7 +59,7 @@ impl Kernel {
             let weights = ByInput(&a[..band.len()]);
             let inputs = Packed::<LEN>(band.as_ptr().cast_mut().cast());
             let outputs = Packed::<LEN>(folded.as_mut_ptr().cast());
-            // SAFETY: the band has a row for each column of weights, and `folded` has eight.
+            // SAFETY: the band has a row for each column of weights, and `folded` has `N`.
             self.run(unsafe { Product::new(weights, inputs, outputs, LEN) });
         }
     }

@@ -74,6 +74,7 @@ impl<W: Weights, I: Layout, O: Layout> Product<W, I, O> {
         unsafe {
             match (self.weights.outputs() - first).min(L::OUTPUTS_AT_ONCE) {
                 8.. => self.tile::<L, WIDTH, 8, _>(inputs, first, offset, copy),
+                6 if W::ACCUMULATE => self.tile::<L, WIDTH, 6, _>(inputs, first, offset, copy),
                 4.. => self.tile::<L, WIDTH, 4, _>(inputs, first, offset, copy),
                 3 => self.tile::<L, WIDTH, 3, _>(inputs, first, offset, copy),
                 2 => self.tile::<L, WIDTH, 2, _>(inputs, first, offset, copy),

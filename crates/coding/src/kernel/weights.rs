@@ -38,15 +38,15 @@ impl Weights for ByOutput<'_> {
     }
 }
 
-/// Eight weights for each input: a band of the MAC's matrix A.
-pub(super) struct ByInput<'a>(pub(super) &'a [[u8; 8]]);
+/// `N` weights for each input: a band of the MAC's matrix A.
+pub(super) struct ByInput<'a, const N: usize>(pub(super) &'a [[u8; N]]);
 
-impl Weights for ByInput<'_> {
+impl<const N: usize> Weights for ByInput<'_, N> {
     const ACCUMULATE: bool = true;
 
     #[inline(always)]
     fn outputs(&self) -> usize {
-        8
+        N
     }
 
     #[inline(always)]

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use patchswarm_trust::{Chain, ChainId, Digest, KeyRelease, MacKey, PageId, Signature, Stamp};
+use patchswarm_trust::{
+    Chain, ChainId, Digest, KeyRelease, PageId, PageKey, Signature, Stamp, TRIPWIRES,
+    TripwireRelease,
+};
 
 use crate::context::Context;
 use crate::store::Task;
@@ -25,7 +28,9 @@ pub(crate) struct Authority {
     /// The first key that is still secret.
     next: u32,
     pub(crate) disclose_at: Time,
-    expanded: BTreeMap<(ChainId, u32), Arc<MacKey>>,
+    /// How many of that key's tripwires are still secret.
+    tripwires_left: u8,
+    expanded: BTreeMap<(ChainId, u32), Arc<PageKey>>,
     /// By generation: whether a page was asked for since [`Self::upcoming`] last came by.
     wanted: Vec<bool>,
     /// How many generations that has come by, over all its rounds.
@@ -42,6 +47,7 @@ impl Authority {
             // No stamp will have covered the first key, so it passes nothing. But it can fail the
             // blocks that came while we were away, whose deadline runs from now.
             disclose_at: cx.now,
+            tripwires_left: 0,
             expanded: BTreeMap::new(),
             wanted: vec![false; cx.generations() as usize],
             swept: 0,
@@ -66,6 +72,22 @@ impl Authority {
             .signed(&cx.manifest, &cx.identity)
     }
 
+    /// When the next tripwire or key is due. They are evenly spread.
+    pub(crate) fn due_at(&self, cx: &Context) -> Time {
+        let lead = cx.interval / (TRIPWIRES as u32 + 1) * self.tripwires_left.into();
+        Time::ZERO + self.disclose_at.since_start().saturating_sub(lead)
+    }
+
+    /// The newest tripwire whose time has come, once.
+    pub(crate) fn tripwire(&mut self, cx: &Context) -> Option<TripwireRelease> {
+        let mut number = None;
+        while self.tripwires_left > 0 && cx.now >= self.due_at(cx) {
+            number = Some(TRIPWIRES as u8 - self.tripwires_left);
+            self.tripwires_left -= 1;
+        }
+        number.map(|it| self.chain.key(self.next).tripwire(&cx.manifest, &cx.identity, it))
+    }
+
     /// The next key, if its time has come.
     pub(crate) fn disclose(&mut self, cx: &mut Context) -> Option<KeyRelease> {
         if cx.now < self.disclose_at {
@@ -73,6 +95,7 @@ impl Authority {
         }
         // From now, not from when it was due: after a pause, keys must not come in a rush.
         self.disclose_at = cx.now + cx.interval;
+        self.tripwires_left = TRIPWIRES as u8;
         let release = self.chain.key(self.next).release();
         let KeyRelease { chain, index, secret } = release;
         cx.report(Event::Disclose { chain, index, secret: Digest(secret) });
@@ -116,9 +139,9 @@ impl Authority {
         let indices = (page.index..=len).take(count as usize);
         let expand = |index| {
             let entry = self.expanded.entry((page.chain, index));
-            entry.or_insert_with(|| Arc::new(chain.key(index).expand(&cx.manifest))).clone()
+            entry.or_insert_with(|| Arc::new(PageKey::new(&cx.manifest, &chain.key(index)))).clone()
         };
-        let keys: Vec<Arc<MacKey>> = indices.clone().map(expand).collect();
+        let keys: Vec<Arc<PageKey>> = indices.clone().map(expand).collect();
         cx.work(Task::Tag { generation: page.generation, keys });
         indices.map(|index| PageId { index, ..page }).collect()
     }

@@ -1,6 +1,6 @@
 //! Hands each message to the part that it is for.
 
-use patchswarm_trust::{Block, ChainId, Digest, KeyRelease, PeerId};
+use patchswarm_trust::{Block, ChainId, Digest, KeyRelease, PeerId, TripwireRelease};
 
 use super::Node;
 use super::evidence::Evidence;
@@ -90,6 +90,7 @@ impl Node {
             Message::Seal(seal) => self.on_seal(link, seal),
             Message::Stamp(reply) => self.on_stamp(link, &reply),
             Message::Key(release) => self.on_key(link, &release),
+            Message::Tripwire(release) => self.on_tripwire(link, &release),
             Message::GetPages { chain, index, generations } => {
                 self.on_ask_pages(link, (chain, index), generations);
             }
@@ -257,6 +258,14 @@ impl Node {
             self.timers.pages = self.cx.now;
             self.clock.disclosed(&self.cx, release);
             self.spread_key(release.clone());
+        }
+    }
+
+    fn on_tripwire(&mut self, link: LinkId, release: &TripwireRelease) {
+        if self.keyring.offer_tripwire(&mut self.cx, link, release) {
+            self.gate.stirred = true;
+            self.timers.pages = self.cx.now;
+            self.spread_tripwire(release);
         }
     }
 

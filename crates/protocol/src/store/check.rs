@@ -125,7 +125,11 @@ impl Store {
         blocks.into_iter().map(recall).collect()
     }
 
-    fn payload<'a>(&self, held: &'a Held, scratch: &'a mut Scratch) -> io::Result<&'a [u8]> {
+    pub(super) fn payload<'a>(
+        &self,
+        held: &'a Held,
+        scratch: &'a mut Scratch,
+    ) -> io::Result<&'a [u8]> {
         let generation = held.header().generation();
         match &held.place {
             Place::Spare(payload) => Ok(payload),
@@ -139,6 +143,6 @@ impl Store {
     }
 }
 
-fn signed_copy(header: &SignedHeader, payload: &[u8]) -> Option<Bytes> {
+pub(super) fn signed_copy(header: &SignedHeader, payload: &[u8]) -> Option<Bytes> {
     header.covers(payload).then(|| Bytes::copy_from_slice(payload))
 }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS};
 use patchswarm_trust::{
-    Audit, AuditId, Conviction, Excerpt, Grounds, MacKey, Page, PeerId, Print, Proof, Quote,
-    Review, SignedHeader, Sketch, Ticket,
+    Audit, AuditId, Conviction, Disclosed, Excerpt, Grounds, MacKey, Page, PageKey, PeerId, Print,
+    Proof, Quote, Review, SignedHeader, Sketch, Ticket,
 };
 
 use super::{
-    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch, Shelved,
-    Solved, Store, Trial,
+    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch, Screening,
+    Shelved, Solved, Store, Trial,
 };
 use crate::{Arrival, LinkId};
 
@@ -28,6 +28,8 @@ pub(crate) enum Task {
     Receive { arrived: Arrived, sender: (PeerId, Option<Arc<Ticket>>), slot: Option<u8> },
     /// Try held blocks against a disclosed key.
     Check { key: Arc<MacKey>, secret: [u8; 32], page: Page, trials: Vec<Trial> },
+    /// Try held blocks against a disclosed tripwire.
+    Screen(Screening),
     /// Decode a full-rank set in place, if it matches the manifest.
     Solve { generation: u32, rows: Box<[Coefficients; GENERATION_BLOCKS]> },
     /// Read held blocks out of their slots, to keep them as evidence.
@@ -63,7 +65,7 @@ pub(crate) enum Task {
     /// Verify a proof that came on this link. If a log lists its culprit, no deadline waits for it.
     Verify { link: LinkId, proof: Proof, is_listed: bool },
     /// Issue a generation's tag pages, several keys to one read.
-    Tag { generation: u32, keys: Vec<Arc<MacKey>> },
+    Tag { generation: u32, keys: Vec<Arc<PageKey>> },
 }
 
 /// Why a block is judged.
@@ -163,6 +165,7 @@ impl Job {
             | Task::Shelve { .. }
             | Task::Receive { .. } => 0,
             Task::Check { .. }
+            | Task::Screen { .. }
             | Task::Compare { .. }
             | Task::Blend(_)
             | Task::Review { .. }
@@ -198,9 +201,10 @@ impl Store {
                 held: self.receive(&arrived, sender, slot)?,
             },
             Task::Check { key, secret, page, trials } => Done::Checked {
-                grounds: Arc::new(Grounds { page: page.signed().clone(), secret }),
+                grounds: grounds(&page, Disclosed::Key(secret)),
                 findings: self.check(&key, &page, trials, scratch)?,
             },
+            Task::Screen(screening) => self.screen(screening, scratch)?,
             Task::Solve { generation, rows } => {
                 Done::Solved { generation, solved: self.solve(generation, &rows, scratch)? }
             }
@@ -263,6 +267,16 @@ impl Store {
         Ok(Outcome(Box::new(done)))
     }
 
+    fn screen(&self, screening: Screening, scratch: &mut Scratch) -> io::Result<Done> {
+        let Screening { tripwire, page, blocks } = screening;
+        let screen =
+            |held| self.trip((&tripwire, &page), &held, scratch).map(|it| (held, it.into()));
+        Ok(Done::Checked {
+            grounds: grounds(&page, Disclosed::Tripwire(tripwire.release().clone())),
+            findings: blocks.into_iter().map(screen).collect::<io::Result<_>>()?,
+        })
+    }
+
     /// An error is an answer too.
     fn probe(&self, generation: u32, scratch: &mut Scratch) -> Done {
         self.load(generation, scratch).ok();
@@ -289,6 +303,10 @@ impl Store {
             None => Done::Damaged { generation: sketch.generation },
         })
     }
+}
+
+fn grounds(page: &Page, secret: Disclosed) -> Arc<Grounds> {
+    Arc::new(Grounds { page: page.signed().clone(), secret })
 }
 
 impl fmt::Debug for Job {

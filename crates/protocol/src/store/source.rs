@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
-use patchswarm_trust::{Conviction, MacKey, Page, Proof, SignedHeader, TagPage, Tagger};
+use patchswarm_trust::{Conviction, Page, PageKey, Proof, SignedHeader};
 
 use super::mix::strips;
 use super::{Disk, Scratch, Store, sized};
@@ -52,7 +52,7 @@ impl Store {
     pub(super) fn tag(
         &self,
         generation: u32,
-        keys: &[Arc<MacKey>],
+        keys: &[Arc<PageKey>],
         scratch: &mut Scratch,
     ) -> io::Result<Vec<Page>> {
         self.fetch(generation);
@@ -74,10 +74,7 @@ impl Store {
         if !matches {
             return Ok(Vec::new());
         }
-        let sign = |(key, tagger): (&Arc<MacKey>, Tagger)| {
-            TagPage::sign(&self.manifest, &self.identity, key, generation, tagger.finish())
-        };
-        Ok(keys.iter().zip(taggers).map(sign).collect())
+        Ok(taggers.into_iter().map(|it| it.sign(&self.manifest, &self.identity)).collect())
     }
 
     /// The generation's private tags, made on first use so that a seeder starts at once.

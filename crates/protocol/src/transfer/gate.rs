@@ -178,6 +178,7 @@ impl Gate {
         let waiting = Waiting {
             held,
             since: at,
+            screened_at: at,
             tried: if checks_early { 0 } else { arrival },
             on_trial: false,
             asked,

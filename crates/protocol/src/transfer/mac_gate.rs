@@ -11,12 +11,12 @@ use crate::context::Context;
 use crate::freshness::{Keyring, Learned, Pages};
 use crate::justice::FailedBlock;
 use crate::store::{Finding, Held, Place, Task, Trial};
-use crate::{Arrival, Event, Unjudged, Verdict};
+use crate::{Arrival, Event, Time, Unjudged, Verdict};
 
 impl Gate {
     /// The pages that waiting blocks need now, and those that they will need at the next key.
     ///
-    /// Only the primary chain's are fetched, unless a block has waited for longer than it should.
+    /// Only the primary chain's are fetched, unless it has fallen silent or a block has waited too long.
     pub(crate) fn wanted_pages(
         &self,
         cx: &Context,
@@ -24,7 +24,7 @@ impl Gate {
         keyring: &Keyring,
     ) -> BTreeSet<PageId> {
         let mut wanted = BTreeSet::new();
-        let next = keyring.primary().and_then(|chain| Some((chain, keyring.next_index(chain)?)));
+        let coming = keyring.coming(cx);
         let slotted = inventory.open.values().flat_map(|partial| partial.waiting());
         for waiting in slotted.chain(&self.spares).filter(|waiting| !waiting.on_trial) {
             let generation = waiting.held.header().generation();
@@ -40,7 +40,7 @@ impl Gate {
                     wanted.insert(page_for(key, generation));
                 }
             }
-            if let Some((chain, index)) = next.filter(|_| !released) {
+            for &(chain, index) in coming.iter().flatten().filter(|_| !released) {
                 wanted.insert(PageId { chain, index, generation });
             }
         }
@@ -93,6 +93,7 @@ impl Gate {
             self.checks_running += 1;
             cx.work(Task::Check { key: key.mac.clone(), secret: key.secret, page, trials });
         }
+        self.screen(cx, inventory, keyring, pages);
     }
 
     /// There are so many `places` for accusations. A block that fails beyond them keeps the room that
@@ -174,7 +175,9 @@ impl Gate {
         }
         let slotted = inventory.open.values_mut().flat_map(|partial| partial.waiting_mut());
         let waiting = slotted.chain(&mut self.spares);
-        waiting.filter(|it| resumed.contains(&it.held.arrival())).for_each(|it| it.tried = 0);
+        for waiting in waiting.filter(|it| resumed.contains(&it.held.arrival())) {
+            (waiting.tried, waiting.screened_at) = (0, Time::ZERO);
+        }
         self.stirred = true;
     }
 

@@ -21,6 +21,7 @@ mod recent;
 mod shares;
 mod shelf;
 mod supplier;
+mod tripwires;
 mod upload;
 mod warm;
 

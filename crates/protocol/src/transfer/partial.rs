@@ -36,6 +36,8 @@ pub(super) struct Waiting {
     /// The serial of the newest key that it has been tried against, or at first its own.
     /// Zero has it tried against a key that was out before it came.
     pub(super) tried: u64,
+    /// When the newest tripwire that it has been tried against came, or at first when it did.
+    pub(super) screened_at: Time,
     pub(super) on_trial: bool,
     pub(super) asked: bool,
     /// It has met a key that was secret when it came, so it waits only because we are refused.
@@ -46,7 +48,15 @@ impl Waiting {
     /// A block that has come back from a job without a verdict.
     pub(super) fn again(held: Held, now: Time) -> Self {
         let tried = held.arrival();
-        Self { tried, held, since: now, on_trial: false, asked: true, is_vetted: false }
+        Self {
+            tried,
+            held,
+            since: now,
+            screened_at: now,
+            on_trial: false,
+            asked: true,
+            is_vetted: false,
+        }
     }
 }
 

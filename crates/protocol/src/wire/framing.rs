@@ -21,11 +21,14 @@ const NEWS_MAX: usize = 16;
 const LOG_LEN_MAX: u32 = 1 << 30;
 
 /// Room for one tag page.
-pub(super) const PAGE_MAX: usize = 384;
+pub(super) const PAGE_MAX: usize = 576;
 
 /// The places of [`Message::Block`] and [`Message::Pages`] among the messages.
 const BLOCK_TAG: u32 = 13;
 const PAGES_TAG: u32 = 18;
+
+/// Room for any message on the control lane.
+const CONTROL_FRAME_MAX: usize = 48 * 1024;
 
 /// Room for the longest list of the largest entries, which are tag pages.
 const LIST_FRAME_MAX: usize = LIST_MAX * PAGE_MAX;
@@ -48,7 +51,7 @@ impl Lane {
     /// The largest frame that an honest peer sends on this lane.
     pub fn frame_max(self, manifest: &Manifest) -> usize {
         match self {
-            Self::Control => LIST_FRAME_MAX,
+            Self::Control => CONTROL_FRAME_MAX,
             Self::Evidence => Self::Bulk.frame_max(manifest).max(LIST_FRAME_MAX),
             Self::Bulk => manifest.layout().block_len() + HEADER_MAX,
         }
@@ -195,9 +198,10 @@ impl Message {
 /// second from the thread that answers seals.
 fn encode_pages(pages: &[TagPage]) -> Vec<u8> {
     let frame = extend(Vec::with_capacity((pages.len() + 1) * PAGE_MAX), &(PAGES_TAG, pages.len()));
-    pages.iter().fold(frame, |frame, TagPage { id, masked, signature }| {
+    pages.iter().fold(frame, |frame, TagPage { id, masked, tripwires, signature }| {
         let mut frame = extend(frame, id);
         frame.extend_from_slice(masked.map(|tag| tag.0).as_flattened());
+        frame.extend_from_slice(tripwires.as_flattened());
         frame.extend_from_slice(&signature.0);
         frame
     })
@@ -258,6 +262,7 @@ mod tests {
                 generation: n * n,
             },
             masked: std::array::from_fn(|i| Tag((u64::from(n) << 8 | i as u64).to_le_bytes())),
+            tripwires: std::array::from_fn(|i| std::array::from_fn(|at| (6 * i + at) as u8)),
             signature: Signature(std::array::from_fn(|i| i as u8)),
         };
         for count in [0, 1, LIST_MAX as u32] {

@@ -9,6 +9,7 @@ use patchswarm_coding::Coefficients;
 use patchswarm_trust::{
     Answer, Audit, AuditId, Block, ChainId, Digest, Excerpt, Grounds, KeyRelease, LogId, LogPart,
     NoncePath, PeerId, Proof, Review, Sketch, Stamp, Statement, Survey, TagPage, Ticket,
+    TripwireRelease,
 };
 use serde::{Deserialize, Serialize};
 
@@ -163,6 +164,8 @@ pub enum Message {
     /// Follows a `Status` to an origin: the sender is refused, and yet most of its other neighbours
     /// tell its time. They may have no way to say so themselves.
     Seconded,
+    /// A newly disclosed tripwire, for neighbours that seal through the sender.
+    Tripwire(Box<TripwireRelease>),
 }
 
 /// See [`Message::Hello`].

@@ -8,6 +8,7 @@ use std::sync::{Mutex, RwLock, RwLockReadGuard};
 use patchswarm_protocol::wire::Contact;
 use patchswarm_trust::{
     Block, ChainId, Key, KeyRelease, LogPart, Manifest, PeerId, Proof, TagPage, Ticket,
+    TripwireRelease,
 };
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub enum Note {
     Ticket(PeerId, Ticket),
     /// A key that an honest peer disclosed or forwarded.
     Key(KeyRelease),
+    /// The same for a tripwire.
+    Tripwire(Box<TripwireRelease>),
     /// A block that this honest peer signed.
     Block(PeerId, Block),
     /// An origin's tags.
@@ -64,6 +67,8 @@ pub struct Lore {
     /// Each key that was the newest of its chain when it came, oldest first.
     pub(crate) keys: Vec<KeyRelease>,
     newest: BTreeMap<ChainId, u32>,
+    /// The same for tripwires, each with the number of keys that came before it.
+    pub(crate) tripwires: Vec<(usize, TripwireRelease)>,
     /// Only forgers need this, so it is brought up to date when they ask.
     forge: Mutex<Option<Forge>>,
 }
@@ -72,6 +77,7 @@ struct Forge {
     space: NullSpace,
     /// How many of the lore's keys are in the space.
     taken: usize,
+    tripwires_taken: usize,
     newest: BTreeMap<ChainId, Key>,
 }
 
@@ -86,6 +92,10 @@ impl Lore {
                 .is_none_or(|known| known.address.direct.is_none() && new.address.direct.is_some()),
             Note::Ticket(peer, _) => !self.tickets.contains_key(peer),
             Note::Key(key) => self.newest.get(&key.chain).is_none_or(|&index| index < key.index),
+            Note::Tripwire(new) => {
+                let newest = self.tripwires.iter().rfind(|(_, it)| it.chain == new.chain);
+                newest.is_none_or(|(_, it)| it.place() < new.place())
+            }
             Note::Block(..) => self.blocks.len() < SAMPLES_MAX,
             Note::Page(page) => {
                 !self.pages.contains_key(&page.id.generation)
@@ -114,6 +124,7 @@ impl Lore {
                 self.newest.insert(key.chain, key.index);
                 self.keys.push(key);
             }
+            Note::Tripwire(it) => self.tripwires.push((self.keys.len(), *it)),
             Note::Block(signer, block) => self.blocks.push((signer, block)),
             Note::Page(page) => _ = self.pages.insert(page.id.generation, *page),
             Note::Proof(proof) => self.proofs.push(*proof),
@@ -125,7 +136,7 @@ impl Lore {
         self.places.get(peer).map(|&place| self.contacts[place])
     }
 
-    /// An error that passes under every disclosed key, or as many of the newest as fit the block.
+    /// An error that passes under every disclosed key and tripwire, or as many of the newest as fit.
     pub(crate) fn unseen_error(
         &self,
         manifest: &Manifest,
@@ -136,20 +147,34 @@ impl Lore {
         let forge = forge.get_or_insert_with(|| Forge {
             space: NullSpace::new(manifest.layout().block_len()),
             taken: 0,
+            tripwires_taken: 0,
             newest: BTreeMap::new(),
         });
         let mut fresh = VecDeque::new();
-        for release in &self.keys[forge.taken..] {
+        for (at, release) in self.keys.iter().enumerate().skip(forge.taken) {
             let known = forge.newest.get(&release.chain);
             let Ok(key) = release.verify(manifest, known) else { continue };
             // A key gives away all before it, also those that none of us saw.
             let first = known.map_or(1, |known| known.index() + 1);
-            fresh.extend((first..=key.index()).filter_map(|index| key.earlier(index)));
+            fresh.extend((first..=key.index()).filter_map(|index| Some((at, key.earlier(index)?))));
             fresh.drain(..fresh.len().saturating_sub(forge.space.capacity()));
             forge.newest.insert(release.chain, key);
         }
         forge.taken = self.keys.len();
-        fresh.iter().for_each(|key| forge.space.add(&key.expand(manifest)));
+        let fitting = self.tripwires.len().saturating_sub(4 * forge.space.capacity());
+        let first =
+            std::mem::replace(&mut forge.tripwires_taken, self.tripwires.len()).max(fitting);
+        // In the order in which they came, since the oldest give way.
+        for tripwire in self.tripwires[first..].iter().map(Some).chain([None]) {
+            let keys_before = tripwire.map_or(usize::MAX, |it| it.0);
+            for (_, key) in fresh.drain(..fresh.partition_point(|(at, _)| *at < keys_before)) {
+                let key = key.expand(manifest);
+                forge.space.add(|block| key.tag(block).0);
+            }
+            if let Some(Ok(tripwire)) = tripwire.map(|it| it.1.verify(manifest)) {
+                forge.space.add(|block| tripwire.tag(block));
+            }
+        }
         forge.space.error(block_len, rng)
     }
 }

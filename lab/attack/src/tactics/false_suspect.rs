@@ -1,7 +1,7 @@
 //! Good blocks as suspects, on grounds that are as close to true ones as each pretext allows.
 
 use patchswarm_protocol::wire::Suspect;
-use patchswarm_trust::{Block, Chain, Grounds, PeerId, TagPage};
+use patchswarm_trust::{Block, Chain, Disclosed, Grounds, PeerId, TagPage};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -38,7 +38,7 @@ pub(super) fn make(
 }
 
 fn misquote(stage: &mut Stage, pretext: Pretext, generation: u32) -> Option<(Deed, Grounds)> {
-    let mut grounds = {
+    let (mut page, mut secret) = {
         let lore = stage.coven.lore();
         let fits =
             |page: &&TagPage| (page.id.generation == generation) != (pretext == Pretext::OtherPage);
@@ -47,22 +47,22 @@ fn misquote(stage: &mut Stage, pretext: Pretext, generation: u32) -> Option<(Dee
             .keys
             .iter()
             .find(|key| (key.chain, key.index) == (page.id.chain, page.id.index))?;
-        Grounds { page, secret: key.secret }
+        (page, key.secret)
     };
     let deed = match pretext {
         Pretext::None => "frame: suspect that passes under its grounds",
         Pretext::AlteredKey => {
-            stage.flip_a_bit(&mut grounds.secret);
+            stage.flip_a_bit(&mut secret);
             "frame: suspect with an altered key"
         }
         Pretext::AlteredPage => {
-            grounds.page.masked.iter_mut().for_each(|tag| tag.0 = stage.rng.random());
+            page.masked.iter_mut().for_each(|tag| tag.0 = stage.rng.random());
             "frame: suspect with altered tags"
         }
         Pretext::OtherPage => "frame: suspect with another generation's tags",
         Pretext::Invented => return None,
     };
-    Some((deed, grounds))
+    Some((deed, Grounds { page, secret: Disclosed::Key(secret) }))
 }
 
 fn invent(stage: &mut Stage, generation: u32) -> Grounds {
@@ -70,7 +70,7 @@ fn invent(stage: &mut Stage, generation: u32) -> Grounds {
     let key = Chain::new(manifest, 0, 1, rng).key(1);
     let zeros = vec![0; manifest.layout().padded_len(generation)];
     let page = TagPage::issue(manifest, identity, &key.expand(manifest), generation, &zeros);
-    Grounds { page: page.signed().clone(), secret: key.release().secret }
+    Grounds { page: page.signed().clone(), secret: Disclosed::Key(key.release().secret) }
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
-//! `stale-key`: forgeries that every disclosed key accepts, sent where two intervals meet.
+//! `stale-key`: forgeries that every disclosed key and tripwire accepts, sent at the worst moments.
 //!
 //! Just after a disclosure, a victim may not have heard of the key that the forgery was built on.
 //! Just before one, the forgery misses the seal, and so puts off its verdict the longest.
+//! Just after a tripwire, it has the longest wait for the next.
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{LinkId, Time};
@@ -22,6 +23,9 @@ pub(super) struct StaleKey {
     disclosed_at: Time,
     /// Which edge of the present interval is aimed at.
     aims_at_start: bool,
+    tripwires_known: usize,
+    /// When the coven last learned a tripwire, if that is aimed at.
+    tripwire_at: Option<Time>,
     /// A victim that is kept waiting, so that there is a request to answer at the edge.
     reserved: Option<LinkId>,
 }
@@ -29,7 +33,16 @@ pub(super) struct StaleKey {
 impl StaleKey {
     pub(super) fn new(pace: Pace, stage: &Stage) -> Self {
         let keys_known = stage.coven.lore().keys.len();
-        Self { pace, keys_known, disclosed_at: stage.time(), aims_at_start: false, reserved: None }
+        let tripwires_known = stage.coven.lore().tripwires.len();
+        Self {
+            pace,
+            keys_known,
+            tripwires_known,
+            tripwire_at: None,
+            disclosed_at: stage.time(),
+            aims_at_start: false,
+            reserved: None,
+        }
     }
 
     /// The edge that we are at, if it is the one aimed at. Without keys, any time will do.
@@ -40,10 +53,18 @@ impl StaleKey {
             // With several origins, the next key comes before the interval's end.
             self.aims_at_start = stage.manifest.terms().origins.len() > 1 || stage.rng.random();
         }
+        let tripwires_known = stage.coven.lore().tripwires.len();
+        if std::mem::replace(&mut self.tripwires_known, tripwires_known) < tripwires_known {
+            // A forger is expelled for its first try, and the keys must get their share of those.
+            self.tripwire_at = stage.rng.random_ratio(1, 4).then(|| stage.time());
+        }
         let (age, width) =
             (stage.time() - self.disclosed_at, stage.interval() / EDGES_PER_INTERVAL);
         if self.aims_at_start && age <= width {
             return Some("stale-key: just after a disclosure");
+        }
+        if self.tripwire_at.is_some_and(|at| stage.time() - at <= width) {
+            return Some("stale-key: just after a tripwire");
         }
         let end =
             if self.aims_at_start { stage.interval() + width } else { stage.interval() - width };

@@ -156,6 +156,13 @@ impl TagPollution {
                 let way = self.way(stage, id, Subject::Keys)?;
                 self.spoil_key(stage, way, key)
             }
+            Message::Tripwire(tripwire) => {
+                match self.way(stage, id, Subject::Keys)? {
+                    Way::Relabel => tripwire.index += 1,
+                    _ => stage.flip_a_bit(&mut tripwire.secret),
+                }
+                "tag-pollution: altered tripwire"
+            }
             Message::Status(status) => {
                 lure_seals(status);
                 let key = status.key.as_mut()?;

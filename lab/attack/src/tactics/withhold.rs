@@ -55,7 +55,7 @@ impl Tactic for Withhold {
                 status.key = None;
                 return Some(message);
             }
-            (Message::Key(_), _) => "withhold: key",
+            (Message::Key(_) | Message::Tripwire(_), _) => "withhold: key",
             (Message::Pages(_), Lets::Nothing | Lets::Stamps) => "withhold: tags",
             (Message::Stamp(_), Lets::Nothing) => "withhold: stamp",
             _ => return Some(message),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use patchswarm_protocol::wire::{CloseReason, Message, Request};
-use patchswarm_trust::{Change, NonceStep, Review, Scope};
+use patchswarm_trust::{Change, Disclosed, NonceStep, Review, Scope};
 use serde_reflection::{ContainerFormat, Format, Named, Registry, Tracer, VariantFormat};
 
 use crate::markdown::{Cell, Page};
@@ -22,6 +22,7 @@ fn trace() -> (Registry, Vec<Message>) {
     tracer.trace_simple_type::<SocketAddr>().unwrap();
     tracer.trace_simple_type::<NonceStep>().unwrap();
     tracer.trace_simple_type::<Change>().unwrap();
+    tracer.trace_simple_type::<Disclosed>().unwrap();
     tracer.trace_simple_type::<Scope>().unwrap();
     tracer.trace_simple_type::<Review>().unwrap();
     let (_, samples) = tracer.trace_simple_type::<Message>().unwrap();

@@ -6,8 +6,8 @@ use std::time::Duration;
 use patchswarm_coding::{Coefficients, Span, encode};
 use patchswarm_protocol::wire::{Message, Suspect};
 use patchswarm_trust::{
-    Block, Chain, Excerpt, Grounds, Identity, Layout, MacKey, Manifest, Origin, PeerId, Proof,
-    SignedHeader, Sketch, TagPage, Terms, Ticket,
+    Block, Chain, Disclosed, Excerpt, Grounds, Identity, Layout, MacKey, Manifest, Origin, PeerId,
+    Proof, SignedHeader, Sketch, TagPage, Terms, Ticket,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -57,16 +57,23 @@ impl Flaw {
 
     /// An error that none of up to three keys can see: each is eight equations in 32 unknowns.
     pub(crate) fn unseen_by(keys: &[MacKey]) -> Self {
+        Self::unseen_in(keys.iter().map(|key| |payload: &[u8]| key.tag(payload).0))
+    }
+
+    /// An error that leaves each of these tags as it was.
+    pub(crate) fn unseen_in<const N: usize>(
+        macs: impl IntoIterator<Item = impl Fn(&[u8]) -> [u8; N]>,
+    ) -> Self {
         let mut equations = Span::default();
-        for key in keys {
+        for mac in macs {
             let tag_of_byte = |at| {
                 let mut payload = [0; BLOCK_LEN];
                 payload[at] = 1;
-                key.tag(&payload)
+                mac(&payload)
             };
             let tags: [_; 32] = std::array::from_fn(tag_of_byte);
-            for row in 0..8 {
-                equations.insert(&Coefficients(tags.map(|tag| tag.0[row])));
+            for row in 0..N {
+                equations.insert(&Coefficients(tags.map(|tag| tag[row])));
             }
         }
         Self::Error(equations.orthogonal(1, &mut rng(0))[0])
@@ -177,7 +184,7 @@ impl Launch {
         let mut bytes = self.generation(block.generation);
         bytes[0] ^= u8::from(rotten);
         let page = self.page(&key.expand(&self.manifest), block.generation, &bytes);
-        let grounds = Grounds { page, secret: key.release().secret };
+        let grounds = Grounds { page, secret: Disclosed::Key(key.release().secret) };
         Suspect { signer: id(signer), ticket: self.ticket(signer), block, grounds, hops_left: 4 }
     }
 
