@@ -91,6 +91,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## For the studio
 
 - [Updating an installed game](updates.md)
+- [A release as a folder of objects](a-folder-of-objects.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
 - [One state for an install](one-state-for-an-install.md)
 - [The formats of a live game](formats-of-a-live-game.md), a design that is still to build
