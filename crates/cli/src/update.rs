@@ -153,6 +153,10 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
             | &Report::Fetched { swarm_bytes, mirror_bytes, .. } => {
                 Some(runtime::Report::Saved { swarm_bytes, mirror_bytes })
             }
+            Report::Phase { phase, .. } if *phase != Phase::Downloading => {
+                monitor.iter().for_each(|monitor| monitor.note_other_work());
+                None
+            }
             _ => None,
         };
         monitor.iter().zip(&for_monitor).for_each(|(monitor, report)| monitor.observe(report));

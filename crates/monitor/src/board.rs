@@ -27,6 +27,8 @@ pub(crate) struct Board {
     pub(crate) peer: Option<PeerId>,
     /// The latest, and when it came.
     pub(crate) status: Option<(Status, Instant)>,
+    /// Since the latest status, an update has been at work that may go on with no peer, and so with none.
+    pub(crate) is_at_other_work: bool,
     /// When the count of disclosed keys last rose.
     disclosed_at: Option<Instant>,
     pub(crate) saved: bool,
@@ -58,6 +60,7 @@ impl Board {
             started_at: now,
             peer: None,
             status: None,
+            is_at_other_work: false,
             disclosed_at: None,
             saved: false,
             doubted_ms: None,
@@ -86,8 +89,9 @@ impl Board {
                 if status.totals.keys_disclosed > before {
                     self.disclosed_at = Some(now);
                 }
-                self.status = Some((*status, now));
+                (self.status, self.is_at_other_work) = (Some((*status, now)), false);
             }
+            Report::Unconfirmed { .. } => self.is_at_other_work = true,
             Report::Census(census) => self.count(census, now),
             Report::Saved { .. } => self.saved = true,
             Report::Expelled { culprit, proof } if self.role == Role::Origin => {

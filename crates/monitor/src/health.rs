@@ -32,14 +32,15 @@ impl Health {
             return Self { healthy: true, failures: Vec::new(), warnings };
         }
         let Some((status, heard_at)) = &board.status else {
-            return Self { healthy: false, failures: vec!["starting"], warnings: Vec::new() };
+            let failures = those_that_hold([(!board.is_at_other_work, "starting")]);
+            return Self { healthy: failures.is_empty(), failures, warnings: Vec::new() };
         };
         let (detail, is_origin) = (&status.detail, board.role == Role::Origin);
         let patience = board.manifest.terms().key_interval * KEYLESS.0 + KEYLESS.1;
         let key_age_s = board.key_age_s(now).unwrap_or((now - board.started_at).as_secs_f64());
         let keyless = key_age_s > patience.as_secs_f64();
         let failures = those_that_hold([
-            (now - *heard_at > SILENCE_MAX, "stalled"),
+            (now - *heard_at > SILENCE_MAX && !board.is_at_other_work, "stalled"),
             (detail.refused, "clock_refused"),
             (board.turned_away && detail.links == 0, "turned_away"),
             (keyless && is_origin, "not_disclosing_keys"),
@@ -59,4 +60,28 @@ impl Health {
 
 fn those_that_hold(checks: impl IntoIterator<Item = (bool, &'static str)>) -> Vec<&'static str> {
     checks.into_iter().filter_map(|(holds, name)| holds.then_some(name)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_runtime::{Options, Part, Report, Status};
+    use patchswarm_trust::{Identity, Layout, Manifest, Terms};
+
+    use super::*;
+
+    #[test]
+    fn silence_is_a_stall_only_while_a_peer_should_be_reporting() {
+        let (key, start) = (Identity::from_bytes(&[1; 32]), Instant::now());
+        let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(key.id()));
+        let manifest = Manifest::publish(&[0][..], layout, terms, &key).unwrap();
+        let part = Part::Player { output: "game".into(), linger: Duration::ZERO, repair: true };
+        let mut board = Board::new(&Options::new(manifest, part, "state".into()), start);
+        let failures = |board: &Board| Health::of(board, start + 2 * SILENCE_MAX).failures;
+        for otherwise in ["starting", "stalled", "stalled"] {
+            assert_eq!(failures(&board), [otherwise]);
+            board.is_at_other_work = true;
+            assert!(failures(&board).is_empty());
+            board.observe(&Report::Progress(Status::default()), start);
+        }
+    }
 }

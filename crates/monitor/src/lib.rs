@@ -50,6 +50,11 @@ impl Monitor {
         self.board.lock().observe(report, Instant::now());
     }
 
+    /// An update is checking or changing the game's files, for which it needs no peer.
+    pub fn note_other_work(&self) {
+        self.board.lock().is_at_other_work = true;
+    }
+
     /// Another release that this process served has ended with an error.
     pub fn note_that_a_release_has_ended(&self) {
         self.board.lock().has_lost_a_release = true;

@@ -120,7 +120,7 @@ pub enum Ending {
 }
 
 /// Where a peer stands.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Status {
     /// The patch's size.
     pub total_bytes: u64,
