@@ -65,6 +65,8 @@ with the hashes of the pieces between. A player takes the cheapest recipes that 
 
 ## 3. A channel
 
+This is built, with [some changes](channels.md).
+
 ```
 channel = "patchswarm channel 1\n" ‖ list of handover ‖ grant ‖ word
 handover = new_publisher[32] ‖ signature[64]                                       by the key before it, over the product and the new key

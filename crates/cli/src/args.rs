@@ -10,7 +10,7 @@ use patchswarm_runtime::{
     Controls, Error, Goal, Limits, Loaded, Manners, Options, Part, Report, cancel_download, files,
     load_manifest_unless_stopped, peer_key,
 };
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Identity, PeerId};
 
 use crate::http::HttpArgs;
 use crate::log::LogArgs;
@@ -33,8 +33,18 @@ pub(crate) struct OriginArgs {
 pub(crate) struct SeedArgs {
     #[command(flatten)]
     pub(crate) peer: PeerArgs,
+    /// The patch's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
+    #[arg(required_unless_present_any = ["follow", "store"])]
+    manifest: Option<PathBuf>,
     /// The patch: a file, a folder, or a release's public folder
-    path: PathBuf,
+    #[arg(required_unless_present_any = ["follow", "store"])]
+    path: Option<PathBuf>,
+    /// In place of MANIFEST and PATH: fetch and serve whatever this channel lists; may be repeated
+    #[arg(long, value_name = "CHANNEL", num_args = 1..)]
+    pub(crate) follow: Vec<PathBuf>,
+    /// The folder for the releases of --follow, from which old ones are deleted
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["manifest", "also", "also_ticket", "record"])]
+    pub(crate) store: Option<PathBuf>,
     /// The public folder of another release to serve, on the same port and within the same limits;
     /// may be repeated
     #[arg(long, value_name = "DIR")]
@@ -53,6 +63,8 @@ pub(crate) struct SeedArgs {
 /// The options of `patchswarm get`.
 #[derive(Debug, Args)]
 pub struct GetArgs {
+    /// The patch's manifest: a file, an https:// URL or, with --publisher, an http:// URL
+    manifest: PathBuf,
     #[command(flatten)]
     pub(crate) peer: PeerArgs,
     /// Where the patch will appear; until then it is PATH.partial
@@ -74,15 +86,14 @@ pub struct GetArgs {
 
 #[derive(Debug, Args)]
 pub(crate) struct PeerArgs {
-    /// The patch's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
-    pub(crate) manifest: PathBuf,
     /// Refuse a manifest that this key, which `publish` or `release` printed, did not sign
     #[arg(long, value_name = "KEY")]
     pub(crate) publisher: Option<PeerId>,
     /// The folder for this peer's identity, proofs and progress [default: OUTPUT.state for get,
-    /// DIR/.patchswarm/state for update, PATH.seed-state for seed, and KEY.state for origin]
+    /// DIR/.patchswarm/state for update, PATH.seed-state for seed, KEY.state for origin, and
+    /// STORE/state with --follow]
     #[arg(long, value_name = "DIR")]
-    state: Option<PathBuf>,
+    pub(crate) state: Option<PathBuf>,
     /// The address to listen on [default: any free port, or an origin's port in the manifest]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -161,20 +172,29 @@ pub(crate) struct PeerArgs {
 
 impl OriginArgs {
     pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
-        let SeedArgs { peer, path, repair, .. } = &self.source;
-        let key = Box::new(files::read_key(&self.key)?);
-        let part = Part::Origin { key, path: path.clone(), repair: *repair };
-        let relay_limit = self.relay_mbit.unwrap_or(Options::RELAY_LIMIT);
-        let first = peer.options(part, &self.key, ".state", controls)?;
+        let (SeedArgs { peer, repair, .. }, (manifest, path)) = (&self.source, self.source.patch());
+        let (key, relay_limit) = self.key_and_relay_limit()?;
+        let part = Part::Origin { key: key.into(), path: path.into(), repair: *repair };
+        let first = peer.options(manifest, part, &self.key, ".state", controls)?;
         self.source.with_others(Options { relay_limit, ..first })
+    }
+
+    pub(crate) fn key_and_relay_limit(&self) -> Result<(Identity, u64), Error> {
+        Ok((files::read_key(&self.key)?, self.relay_mbit.unwrap_or(Options::RELAY_LIMIT)))
     }
 }
 
 impl SeedArgs {
     pub(crate) fn options(&self, controls: &Controls) -> Result<Vec<Options>, Error> {
-        let part = Part::Seeder { path: self.path.clone(), repair: self.repair };
-        let beside = payloads::served(&self.path)?;
-        self.with_others(self.peer.options(part, &beside, ".seed-state", controls)?)
+        let (manifest, path) = self.patch();
+        let part = Part::Seeder { path: path.into(), repair: self.repair };
+        let beside = payloads::served(path)?;
+        self.with_others(self.peer.options(manifest, part, &beside, ".seed-state", controls)?)
+    }
+
+    /// MANIFEST and PATH.
+    fn patch(&self) -> (&Path, &Path) {
+        self.manifest.as_deref().zip(self.path.as_deref()).expect("only --follow does without them")
     }
 
     fn with_others(&self, mut first: Options) -> Result<Vec<Options>, Error> {
@@ -205,12 +225,14 @@ impl GetArgs {
     pub(crate) fn steered_options(&self, controls: &Controls) -> Result<Options, Error> {
         let part =
             Part::Player { output: self.output.clone(), linger: self.linger, repair: self.repair };
-        self.peer.options(part, &self.output, ".state", controls).map_err(|error| match error {
-            Error::Stopped if controls.is_cancelled() => {
-                let beside = files::with_suffix(&self.output, ".state");
-                cancel_download(&self.output, self.peer.state.as_ref().unwrap_or(&beside))
+        self.peer.options(&self.manifest, part, &self.output, ".state", controls).map_err(|error| {
+            match error {
+                Error::Stopped if controls.is_cancelled() => {
+                    let beside = files::with_suffix(&self.output, ".state");
+                    cancel_download(&self.output, self.peer.state.as_ref().unwrap_or(&beside))
+                }
+                error => error,
             }
-            error => error,
         })
     }
 }
@@ -219,14 +241,15 @@ impl PeerArgs {
     /// By default the state lies beside the file that tells this peer from others on the machine.
     fn options(
         &self,
+        location: &Path,
         part: Part,
         beside: &Path,
         suffix: &str,
         controls: &Controls,
     ) -> Result<Options, Error> {
         let tell = |report| self.show_early(&report);
-        let loaded = load_manifest_unless_stopped(&self.manifest, self.publisher, controls, &tell)?;
-        self.options_for(loaded, part, files::with_suffix(beside, suffix))
+        let loaded = load_manifest_unless_stopped(location, self.publisher, controls, &tell)?;
+        self.options_for(location, loaded, part, files::with_suffix(beside, suffix))
     }
 
     /// For a report that comes before there is a peer, and so a screen.
@@ -238,6 +261,7 @@ impl PeerArgs {
 
     pub(crate) fn options_for(
         &self,
+        location: &Path,
         Loaded { manifest, found_at }: Loaded,
         part: Part,
         default_state: PathBuf,
@@ -245,7 +269,7 @@ impl PeerArgs {
         Ok(Options {
             mirrors: payloads::mirror_urls(&manifest, &self.mirrors),
             manifest,
-            location: Some(self.manifest.clone()),
+            location: Some(location.into()),
             found_at,
             also_at: Vec::new(),
             publisher: self.publisher,

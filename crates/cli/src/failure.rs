@@ -121,6 +121,12 @@ pub(crate) enum Failure {
         "the live release of {0} is withdrawn, so the channel was not renewed; promote another"
     )]
     LiveIsWithdrawn(PathBuf),
+    #[error(
+        "{0} holds files that --follow did not put there, and might delete; give --store a new folder"
+    )]
+    NotAStore(PathBuf),
+    #[error("another patchswarm is using {0}; stop it, or choose another --store")]
+    StoreInUse(PathBuf),
 }
 
 impl Failure {
@@ -161,7 +167,8 @@ impl Failure {
             } => Code::Credentials,
             Self::Channel { .. } | Self::OtherChannel { .. } => Code::Usage,
             Self::NoPathFromChannel(_) | Self::ChannelOnTheWeb => Code::Usage,
-            Self::ChannelInUse(_) => Code::InUse,
+            Self::NotAStore(_) => Code::Conflict,
+            Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,
             Self::Proof { .. } => Code::BadProof,
         }

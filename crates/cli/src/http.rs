@@ -23,7 +23,7 @@ pub(crate) struct HttpArgs {
     // journal/what-the-dashboard-can-know.md.
     /// Serve no HTTP, whatever --http says; an origin then does not survey the swarm
     #[arg(long)]
-    no_http: bool,
+    pub(crate) no_http: bool,
 }
 
 impl HttpArgs {

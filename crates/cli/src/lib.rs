@@ -9,6 +9,7 @@ mod command;
 mod earlier;
 mod environment;
 mod failure;
+mod follow;
 mod http;
 mod log;
 mod offline;
@@ -67,6 +68,12 @@ impl Cli {
             let kind = ErrorKind::MissingRequiredArgument;
             return Err(Self::definition().error(kind, "--commands needs --json"));
         }
+        if let Command::Origin(OriginArgs { source: args, .. }) | Command::Seed(args) = &cli.command
+            && args.follow.is_empty() != args.store.is_none()
+        {
+            let kind = ErrorKind::MissingRequiredArgument;
+            return Err(Self::definition().error(kind, "--follow and --store need each other"));
+        }
         Ok(cli)
     }
 
@@ -86,6 +93,10 @@ impl Cli {
             Command::Publish(args) => publish::publish(&args),
             Command::Withdraw(args) => statements::withdraw(args),
             Command::Amend(args) => statements::amend(args),
+            Command::Origin(args) if args.source.store.is_some() => {
+                follow::run(&args.source, Some(&args), voice)
+            }
+            Command::Seed(args) if args.store.is_some() => follow::run(&args, None, voice),
             Command::Origin(args) => serve::run(
                 Role::Origin,
                 |controls| args.options(controls),

@@ -159,7 +159,7 @@ fn former_state(options: &Options) -> Option<PathBuf> {
     Some(files::with_suffix(path, ".seed-state")).filter(|it| it.is_dir())
 }
 
-fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
+pub(crate) fn inner_state(top: &Path, manifest: &Manifest) -> PathBuf {
     top.join("also").join(format!("{:.16}", manifest.id()))
 }
 

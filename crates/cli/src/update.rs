@@ -25,6 +25,8 @@ const TICKET_LOOK_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Args)]
 pub(crate) struct UpdateArgs {
+    /// The release's manifest, or a channel: a file, an https:// URL or, with --publisher, an http:// URL
+    manifest: PathBuf,
     #[command(flatten)]
     pub(crate) peer: PeerArgs,
     /// The game's folder; the updater keeps its own files in DIR/.patchswarm
@@ -116,7 +118,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     runtime::share_one_heap();
     runtime::reuse_freed_blocks();
     let steering = Steering::start(&args.peer)?;
-    let PeerArgs { manifest, publisher, .. } = &args.peer;
+    let (manifest, publisher) = (&args.manifest, &args.peer.publisher);
     let told = |error| match error {
         Error::Stopped if steering.controls().is_cancelled() => Failure::Cancelled,
         error => error.into(),
@@ -125,7 +127,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &controls, &tell)
         .map_err(told)?;
     let part = Part::Player { output: install.clone(), linger, repair: true };
-    let mut peer = args.peer.options_for(loaded, part, Options::default_state(install))?;
+    let mut peer =
+        args.peer.options_for(manifest, loaded, part, Options::default_state(install))?;
     let monitor = args.peer.http.start(&mut peer)?;
     let mut screen = Screen::new(&peer, voice);
     let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
@@ -291,6 +294,7 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
             screen.end_bar();
             format!("version {version} is downloaded; update without --fetch-only to install it")
         }
+        Report::NothingToShare => "no download is kept here, so there is nothing to share".into(),
         Report::NeedsTicket { release, peer } => {
             format!("waiting for a ticket for the release {release} and the peer key {peer}")
         }

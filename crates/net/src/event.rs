@@ -124,6 +124,8 @@ pub(crate) struct Reporter(Arc<RwLock<Vec<Swarm>>>);
 struct Swarm {
     /// Absent once it has left.
     alpn: Option<Vec<u8>>,
+    /// In place of the one that the port was opened with.
+    frame_max: Option<[usize; 3]>,
     sender: mpsc::UnboundedSender<Waiting>,
 }
 
@@ -134,9 +136,21 @@ impl Reporter {
 
     /// Adds a swarm, and returns its number.
     pub(crate) fn join(&self, alpn: Vec<u8>) -> (usize, Events) {
+        self.join_with(alpn, None)
+    }
+
+    pub(crate) fn frame_max_of(&self, link: u64) -> Option<[usize; 3]> {
+        self.swarms()[(link >> SERIAL_BITS) as usize].frame_max
+    }
+
+    pub(crate) fn join_with(
+        &self,
+        alpn: Vec<u8>,
+        frame_max: Option<[usize; 3]>,
+    ) -> (usize, Events) {
         let (sender, receiver) = mpsc::unbounded_channel();
         let mut swarms = self.0.write().unwrap_or_else(PoisonError::into_inner);
-        swarms.push(Swarm { alpn: Some(alpn), sender });
+        swarms.push(Swarm { alpn: Some(alpn), frame_max, sender });
         (swarms.len() - 1, Events(receiver))
     }
 

@@ -66,7 +66,7 @@ pub(crate) fn open(
     let link = host.reporter.link_number(&alpn, host.next_serial(line))?;
     let packet_max =
         DATAGRAM_MAX - if seen_at.is_some_and(|it| it.is_ipv6()) { IPV6_EXTRA } else { 0 };
-    let frame_max = host.config.frame_max;
+    let frame_max = host.reporter.frame_max_of(link).unwrap_or(host.config.frame_max);
     let channel =
         Channel::new(&secret, dialled, frame_max, PathFacts { round_trip, packet_max }, now);
     let parts = (channel, Route::new(path.clone()), Room::new(frame_max[Lane::Bulk as usize]));

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
 use patchswarm_net::{BindError, Config, Events, Network};
-use patchswarm_protocol::wire::Lane;
 use patchswarm_trust::{Change, Manifest, PeerId};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
@@ -18,6 +17,9 @@ use crate::workers::cores;
 /// at a full launch's rate keep between one and two busy, and each carries about 10 Gbit/s of blocks.
 const NETWORK_THREADS: (usize, usize) = (2, 5);
 
+/// A lasting port has the links of so many full swarms. Most of its releases are old, and have few players.
+const LASTING_PATCHES: usize = 4;
+
 /// A port that several peers share. Give each of them a clone in
 /// [`Options::host`](crate::Options::host). They must all have the same key, and the first to start
 /// chooses the limits. An origin's port is the one in the first manifest that is not withdrawn.
@@ -26,6 +28,8 @@ pub struct Host(Arc<Shared>);
 
 struct Shared {
     manifests: Vec<Manifest>,
+    /// Whether peers of further patches come and go.
+    is_lasting: bool,
     network: Mutex<Option<Network>>,
     /// How many peers have joined it, and may have left since.
     joined: AtomicUsize,
@@ -41,8 +45,25 @@ impl Host {
         if !manifests.iter().all(|other| have_the_same_origins(&manifests[0], other)) {
             return Err(Error::CannotShare);
         }
+        Self::with(manifests, false)
+    }
+
+    /// For this patch, and any that are [admitted](Self::admit) later. The port stays open with no peer.
+    pub fn lasting(first: Manifest) -> Result<Self, Error> {
+        Self::with(vec![first], true)
+    }
+
+    /// A clone for the peer of one more patch. It may have more origins, and other addresses for them.
+    pub fn admit(&self, manifest: &Manifest) -> Result<Self, Error> {
+        have_the_same_keys(&self.0.manifests[0], manifest)
+            .then(|| self.clone())
+            .ok_or(Error::CannotShare)
+    }
+
+    fn with(manifests: Vec<Manifest>, is_lasting: bool) -> Result<Self, Error> {
         Ok(Self(Arc::new(Shared {
             manifests,
+            is_lasting,
             network: Mutex::default(),
             joined: AtomicUsize::new(0),
             banned_from_relay: Arc::default(),
@@ -79,20 +100,14 @@ impl Host {
 
     /// With room for all the patches.
     fn widen(&self, config: Config) -> Config {
-        let manifests = &self.0.manifests;
-        let largest = |lane: Lane| manifests.iter().map(|it| lane.frame_max(it)).max();
-        let frame_max = [Lane::Control, Lane::Evidence, Lane::Bulk].map(largest);
-        Config {
-            frame_max: frame_max.map(Option::unwrap_or_default),
-            links_max: config.links_max * manifests.len(),
-            ..config
-        }
+        let patches = if self.0.is_lasting { LASTING_PATCHES } else { self.0.manifests.len() };
+        Config { links_max: config.links_max * patches, ..config }
     }
 
     /// The last to leave closes the port, but not while a peer is still opening its patch.
     pub(crate) async fn leave(&self, network: &Network) {
         let _no_one_joins = self.0.network.lock().await;
-        match self.0.joined.load(Ordering::Relaxed) < self.0.manifests.len() {
+        match self.0.is_lasting || self.0.joined.load(Ordering::Relaxed) < self.0.manifests.len() {
             true => network.leave(),
             false => network.shutdown().await,
         }
@@ -110,7 +125,7 @@ pub(crate) async fn bind(
         shared = Some(host.0.network.lock().await);
     }
     let (network, events) = match shared.as_deref() {
-        Some(Some(network)) => network.join(config.alpn),
+        Some(Some(network)) => network.join(config.alpn, Some(config.frame_max)),
         _ => Network::bind(config).await?,
     };
     if let (Some(host), Some(shared)) = (host, &mut shared) {
@@ -129,11 +144,17 @@ impl std::fmt::Debug for Host {
 /// Each patch is amended by itself, and a server must be able to start between the two commands. So
 /// once either has been, only the keys are compared.
 fn have_the_same_origins(one: &Manifest, other: &Manifest) -> bool {
-    let (ours, theirs) = (one.published_origins(), other.published_origins());
     match one.statement().or(other.statement()) {
-        Some(_) => ours.iter().zip(theirs).all(|(ours, theirs)| ours.key == theirs.key),
-        None => ours == theirs,
+        Some(_) => have_the_same_keys(one, other),
+        None => one.published_origins() == other.published_origins(),
     }
+}
+
+fn have_the_same_keys(one: &Manifest, other: &Manifest) -> bool {
+    one.published_origins()
+        .iter()
+        .zip(other.published_origins())
+        .all(|(ours, theirs)| ours.key == theirs.key)
 }
 
 pub(crate) fn network_threads() -> io::Result<Runtime> {

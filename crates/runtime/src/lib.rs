@@ -44,6 +44,7 @@
 mod clock;
 mod code;
 mod controls;
+mod copying;
 mod driver;
 mod error;
 pub mod files;
@@ -68,6 +69,7 @@ mod workers;
 
 pub use code::Code;
 pub use controls::{Controls, on_stop_signal};
+pub use copying::copy_patch;
 pub use driver::backlog::Backlog;
 pub use driver::{ask_without_a_peer, exchange_statements};
 pub use error::Error;

@@ -248,7 +248,7 @@ fn read(
 }
 
 /// On a thread of its own, since the caller may be inside an asynchronous runtime.
-fn on_the_web<T: Send>(
+pub(crate) fn on_the_web<T: Send>(
     url: &str,
     controls: &Controls,
     tell: Tell,

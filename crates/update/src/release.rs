@@ -17,7 +17,9 @@ pub struct Release {
 impl Release {
     /// The name of the manifest in a release's public folder.
     pub const MANIFEST: &str = "release.manifest";
-    /// The name of the file beside it that holds all the payloads. To the swarm, this is the patch.
+    /// The name of the folder beside it that holds the objects. To the swarm, this is the patch.
+    pub const OBJECTS: &str = "objects";
+    /// The one file that a release of an earlier patchswarm has instead.
     pub const PAYLOADS: &str = "release.payloads";
 
     /// Reads the manifest's index.
@@ -25,6 +27,11 @@ impl Release {
         let bytes = manifest.index().ok_or(Error::NotARelease)?;
         let index = Arc::new(Index::from_bytes(bytes, manifest.layout())?);
         Ok(Self { manifest, index })
+    }
+
+    /// [`OBJECTS`](Self::OBJECTS) or [`PAYLOADS`](Self::PAYLOADS).
+    pub fn patch_name(manifest: &Manifest) -> &'static str {
+        if manifest.layout().has_objects() { Self::OBJECTS } else { Self::PAYLOADS }
     }
 
     /// The URL of the payloads on a mirror, which may be given as that of the public folder. One

@@ -306,6 +306,9 @@ fn serve(
         swarm.finish()?;
         swarm.start(&download, &Download::folder(disk))?;
     }
+    if !linger.is_zero() && !swarm.is_running() && job.leftover_download()?.is_none() {
+        (pace.tell)(Report::NothingToShare);
+    }
     while since.elapsed() < linger && swarm.is_running() && !pace.controls.is_stopped() {
         thread::sleep(POLL);
     }

@@ -79,5 +79,5 @@ fn a_download_is_fetched_and_shared_while_the_game_runs_and_installed_later_with
     assert_eq!(update.expect("saved")["swarm_bytes"], 0);
     update.expect_success();
     assert_holds(&launch, "game", "v2");
-    fetch("game", "").expect("fetched");
+    fetch("game", "--linger 1h").expect("nothing_to_share");
 }

@@ -53,7 +53,7 @@ async fn frames_from_several_threads_arrive_whole() {
 #[tokio::test]
 async fn swarms_on_one_port_hear_only_their_own_links_and_outlive_each_other() {
     let mut first = Peer::start(config(1)).await;
-    let (network, events) = first.network.join(b"other".to_vec());
+    let (network, events) = first.network.join(b"other".to_vec(), None);
     let mut second = Peer { network, events };
     let mut a = Peer::start(config(2)).await;
     let mut b = Peer::start(Config { alpn: b"other".to_vec(), ..config(3) }).await;

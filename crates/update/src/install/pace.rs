@@ -44,6 +44,8 @@ pub enum Report {
     Saved { version: String, swarm_bytes: u64, mirror_bytes: u64 },
     /// Ends an update that [only fetches](crate::Options::fetch_only), in place of `Saved`.
     Fetched { version: String, swarm_bytes: u64, mirror_bytes: u64 },
+    /// The update was to linger, but holds no download, and so ends.
+    NothingToShare,
     /// The channel has gone on to this release, and the update waits to be
     /// [given](Controls::set_ticket) a ticket for it and for this peer key.
     NeedsTicket { release: PatchId, peer: PeerId },

@@ -1,0 +1,132 @@
+//! The folder in which a server keeps the releases of the channels that it follows.
+//!
+//! | path | holds |
+//! | --- | --- |
+//! | `objects/` | the objects of all the releases, each once |
+//! | `releases/PATCH/` | a manifest, a mark once the release is whole, and the file of one that has no objects |
+//! | `channels/HASH` | the latest of each channel, by its path or URL |
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use patchswarm_runtime::Error;
+use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
+use patchswarm_trust::{Channel, Digest, Manifest, PatchId};
+use patchswarm_update::Release;
+
+use crate::failure::Failure;
+
+/// Shows that the folder is ours to delete from, and is locked while a server uses it.
+const MARK: &str = "patchswarm-store";
+const RELEASES: &str = "releases";
+const CHANNELS: &str = "channels";
+const WHOLE: &str = "whole";
+
+pub(super) struct Store {
+    root: PathBuf,
+    _lock: Lock,
+}
+
+impl Store {
+    pub(super) fn open(root: &Path) -> Result<Self, Failure> {
+        let has = |name: &&str| root.join(name).symlink_metadata().is_ok();
+        if !has(&MARK) && [Release::OBJECTS, RELEASES, CHANNELS].iter().any(has) {
+            return Err(Failure::NotAStore(root.into()));
+        }
+        files::create_folder(root)?;
+        let lock = Lock::take(root.join(MARK))?.ok_or_else(|| Failure::StoreInUse(root.into()))?;
+        files::sync_folder(root).to("sync", root)?;
+        [Release::OBJECTS, CHANNELS]
+            .iter()
+            .try_for_each(|it| files::create_folder(root.join(it)))?;
+        Ok(Self { root: root.into(), _lock: lock })
+    }
+
+    pub(super) fn channel(&self, location: &Path) -> Option<Channel> {
+        Channel::from_bytes(&files::read_small(&self.channel_path(location)).ok()?).ok()
+    }
+
+    pub(super) fn keep_channel(&self, location: &Path, channel: &Channel) -> Result<(), Error> {
+        files::write_durably(self.channel_path(location), &channel.to_bytes(), Readers::Anyone)
+    }
+
+    pub(super) fn manifest(&self, patch: PatchId) -> Option<Manifest> {
+        let kept = files::read_manifest(&self.release(patch).join(Release::MANIFEST));
+        kept.ok().filter(|it| it.id() == patch)
+    }
+
+    pub(super) fn keep_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
+        let folder = self.release(manifest.id());
+        files::create_folder(&folder)?;
+        files::write_durably(folder.join(Release::MANIFEST), &manifest.to_bytes(), Readers::Anyone)
+    }
+
+    /// What a server of this release is given as its patch.
+    pub(super) fn patch(&self, manifest: &Manifest) -> PathBuf {
+        match manifest.layout().has_objects() {
+            true => self.root.join(Release::OBJECTS),
+            false => self.release(manifest.id()).join(Release::PAYLOADS),
+        }
+    }
+
+    pub(super) fn is_whole(&self, patch: PatchId) -> bool {
+        self.release(patch).join(WHOLE).exists()
+    }
+
+    /// The mark only saves hashing before a start. A server hashes whatever it serves.
+    pub(super) fn mark(&self, patch: PatchId, is_whole: bool) {
+        let path = self.release(patch).join(WHOLE);
+        if is_whole { fs::write(path, []) } else { fs::remove_file(path) }.ok();
+    }
+
+    /// The objects of the releases that are whole.
+    pub(super) fn objects_held(&self) -> Result<BTreeSet<Digest>, Error> {
+        let whole = self.releases()?.into_iter().filter(|&it| self.is_whole(it));
+        let manifests =
+            whole.filter_map(|it| self.manifest(it)).filter(|it| it.layout().has_objects());
+        Ok(manifests.flat_map(|it| Vec::from_iter(it.objects().map(|it| it.hash))).collect())
+    }
+
+    /// Deletes all that these releases do not use. Returns false, and deletes nothing, while one of their
+    /// manifests has yet to come: it may be a hotfix of a release that is going.
+    pub(super) fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> Result<bool, Error> {
+        let (objects, mut used) = (self.root.join(Release::OBJECTS), BTreeSet::new());
+        for &patch in wanted {
+            let Some(manifest) = self.manifest(patch) else { return Ok(false) };
+            used.extend(manifest.objects().map(|it| objects.join(it.path())));
+        }
+        for patch in self.releases()?.into_iter().filter(|it| !wanted.contains(it)) {
+            fs::remove_dir_all(self.release(patch)).to("delete", &self.release(patch))?;
+        }
+        for folder in children(&objects)? {
+            // A draft has its object's name, and an extension.
+            for path in
+                children(&folder)?.iter().filter(|it| !used.contains(&it.with_extension("")))
+            {
+                files::if_present(fs::remove_file(path)).to("delete", path)?;
+            }
+        }
+        Ok(true)
+    }
+
+    fn releases(&self) -> Result<Vec<PatchId>, Error> {
+        let folders = children(&self.root.join(RELEASES))?;
+        Ok(folders.iter().filter_map(|it| it.file_name()?.to_str()?.parse().ok()).collect())
+    }
+
+    fn release(&self, patch: PatchId) -> PathBuf {
+        self.root.join(RELEASES).join(patch.to_string())
+    }
+
+    fn channel_path(&self, location: &Path) -> PathBuf {
+        self.root
+            .join(CHANNELS)
+            .join(Digest::of(location.as_os_str().as_encoded_bytes()).to_string())
+    }
+}
+
+fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+    let entries = files::if_present(fs::read_dir(folder)).to("read", folder)?;
+    entries.into_iter().flatten().map(|it| Ok(it.to("read", folder)?.path())).collect()
+}

@@ -1,0 +1,180 @@
+//! `origin --follow` and `seed --follow`.
+
+use std::fs;
+use std::path::PathBuf;
+
+use patchswarm_runtime::files::{read_manifest, with_suffix};
+
+use crate::channels::{
+    LIVE, add_release, assert_gives, let_eight_days_pass, pin, promote, replace, studio, update,
+    withdraw,
+};
+use crate::harness::{Launch, Process};
+use crate::only_a_yes::waits;
+use crate::update_faults::copy;
+use crate::updates::assert_holds;
+use crate::uploads::site;
+
+fn origin(launch: &Launch, channels: &str, options: &str) -> Process {
+    let line = format!(
+        "origin --follow {channels} --store store --key r1/origin-0.key --json {}",
+        pin(launch)
+    );
+    let listen = format!("--listen 127.0.0.1:{} --http 127.0.0.1:0", launch.port);
+    Process::spawn(launch.command(&format!("{line} {listen} {options}")))
+}
+
+/// A test may have moved the manifest aside.
+fn id(launch: &Launch, number: u8) -> String {
+    let read = |kind| read_manifest(&launch.path(&format!("r{number}/public/release.{kind}")));
+    read("manifest").or_else(|_| read("manifest.aside")).unwrap().id().to_string()
+}
+
+/// Waits until the server has had this event for this release.
+fn expect(server: &mut Process, event: &str, launch: &Launch, number: u8) {
+    let id = id(launch, number);
+    let is_it = |it: &serde_json::Value| it["event"] == event && it["patch"] == id;
+    assert!(
+        server.seen.iter().any(is_it) || server.wait_until(is_it).is_some(),
+        "{:?}",
+        server.end()
+    );
+}
+
+/// Those that hold a release's bytes.
+fn large_files(folder: PathBuf) -> Vec<PathBuf> {
+    match fs::read_dir(&folder) {
+        Ok(entries) => entries.flat_map(|it| large_files(it.unwrap().path())).collect(),
+        Err(_) => Vec::from_iter(
+            Some(folder).filter(|it| it.metadata().is_ok_and(|it| it.len() > 100_000)),
+        ),
+    }
+}
+
+#[test]
+fn an_origin_and_a_seeder_live_through_releases_a_rollback_and_a_new_key_with_no_restart() {
+    let launch = studio("");
+    let url = format!("{}/{LIVE}", site(&launch));
+    let admit = |state: &str, options: &str| {
+        let key = launch.succeed(&format!("identity --state {state}"));
+        let ticket =
+            launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key {options}"));
+        launch.write(&format!("{state}.ticket"), ticket);
+        format!("--state {state} --ticket {state}.ticket")
+    };
+    let mut origin = origin(&launch, &url, "");
+    origin.expect("channel_failed");
+    promote(&launch, 1, "");
+    let ticket = admit("seeder", "--seeder --all-releases");
+    let mut seeder =
+        launch.start(&format!("seed --follow {url} --store seeders {} {ticket}", pin(&launch)));
+    let assert_gives = |build| {
+        update(&launch, &url, &admit("player", "")).expect_success();
+        assert_holds(&launch, "game", build);
+    };
+    expect(&mut seeder, "matched", &launch, 1);
+    assert_gives("v1");
+
+    launch.succeed("identity --state new");
+    add_release(&launch, 4, "--keys r1 --publisher-key new/identity.key --block-size 64KiB");
+    let by_new_key = |number: u8, options: &str| {
+        let manifest = format!("r{number}/public/release.manifest");
+        launch.succeed(&format!(
+            "promote {manifest} --channel {LIVE} --publisher-key new/identity.key {options}"
+        ));
+    };
+    by_new_key(4, "--previous-key r1/publisher.key");
+    expect(&mut seeder, "matched", &launch, 4);
+    assert_gives("v4");
+    by_new_key(1, "--earlier 0");
+    assert_gives("v1");
+    for (server, store) in [(&mut origin, "store"), (&mut seeder, "seeders")] {
+        expect(server, "dropped", &launch, 4);
+        assert_eq!(fs::read_dir(launch.path(&format!("{store}/releases"))).unwrap().count(), 1);
+        server.terminate().expect_success();
+        assert_eq!(server.count("ended"), 0);
+    }
+}
+
+#[test]
+fn a_later_release_may_have_larger_blocks_and_its_files_go_once_it_is_dropped() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let mut origin = origin(&launch, LIVE, "--state state");
+    expect(&mut origin, "started", &launch, 1);
+    let (before, mut pak) = (large_files(launch.path("store")), vec![0; 3 << 20]);
+    rand::fill(&mut pak[..]);
+    launch.write("v3/more", pak);
+    crate::updates::release(&launch, "v3", "--keys r1 --open --out r4 --block-size 256KiB");
+    promote(&launch, 4, "");
+    expect(&mut origin, "started", &launch, 4);
+    assert_gives(&launch, LIVE, "v3");
+    promote(&launch, 1, "--earlier 0");
+    expect(&mut origin, "dropped", &launch, 4);
+    assert_eq!(large_files(launch.path("store")).len(), before.len());
+}
+
+#[test]
+fn a_release_that_fails_stops_no_other_and_is_served_once_it_is_mended() {
+    let launch = studio("--open");
+    add_release(&launch, 4, "--open --publisher-key r1/publisher.key");
+    [1, 4, 2].into_iter().for_each(|number| drop(promote(&launch, number, "")));
+    let lost = large_files(launch.path("r2"));
+    let manifest = launch.path("r2/public/release.manifest");
+    let aside = |path: &PathBuf| with_suffix(path, ".aside");
+    lost.iter().chain([&manifest]).for_each(|it| fs::rename(it, aside(it)).unwrap());
+
+    let mut origin = origin(&launch, LIVE, "");
+    [2, 4].into_iter().for_each(|number| expect(&mut origin, "ended", &launch, number));
+    expect(&mut origin, "started", &launch, 1);
+    assert_gives(&launch, "r1/public/release.manifest", "v1");
+    fs::rename(aside(&manifest), &manifest).unwrap();
+    expect(&mut origin, "started", &launch, 2);
+    lost.iter().for_each(|it| fs::rename(aside(it), it).unwrap());
+    assert_gives(&launch, LIVE, "v2");
+}
+
+#[test]
+fn a_restarted_origin_takes_no_older_channel_and_mends_its_store() {
+    let launch = studio("--open");
+    let older = promote(&launch, 1, "");
+    promote(&launch, 2, "--earlier 0");
+    expect(&mut origin(&launch, LIVE, "--state state"), "started", &launch, 2);
+    replace(&launch, LIVE, &older);
+    large_files(launch.path("store")).iter().for_each(|it| fs::write(it, "rot").unwrap());
+
+    let mut origin = origin(&launch, LIVE, "--state state");
+    assert!(origin.expect("channel_failed")["message"].as_str().unwrap().contains("older"));
+    assert_gives(&launch, "r2/public/release.manifest", "v2");
+    launch.start("seed --follow live.channel --store store").expect_failure(6, "another --store");
+}
+
+#[test]
+fn a_folder_with_somebody_elses_releases_is_no_store() {
+    let launch = studio("--open");
+    fs::create_dir_all(launch.path("www/objects")).unwrap();
+    launch.start("seed --follow live.channel --store www").expect_failure(5, "a new folder");
+    launch.start("seed --follow live.channel").expect_failure(2, "need each other");
+    launch
+        .start("seed --follow http://localhost:1/live.channel --store new")
+        .expect_failure(3, "--publisher");
+}
+
+/// It reaches only a cache that has kept the channel and the release from before the withdrawal. The
+/// player has a manifest and no channel.
+#[test]
+fn a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    fs::create_dir(launch.path("cache")).unwrap();
+    [LIVE, "r1"].iter().for_each(|it| copy(&launch, it, &format!("cache/{it}")));
+    launch.write("copy", launch.read("r1/public/release.manifest"));
+    withdraw(&launch, 1);
+    launch.write("shift", [0; 16]);
+    let_eight_days_pass(&launch);
+    let mut origin =
+        origin(&launch, &format!("{}/cache/{LIVE}", site(&launch)), "--clock-shift shift");
+    expect(&mut origin, "started", &launch, 1);
+    assert_eq!(waits(update(&launch, "copy", "--clock-shift shift --ask-for 1s")), "origin_unsure");
+    assert!(!launch.has("game/pak"));
+}
