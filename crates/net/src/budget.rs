@@ -31,7 +31,7 @@ const UNPACED_DEBT_MAX: Duration = Duration::from_millis(50);
 const UNPACED_DEBT_MAX_AT_LIMIT: Duration = Duration::from_secs(1);
 /// The allowances grow by these bytes, so that a slow uplink can make room for a handshake.
 /// It is what each end sends in a handshake and its greeting, with room to spare.
-pub(crate) const HANDSHAKE_BYTES: f64 = 2_700.0;
+pub const HANDSHAKE_BYTES: f64 = 2_700.0;
 
 pub(crate) struct Budget {
     estimator: Uplink,

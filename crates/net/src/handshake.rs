@@ -12,15 +12,20 @@
 mod callee;
 mod caller;
 mod datagram;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod version_two;
 
 pub use self::{
-    callee::{COOKIE_PERIOD, Callee, ask_for_proof},
-    caller::{Caller, Failure, HANDSHAKE_MAX, LastFlight},
+    callee::{ANSWERS_MAX, COOKIE_PERIOD, Callee, ask_for_proof},
+    caller::{Caller, Failure, LastFlight},
     datagram::{Body, Datagram, PADDED_LEN, Refusal, VERSION, answer_to_another_version},
+    steps::{Calls, HANDSHAKE_MAX, Repeats, Step},
     tls::{Agreement, Identity},
 };
-pub use crate::cookies::{Cookie, Cookies};
+pub use crate::{
+    budget::HANDSHAKE_BYTES,
+    cookies::{Cookie, Cookies},
+};

@@ -17,7 +17,7 @@ pub const COOKIE_PERIOD: Duration = Duration::from_secs(5);
 /// headers included. A call without padding is longer, and comes from a caller that has just moved.
 const CALL_LEN_MIN: usize = 160;
 /// A call is answered so many times at most, however often it comes.
-const ANSWERS_MAX: u8 = 3;
+pub const ANSWERS_MAX: u8 = 3;
 /// The most that is believed of a round trip in which the caller has had to repeat itself.
 const ROUND_TRIP_USUAL: Duration = Duration::from_millis(150);
 

@@ -4,19 +4,10 @@ use std::time::{Duration, Instant};
 
 use super::{
     datagram::{Body, Datagram, Refusal},
+    steps::{Calls, Repeats, Step},
     tls::{Agreement, Identity, Session},
 };
 use crate::cookies::Cookie;
-
-/// How long either end waits for a handshake, not counting the round trip that brings the cookie.
-/// There are always other peers to dial.
-pub const HANDSHAKE_MAX: Duration = Duration::from_secs(3);
-/// The pause after the first call, when nothing is known of the path. Later ones are twice as long.
-const FIRST_PAUSE: Duration = Duration::from_millis(400);
-/// The shortest first pause once the round trip is known.
-const PAUSE_MIN: Duration = Duration::from_millis(200);
-/// A callee that sends new cookies without end gets only so many calls for them.
-const CALLS_MAX: usize = 12;
 
 /// A call that has not been answered yet.
 pub struct Caller {
@@ -25,11 +16,7 @@ pub struct Caller {
     call: u64,
     hello: Vec<u8>,
     cookie: Option<Cookie>,
-    by_udp: bool,
-    /// When each call was sent, by its count.
-    sent_at: Vec<Instant>,
-    round_trip: Option<Duration>,
-    repeats: Repeats,
+    calls: Calls<Instant>,
 }
 
 /// The caller's last flight. It is repeated until a packet of the link shows that it has arrived.
@@ -37,7 +24,7 @@ pub struct LastFlight {
     call: u64,
     flight: Vec<u8>,
     count: u8,
-    repeats: Repeats,
+    repeats: Repeats<Instant>,
 }
 
 /// Why a call has opened no link.
@@ -53,29 +40,6 @@ pub enum Failure {
     OtherVersion,
 }
 
-/// When to send the same again, and when to stop.
-struct Repeats {
-    due: Instant,
-    pause: Duration,
-    pause_max: Duration,
-    ends_at: Instant,
-}
-
-impl Repeats {
-    /// The first is due at once.
-    fn new(round_trip: Option<Duration>, ends_at: Instant, now: Instant) -> Self {
-        let pause = round_trip.map_or(FIRST_PAUSE, |it| PAUSE_MIN.max(it * 5 / 2));
-        Self { due: now, pause, pause_max: pause.max(2 * FIRST_PAUSE), ends_at }
-    }
-
-    fn take(&mut self, now: Instant) -> Option<()> {
-        (self.due <= now && now < self.ends_at).then(|| {
-            self.due = now + self.pause;
-            self.pause = self.pause_max.min(2 * self.pause);
-        })
-    }
-}
-
 impl Caller {
     /// Begins a call to `peer` in the swarm named `alpn`. The call's number must be random.
     pub fn new(
@@ -86,32 +50,24 @@ impl Caller {
         now: Instant,
     ) -> Option<Self> {
         let mut session = Session::client(identity, alpn)?;
-        let (hello, repeats) =
-            (session.exchange(&[])?, Repeats::new(None, now + HANDSHAKE_MAX, now));
-        let (cookie, sent_at, round_trip) = Default::default();
-        Some(Self { session, peer, call, hello, cookie, by_udp, sent_at, round_trip, repeats })
+        let (hello, calls) = (session.exchange(&[])?, Calls::new(by_udp, now));
+        Some(Self { session, peer, call, hello, cookie: None, calls })
     }
 
     /// When to call [`poll`](Self::poll).
     pub fn deadline(&self) -> Instant {
-        self.repeats.due.min(self.repeats.ends_at)
+        self.calls.deadline()
     }
 
     /// The datagram to send now, if any.
     pub fn poll(&mut self, now: Instant) -> Result<Option<Vec<u8>>, Failure> {
-        if now >= self.repeats.ends_at {
+        if self.calls.is_over(now) {
             return Err(Failure::Unanswered);
         }
-        if self.repeats.take(now).is_none() || self.sent_at.len() == CALLS_MAX {
-            return Ok(None);
-        }
-        let body = Body::Call(self.cookie.unwrap_or_default(), &self.hello);
-        let call = Datagram { call: self.call, count: self.sent_at.len() as u8, body };
-        self.sent_at.push(now);
-        Ok(Some(if self.by_udp && self.cookie.is_none() {
-            call.encode_padded()
-        } else {
-            call.encode()
+        Ok(self.calls.take(now).map(|(step, count)| {
+            let body = Body::Call(self.cookie.unwrap_or_default(), &self.hello);
+            let call = Datagram { call: self.call, count, body };
+            if step == Step::UnprovedCall { call.encode_padded() } else { call.encode() }
         }))
     }
 
@@ -121,15 +77,12 @@ impl Caller {
         datagram: &Datagram,
         now: Instant,
     ) -> Option<Result<(Agreement, LastFlight), Failure>> {
-        let sent_at =
-            self.sent_at.get(usize::from(datagram.count)).filter(|_| datagram.call == self.call)?;
-        // An answer may have waited for its turn at the callee, which a cookie never does.
-        let round_trip = (now - *sent_at).min(self.round_trip.unwrap_or(Duration::MAX));
+        (datagram.call == self.call).then_some(())?;
+        let round_trip = self.calls.round_trip(datagram.count, now)?;
         Some(match datagram.body {
             Body::Cookie(cookie) if self.cookie != Some(cookie) => {
-                let extra = if self.cookie.is_none() { round_trip } else { Duration::ZERO };
-                (self.cookie, self.round_trip) = (Some(cookie), Some(round_trip));
-                self.repeats = Repeats::new(self.round_trip, self.repeats.ends_at + extra, now);
+                self.cookie = Some(cookie);
+                self.calls.on_cookie(round_trip, now);
                 return None;
             }
             Body::Answer(flight) => self.finish(flight, round_trip, now).ok_or(Failure::Stranger),
@@ -149,7 +102,7 @@ impl Caller {
     ) -> Option<(Agreement, LastFlight)> {
         let flight = self.session.exchange(answer)?;
         let agreement = self.session.agreement(round_trip).filter(|it| it.peer == self.peer)?;
-        let repeats = Repeats::new(Some(round_trip), now + HANDSHAKE_MAX, now);
+        let repeats = Repeats::of_last_flight(round_trip, now);
         Some((agreement, LastFlight { call: self.call, flight, count: 0, repeats }))
     }
 }
@@ -157,7 +110,7 @@ impl Caller {
 impl LastFlight {
     /// When to call [`poll`](Self::poll). `None` once the callee will have given up.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        (self.repeats.due.max(now) < self.repeats.ends_at).then_some(self.repeats.due)
+        self.repeats.deadline(now)
     }
 
     /// The datagram to send now, if any. The first is due at once.

@@ -34,6 +34,19 @@ fn a_path_with_no_loss_draws_no_repeat() {
 }
 
 #[test]
+fn the_datagrams_are_as_long_as_the_simulator_takes_them_to_be() {
+    let (mut lens, mut unpadded) = (Vec::new(), Vec::new());
+    honest(10, |bytes| {
+        lens.push(bytes.len());
+        unpadded.push(Datagram::decode(&bytes)?.encode().len());
+        Some(bytes)
+    });
+    let steps = [Step::UnprovedCall, Step::Cookie, Step::Call, Step::Answer, Step::Finish];
+    let [by_udp, by_tcp] = [true, false].map(|by_udp| steps.map(|it| it.datagram_len(by_udp)));
+    assert_eq!((ALPN.len(), &lens[..], &unpadded[2..]), (45, &by_udp[..], &by_tcp[2..]));
+}
+
+#[test]
 fn any_two_datagrams_may_be_lost() {
     for lost in (0..7).flat_map(|first| (first..7).map(move |second| [first, second])) {
         let mut count = 0..;

@@ -1,25 +1,17 @@
 //! How links begin and end.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use patchswarm_pacing::HandshakePrice;
-use patchswarm_protocol::{Input, LinkId, Time};
-use patchswarm_scenario::{Nat, PeerIndex, Role};
+use patchswarm_protocol::{Input, LinkId};
+use patchswarm_scenario::{Nat, PeerIndex};
 use patchswarm_trust::PeerId;
 
-use super::link::{Link, State};
-use super::packet::{Body, Call, HEADERS_LEN, Signal};
+use super::link::State;
+use super::packet::{Call, HEADERS_LEN, Signal};
 use super::uplink::CONTROL_OVERDRAFT;
 use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
-pub(super) const HANDSHAKE_MAX: Nanos = 3 * SECOND;
-/// A handshake's flights weigh at least the most that `journal/opening-a-link.md` measured. Each
-/// end's last stands for all that it goes on to send in the link's first seconds.
-const CALL_LEN: usize = 1_242;
-const ANSWER_LEN: usize = 2_700;
-const CONFIRM_LEN: usize = 1_300;
 const DIALS_AT_ONCE: usize = 3;
 /// An unanswered dial gives up its turn once the uplink could have carried this much.
 const DIAL_TURN_BYTES: usize = 24_000;
@@ -27,8 +19,6 @@ const DIAL_TURN_BYTES: usize = 24_000;
 const DIAL_WAIT_MAX: Nanos = SECOND;
 /// A handshake that the uplink has had no room for in this long is given up.
 const HANDSHAKE_WAIT_MAX: Nanos = SECOND;
-/// A call that is ignored is repeated within this long.
-pub(super) const CALL_AGAIN: Nanos = SECOND;
 /// A link that has heard nothing for this long is closed.
 pub(super) const IDLE_MAX: Nanos = 15 * SECOND;
 const SHUN_FOR: Nanos = 60 * SECOND;
@@ -101,32 +91,13 @@ impl Net {
                 }
                 Some(Handshake::Call(_, peer, _)) => self.inputs.push_back(Input::DialFailed(peer)),
                 Some(Handshake::Answer(from, call)) if wait == 0 => self.answer(from, &call, now),
-                _ => {}
+                Some(Handshake::Answer(from, call)) => self.forget_call(from, call.callers_link),
+                None => {}
             }
         }
     }
 
-    pub(super) fn call(
-        &mut self,
-        id: LinkId,
-        (own, peer): (Option<PeerId>, PeerId),
-        route: Route,
-        now: Nanos,
-    ) {
-        let Some(host) = self.host_at_end_of(route, &peer) else {
-            return self.agenda.add(now + HANDSHAKE_MAX, Due::DialFailure(peer));
-        };
-        let relay = if let Route::Relayed(origin) = route { Some(origin) } else { None };
-        self.set_home_of(host, relay);
-        let link =
-            Link { relayed: relay.is_some(), own, ..Link::new(State::Calling, peer, host, now) };
-        self.begin_handshake(id, link, now);
-        let call =
-            Call { caller: own.unwrap_or(self.identity), callee: peer, callers_link: id, relay };
-        self.transmit(host, Body::Call(Box::new(call)), CALL_LEN, 0, now);
-    }
-
-    fn host_at_end_of(&self, route: Route, peer: &PeerId) -> Option<PeerIndex> {
+    pub(super) fn host_at_end_of(&self, route: Route, peer: &PeerId) -> Option<PeerIndex> {
         let host = self.map.host_of(peer).filter(|&host| host != self.host)?;
         let Route::Direct(address) = route else { return Some(host) };
         (address == Some(self.map.address(host)) && self.map.nat(host) == Nat::None).then_some(host)
@@ -138,89 +109,13 @@ impl Net {
             && !self.map.has_many_keys(host)
     }
 
-    pub(super) fn called(&mut self, from: PeerIndex, call: Call, sent: Nanos, now: Nanos) {
-        if !self.holds_key(&call.callee) || (self.shuns(from, now) && call.relay.is_none()) {
-            return;
-        }
-        if !self.has_uplink_for_caller(from, now) {
-            if now + CALL_AGAIN - sent < HANDSHAKE_MAX {
-                self.agenda.add(now + CALL_AGAIN, Due::CalledAgain(from, Box::new(call), sent));
-            }
-            return;
-        }
-        let answering = self.links.values().filter(|link| link.state == State::Answering).count();
-        let waiting = self.handshakes.iter().filter(|(_, it)| matches!(it, Handshake::Answer(..)));
-        if answering + waiting.count() < self.map.unproven_max(self.host) {
-            self.proven(from, call, now);
-        } else if now - sent < HANDSHAKE_MAX {
-            // Only a caller that is still there answers the challenge.
-            let round_trip = self.uplink.line.queue(now) + 2 * self.map.path(self.host, from).delay;
-            self.agenda.add(now + round_trip, Due::Proven(from, Box::new(call)));
-        }
-    }
-
-    fn has_uplink_for_caller(&mut self, from: PeerIndex, now: Nanos) -> bool {
-        let is_player = self.map.plan.peers[self.host].role == Role::Player;
-        if is_player || self.uplink.scheduler.ready_links() == 0 {
-            return true;
-        }
-        let time = Duration::from_nanos(self.uplink.line.time_for(ANSWER_LEN));
-        let (all, by_address) = &mut self.callers;
-        let address = by_address.entry(self.map.address(from).ip()).or_default();
-        let now = Time::from_start(Duration::from_nanos(now));
-        HandshakePrice::new(time, true).take(all, address, now)
-    }
-
-    pub(super) fn proven(&mut self, from: PeerIndex, call: Call, now: Nanos) {
-        self.handshakes.push_back((now, Handshake::Answer(from, call)));
-        self.start_handshakes(now);
-    }
-
-    fn answer(&mut self, from: PeerIndex, call: &Call, now: Nanos) {
-        let link = Link {
-            remote: call.callers_link,
-            own: self.many_keys.is_some().then_some(call.callee),
-            relayed: call.relay.is_some(),
-            ..Link::new(State::Answering, call.caller, from, now)
-        };
-        let id = self.new_link_id();
-        self.begin_handshake(id, link, now);
-        self.set_home_of(from, call.relay);
-        self.signal(id, Signal::Answer(id), ANSWER_LEN, now);
-    }
-
     pub(super) fn new_link_id(&mut self) -> LinkId {
         self.last_link.0 += 1;
         self.last_link
     }
 
-    fn begin_handshake(&mut self, id: LinkId, link: Link, now: Nanos) {
-        self.links.insert(id, Box::new(link));
-        self.agenda.add(now + HANDSHAKE_MAX, Due::HandshakeTimeout(id));
-    }
-
-    /// A packet has come on a link whose handshake was not over.
-    pub(super) fn open(&mut self, id: LinkId, signal: &Signal, now: Nanos) {
-        let Some(link) = self.links.get_mut(&id) else { return };
-        let (dialled, peer) = (link.state == State::Calling, link.peer);
-        link.state = State::Open;
-        let round_trip = link.on_round_trip(now - link.heard);
-        let seen_at = (!link.relayed).then(|| self.map.address(link.host));
-        self.inputs.push_back(Input::Linked { link: id, peer: link.peer, seen_at, dialled });
-        self.inputs.extend(link.relayed.then_some(Input::Relayed(id, true)));
-        self.inputs.extend(round_trip.map(|time| Input::RoundTrip(id, time)));
-        if let Signal::Answer(remote) = *signal {
-            link.remote = remote;
-            self.signal(id, Signal::Confirm, CONFIRM_LEN, now);
-            self.end_dial_turn(id, now);
-            if self.many_keys.is_none() {
-                self.end_other_dials(peer, now);
-            }
-        }
-    }
-
     /// The first dial to get through ends the rest.
-    fn end_other_dials(&mut self, peer: PeerId, now: Nanos) {
+    pub(super) fn end_other_dials(&mut self, peer: PeerId, now: Nanos) {
         self.dials.retain(|&(_, waiting, _)| waiting != peer);
         self.meetings.forget(peer);
         let calling =
@@ -228,13 +123,6 @@ impl Net {
         for id in calling.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.forget(id);
             self.end_dial_turn(id, now);
-        }
-    }
-
-    pub(super) fn time_out_handshake(&mut self, id: LinkId) {
-        if self.links.get(&id).is_some_and(|l| matches!(l.state, State::Calling | State::Answering))
-        {
-            self.forget(id);
         }
     }
 
@@ -265,6 +153,7 @@ impl Net {
     /// Ends a link without a word to the other end.
     pub(super) fn forget(&mut self, id: LinkId) {
         let Some(link) = self.links.remove(&id) else { return };
+        self.opening.forget(id);
         self.uplink.scheduler.remove(id.0);
         match link.state {
             State::Calling => self.inputs.push_back(Input::DialFailed(link.peer)),

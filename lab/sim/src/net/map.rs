@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use patchswarm_scenario::{Action, Nat, PeerIndex, Plan, Role};
+use patchswarm_scenario::{Action, Nat, PeerIndex, Plan};
 use patchswarm_trust::PeerId;
 
 use crate::time::{MICROSECOND, MILLISECOND, Nanos};
@@ -85,15 +85,6 @@ impl Map {
 
     pub(super) fn connects(&self, a: PeerIndex, b: PeerIndex, at: Nanos) -> bool {
         self.plan.uncut(a, b, at / MICROSECOND)
-    }
-
-    /// Handshakes that a host has under way before callers must show that they are still there.
-    pub(super) fn unproven_max(&self, host: PeerIndex) -> usize {
-        match self.plan.peers[host].role {
-            Role::Origin | Role::Mirror => 48,
-            Role::Seeder => 36,
-            Role::Player => 5,
-        }
     }
 
     pub(super) fn has_many_keys(&self, host: PeerIndex) -> bool {

@@ -21,7 +21,7 @@ use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
 /// A caller that has had no reply by then gives up.
-const CALL_MAX: Nanos = 3 * SECOND;
+pub(super) const CALL_MAX: Nanos = 3 * SECOND;
 /// It asks every origin after this long, in case the callee has found another home.
 const ASK_ALL_AFTER: Nanos = 800 * MILLISECOND;
 const SIGNAL_LEN: usize = 200;

@@ -1,5 +1,6 @@
 //! What travels between two hosts, and what it weighs.
 
+use patchswarm_net::handshake::Step;
 use patchswarm_pacing::Cap;
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::{Lane, Message};
@@ -45,7 +46,10 @@ pub(super) enum Body {
 }
 
 /// A handshake's first flight.
+#[derive(Clone, Copy)]
 pub(super) struct Call {
+    /// Whether it has its cookie, and how many calls came before it.
+    pub(super) step: (Step, u8),
     pub(super) caller: PeerId,
     pub(super) callee: PeerId,
     pub(super) callers_link: LinkId,
@@ -54,10 +58,12 @@ pub(super) struct Call {
 }
 
 pub(super) enum Signal {
-    /// The second flight, with the callee's number for the link.
-    Answer(LinkId),
+    /// Asks the caller to prove its address. It has the count of the call that it answers.
+    Cookie(u8),
+    /// The second flight, with the callee's number for the link, and likewise a count.
+    Answer(LinkId, u8),
     /// The third flight.
-    Confirm,
+    Finish,
     Chunk(Chunk),
     /// Stands for the gap in acknowledgements that tells a sender what to send again. The chunk
     /// comes back with its length cut to what was lost.

@@ -302,3 +302,12 @@ fn hosts_that_share_an_address_differ_by_port() {
     bench.nets[0].shun(first, 0);
     assert!(bench.dial(1, 0, None).is_none() && bench.dial(2, 0, None).is_some());
 }
+
+#[test]
+fn a_caller_has_its_link_after_two_round_trips_and_the_callee_half_a_round_trip_later() {
+    let mut bench = Bench::new(100.0, "[[link]]\nsites = ['main', 'main']\nrtt_ms = 200");
+    bench.dial(1, 0, None).unwrap();
+    let linked = bench.inputs.iter().filter(|(.., input)| matches!(input, Input::Linked { .. }));
+    let tenths: Vec<_> = linked.map(|&(at, host, _)| (host, at / (100 * MILLISECOND))).collect();
+    assert_eq!(tenths, [(1, 4), (0, 5)]);
+}

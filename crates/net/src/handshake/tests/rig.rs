@@ -10,7 +10,7 @@ use super::{
     LastFlight, Refusal, ask_for_proof,
 };
 
-pub(super) const ALPN: &[u8] = b"a swarm";
+pub(super) const ALPN: &[u8] = b"a swarm, with a name as long as a real one's.";
 
 /// What became of a handshake.
 pub(super) struct Outcome {
