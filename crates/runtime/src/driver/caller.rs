@@ -118,7 +118,7 @@ impl Caller<'_> {
 }
 
 impl Turns for Caller<'_> {
-    fn turn(&mut self) -> Result<Option<(Time, Time)>, Error> {
+    async fn turn(&mut self) -> Result<Option<(Time, Time)>, Error> {
         let (controls, tell, give_up) = self.owner;
         self.links.gather(&mut self.inputs);
         self.inputs.push(match controls.wishes().unconfirmed {

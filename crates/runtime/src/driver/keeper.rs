@@ -72,13 +72,13 @@ impl Keeper {
     }
 
     /// A peer is given one ticket, so this is not called again while the disk stalls.
-    pub(super) fn keep_ticket(&mut self, ticket: Ticket) {
+    pub(super) async fn keep_ticket(&mut self, ticket: Ticket) {
         let state = self.state.clone();
         self.ticket.attempt(move || {
             if let Err(error) = state.keep_ticket(&ticket) {
                 tracing::warn!(%error, "the ticket was not saved, and a restart asks for another");
             }
-        });
+        }).await;
     }
 
     pub(super) fn tick(&mut self, now: Now, contacts: impl FnOnce() -> Contacts) {

@@ -78,8 +78,8 @@ impl Memos {
     }
 
     /// Ends a turn, and returns the reports that may now be told.
-    pub(super) fn flush(&mut self) -> Vec<Report> {
-        self.write();
+    pub(super) async fn flush(&mut self) -> Vec<Report> {
+        self.write().await;
         if !self.unsynced.reports.is_empty() {
             self.sync();
         }
@@ -89,7 +89,6 @@ impl Memos {
     /// To be called about once a second.
     pub(super) fn tick(&mut self) {
         self.has_failed = false;
-        self.write();
         self.sync();
     }
 
@@ -106,7 +105,7 @@ impl Memos {
     pub(super) async fn finish(&mut self) -> Result<(), Error> {
         self.has_failed = false;
         loop {
-            self.write();
+            self.write().await;
             if self.has_failed || (self.waiting == 0 && self.writing.is_idle()) {
                 return Ok(());
             }
@@ -115,7 +114,7 @@ impl Memos {
         }
     }
 
-    fn write(&mut self) {
+    async fn write(&mut self) {
         if self.has_failed || !self.writing.is_idle() {
             return;
         }
@@ -133,7 +132,7 @@ impl Memos {
             }
             (journal.append(&batch.memos), batch)
         };
-        if let Some(done) = self.writing.attempt(write) {
+        if let Some(done) = self.writing.attempt(write).await {
             self.take_written(done);
         }
     }
@@ -199,10 +198,10 @@ mod tests {
 
         std::fs::rename(&here, &away).unwrap();
         memos.finish().await.unwrap();
-        assert!(memos.flush().is_empty());
+        assert!(memos.flush().await.is_empty());
         std::fs::rename(away, here).unwrap();
         memos.finish().await.unwrap();
-        assert_eq!(memos.flush(), [Report::Admitted]);
+        assert_eq!(memos.flush().await, [Report::Admitted]);
         assert_eq!(state.memos().unwrap().1, [memo]);
     }
 }

@@ -182,7 +182,7 @@ impl Driver {
         let ((), kept) =
             tokio::join!(self.links.shutdown(), self.keeper.finish(contacts, self.at.now));
         drop(self.workers);
-        self.keeper.memos.flush().into_iter().for_each(|report| self.reports.send(report));
+        self.keeper.memos.flush().await.into_iter().for_each(|report| self.reports.send(report));
         self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
         served.and(recorded).and(kept)?;
         let closed = self.saving.close(self.wishes.borrow().discard, withdrawal.is_some());
@@ -194,7 +194,7 @@ impl Driver {
     }
 
     /// Runs the machine on all that has come.
-    fn feed(&mut self) -> Result<(), Error> {
+    async fn feed(&mut self) -> Result<(), Error> {
         if self.role != Role::Player {
             self.inputs.push(Input::ReadyLinks(self.links.network().ready_links()));
         }
@@ -209,29 +209,29 @@ impl Driver {
         let now = self.at.now;
 
         // What the machine said when it was made comes first.
-        self.carry_out()?;
+        self.carry_out().await?;
         self.declare_expulsions();
         if let Some(finished) = self.finished.take() {
-            self.take_finished(finished)?;
+            self.take_finished(finished).await?;
         }
         let mut inputs = std::mem::take(&mut self.inputs);
         for input in inputs.drain(..) {
             self.machine.handle(now, input);
-            self.carry_out()?;
+            self.carry_out().await?;
         }
         self.inputs = inputs;
         if self.machine.wake_at() <= now.monotonic {
             self.machine.handle(now, Input::Woke);
-            self.carry_out()?;
+            self.carry_out().await?;
         }
         Ok(())
     }
 
     /// All that a peer no longer does once the patch is withdrawn.
-    fn work(&mut self) -> Result<(), Error> {
+    async fn work(&mut self) -> Result<(), Error> {
         let now = self.at.now;
         self.mind_budget();
-        self.use_mirrors()?;
+        self.use_mirrors().await?;
         if self.next_tick <= now.monotonic {
             self.next_tick = now.monotonic + TICK;
             self.limit_mirrors();
@@ -244,19 +244,19 @@ impl Driver {
                 let links = self.machine.node().progress().links as usize;
                 self.inputs.push(self.links.places(links, TICK));
             }
-            self.saving.tick(self.machine.node())?;
+            self.saving.tick(self.machine.node());
             self.keeper.sent_bytes = self.sent_in_all();
             self.keeper.tick(now, || self.machine.node().contacts_to_keep());
-            self.inputs.extend(self.keeper.proofs.scrub().map(Input::ProofLost));
+            self.inputs.extend(self.keeper.proofs.scrub().await.map(Input::ProofLost));
         }
         self.workers.submit(&mut self.jobs);
         Ok(())
     }
 
-    fn flush(&mut self) -> Result<(), Error> {
-        self.keeper.proofs.flush();
-        self.keeper.late_proofs.flush();
-        self.news.extend(self.keeper.memos.flush());
+    async fn flush(&mut self) -> Result<(), Error> {
+        self.keeper.proofs.flush().await;
+        self.keeper.late_proofs.flush().await;
+        self.news.extend(self.keeper.memos.flush().await);
         self.record.flush()?;
         self.links.flush();
         self.reports.tell_of_shelves(self.saving.patch().aside.take_untold());
@@ -264,14 +264,14 @@ impl Driver {
         Ok(())
     }
 
-    fn use_mirrors(&mut self) -> Result<(), Error> {
+    async fn use_mirrors(&mut self) -> Result<(), Error> {
         let (now, node) = (self.at.now, self.machine.node());
         self.mirrors.advance(now.monotonic, node, self.turned_away, &self.links);
         self.news.append(&mut self.mirrors.news);
         for input in std::mem::take(&mut self.mirrors.inputs) {
             self.machine.handle(now, input);
         }
-        self.carry_out()
+        self.carry_out().await
     }
 
     fn take_outcome(&mut self, outcome: std::io::Result<Outcome>) -> Result<(), Error> {
@@ -352,16 +352,16 @@ impl Driver {
 }
 
 impl Turns for Driver {
-    fn turn(&mut self) -> Result<Option<(Time, Time)>, Error> {
-        self.feed()?;
+    async fn turn(&mut self) -> Result<Option<(Time, Time)>, Error> {
+        self.feed().await?;
         let now = self.at.now.monotonic;
         if self.machine.node().is_withdrawn() {
             self.keeper.statements.tick(now);
             self.next_tick = now + TICK;
         } else {
-            self.work()?;
+            self.work().await?;
         }
-        self.flush()?;
+        self.flush().await?;
 
         let (stop, lingered) = (self.wishes.borrow().stop, self.lingered());
         let stay = lingered.map(|so_far| self.linger().saturating_sub(so_far));

@@ -9,19 +9,19 @@ use super::saving::Finished;
 use crate::{Error, Report, platform};
 
 impl Driver {
-    pub(super) fn carry_out(&mut self) -> Result<(), Error> {
+    pub(super) async fn carry_out(&mut self) -> Result<(), Error> {
         while let Some(output) = self.machine.poll() {
             match output {
                 Output::Dial(peer, address) => self.links.dial(peer, address),
                 Output::DialOrigin(index) => self.links.dial_origin(index),
                 Output::Send(link, message) => self.links.send(link, &message),
                 Output::SendProof(link, culprit) => {
-                    if let Some(proof) = self.proof_against(culprit) {
+                    if let Some(proof) = self.proof_against(culprit).await {
                         self.links.send(link, &Message::Proof(Box::new(proof)));
                     }
                 }
                 Output::SendUrgentProof(link, culprit) => {
-                    if let Some(proof) = self.proof_against(culprit) {
+                    if let Some(proof) = self.proof_against(culprit).await {
                         self.links.send(link, &Message::UrgentProof(Box::new(proof)));
                     }
                 }
@@ -41,27 +41,30 @@ impl Driver {
                 }
                 Output::DropLateProof(culprit) => {
                     self.untold.remove(&culprit);
-                    self.keeper.late_proofs.discard(culprit);
+                    self.keeper.late_proofs.discard(culprit).await;
                 }
                 Output::Remember(memo) => self.keeper.memos.remember(memo),
-                Output::KeepTicket(ticket) => self.keeper.keep_ticket(ticket),
+                Output::KeepTicket(ticket) => self.keeper.keep_ticket(ticket).await,
                 Output::Save if self.saved_at.is_some() => {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }
                 Output::Save => self.saving.ask(),
                 Output::Free(generation) => self.saving.free(generation),
-                Output::Unsave => self.saving.unsave()?,
+                Output::Unsave => self.saving.unsave().await?,
                 Output::Statements(order) => self.obey(order)?,
-                Output::Event(event) => self.note(event)?,
+                Output::Event(event) => self.note(event).await?,
             }
         }
         Ok(())
     }
 
     /// If it has rotted, the machine is told so and fetches it again.
-    fn proof_against(&mut self, culprit: PeerId) -> Option<Proof> {
-        let kept = self.keeper.proofs.get(&culprit).transpose();
-        match kept.or_else(|| self.keeper.late_proofs.get(&culprit).transpose()).transpose() {
+    async fn proof_against(&mut self, culprit: PeerId) -> Option<Proof> {
+        let mut kept = self.keeper.proofs.get(&culprit).await;
+        if let Ok(None) = kept {
+            kept = self.keeper.late_proofs.get(&culprit).await;
+        }
+        match kept {
             Ok(Some(proof)) => return Some(proof),
             Err(Error::File { reason, .. }) if !platform::is_unreadable(&reason) => {}
             Err(Error::HeldOpen { .. }) => {}
@@ -70,10 +73,10 @@ impl Driver {
         None
     }
 
-    pub(super) fn take_finished(&mut self, finished: Finished) -> Result<(), Error> {
+    pub(super) async fn take_finished(&mut self, finished: Finished) -> Result<(), Error> {
         let damaged = match finished {
             Finished::Saved(verified) => {
-                if !self.saving.stands(verified)? {
+                if !self.saving.stands(verified).await? {
                     return Ok(());
                 }
                 self.saved_at = Some(self.at.now.monotonic);
@@ -101,12 +104,13 @@ impl Driver {
                 return Ok(());
             }
             Finished::Damaged(generations) => generations,
+            Finished::InPlace => return Ok(()),
         };
         // Ahead of this turn's other inputs, any of which could lead to an `Unsave`.
         if self.saving.take_question() {
             self.machine.handle(self.at.now, Input::SaveEnded { damaged });
         }
-        self.carry_out()
+        self.carry_out().await
     }
 
     /// Like a save, an expulsion is declared only once no power cut can undo it.
@@ -122,7 +126,7 @@ impl Driver {
         }
     }
 
-    fn note(&mut self, event: Event) -> Result<(), Error> {
+    async fn note(&mut self, event: Event) -> Result<(), Error> {
         self.totals.count(&event);
         let report = match event {
             Event::Suspended { ref culprits } => {
@@ -146,7 +150,7 @@ impl Driver {
                 None
             }
             Event::Admitted => Some(Report::Admitted),
-            Event::Damaged { generation } => Some(match self.saving.allow_repair()? {
+            Event::Damaged { generation } => Some(match self.saving.allow_repair().await? {
                 true => Report::Damaged { generation },
                 false => Report::Changed { generation },
             }),

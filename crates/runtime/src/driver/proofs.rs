@@ -10,7 +10,7 @@ use std::sync::Arc;
 use patchswarm_protocol::Role;
 use patchswarm_trust::{Conviction, PeerId, Proof};
 
-use super::chore::Chore;
+use super::chore::{Chore, off_thread};
 use crate::Error;
 use crate::state::{Evidence, Journal};
 
@@ -120,22 +120,23 @@ impl Proofs {
     }
 
     /// A file that cannot be deleted now is dropped again after the next start.
-    pub(super) fn discard(&mut self, culprit: PeerId) {
+    pub(super) async fn discard(&mut self, culprit: PeerId) {
         self.held.remove(&culprit);
         for batch in [&mut self.unwritten, &mut self.refused, &mut self.unsynced] {
             batch.retain(|it| it.culprit() != culprit);
         }
         self.inherited.retain(|&it| it != culprit);
         self.discarded.push(culprit);
-        self.write();
+        self.write().await;
     }
 
     /// `None` if it has rotted or is gone.
-    pub(super) fn get(&self, culprit: &PeerId) -> Result<Option<Proof>, Error> {
-        match self.held.get(culprit) {
-            Some(held) => Ok(Some(held.proof().clone())),
-            None => Ok(self.evidence.read(culprit)?.map(|kept| kept.proof().clone())),
+    pub(super) async fn get(&self, culprit: &PeerId) -> Result<Option<Proof>, Error> {
+        if let Some(held) = self.held.get(culprit) {
+            return Ok(Some(held.proof().clone()));
         }
+        let (evidence, culprit) = (self.evidence.clone(), *culprit);
+        Ok(off_thread(move || evidence.read(&culprit)).await?.map(|kept| kept.proof().clone()))
     }
 
     /// To be called about once a second.
@@ -145,13 +146,13 @@ impl Proofs {
 
     /// Reads one file again, since a source hands its proofs out from memory and would never notice rot.
     /// One that has rotted is written anew, or else its culprit is returned, for the proof to be fetched.
-    pub(super) fn scrub(&mut self) -> Option<PeerId> {
+    pub(super) async fn scrub(&mut self) -> Option<PeerId> {
         if self.scrubbing.is_idle()
             && let Some(culprit) = self.on_disk.pop_front()
         {
             let evidence = self.evidence.clone();
             let read = move || (culprit, matches!(evidence.read(&culprit), Ok(None)));
-            if let Some(scrubbed) = self.scrubbing.attempt(read) {
+            if let Some(scrubbed) = self.scrubbing.attempt(read).await {
                 self.take_scrubbed(scrubbed);
             }
         }
@@ -159,8 +160,8 @@ impl Proofs {
     }
 
     /// Ends a turn. Proofs that come while others are being written or synced go together next.
-    pub(super) fn flush(&mut self) {
-        self.write();
+    pub(super) async fn flush(&mut self) {
+        self.write().await;
         if !self.unsynced.is_empty() && self.syncing.is_idle() {
             let (evidence, floods) = (self.evidence.clone(), self.floods.clone());
             let batch = std::mem::take(&mut self.unsynced);
@@ -193,7 +194,7 @@ impl Proofs {
     pub(super) async fn finish(&mut self) -> Result<(), Error> {
         self.try_again();
         loop {
-            self.flush();
+            self.flush().await;
             if self.writing.is_idle() && self.syncing.is_idle() && self.syncing_inherited.is_idle()
             {
                 return Ok(());
@@ -211,7 +212,7 @@ impl Proofs {
     }
 
     /// A few are written before the turn ends, unless the disk stalls. So are all of a player's.
-    fn write(&mut self) {
+    async fn write(&mut self) {
         if !self.writing.is_idle() || (self.unwritten.is_empty() && self.discarded.is_empty()) {
             return;
         }
@@ -224,7 +225,7 @@ impl Proofs {
         };
         if is_flood {
             self.writing.start(move || Ok(write()));
-        } else if let Some(written) = self.writing.attempt(write) {
+        } else if let Some(written) = self.writing.attempt(write).await {
             self.take_written(written);
         }
     }

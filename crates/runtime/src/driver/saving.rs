@@ -9,6 +9,7 @@ use patchswarm_protocol::{Node, Stored};
 use patchswarm_trust::Generation;
 use tokio::task::JoinHandle;
 
+use super::chore::off_thread;
 use super::joined;
 use crate::Error;
 use crate::patch::{Attempt, Custody, GiveUp, Patch, Verified};
@@ -26,6 +27,7 @@ pub(super) struct Saving {
     save: Option<Background<Attempt>>,
     first_check: Option<Background<bool>>,
     source_tick: Option<Background<Vec<Generation>>>,
+    place_check: Option<Background<()>>,
     /// Where the next tick goes on reading.
     read_again_from: u32,
     /// Whether the machine waits for an answer.
@@ -45,6 +47,8 @@ pub(super) enum Finished {
     Damaged(Vec<u32>),
     /// An update has put these to use, and wants their room.
     ToFree(Vec<u32>),
+    /// A download is still where it was begun.
+    InPlace,
 }
 
 /// Work on a thread of its own. Dropping this calls it off, and its result is never seen.
@@ -74,6 +78,7 @@ impl Saving {
             save: None,
             first_check,
             source_tick: None,
+            place_check: None,
             read_again_from: 0,
             asked: false,
             repairing,
@@ -94,10 +99,15 @@ impl Saving {
 
     /// Only players ask to save, but a repaired file needs trimming and syncing too. The machine
     /// is answered as if it had asked, and so learns of any damage that it has not come across.
-    pub(super) fn tick(&mut self, node: &Node) -> Result<(), Error> {
+    pub(super) fn tick(&mut self, node: &Node) {
         let source = match self.custody.clone() {
-            Custody::Download(download) => return download.ensure_in_place(),
-            Custody::Objects(_) => return Ok(()),
+            Custody::Download(download) => {
+                if download.can_be_replaced() && self.place_check.is_none() {
+                    self.place_check = Some(Background::start(move |_| download.ensure_in_place()));
+                }
+                return;
+            }
+            Custody::Objects(_) => return,
             Custody::Source(source) => source,
         };
         if self.source_tick.is_none() && self.repairing {
@@ -112,7 +122,6 @@ impl Saving {
             self.repairing = false;
             self.ask();
         }
-        Ok(())
     }
 
     /// Whether the machine is owed an answer, which the caller must now give.
@@ -129,6 +138,7 @@ impl Saving {
         let finished = tokio::select! {
             Some(generations) = async { Some(selected?.to_free().await) } => Some(Finished::ToFree(generations)),
             readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
+            checked = Background::result(&mut self.place_check) => Some(checked.map(|()| Finished::InPlace)?),
             attempt = Background::result(&mut self.save) => match attempt? {
                 Attempt::Saved(verified) => Some(Finished::Saved(verified)),
                 Attempt::Matched => Some(Finished::Repaired),
@@ -144,37 +154,48 @@ impl Saving {
 
     /// Whether a save may be announced. If the file was written to since it was hashed, the
     /// output is taken away and the save starts over.
-    pub(super) fn stands(&mut self, verified: Verified) -> Result<bool, Error> {
-        match &self.custody {
-            Custody::Download(download) if !download.hand_over(verified)? => download.unsave()?,
-            Custody::Objects(download) if !download.hand_over(verified)? => download.unsave()?,
-            _ => return Ok(true),
+    pub(super) async fn stands(&mut self, verified: Verified) -> Result<bool, Error> {
+        let stands = match self.custody.clone() {
+            Custody::Download(download) => off_thread(move || download.hand_over(verified)).await?,
+            Custody::Objects(download) => off_thread(move || download.hand_over(verified)).await?,
+            Custody::Source(_) => true,
+        };
+        if !stands {
+            self.take_back().await?;
+            self.start();
         }
-        self.start();
-        Ok(false)
+        Ok(stands)
     }
 
-    /// On the loop, folder sync included: it is rare, and no repair may be written before it.
-    pub(super) fn unsave(&mut self) -> Result<(), Error> {
+    /// The loop waits, folder sync included: it is rare, and no repair may be written before it.
+    pub(super) async fn unsave(&mut self) -> Result<(), Error> {
         (self.found, self.save, self.asked) = (None, None, false);
-        match &self.custody {
-            Custody::Download(download) => download.unsave()?,
-            Custody::Objects(download) => download.unsave()?,
-            Custody::Source(source) => source.unsave(),
+        self.take_back().await
+    }
+
+    async fn take_back(&self) -> Result<(), Error> {
+        match self.custody.clone() {
+            Custody::Download(download) => off_thread(move || download.unsave()).await?,
+            Custody::Objects(download) => off_thread(move || download.unsave()).await?,
+            Custody::Source(source) => off_thread(move || source.unsave()).await,
         }
         Ok(())
     }
 
     /// The machine has found damage. Says whether it may write repairs, which it will do next
     /// unless the patch is a player's saved output.
-    pub(super) fn allow_repair(&mut self) -> Result<bool, Error> {
+    pub(super) async fn allow_repair(&mut self) -> Result<bool, Error> {
         match self.custody.clone() {
-            Custody::Download(download) => return Ok(!download.is_handed_over()),
-            Custody::Objects(download) => return Ok(!download.is_handed_over()),
+            Custody::Download(download) => {
+                return Ok(off_thread(move || !download.is_handed_over()).await);
+            }
+            Custody::Objects(download) => {
+                return Ok(off_thread(move || !download.is_handed_over()).await);
+            }
             Custody::Source(source) => {
                 // The machine sends no `Unsave` for a save that it never asked for.
-                self.unsave()?;
-                source.allow_repair()?;
+                self.unsave().await?;
+                off_thread(move || source.allow_repair()).await?;
             }
         }
         self.repairing = true;

@@ -11,7 +11,7 @@ use crate::Error;
 /// A state machine with all that feeds it.
 pub(super) trait Turns {
     /// Does all that is ready. Returns the machine's time and its next deadline, unless it has ended.
-    fn turn(&mut self) -> Result<Option<(Time, Time)>, Error>;
+    async fn turn(&mut self) -> Result<Option<(Time, Time)>, Error>;
 
     /// Waits for anything that needs a turn. Safe to cancel.
     async fn wait(&mut self) -> Result<(), Error>;
@@ -20,7 +20,7 @@ pub(super) trait Turns {
     /// If it fires early, the turn finds nothing due and it is set again.
     async fn take_turns(&mut self) -> Result<(), Error> {
         let (mut timer, mut set_for) = (pin!(tokio::time::sleep(Duration::ZERO)), None);
-        while let Some((now, deadline)) = self.turn()? {
+        while let Some((now, deadline)) = self.turn().await? {
             // A timer that is too early costs one empty turn, which is less than moving it each time.
             if set_for.is_none_or(|earlier| deadline < earlier) {
                 timer.as_mut().reset(Instant::now() + (deadline - now));

@@ -48,7 +48,7 @@ fn sorted(mut culprits: Vec<PeerId>) -> Vec<PeerId> {
 async fn a_few_proofs_are_written_before_the_turn_ends() {
     let folder = TempDir::new().unwrap();
     let (mut proofs, culprits) = origin_with(FEW, &folder);
-    proofs.flush();
+    proofs.flush().await;
     assert!(proofs.writing.is_idle());
     assert_eq!(sorted(proofs.evidence.culprits().unwrap()), culprits);
 }
@@ -57,8 +57,10 @@ async fn a_few_proofs_are_written_before_the_turn_ends() {
 async fn a_flood_is_handed_out_at_once_and_declared_only_from_the_disk() {
     let folder = TempDir::new().unwrap();
     let (mut proofs, culprits) = origin_with(300, &folder);
-    assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
-    proofs.flush();
+    for culprit in &culprits {
+        assert!(proofs.get(culprit).await.unwrap().is_some());
+    }
+    proofs.flush().await;
     proofs.finished().await.unwrap();
     assert!(proofs.take_synced().is_empty(), "written is not synced");
 
@@ -92,7 +94,9 @@ async fn a_proof_that_the_disk_refuses_is_handed_out_but_declared_only_after_a_l
         let (mut proofs, culprits) = peer_with(count, &folder, role, break_disk);
         proofs.finish().await.unwrap();
         assert!(proofs.take_synced().is_empty());
-        assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
+        for culprit in &culprits {
+            assert!(proofs.get(culprit).await.unwrap().is_some());
+        }
 
         std::fs::remove_file(&evidence).unwrap();
         std::fs::create_dir(&evidence).unwrap();
@@ -110,7 +114,9 @@ async fn an_open_patch_keeps_only_so_many_proofs_on_disk() {
     proofs.finish().await.unwrap();
     assert_eq!(proofs.evidence.culprits().unwrap().len(), 10);
     assert_eq!(sorted(proofs.take_synced()), sorted(proofs.evidence.culprits().unwrap()));
-    assert!(culprits.iter().all(|culprit| proofs.get(culprit).unwrap().is_some()));
+    for culprit in &culprits {
+        assert!(proofs.get(culprit).await.unwrap().is_some());
+    }
 }
 
 #[tokio::test]
@@ -138,7 +144,11 @@ async fn a_source_writes_a_proof_again_when_its_file_rots_or_else_says_that_it_i
     proofs.take_synced();
     culprits.iter().for_each(|it| std::fs::write(&*proofs.evidence.path(it), "rot").unwrap());
     proofs.held.remove(&culprits[1]);
-    assert_eq!(Vec::from_iter((0..4).filter_map(|_| proofs.scrub())), [culprits[1]]);
+    let mut lost = Vec::new();
+    for _ in 0..4 {
+        lost.extend(proofs.scrub().await);
+    }
+    assert_eq!(lost, [culprits[1]]);
     proofs.finish().await.unwrap();
     assert_eq!(proofs.evidence.culprits().unwrap(), [culprits[0]]);
 }
@@ -153,7 +163,7 @@ async fn late_proofs_are_kept_apart_and_no_journal_brings_back_one_that_was_drop
     });
     proofs.finish().await.unwrap();
     assert_eq!(sorted(proofs.take_synced()), culprits);
-    proofs.discard(culprits[0]);
+    proofs.discard(culprits[0]).await;
     for (at, culprit) in culprits[1..].iter().rev().enumerate() {
         let file = std::fs::File::options().write(true).open(&*proofs.evidence.path(culprit));
         let time =

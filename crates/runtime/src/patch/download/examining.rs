@@ -128,12 +128,16 @@ impl Download {
         Ok(opened)
     }
 
-    /// To be called about once a second. A folder is read by its path, so in one that was replaced by
-    /// a copy, all that we write would read back wrong for ever. It never waits for a save.
+    /// A folder is read by its path, so in one that was replaced by a copy, all that we write would
+    /// read back wrong for ever.
+    pub(crate) fn can_be_replaced(&self) -> bool {
+        self.is_folder && self.stage.try_lock().is_ok_and(|stage| *stage == Stage::Partial)
+    }
+
+    /// To be called about once a second while it [can be replaced](Self::can_be_replaced).
     pub(crate) fn ensure_in_place(&self) -> Result<(), Error> {
-        let stage = self.stage.try_lock();
-        if self.is_folder
-            && stage.as_deref().is_ok_and(|stage| *stage == Stage::Partial)
+        let stage = self.stage();
+        if *stage == Stage::Partial
             && let Err(moved @ Error::Moved(_)) = self.patch.file.ensure_at(&self.names.partial)
         {
             return Err(moved);
