@@ -41,6 +41,8 @@ pub struct Blocks {
     pub sent: u64,
     /// Of those, mixed from a generation not yet decoded.
     pub sent_partial: u64,
+    /// Read in order to mix those that were uploaded.
+    pub read_for_mixes: u64,
     /// Of those uploaded, the bad ones.
     pub sent_bad: u64,
     /// Times that a stored generation was found rotten.
@@ -279,6 +281,7 @@ impl Blocks {
         self.never_judged += other.never_judged;
         self.sent += other.sent;
         self.sent_partial += other.sent_partial;
+        self.read_for_mixes += other.read_for_mixes;
         self.sent_bad += other.sent_bad;
         self.generations_damaged += other.generations_damaged;
         self.imported_generations += other.imported_generations;

@@ -207,6 +207,8 @@ impl<'a> Flow<'a> {
         inputs: &[Arrival],
         blocks: &[BlockId],
     ) {
+        let read = if inputs.is_empty() { GENERATION_BLOCKS } else { inputs.len() };
+        out.conduct.blocks.read_for_mixes += read as u64;
         for block in blocks {
             let generation = block.generation;
             out.conduct.blocks.sent += 1;

@@ -92,6 +92,8 @@ pub struct Report {
     pub mac_gate_share: f64,
     /// The share of honest players' uploads that were mixed from a generation not yet decoded.
     pub partial_recode_share: f64,
+    /// The bytes that honest players read from their files for each one that they uploaded.
+    pub reads_per_upload: f64,
     /// All bytes that scored players received, over one patch each, minus 1.
     pub overhead: f64,
     /// The same, leaving out what each received after its first save.
@@ -223,6 +225,7 @@ impl Report {
         self.bad_blocks_received = self.blocks.received_bad;
         self.mac_gate_share = share(players.passed_mac as f64, passed as f64);
         self.partial_recode_share = share(players.sent_partial as f64, players.sent as f64);
+        self.reads_per_upload = share(players.read_for_mixes as f64, players.sent as f64);
         let needed = patch * self.players_scored as f64;
         self.overhead = share(received as f64 - needed, needed);
         self.overhead_until_saved = share(until_saved as f64 - needed, needed);
