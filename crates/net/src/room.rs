@@ -12,12 +12,16 @@ use crate::wire::{FIRST_CREDIT, frame_cost};
 const OPEN: [usize; 3] = [128 << 10, 128 << 10, FIRST_CREDIT];
 /// Evidence's and Bulk's once the owner has asked it for anything: 84 Mbit/s over 100 ms.
 const BASE: usize = 1 << 20;
-/// Bytes beyond the base that all neighbours share, and that those whom the owner trusts share.
+/// Bytes beyond the base that all neighbours share, and that those whom the owner trusts share. Each
+/// pool grows to what the owner waits for from its links, if that is more.
 const POOLS: [usize; 2] = [32 << 20, 96 << 20];
 
-/// The bytes that have been taken from each of the [`POOLS`].
+/// For each of the [`POOLS`], in bytes.
 #[derive(Debug, Default)]
-pub(crate) struct Pools([usize; 2]);
+pub(crate) struct Pools {
+    taken: [usize; 2],
+    expected: [usize; 2],
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Room {
@@ -37,7 +41,7 @@ impl Room {
     }
 
     pub(crate) fn trust(&mut self) {
-        self.is_trusted |= self.extra == 0;
+        self.is_trusted |= self.extra == 0 && self.expected == 0;
     }
 
     pub(crate) fn is_trusted(&self) -> bool {
@@ -52,19 +56,20 @@ impl Room {
 
     /// The owner waits for so many frames more, or fewer.
     pub(crate) fn expect(&mut self, frames: isize, pools: &mut Pools) {
-        self.expected = self.expected.saturating_add_signed(frames);
+        self.set_expected(self.expected.saturating_add_signed(frames), pools);
         self.was_asked |= frames > 0;
         let pool = usize::from(self.is_trusted);
-        let more = self.wanted().saturating_sub(self.extra).min(POOLS[pool] - pools.0[pool]);
+        let free = POOLS[pool].max(pools.expected[pool]).saturating_sub(pools.taken[pool]);
+        let more = self.wanted().saturating_sub(self.extra).min(free);
         self.extra += more;
-        pools.0[pool] += more;
+        pools.taken[pool] += more;
     }
 
     /// The owner has taken a frame.
     pub(crate) fn on_frame(&mut self, lane: Lane, len: usize, pools: &mut Pools) {
         self.is_open = true;
         if lane == Lane::Bulk {
-            self.expected = self.expected.saturating_sub(1);
+            self.set_expected(self.expected.saturating_sub(1), pools);
             self.release(self.extra.saturating_sub(self.wanted()).min(frame_cost(len)), pools);
         }
     }
@@ -78,12 +83,19 @@ impl Room {
     }
 
     pub(crate) fn close(mut self, pools: &mut Pools) {
+        self.set_expected(0, pools);
         self.release(self.extra, pools);
+    }
+
+    fn set_expected(&mut self, frames: usize, pools: &mut Pools) {
+        let bytes = &mut pools.expected[usize::from(self.is_trusted)];
+        *bytes = *bytes + frames * self.frame_len - self.expected * self.frame_len;
+        self.expected = frames;
     }
 
     fn release(&mut self, bytes: usize, pools: &mut Pools) {
         self.extra -= bytes;
-        pools.0[usize::from(self.is_trusted)] -= bytes;
+        pools.taken[usize::from(self.is_trusted)] -= bytes;
     }
 
     /// Credit is told only now and then, hence the quarter to spare.

@@ -17,9 +17,8 @@ use crate::platform;
 /// one. At this many steps of `nice` a worker gets a fifth as much as the loop or the network.
 const ORIGIN_WORKERS_YIELD: i32 = 7;
 
-/// Each writer keeps a buffer of one generation, so there are few. With two, decoding does not
-/// hold up arriving blocks.
-const WRITERS: usize = 2;
+/// With two writers, decoding does not hold up arriving blocks. Four keep up with the network's thread.
+const WRITERS: (usize, usize) = (2, 4);
 
 /// A player has one reader. Eight mix faster than a source's network thread can send.
 const SOURCE_READERS_MAX: usize = 8;
@@ -36,7 +35,6 @@ pub(crate) struct Workers {
     threads: Vec<JoinHandle<()>>,
 }
 
-#[derive(Default)]
 struct Shared {
     queue: Mutex<Queue>,
     changed: Condvar,
@@ -49,6 +47,9 @@ struct Queue {
     submitted: u64,
     sleepers: usize,
     closed: bool,
+    /// How many more jobs may begin that are not of the first priority. A writer's each hold a whole
+    /// generation in memory, and a key releases many at once, so those run one at a time.
+    places: usize,
 }
 
 impl Workers {
@@ -61,9 +62,13 @@ impl Workers {
             Role::Origin => (cores() - cores() * 3 / 8).min(SOURCE_READERS_MAX),
         };
         let (sender, outcomes) = mpsc::unbounded_channel();
-        let (readers, writers) = (Arc::<Shared>::default(), Arc::<Shared>::default());
+        let (readers, writers) = (Shared::new(reader_count), Shared::new(1));
+        let writer_count = match role {
+            Role::Player => cores().clamp(WRITERS.0, WRITERS.1),
+            Role::Seeder | Role::Origin => WRITERS.0,
+        };
         let queues =
-            repeat_n(readers.clone(), reader_count).chain(repeat_n(writers.clone(), WRITERS));
+            repeat_n(readers.clone(), reader_count).chain(repeat_n(writers.clone(), writer_count));
         let mut workers = Self { readers, writers, outcomes, threads: Vec::new() };
         for shared in queues {
             let (store, sender) = (store.clone(), sender.clone());
@@ -71,8 +76,9 @@ impl Workers {
                 if role == Role::Origin {
                     platform::lower_thread_priority(ORIGIN_WORKERS_YIELD);
                 }
-                let mut scratch = Scratch::default();
-                while let Some(job) = shared.take() {
+                let (mut scratch, mut had_place) = (Scratch::default(), false);
+                while let Some(job) = shared.take(had_place) {
+                    had_place = needs_place(&job);
                     let run = AssertUnwindSafe(|| store.run(job, &mut scratch));
                     sender.send(panic::catch_unwind(run)).ok();
                 }
@@ -113,7 +119,24 @@ impl Drop for Workers {
     }
 }
 
+impl Queue {
+    fn has_job(&self) -> bool {
+        self.jobs.values().next().is_some_and(|job| self.places > 0 || !needs_place(job))
+    }
+}
+
+fn needs_place(job: &Job) -> bool {
+    job.priority() > 0
+}
+
 impl Shared {
+    fn new(places: usize) -> Arc<Self> {
+        Arc::new(Self {
+            queue: Queue { places, ..Queue::default() }.into(),
+            changed: Condvar::new(),
+        })
+    }
+
     fn lock(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -133,10 +156,14 @@ impl Shared {
         self.wake_one_if_needed(queue);
     }
 
-    fn take(&self) -> Option<Job> {
+    fn take(&self, had_place: bool) -> Option<Job> {
         let mut queue = self.lock();
+        queue.places += usize::from(had_place);
         while !queue.closed {
-            if let Some((_, job)) = queue.jobs.pop_first() {
+            if queue.has_job()
+                && let Some((_, job)) = queue.jobs.pop_first()
+            {
+                queue.places -= usize::from(needs_place(&job));
                 self.wake_one_if_needed(queue);
                 return Some(job);
             }
@@ -150,7 +177,7 @@ impl Shared {
     /// Each worker that finds more than its own job wakes the next. A notification is a system
     /// call even when nobody waits, hence the count of sleepers.
     fn wake_one_if_needed(&self, queue: MutexGuard<'_, Queue>) {
-        let needed = queue.sleepers > 0 && !queue.jobs.is_empty();
+        let needed = queue.sleepers > 0 && queue.has_job();
         drop(queue);
         if needed {
             self.changed.notify_one();

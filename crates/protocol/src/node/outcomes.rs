@@ -1,11 +1,11 @@
 //! Acts on finished jobs.
 
 use bytes::Bytes;
-use patchswarm_trust::{AuditId, Page, Review, SignedHeader};
+use patchswarm_trust::{AuditId, Page, PeerId, Review, SignedHeader};
 
 use super::Node;
 use crate::justice::FailedBlock;
-use crate::store::{Done, Judgement, Leftover, Shelved, Source};
+use crate::store::{Done, Haste, Judgement, Leftover, Shelved, Source};
 use crate::transfer::Consequence;
 use crate::wire::Message;
 use crate::{Fault, Output, Role, Verdict};
@@ -16,17 +16,15 @@ impl Node {
         let Self { cx, gate, inventory, .. } = self;
         match done {
             Done::Received { arrival, held } => {
-                let signer = held.as_ref().map(|held| held.header().signer());
+                let block =
+                    held.as_ref().map(|it| (it.header().signer(), it.header().generation()));
                 gate.received(cx, arrival, held, inventory);
-                if signer.is_some_and(|signer| self.is_shut_out(&signer)) {
-                    self.purge();
-                }
-                self.try_shortcuts();
+                block.inspect(|&(signer, generation)| self.on_received(signer, generation));
             }
             Done::Checked { grounds, findings } => {
                 let places = self.evidence.accusations.room(cx);
                 gate.checked(cx, &grounds, findings, places, inventory);
-                self.try_shortcuts();
+                self.try_shortcuts(grounds.page.id.generation);
             }
             Done::Solved { generation, solved } => {
                 gate.solved(cx, generation, solved, inventory);
@@ -111,7 +109,7 @@ impl Node {
             self.gate.adopt(&mut self.cx, generation, leftovers, &mut self.inventory);
             // A culprit's block may still lie in a slot that was freed, and must not spoil the set.
             self.purge();
-            self.inventory.solve(&mut self.cx, generation);
+            self.inventory.solve(&mut self.cx, generation, Haste::Later);
         }
     }
 
@@ -197,12 +195,20 @@ impl Node {
         }
     }
 
-    fn try_shortcuts(&mut self) {
+    fn on_received(&mut self, signer: PeerId, generation: u32) {
+        if self.is_shut_out(&signer) {
+            self.purge();
+        }
+        self.try_shortcuts(generation);
+    }
+
+    fn try_shortcuts(&mut self, generation: u32) {
         // Until a stamp has come we might be a peer that should be refused.
         if self.is_trading() && self.clock.is_checked() {
-            let key_at = self.keyring.next_key_at(&self.cx).unwrap_or(self.cx.now);
+            let on_average = self.cx.now + self.cx.interval / 2;
+            let key_at = self.keyring.next_key_at(&self.cx).unwrap_or(on_average);
             let before_key = self.download.blocks_in(key_at - self.cx.now);
-            self.gate.try_shortcuts(&mut self.cx, &mut self.inventory, before_key);
+            self.gate.try_shortcuts(&mut self.cx, &mut self.inventory, generation, before_key);
         }
     }
 

@@ -12,8 +12,8 @@ use patchswarm_trust::{
 };
 
 use super::{
-    Arrived, Finding, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch, Screening,
-    Shelved, Solved, Store, Trial,
+    Arrived, Finding, Haste, Held, Judgement, Leftover, Mixed, Order, Recipe, Refuted, Scratch,
+    Screening, Shelved, Solved, Store, Trial,
 };
 use crate::{Arrival, LinkId};
 
@@ -31,7 +31,7 @@ pub(crate) enum Task {
     /// Try held blocks against a disclosed tripwire.
     Screen(Screening),
     /// Decode a full-rank set in place, if it matches the manifest.
-    Solve { generation: u32, rows: Box<[Coefficients; GENERATION_BLOCKS]> },
+    Solve { generation: u32, rows: Box<[Coefficients; GENERATION_BLOCKS]>, haste: Haste },
     /// Read held blocks out of their slots, to keep them as evidence.
     Recall { generation: u32, blocks: Vec<Held> },
     /// Read held blocks out of their slots, and then write the true generation over them.
@@ -163,6 +163,7 @@ impl Job {
             | Task::Refute { .. }
             | Task::Verify { is_listed: false, .. }
             | Task::Shelve { .. }
+            | Task::Solve { haste: Haste::InTurn, .. }
             | Task::Receive { .. } => 0,
             Task::Check { .. }
             | Task::Screen { .. }
@@ -205,7 +206,7 @@ impl Store {
                 findings: self.check(&key, &page, trials, scratch)?,
             },
             Task::Screen(screening) => self.screen(screening, scratch)?,
-            Task::Solve { generation, rows } => {
+            Task::Solve { generation, rows, .. } => {
                 Done::Solved { generation, solved: self.solve(generation, &rows, scratch)? }
             }
             Task::Recall { generation, blocks } => {

@@ -17,7 +17,7 @@ mod solve;
 mod source;
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use patchswarm_coding::{GENERATION_BLOCKS, Tag};
 use patchswarm_trust::{Identity, Manifest, PrivateMac, VerifiedBatches};
@@ -33,7 +33,7 @@ pub(crate) use mix::{Inputs, Mixed, Order};
 pub(crate) use screen::Screening;
 pub(crate) use sealed::{Arrived, Cover, Held, Nonce, Place, Sealed};
 pub(crate) use shelf::Shelved;
-pub(crate) use solve::Solved;
+pub(crate) use solve::{Haste, Solved};
 pub(crate) use source::Judgement;
 
 /// The peer's one copy of the patch. It is not trusted: it may rot or roll back at any time.
@@ -66,6 +66,8 @@ pub struct Store {
     /// Each generation's tags under `private`, made from a buffer that matched the manifest.
     source_tags: Vec<OnceLock<[Tag; GENERATION_BLOCKS]>>,
     batches: VerifiedBatches,
+    /// Buffers to decode in. They are shared, so there are only as many as have been needed at once.
+    idle_buffers: Mutex<Vec<Vec<u8>>>,
 }
 
 /// One worker thread's buffers, kept between jobs.
@@ -95,6 +97,7 @@ impl Store {
             private,
             source_tags,
             batches: VerifiedBatches::default(),
+            idle_buffers: Mutex::default(),
         }
     }
 

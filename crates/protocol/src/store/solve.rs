@@ -1,11 +1,21 @@
 //! Decoding. With unchecked blocks among the rows, this is the hash gate.
 
 use std::io;
+use std::sync::PoisonError;
 
 use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, decode, invert};
 
 use super::mix::{STRIP_LEN, strips};
 use super::{Disk, Scratch, Store, sized};
+
+/// How soon a set is decoded.
+pub(crate) enum Haste {
+    /// Ahead of the blocks that arrive after it. On a line that is faster than the workers, those would
+    /// otherwise keep it waiting until it had left the cache.
+    InTurn,
+    /// Once no arriving block, verdict or upload waits.
+    Later,
+}
 
 pub(crate) enum Solved {
     /// The generation is on disk, and every row was a true combination of it.
@@ -21,10 +31,24 @@ impl Store {
         rows: &[Coefficients; GENERATION_BLOCKS],
         scratch: &mut Scratch,
     ) -> io::Result<Solved> {
+        let idle = || self.idle_buffers.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut buffer = idle().pop().unwrap_or_default();
+        let solved = self.solve_in(generation, rows, &mut buffer, scratch);
+        idle().push(buffer);
+        solved
+    }
+
+    fn solve_in(
+        &self,
+        generation: u32,
+        rows: &[Coefficients; GENERATION_BLOCKS],
+        buffer: &mut Vec<u8>,
+        scratch: &mut Scratch,
+    ) -> io::Result<Solved> {
         let layout = self.manifest.layout();
         let inverse = invert(rows).expect("only independent blocks are given slots");
         let slots: [u8; GENERATION_BLOCKS] = std::array::from_fn(|slot| slot as u8);
-        let bytes = sized(&mut scratch.generation, layout.padded_len(generation));
+        let bytes = sized(buffer, layout.padded_len(generation));
         for strip in strips(layout.block_len_of(generation), STRIP_LEN * 2) {
             let rows = self.read_strip(generation, &slots, &strip, &mut scratch.tile)?;
             let rows = rows.try_into().expect("one row for each slot");

@@ -41,6 +41,8 @@ pub(crate) struct Gate {
     pub(super) checks_running: u32,
     /// Whether any block has passed the MAC yet.
     pub(super) has_passed: bool,
+    /// Generations that were decoded early so that we had something to upload.
+    pub(super) head_starts: u32,
     /// A key, stamp or page has come, so some block may be ready for a check.
     pub(crate) stirred: bool,
     /// Blocks that failed a check while there was no place for their accusations.
@@ -93,6 +95,11 @@ impl Gate {
         let most = written + cx.blocks_in_mib(BACKLOG_MIB).max(BACKLOG_BLOCKS);
         let waiting = self.arriving.len() as u32;
         (waiting > most / 4).then(|| most.saturating_sub(waiting))
+    }
+
+    /// How many blocks an interval brings, at the rate at which they have lately been written.
+    pub(super) fn blocks_per_interval(&self, cx: &Context) -> u32 {
+        self.written.count_within(cx.now, cx.interval / BACKLOG_PARTS) * BACKLOG_PARTS
     }
 
     pub(crate) fn spare_bytes(&self, cx: &Context) -> u64 {

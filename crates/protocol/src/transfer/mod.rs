@@ -20,6 +20,7 @@ mod ranks;
 mod recent;
 mod shares;
 mod shelf;
+mod shortcuts;
 mod supplier;
 mod tripwires;
 mod upload;
@@ -43,3 +44,6 @@ const BATCH_WANTED: u32 = 8;
 
 /// Memory for blocks that are asked for, being written, or kept only to be judged.
 const BUDGET_MIB: usize = 32;
+
+/// Room besides, for blocks that are on fast and long paths. It fills 10 Gbit/s over 70 ms.
+const PATHS_MIB: usize = 80;

@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::BUDGET_MIB;
 use super::gate::SPARES_MAX;
+use super::{BUDGET_MIB, PATHS_MIB};
 use crate::context::Context;
 use crate::store::{Held, Place, Task};
 use crate::{Arrival, Stored};
@@ -73,5 +73,7 @@ impl Shelf {
 
 /// As many as the quarantine may have in memory.
 fn places(cx: &Context) -> u32 {
-    (SPARES_MAX as u32).saturating_add(cx.blocks_in_mib(BUDGET_MIB)).min(PLACES_MAX)
+    (SPARES_MAX as u32)
+        .saturating_add(cx.blocks_in_mib(BUDGET_MIB * 3 / 2 + PATHS_MIB))
+        .min(PLACES_MAX)
 }

@@ -53,6 +53,8 @@ pub(super) struct Supplier {
     pub(super) requests: VecDeque<Pending>,
     /// The blocks that they are for.
     owed: u32,
+    /// So many of those take no room from other neighbours.
+    pub(super) path_room: u32,
     linked_at: Time,
     pub(super) asked_at: Time,
     /// When a block last came, or we began to wait for one.
@@ -111,6 +113,7 @@ impl Supplier {
             dry: true,
             requests: VecDeque::new(),
             owed: 0,
+            path_room: 0,
             linked_at: now,
             asked_at: now,
             moved_at: now,

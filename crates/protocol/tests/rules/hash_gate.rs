@@ -1,8 +1,9 @@
 //! Rule 8: the hash gate releases the decoded source, never its inputs.
 
 use patchswarm_protocol::wire::{Message, Request};
-use patchswarm_protocol::{Event, Role};
+use patchswarm_protocol::{Event, Role, Verdict};
 
+use crate::paced::{STEP, is_time_for, player, run, say_serving};
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
@@ -82,8 +83,44 @@ fn blocks_that_come_after_the_last_key_are_decoded_as_they_come() {
 }
 
 #[test]
-fn most_of_a_patch_waits_for_the_mac_however_fast_it_comes() {
-    assert_eq!(decoded_before_the_end(9, 4), 5);
+fn a_patch_that_comes_between_two_keys_waits_for_neither() {
+    let mut rig = keyed_player(9);
+    rig.link_holder(HONEST);
+    (0..9 * 32).for_each(|_| assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1));
+    assert!(rig.saving);
+}
+
+/// Sends so many blocks of 256 KiB in each step, as far as they are asked for.
+fn send_at_pace(rig: &mut Rig, blocks: usize) {
+    if is_time_for(rig, INTERVAL / 2) {
+        say_serving(rig, HONEST, true);
+    }
+    (0..blocks).for_each(|_| _ = rig.upload(HONEST, 1, Flaw::None));
+}
+
+#[test]
+fn the_mac_releases_most_of_a_patch_that_takes_many_intervals() {
+    let generations = (INTERVAL.div_duration_f64(STEP) * 8.5 / 32.0) as usize;
+    let mut rig = player(generations, true);
+    rig.link_holder(HONEST);
+    assert!(run(&mut rig, INTERVAL * 10, |rig| send_at_pace(rig, 1)).is_some());
+    assert!(rig.mac_verdicts(Verdict::Pass) * 100 >= generations * 32 * 85);
+}
+
+#[test]
+fn a_line_that_outruns_the_keys_does_not_wait_for_them_and_a_polluter_is_still_convicted() {
+    const GENERATIONS: u32 = 600;
+    let blocks_per_step = 32 * 400 / INTERVAL.div_duration_f64(STEP) as u32;
+    let mut rig = player(GENERATIONS as usize, true);
+    rig.link_holder(ATTACKER);
+    assert_eq!(rig.upload(ATTACKER, 1, Flaw::Bit(0)), 1);
+    rig.hang_up(ATTACKER);
+    rig.link_holder(HONEST);
+    let at_full_pace = STEP * GENERATIONS * 32 / blocks_per_step;
+    let took =
+        run(&mut rig, at_full_pace * 11 / 10, |rig| send_at_pace(rig, blocks_per_step as usize));
+    assert!(took.is_some() && rig.disk.starts_with(&rig.launch.bytes));
+    assert!(rig.has_expelled(ATTACKER));
 }
 
 /// One bad block and 31 good ones have failed the hash, and wait for the true generation.

@@ -4,6 +4,7 @@
 //! standing as its own deliveries have earned, so its credit follows its own speed and round trip.
 //! The transport, not this module, keeps the downlink's queue short.
 
+mod long_paths;
 mod narrows;
 mod outlook;
 mod overdue;
