@@ -58,6 +58,7 @@ impl Heard {
 
 struct Running {
     selected: Selected,
+    is_short_of_disk: bool,
     asker: Asker,
     controls: Controls,
     /// The peer's reports that are for us and not for our owner.
@@ -114,7 +115,10 @@ fn bytes_in(report: &runtime::Report) -> Option<(u64, u64)> {
 impl Supply for Swarm {
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error> {
         let payload = NonZero::<u8>::MIN.saturating_add(download.payload as u8);
-        let selected = Selected::new(payload, download.generations.clone());
+        let mut selected = Selected::new(payload, download.generations.clone());
+        if let Some(held_max) = download.held_max {
+            selected = selected.holding_at_most(held_max);
+        }
         // We stop it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers { Duration::MAX } else { Duration::ZERO };
         let asker = Asker::default();
@@ -164,7 +168,9 @@ impl Supply for Swarm {
         };
         let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);
         let thread = thread.map_err(runtime::Error::System)?;
-        self.running = Some(Running { selected, asker, controls, reports, thread });
+        let is_short_of_disk = download.held_max.is_some();
+        self.running =
+            Some(Running { selected, is_short_of_disk, asker, controls, reports, thread });
         Ok(())
     }
 
@@ -187,6 +193,15 @@ impl Supply for Swarm {
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.running.as_ref().ok_or(io::ErrorKind::NotFound)?.selected.read(offset, buffer)
+    }
+
+    /// An object that is deleted cannot be shared, so they stay if there is room.
+    fn applied(&mut self, generation: u32) {
+        match &self.running {
+            Some(running) if running.is_short_of_disk => running.selected.free(generation),
+            Some(running) => running.selected.applied(generation),
+            None => {}
+        }
     }
 
     fn withdrawal(&self) -> Result<Option<String>, Error> {

@@ -39,7 +39,7 @@ impl Job<'_> {
         if self.record.state.commit().is_some() {
             return Err(Error::HalfUpdated(self.disk.root().into()));
         }
-        self.disk_max = wishes.disk_max;
+        (self.disk_max, self.applies) = (wishes.disk_max, false);
         self.pace.heed_withdrawals(true);
         self.disk.check_own_folders()?;
         self.admit(wishes)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 pub(crate) use patchswarm_runtime::Cleared;
@@ -35,6 +36,9 @@ pub(crate) struct Download {
     /// One for each generation. Empty if they lie in [`PACKED`].
     #[serde(skip)]
     pub(super) objects: Vec<Object>,
+    /// If the disk cannot hold them all, how many it can. Each is then deleted once it is applied.
+    #[serde(skip)]
+    pub(crate) held_max: Option<NonZero<u32>>,
 }
 
 /// Where the generations come from: the swarm, or in tests a local file.
@@ -47,6 +51,9 @@ pub(crate) trait Supply {
 
     /// Reads within a generation that has come, at an offset of the patch.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Nothing will read this generation again.
+    fn applied(&mut self, generation: u32);
 
     /// The publisher's reason, if the release is known to have been withdrawn.
     fn withdrawal(&self) -> Result<Option<String>, Error>;
@@ -71,10 +78,10 @@ impl Download {
         Self::new(manifest, 0, Vec::new())
     }
 
-    fn new(manifest: &Manifest, payload: usize, generations: Vec<u32>) -> Self {
+    pub(super) fn new(manifest: &Manifest, payload: usize, generations: Vec<u32>) -> Self {
         let objects = generations.iter().filter_map(|&it| manifest.object(it)).collect();
         let (patch, generation_len) = (manifest.id(), manifest.layout().stride());
-        Self { patch, payload, generations, generation_len, objects }
+        Self { patch, payload, generations, generation_len, objects, held_max: None }
     }
 
     /// What an earlier run began, if that covers the plan. It is then resumed, though the plan
@@ -163,7 +170,8 @@ impl Download {
         }
         self.surplus(disk)?.iter().try_for_each(|path| disk.remove_own(path))?;
         disk.make_own_folder(&disk.own(FOLDER))?;
-        disk.keep(NOTE, self)
+        // The next run must not fetch again what this one has applied and deleted.
+        if self.held_max.is_some() { disk.forget(NOTE) } else { disk.keep(NOTE, self) }
     }
 
     fn surplus(&self, disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {

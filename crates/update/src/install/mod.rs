@@ -25,6 +25,7 @@ mod download;
 mod finding;
 mod flushes;
 mod found;
+mod freeing;
 mod in_place;
 mod kept_manifest;
 mod known;
@@ -100,6 +101,8 @@ pub(crate) struct Job<'a> {
     /// Read when the release is admitted.
     pin: Option<PeerId>,
     disk_max: u64,
+    /// Whether the download is applied as it comes, and not only kept for later.
+    applies: bool,
     /// What gave the manifest.
     fetched_from: Option<WebPlace>,
     /// Where the segments start that have not made what they should.
@@ -146,6 +149,7 @@ impl<'a> Job<'a> {
             record,
             pin: None,
             disk_max: u64::MAX,
+            applies: true,
             fetched_from: None,
             failed: BTreeSet::new(),
             guess: None,

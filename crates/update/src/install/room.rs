@@ -1,4 +1,4 @@
-//! Fits an update into the disk, by choosing which files to rewrite in place.
+//! Fits an update into the disk, by choosing which files to rewrite in place and how much of the download to hold.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -9,6 +9,7 @@ use patchswarm_runtime::files::FileContext;
 use super::Job;
 use super::download::Download;
 use super::found::FoundFile;
+use super::freeing::Readers;
 use super::plan::Plan;
 use super::reading;
 use super::schedule::Schedule;
@@ -91,6 +92,8 @@ impl Job<'_> {
             candidates.extract_if(.., is_barely_changed).map(|(entry, _)| &*entry.path).collect();
 
         let (held, mut least) = (self.generations_held()?, (u64::MAX, u64::MAX));
+        // The last resort, since what is deleted cannot be shared with other players.
+        let mut freeing = None;
         loop {
             let fitted = self.measure(survey, &in_place, &held)?;
             // The limit is on the download and the game's files. The disk must hold the notes too.
@@ -102,12 +105,17 @@ impl Job<'_> {
             if needed <= free {
                 return self.check_inodes(fitted.inodes).map(|()| fitted);
             }
-            least = least.min((fitted.disk_bytes, notes));
+            let (short, saving) = (needed - free, self.saving_by_freeing(&fitted)?);
+            least = least.min((fitted.disk_bytes - saving, notes));
+            if freeing.is_none() && short <= saving {
+                freeing = Some(self.freeing(fitted, short));
+            }
             if candidates.is_empty() {
-                return Err(self.too_little(least, room, allowed));
+                let fitted = freeing.ok_or_else(|| self.too_little(least, room, allowed))?;
+                return self.check_inodes(fitted.inodes).map(|()| fitted);
             }
             // At least doubling their number, since each try makes the whole plan again.
-            let (mut short, twice) = (needed - free, 2 * in_place.len());
+            let (mut short, twice) = (short, 2 * in_place.len());
             while (short > 0 || in_place.len() < twice)
                 && let Some((entry, file)) = candidates.pop()
             {
@@ -115,6 +123,23 @@ impl Job<'_> {
                 short = short.saturating_sub(entry.size().min(file.len));
             }
         }
+    }
+
+    /// The most that is saved by deleting objects as they are applied.
+    fn saving_by_freeing(&self, Fitted { plan, download, .. }: &Fitted) -> Result<u64, Error> {
+        let least = Readers::of(plan, self.release.manifest().layout()).least_bytes();
+        let Some(least) = least.filter(|_| self.applies) else { return Ok(0) };
+        Ok(download.size().saturating_sub(least.max(Download::bytes_held(self.disk)?)))
+    }
+
+    /// Makes a plan take so many bytes less in that way.
+    fn freeing(&self, fitted: Fitted, bytes: u64) -> Fitted {
+        let (manifest, plan) = (self.release.manifest(), &fitted.plan);
+        let generations = plan.generations.iter().copied().collect();
+        let mut download = Download::new(manifest, plan.payload, generations);
+        download.held_max =
+            Readers::of(plan, manifest.layout()).objects_in(fitted.download.size() - bytes);
+        Fitted { download, disk_bytes: fitted.disk_bytes - bytes, ..fitted }
     }
 
     /// What has been staged since may make another payload look cheaper than the one that is here.

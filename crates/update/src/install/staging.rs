@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use super::Job;
 use super::appliers::Appliers;
 use super::download::{Download, Supply};
+use super::freeing::Readers;
 use super::pace::{POLL, Phase};
 use super::plan::Plan;
 use super::state::{Held, State};
@@ -77,6 +78,7 @@ impl Job<'_> {
         let (mut meter, mut left) = (self.pace.start(phase, total), total);
         let (began, mut fetched, mut memory) = (Instant::now(), 0, MEMORY_MIN);
         let mut failed = BTreeSet::new();
+        let mut readers = Readers::of(plan, layout);
         thread::scope(|scope| {
             let mut appliers = Appliers::start(scope, disk, plan);
             while !is_saved || !ready.is_empty() || !appliers.are_idle() {
@@ -107,6 +109,10 @@ impl Job<'_> {
                 if let Some((step, false)) = ended {
                     failed.insert(step.body.as_ref().map(|body| body.bytes.start));
                 }
+                ended
+                    .iter()
+                    .flat_map(|(step, _)| readers.end(step))
+                    .for_each(|it| supply.applied(it));
                 let written = ended.map_or(0, |(step, _)| step.written_bytes());
                 left -= written;
                 meter.add(written)?;

@@ -38,7 +38,10 @@ impl ObjectDownload {
         let wanted = selected.as_ref().map_or_else(all, Selected::generations);
         let folder = Arc::new(ObjectFolder::read_only(root, Owner::Player, manifest, wanted)?);
         folder.allow_writes(&output)?;
-        folder.reserve(manifest.layout().size())?;
+        // Whoever limits the objects that are held has seen to the room.
+        if selected.as_ref().is_none_or(|it| it.selection().held_max.is_none()) {
+            folder.reserve(manifest.layout().size())?;
+        }
         folder.forget_cached(&output)?;
         let found = if folder.version()?.len == 0 { Found::Nothing } else { Found::Leftovers };
         selected.iter().for_each(|selected| selected.read_from(folder.clone()));
