@@ -30,9 +30,10 @@ const NOTED_PER_PATH: u64 = 16;
 /// For the updater's own notes and folders.
 const SPARE_INODES: u64 = 32;
 
-/// A file of this many pieces is not copied for the sake of changing a quarter of it or less, even
-/// if there is room. That is from 256 MiB up, by the game's size.
+/// A file of this many pieces or bytes is not copied for the sake of changing a quarter of it or
+/// less, even if there is room.
 const LARGE_FILE_PIECES: usize = 512;
+const LARGE_FILE_BYTES: u64 = 256 * MIB;
 
 /// A plan that fits, and what it takes.
 pub(super) struct Fitted {
@@ -86,7 +87,8 @@ impl Job<'_> {
         candidates.sort_by_key(|(entry, file)| entry.size().min(file.len));
         let is_barely_changed = |(entry, file): &mut (&Entry, &FoundFile)| {
             let pieces = entry.hashes().len();
-            pieces >= LARGE_FILE_PIECES && agreeing(entry, file) * 4 >= pieces * 3
+            (pieces >= LARGE_FILE_PIECES || entry.size() >= LARGE_FILE_BYTES)
+                && agreeing(entry, file) * 4 >= pieces * 3
         };
         let mut in_place: BTreeSet<&str> =
             candidates.extract_if(.., is_barely_changed).map(|(entry, _)| &*entry.path).collect();
