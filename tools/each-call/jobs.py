@@ -142,6 +142,30 @@ class Update(Get):
             yield "after the next run the record does not say that it is ready"
 
 
+class QuickUpdate(Update):
+    """The same, with the pak and the files that stay trusted by the record."""
+
+    options = Update.options + " --quick"
+
+
+class Install(Get):
+    """A first install that is applied on threads, is watched while it is placed, and has no room to keep its download."""
+
+    options = "--max-disk 7MiB"
+
+    def __init__(self, name):
+        self.launch = Launch(name, {"game": noise(2, 1 << 20), "data/pak": noise(3, 3 << 20)}, [], "--block-size 16KiB")
+
+    def is_torn(self, home):
+        found = look(home / "game") if (home / "game").exists() else {}
+        return not found.items() <= look(self.launch.build).items()
+
+    def judge(self, home, first):
+        if called_ready(home / "game") and not self.is_whole(home):
+            yield "the record says that it is ready, and it is not"
+        yield from super().judge(home, first)
+
+
 class Withdraw:
     """The fault is at the publisher, whose key and manifest are in the home."""
 
@@ -216,6 +240,8 @@ JOBS = {
     "seeder-file": lambda name: SeedersRepair(name, PAK),
     "seeder-folder": lambda name: SeedersRepair(name, FOLDER),
     "update": Update,
+    "quick-update": QuickUpdate,
+    "install": Install,
     "withdraw": Withdraw,
     "withdrawn-origin": WithdrawnOrigin,
 }
