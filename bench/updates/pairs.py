@@ -27,11 +27,11 @@ WHEELS = {
 }
 
 
-def unpack(work, package, version, packing, build):
+def unpack(work, package, version, packing, build, python="3.11"):
     folder = work / f"{package}-{version}"
     if not folder.exists():
         subprocess.run([sys.executable, "-m", "pip", "-q", "download", "--no-deps", "--only-binary", ":all:", "--platform",
-                        "win_amd64", "--python-version", "3.11", "-d", folder, f"{package}=={version}"], check=True)
+                        "win_amd64", "--python-version", python, "-d", folder, f"{package}=={version}"], check=True)
     (wheel,) = folder.glob("*.whl")
     build.mkdir(parents=True)
     if packing == "zip":
@@ -80,7 +80,7 @@ def measure(work, pair, with_rivals):
     delta, index, saved = first(events, "planned")["download_bytes"], manifest(out).stat().st_size, first(events, "saved")
     downloaded = first(events, "phase", phase="applying")["at"]
     size = sum(p.lstat().st_size for p in (pair / "new").rglob("*") if not p.is_dir())
-    megabytes = [size, (out / "public/release.payloads").stat().st_size - delta, delta, index, saved["swarm_bytes"]]
+    megabytes = [size, sum(p.stat().st_size for p in out.glob("public/objects/*/*")) - delta, delta, index, saved["swarm_bytes"]]
     cells = [f"{n / 1e6:.2f}" for n in megabytes + list(rivals(pair) if with_rivals else [])]
     print(f"| {pair.name} | {cpu:.0f} | {downloaded:.1f} | {saved['at'] - downloaded:.1f} | {peak:.0f} | {' | '.join(cells)} |", flush=True)
     shutil.rmtree(out)

@@ -62,7 +62,8 @@ fn update_options(mut request: Request, owner: &Owner) -> Result<update::Options
             Err(update::Error::Stopped) => return Err(stopped(&early)),
             loaded => loaded?,
         };
-    request.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
+    let name = Release::patch_name(&loaded.manifest);
+    request.mirrors.iter_mut().for_each(|url| *url = Release::patch_url(name, url));
     let defaults = update::Options::new(loaded.manifest, request.path.clone());
     let Request { linger, allow_older, replace, quick, disk_max, .. } = request;
     let peer = runtime::Options { found_at: loaded.found_at, ..request.over(defaults.peer) };

@@ -86,6 +86,7 @@ impl Cli {
             Command::Get(args) => Voice::of_player(&args.peer),
             Command::Update(args) => Voice::of_player(&args.peer),
             Command::Verify(args) | Command::Status(args) => Voice::with_json(args.json),
+            Command::Release(args) => Voice::with_json(args.json),
             Command::Installed(args) => Voice::with_json(args.json),
             _ => Voice::default(),
         };

@@ -11,22 +11,32 @@ use patchswarm_runtime::{
 use patchswarm_trust::{Statement, StatementError};
 use patchswarm_update::Release;
 
-/// A server is given a release's public folder, in which the patch is one file, or else that file.
+/// A server is given a release's public folder, or else the patch in it.
 pub(crate) fn find_payloads(options: &mut Options) {
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part
         && options.manifest.index().is_some()
-        && !path.ends_with(Release::PAYLOADS)
-        && !path.is_file()
+        && let inside = path.join(Release::patch_name(&options.manifest))
+        && (inside.exists() || !is_the_patch(path, &options.manifest))
     {
-        path.push(Release::PAYLOADS);
+        *path = inside;
     }
+}
+
+fn is_the_patch(path: &Path, manifest: &Manifest) -> bool {
+    has_a_patchs_name(path)
+        || path.is_file()
+        || manifest.objects().any(|it| path.join(it.path()).exists())
+}
+
+fn has_a_patchs_name(path: &Path) -> bool {
+    path.ends_with(Release::OBJECTS) || path.ends_with(Release::PAYLOADS)
 }
 
 /// What a seeder's state folder lies beside, so that its secret is never inside what is published:
 /// the file or folder by its own name, or the public folder that holds these payloads.
 pub(crate) fn served(path: &Path) -> Result<PathBuf, Error> {
     // A seeder that has had its identity beside the payloads keeps it, since its ticket names it.
-    let is_public = path.ends_with(Release::PAYLOADS)
+    let is_public = has_a_patchs_name(path)
         && (path.with_file_name(Release::MANIFEST).exists()
             || !files::with_suffix(path, ".seed-state").exists());
     let path = if is_public { path.with_file_name(".") } else { path.into() };
@@ -38,8 +48,11 @@ pub(crate) fn served(path: &Path) -> Result<PathBuf, Error> {
 
 /// For a release, a mirror may be given as the URL of the public folder.
 pub(crate) fn mirror_urls(manifest: &Manifest, urls: &[String]) -> Vec<String> {
-    let in_full =
-        |url: &String| manifest.index().map_or(url.clone(), |_| Release::payloads_url(url));
+    let in_full = |url: &String| {
+        manifest
+            .index()
+            .map_or(url.clone(), |_| Release::patch_url(Release::patch_name(manifest), url))
+    };
     urls.iter().map(in_full).collect()
 }
 
@@ -128,7 +141,7 @@ fn withdrawal_notes(options: &Options) -> Vec<PathBuf> {
         return Vec::new();
     };
     let name = format!("{:.16}.withdrawn", options.manifest.id());
-    let is_release = path.ends_with(Release::PAYLOADS);
+    let is_release = options.manifest.index().is_some() && has_a_patchs_name(path);
     let served = if is_release { path.with_file_name(".") } else { path.clone() };
     let Ok(served) = served.canonicalize() else { return Vec::new() };
     [served.with_file_name(&name)]
@@ -174,7 +187,7 @@ fn beside(first: &Options, public: &Path) -> Result<Options, Error> {
     options.also_at.clear();
     (options.location, options.found_at) = (Some(location), found_at);
     if let Part::Origin { path, .. } | Part::Seeder { path, .. } = &mut options.part {
-        *path = public.join(Release::PAYLOADS);
+        *path = public.join(Release::patch_name(&options.manifest));
     }
     if let Part::Seeder { .. } = options.part {
         patchswarm_runtime::share_identity(&first.state, &options.state, &first.manifest)?;

@@ -65,7 +65,7 @@ pub(crate) struct Launch {
     pub(crate) terms: Terms,
     pub(crate) publisher: Identity,
     secrets: Vec<(PathBuf, String)>,
-    manifest_path: PathBuf,
+    pub(crate) manifest_path: PathBuf,
     _out: Out,
 }
 

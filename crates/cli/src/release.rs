@@ -1,22 +1,22 @@
 //! `patchswarm release`.
 
-use std::collections::BTreeMap;
+mod bases;
+mod summary;
+
+use std::fs;
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
-use patchswarm_runtime::files::{self, FileContext, Place};
-use patchswarm_update::format::{Index, Kind};
+use patchswarm_runtime::files::{self, FileContext};
 use patchswarm_update::{Recipe, Release};
 
 use crate::failure::Failure;
 use crate::publish::{Launch, LaunchArgs};
-use crate::screen::{answer, bar_style};
-
-/// How many of the files that a release drops are named.
-const DROPS_SHOWN: usize = 20;
+use crate::screen::bar_style;
+use summary::Summary;
 
 #[derive(Debug, Args)]
 pub(crate) struct ReleaseArgs {
@@ -25,6 +25,9 @@ pub(crate) struct ReleaseArgs {
     /// The folder of an older version, from which to make a delta; may be repeated
     #[arg(long, value_name = "OLD_BUILD")]
     from: Vec<PathBuf>,
+    /// The public folder of the last release; only what that lacks is written, with a delta from it
+    #[arg(long, value_name = "PUBLIC")]
+    base: Option<PathBuf>,
     #[command(flatten)]
     launch: LaunchArgs,
     /// What players are told that this version is called [default: the name of BUILD]
@@ -50,6 +53,9 @@ pub(crate) struct ReleaseArgs {
     #[arg(long, value_name = "N", default_value_t = Recipe::LEVEL)]
     #[arg(value_parser = clap::value_parser!(i32).range(1..=22))]
     level: i32,
+    /// Print one line of JSON, for a script
+    #[arg(long)]
+    pub(crate) json: bool,
 }
 
 pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
@@ -58,14 +64,23 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     let builds: Vec<_> = args.from.iter().chain([&args.build]).map(PathBuf::as_path).collect();
     let mut launch = Launch::prepare(&args.launch, public.join(Release::MANIFEST), &builds)?;
     // A server or a mirror may still be reading an earlier release's.
-    let payloads = public.join(Release::PAYLOADS);
-    if files::if_present(payloads.symlink_metadata()).to("read", &payloads)?.is_some() {
-        return Err(Failure::WouldOverwrite(payloads));
+    let objects = public.join(Release::OBJECTS);
+    if files::if_present(objects.symlink_metadata()).to("read", &objects)?.is_some() {
+        return Err(Failure::WouldOverwrite(objects));
     }
-    launch.terms.mirrors.iter_mut().for_each(|url| *url = Release::payloads_url(url));
+    launch
+        .terms
+        .mirrors
+        .iter_mut()
+        .for_each(|url| *url = Release::patch_url(Release::OBJECTS, url));
     let defaults = Recipe::new(args.build.clone());
     let recipe = Recipe {
         from: args.from.clone(),
+        base: args
+            .base
+            .as_ref()
+            .map(|it| bases::read(it, args.launch.earlier_out()))
+            .transpose()?,
         earlier: args.launch.earlier_out().and_then(release_in),
         exclude: args.exclude.clone(),
         executable: args.executable.clone(),
@@ -80,36 +95,29 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
 
     files::create_folder(&public)?;
     // Under another name, so that a run that fails leaves nothing in the way of the next.
-    let draft = Place::from(files::with_suffix(&payloads, ".new"));
-    files::if_present(draft.remove_file()).to("delete", &draft)?;
+    let draft = files::with_suffix(&objects, ".new");
+    files::if_present(fs::remove_dir_all(&draft)).to("delete", &draft)?;
     let make = || {
         let bar = Bar::new();
         let watcher = |task: &str, done, total| bar.show(task, done, total);
         let release = recipe.make(&draft, launch.terms.clone(), &launch.publisher, &watcher)?;
-        draft.move_to(&payloads.as_path().into()).to("rename", &draft)?;
+        files::patiently(|| fs::rename(&draft, &objects)).to("rename", &draft)?;
         Ok::<_, Failure>(release)
     };
     let release = make().inspect_err(|_| {
-        draft.remove_file().ok();
-        std::fs::remove_dir(&public).ok();
+        fs::remove_dir_all(&draft).ok();
+        fs::remove_dir(&public).ok();
     })?;
     crate::statement_files::write_current(&public, release.manifest(), &launch.publisher)?;
+    bases::note(&args.launch.out, recipe.base.as_ref())?;
     launch.write(release.manifest())?;
 
-    let (index, id) = (release.index(), release.manifest().id());
-    answer(format_args!(
-        "release    {id} ({}, {})",
-        index.version,
-        HumanBytes(index.build.size())
-    ))?;
-    for (place, payload) in index.payloads.iter().enumerate() {
-        match (place, HumanBytes(payload.size())) {
-            (0, size) => answer(format_args!("whole      {size}"))?,
-            (_, size) => answer(format_args!("delta      {size} from {}", payload.name))?,
-        }
+    let summary = Summary::of(&release, &recipe, &launch);
+    if args.json {
+        summary.print_json()
+    } else {
+        summary.print().and_then(|()| launch.print_files())
     }
-    print_drops(index, recipe.predecessor())?;
-    launch.print_files()
 }
 
 /// The release that was written to `out`. A damaged one only takes away some checks.
@@ -117,25 +125,6 @@ fn release_in(out: &Path) -> Option<Release> {
     let path = Some(out.join("public").join(Release::MANIFEST)).filter(|path| path.exists())?;
     let release = files::read_manifest(&path).map_err(Into::into).and_then(Release::new);
     release.inspect_err(|error| tracing::warn!("not compared with the last release: {error}")).ok()
-}
-
-/// The files that players of the last release and of the old builds will lose, largest first.
-fn print_drops(index: &Index, last: Option<&Index>) -> Result<(), Failure> {
-    let builds = index.payloads.iter().map(|it| &it.from).chain(last.map(|it| &it.build));
-    let is_file = |kind: &Kind| *kind != Kind::Folder;
-    let stays = |path| index.build.find(path).is_some_and(|it| is_file(&it.kind));
-    let lost =
-        builds.flat_map(|it| it.entries()).filter(|it| is_file(&it.kind) && !stays(&it.path));
-    let mut lost = Vec::from_iter(BTreeMap::from_iter(lost.map(|it| (&it.path, it.size()))));
-    lost.sort_by_key(|&(_, size)| std::cmp::Reverse(size));
-    let (named, rest) = lost.split_at(lost.len().min(DROPS_SHOWN));
-    for (path, size) in named {
-        answer(format_args!("drops      {path} ({})", HumanBytes(*size)))?;
-    }
-    match (rest.len(), HumanBytes(rest.iter().map(|(_, size)| size).sum())) {
-        (0, _) => Ok(()),
-        (count, size) => answer(format_args!("drops      and {count} more ({size})")),
-    }
 }
 
 /// A progress bar or, without a terminal, a line for each tenth of a task.

@@ -8,13 +8,15 @@ use patchswarm_runtime::{Error, read_with_servers, servers_location, statement_l
 use patchswarm_trust::{Change, Identity, Manifest, Statement};
 use patchswarm_update::Release;
 
-/// Says that a new release is current: beside its manifest, and beside its payloads for the mirrors.
+/// Says that a new release is current: beside its manifest, and beside its objects for the mirrors.
 pub(crate) fn write_current(
     public: &Path,
     release: &Manifest,
     publisher: &Identity,
 ) -> Result<(), Error> {
-    in_public(public).iter().try_for_each(|path| write_statements(path, release, publisher))
+    in_public(public, release)
+        .iter()
+        .try_for_each(|path| write_statements(path, release, publisher))
 }
 
 /// A withdrawal lies alone at `path`, which every launcher can read. It waits only so long for its
@@ -50,7 +52,8 @@ pub(crate) fn saying_yes(
     path: &Path,
 ) -> Vec<PathBuf> {
     let folders = manifest.canonicalize().map(|it| it.with_file_name("")).into_iter();
-    let files = folders.chain([key.with_file_name("public")]).flat_map(|it| in_public(&it));
+    let files =
+        folders.chain([key.with_file_name("public")]).flat_map(|it| in_public(&it, release));
     let mut files = Vec::from_iter(files.filter_map(|it| it.canonicalize().ok()));
     files.sort();
     files.dedup();
@@ -79,8 +82,9 @@ pub(crate) fn statements_in(keys: &Path, manifest: &Manifest) -> Vec<PathBuf> {
     names.into_iter().chain(release).map(|name| statement_location(&keys.join(name))).collect()
 }
 
-fn in_public(public: &Path) -> [PathBuf; 2] {
-    [Release::PAYLOADS, Release::MANIFEST].map(|name| statement_location(&public.join(name)))
+fn in_public(public: &Path, release: &Manifest) -> [PathBuf; 2] {
+    [Release::patch_name(release), Release::MANIFEST]
+        .map(|name| statement_location(&public.join(name)))
 }
 
 fn current_at(path: &Path, manifest: &Manifest, publisher: &Identity) -> Result<Statement, Error> {

@@ -302,7 +302,7 @@ impl StatementArgs {
         urls.iter_mut().for_each(|url| *url = without_password(url));
         add_missing(&mut urls, &Vec::from_iter(earlier.mirrors().map(String::from)));
         // A mirror is usually a copy of the whole public folder, from which players get the manifest too.
-        let manifests = urls.iter().filter_map(|it| it.strip_suffix(Release::PAYLOADS));
+        let manifests = urls.iter().filter_map(|it| it.strip_suffix(Release::patch_name(new)));
         let manifests = Vec::from_iter(manifests.map(|it| format!("{it}{}", Release::MANIFEST)));
         add_missing(&mut urls, &manifests);
         urls

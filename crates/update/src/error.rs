@@ -28,6 +28,10 @@ pub enum Error {
          update` can fetch into an empty one"
     )]
     FromARelease(PathBuf),
+    #[error(
+        "this release cannot share its base's objects, since {0}; leave out --base this once, and give the old build to --from"
+    )]
+    UnfitBase(&'static str),
     #[error("{pattern:?} is not a pattern: {reason}")]
     Pattern { pattern: String, reason: String },
     #[error("{0} changed while it was being read; make the release again once the build is done")]
@@ -171,7 +175,10 @@ impl Error {
             | Self::ReadOnly(_)
             | Self::Unreadable(_)
             | Self::NoteUnreadable(_) => Code::System,
-            Self::Mistakes(_) | Self::FromARelease(_) | Self::Pattern { .. } => Code::Usage,
+            Self::Mistakes(_)
+            | Self::FromARelease(_)
+            | Self::UnfitBase(_)
+            | Self::Pattern { .. } => Code::Usage,
             Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
             Self::NotARelease
             | Self::Format(_)

@@ -58,7 +58,7 @@ pub use install::{Condition, Fault, Installed, Phase, Problem, Report, installed
 pub use location::{
     load_manifest, load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
-pub use make::{Recipe, Watcher, name_of};
+pub use make::{Base, Recipe, Watcher, name_of};
 pub use mistake::Mistake;
 pub use release::Release;
 pub use status::{Named, Status, status};

@@ -1,5 +1,6 @@
 //! A manifest together with its index.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use patchswarm_trust::Manifest;
@@ -34,13 +35,27 @@ impl Release {
         if manifest.layout().has_objects() { Self::OBJECTS } else { Self::PAYLOADS }
     }
 
-    /// The URL of the payloads on a mirror, which may be given as that of the public folder. One
-    /// that cannot be parsed is left as it is, for whoever uses it to refuse.
-    pub fn payloads_url(mirror: &str) -> String {
+    /// The URL on a mirror of the patch of this [name](Self::patch_name), which may be given as that of
+    /// the public folder. One that cannot be parsed is left as it is, for whoever uses it to refuse.
+    pub fn patch_url(name: &str, mirror: &str) -> String {
         match patchswarm_trust::WebUrl::parse(mirror) {
-            Ok(url) if url.file_name() != Self::PAYLOADS => url.inside(Self::PAYLOADS).to_string(),
-            _ => mirror.into(),
+            Ok(url) if url.file_name() == name => mirror.into(),
+            Ok(url) if url.file_name() == Self::PAYLOADS => {
+                mirror.replacen(Self::PAYLOADS, name, 1)
+            }
+            Ok(url) => url.inside(name).to_string(),
+            Err(_) => mirror.into(),
         }
+    }
+
+    /// The bytes that the swarm carries for the payload at this place, and for the deltas that lead on
+    /// from it to the new build.
+    pub fn chain_size(&self, place: usize) -> u64 {
+        let (payloads, layout) = (&self.index.payloads, self.manifest.layout());
+        let chain =
+            std::iter::successors(payloads.get(place), |it| (it.to > 0).then(|| &payloads[it.to]));
+        let generations = chain.flat_map(|it| &it.segments).flat_map(|it| it.generations(layout));
+        BTreeSet::from_iter(generations).into_iter().map(|it| layout.file_len(it) as u64).sum()
     }
 
     /// What the swarm knows of it.

@@ -48,7 +48,10 @@ pub fn summarise_folder(
 /// A release cannot be computed from the seed alone, so its file is checked against the manifest.
 fn read_payloads(folder: &RunFolder, manifest: &Manifest) -> Result<Vec<u8>, CheckError> {
     let (bytes, reason) = (fs::read(folder.patch())?, "it is not the manifest's patch".into());
-    let is_right = Digest::of(&bytes) == manifest.file_hash();
+    let is_right = (0..).zip(manifest.objects()).all(|(generation, object)| {
+        let start = manifest.layout().offset(generation) as usize;
+        bytes.get(start..start + object.len as usize).map(Digest::of) == Some(object.hash)
+    });
     is_right.then_some(bytes).ok_or(CheckError::Manifest { path: folder.patch(), reason })
 }
 

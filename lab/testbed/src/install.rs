@@ -1,7 +1,7 @@
 //! The launch of an update: the release, each player's old version, and looking at an install.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use patchswarm_trust::{Manifest, Terms};
 #[derive(Clone)]
 pub(crate) struct Versions(Arc<[Hashes]>);
 
-/// Writes every version, and has `program` make the release. Its payloads are the run's patch.
+/// Writes every version, and has `program` make the release. Its objects, each at its offset, are the run's patch.
 /// `keys` are the secrets that `terms` names, under the names that `release` gives their files.
 pub(crate) fn release(
     (plan, folder): (&Plan, &RunFolder),
@@ -39,8 +39,14 @@ pub(crate) fn release(
     command.arg(format!("--max-skew={}us", plan.max_skew_us));
     let output = command.arg("--keys").arg(key_folder).arg("--out").arg(&out).output()?;
     ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    fs::hard_link(public_folder(folder).join("release.payloads"), folder.patch())?;
-    Ok(Manifest::from_bytes(&fs::read(public_folder(folder).join("release.manifest"))?)?)
+    let manifest =
+        Manifest::from_bytes(&fs::read(public_folder(folder).join("release.manifest"))?)?;
+    let mut patch = File::create(folder.patch())?;
+    for (generation, object) in (0..).zip(manifest.objects()) {
+        patch.seek(SeekFrom::Start(manifest.layout().offset(generation)))?;
+        patch.write_all(&fs::read(public_folder(folder).join("objects").join(object.path()))?)?;
+    }
+    Ok(manifest)
 }
 
 /// What origins and seeders serve.
@@ -64,6 +70,15 @@ pub(crate) fn furnish(folder: &RunFolder, peer: &Peer) -> io::Result<()> {
         link_files(&build_folder(folder, changed_percent), &install)?;
     }
     fs::write(install.join(SAVE.0), SAVE.1)
+}
+
+/// Gives `to` all of the release's objects.
+pub(crate) fn link_objects(folder: &RunFolder, to: &Path) -> io::Result<()> {
+    for inner in fs::read_dir(public_folder(folder).join("objects"))?.flatten() {
+        fs::create_dir_all(to.join(inner.file_name()))?;
+        link_files(&inner.path(), &to.join(inner.file_name()))?;
+    }
+    Ok(())
 }
 
 /// Links each of a folder's files into another, or copies it there if that is on another disk.

@@ -172,7 +172,10 @@ impl<'a> Stage<'a> {
             fs::copy(self.folder.patch(), self.source(peer))?;
         } else if planned.role == Role::Seeder && !planned.honest() {
             // Attackers run as players, so one that seeds starts with its download done.
-            fs::copy(self.folder.patch(), self.folder.output(planned))?;
+            match self.plan.is_update() {
+                true => install::link_objects(&self.folder, &self.folder.output(planned))?,
+                false => _ = fs::copy(self.folder.patch(), self.folder.output(planned))?,
+            }
         } else if self.plan.is_update() && planned.role == Role::Player && planned.honest() {
             install::furnish(&self.folder, planned)?;
         }

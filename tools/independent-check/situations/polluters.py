@@ -4,11 +4,16 @@ import json
 import time
 from pathlib import Path
 
+from histories.judge.maths import Manifest
+
 from .bench import MIB, Launch, Run, address, expect, must, noise, situation
 
 
 def polluter(launch, name, attack, options=""):
-    key, patch = must(f"identity --state {name}"), f"{launch.public}/release.payloads" if launch.is_release else launch.public
+    key, patch = must(f"identity --state {name}"), launch.public
+    if launch.is_release:
+        patch = Path(f"{name}.patch")
+        patch.write_bytes(Manifest(Path(launch.manifest).read_bytes()).joined(Path(launch.public)))
     Path(f"{name}.ticket").write_text(must(f"ticket {launch.manifest} {key} --key {launch.keys}/admission.key"))
     line = f"attacker {launch.manifest} --output {name}.out --state {name} --ticket {name}.ticket --linger 1h --attack {attack} --seed 1"
     line += f" --from-us {int(1e6 * time.monotonic())} --patch {patch} --coven {name}.coven {options}"

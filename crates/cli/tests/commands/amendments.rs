@@ -65,7 +65,7 @@ fn a_releases_mirror_is_named_by_its_public_folder() {
     let mut origin = updates::origin(&launch, "");
     let mirrors = "--remove-mirror http://localhost:1/old --add-mirror http://localhost:1/new";
     launch.succeed(&format!("amend {MANIFEST} --publisher-key pub2/publisher.key {mirrors}"));
-    let expected = serde_json::json!(["http://localhost:1/new/release.payloads"]);
+    let expected = serde_json::json!(["http://localhost:1/new/objects"]);
     assert_eq!(origin.expect("amended")["mirrors"], expected);
 }
 

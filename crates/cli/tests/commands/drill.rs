@@ -118,7 +118,7 @@ fn nobody_installs_the_withdrawn_release_and_everybody_finishes_the_other() {
 
     drill.launch.succeed(&drill.as_publisher("withdraw", "pub1", "--reason crashes"));
     let withdrawal = drill.launch.read("pub1/public/release.manifest.statement");
-    drill.launch.write("pub1/public/release.payloads.statement", withdrawal);
+    drill.launch.write("pub1/public/objects.statement", withdrawal);
     drill.is_withdrawn = true;
     drill.end_step(moved);
 

@@ -72,6 +72,17 @@ impl Launch {
         fs::write(self.path(name), bytes).unwrap();
     }
 
+    /// Copies a file, or a folder over whatever another holds.
+    pub(crate) fn copy(&self, from: &str, to: &str) {
+        let Ok(children) = fs::read_dir(self.path(from)) else {
+            return self.write(to, self.read(from));
+        };
+        fs::create_dir_all(self.path(to)).unwrap();
+        for name in children.map(|it| it.unwrap().file_name().into_string().unwrap()) {
+            self.copy(&format!("{from}/{name}"), &format!("{to}/{name}"));
+        }
+    }
+
     pub(crate) fn has(&self, name: &str) -> bool {
         self.path(name).exists()
     }

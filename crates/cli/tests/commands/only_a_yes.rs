@@ -20,8 +20,8 @@ const CURRENT: &str = "pub2/public/release.manifest.statement";
 pub(crate) fn origin_apart(launch: &Launch, index: u8, port: u16) -> Process {
     let folder = format!("server-{index}/public");
     fs::create_dir_all(launch.path(&folder)).unwrap();
-    for name in ["release.manifest", "release.payloads"] {
-        launch.write(&format!("{folder}/{name}"), launch.read(&format!("pub2/public/{name}")));
+    for name in ["release.manifest", "objects"] {
+        launch.copy(&format!("pub2/public/{name}"), &format!("{folder}/{name}"));
     }
     let line = format!("origin {folder}/release.manifest {folder} --key pub2/origin-{index}.key");
     let options =
@@ -317,7 +317,7 @@ fn a_mirror_that_was_removed_with_another_copy_of_the_key_says_no_yes() {
     let origin = downloaded(&launch);
     launch.succeed(&format!("amend {AS_PUBLISHER} --remove-mirror {url}"));
     fs::create_dir(launch.path("cdn")).unwrap();
-    launch.write("cdn/release.payloads.statement", launch.read(CURRENT));
+    launch.write("cdn/objects.statement", launch.read(CURRENT));
     updates::withdraw_elsewhere(&launch, "");
     drop(origin);
     assert_eq!(waits(update(&launch, "--ask-for 1s")), "no_answer");
@@ -352,7 +352,7 @@ fn withdraw_names_the_mirrors_though_it_has_no_file_for_them() {
     let _origin = origin_apart(&launch, 0, launch.port);
     fs::create_dir_all(launch.path(&format!("{CURRENT}.new/in-the-way"))).unwrap();
     let said = launch.succeed(&format!("withdraw {AS_PUBLISHER}"));
-    assert!(said.contains("still yes  http://localhost:1/a/release.payloads.statement"), "{said}");
+    assert!(said.contains("still yes  http://localhost:1/a/objects.statement"), "{said}");
 }
 
 #[test]

@@ -21,13 +21,11 @@ fn released() -> Launch {
 #[test]
 fn the_payloads_of_an_earlier_release_are_not_overwritten() {
     let launch = released();
-    fs::create_dir_all(launch.path("two/public")).unwrap();
-    let payloads = ["one", "two"].map(|it| format!("{it}/public/release.payloads"));
-    fs::hard_link(launch.path(&payloads[0]), launch.path(&payloads[1])).unwrap();
-    let before = launch.read(&payloads[0]);
+    launch.copy("one/public/objects", "two/public/objects");
     launch.write("build/game", "another game");
-    launch.fail(&format!("{RELEASE} --out two"), 5, "release.payloads");
-    assert!(launch.read(&payloads[0]) == before);
+    launch.fail(&format!("{RELEASE} --out two"), 5, "objects");
+    let objects = |out: &str| crate::folders::tree(&launch.path(out).join("public/objects"));
+    assert!(objects("one") == objects("two"));
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn a_seeder_keeps_its_key_out_of_the_public_folder() {
     let launch = with_a_build();
     launch.succeed("release build --origin 127.0.0.1:1 --out new --open");
     let public = tree(&launch.path("new/public"));
-    for path in [".", "release.payloads", "../public/release.payloads"] {
+    for path in [".", "objects", "../public/objects"] {
         let line = format!("seed release.manifest {path} --json --listen 127.0.0.1:0");
         let mut command = launch.command(&line);
         command.current_dir(launch.path("new/public"));
@@ -56,7 +56,7 @@ fn it_does_so_though_the_manifest_lies_elsewhere() {
     launch.succeed("release build --origin 127.0.0.1:1 --out new --open");
     std::fs::rename(launch.path("new/public/release.manifest"), launch.path("manifest")).unwrap();
     let public = tree(&launch.path("new/public"));
-    launch.start("seed manifest new/public/release.payloads").expect("started");
+    launch.start("seed manifest new/public/objects").expect("started");
     assert!(tree(&launch.path("new/public")) == public);
 }
 

@@ -42,11 +42,12 @@ fn convict_somebody_in(launch: &Launch, release: &str) {
     let (manifest, cheat) =
         (files::read_manifest(&manifest).unwrap(), Identity::from_bytes(&[9; 32]));
     let layout = manifest.layout();
-    let payload = vec![0; layout.block_len()].into();
+    let payload = vec![0; layout.block_len_of(0)].into();
     let (block, header) = Block::sign(&manifest, &cheat, 0, Coefficients::unit(0), payload);
     let admission = files::read_key(&launch.path("pub2/admission.key")).unwrap();
     let header = header.with_ticket(Arc::new(Ticket::issue(&manifest, &cheat.id(), &admission)));
-    let truth = launch.read(&format!("{release}/public/release.payloads"));
+    let truth =
+        launch.read(&format!("{release}/public/objects/{}", manifest.object(0).unwrap().path()));
     let conviction = Proof::build(&manifest, &header, &block.payload, &truth[..layout.file_len(0)]);
     fs::create_dir_all(launch.path("pub2/origin-0.key.state/evidence")).unwrap();
     let name =
@@ -143,7 +144,7 @@ fn a_withdrawn_release_stays_so_when_its_public_folder_is_moved() {
 fn a_withdrawn_release_needs_no_payloads_to_tell_latecomers() {
     let launch = two_releases();
     withdraw(&launch, "pub1", &mut origin(&launch, launch.port, &["pub2", "pub1"]));
-    fs::remove_file(launch.path("pub1/public/release.payloads")).unwrap();
+    fs::remove_dir_all(launch.path("pub1/public/objects")).unwrap();
     let _origin = origin(&launch, launch.port, &["pub2", "pub1"]);
     update(&launch, "pub1").expect_failure(11, "crashes");
     update(&launch, "pub2").expect_success();
@@ -166,12 +167,12 @@ fn with_all_releases_withdrawn_an_origin_stays_on_the_port_to_which_it_was_moved
 #[test]
 fn the_port_stays_open_for_a_release_that_starts_after_another_has_ended() {
     let launch = two_releases();
-    let path = |release: &str, name: &str| launch.path(&format!("{release}/public/release.{name}"));
-    let manifest = |release| files::read_manifest(&path(release, "manifest")).unwrap();
+    let path = |release: &str, name: &str| launch.path(&format!("{release}/public/{name}"));
+    let manifest = |release| files::read_manifest(&path(release, "release.manifest")).unwrap();
     let host = Host::new(vec![manifest("pub1"), manifest("pub2")]).unwrap();
     let start = |release| {
         let key = Box::new(files::read_key(&launch.path("pub2/origin-0.key")).unwrap());
-        let part = Part::Origin { key, path: path(release, "payloads"), repair: false };
+        let part = Part::Origin { key, path: path(release, "objects"), repair: false };
         let options =
             Options::new(manifest(release), part, launch.path(&format!("{release}.state")));
         let (host, listen) = (Some(host.clone()), Some(([127, 0, 0, 1], launch.port).into()));
@@ -189,7 +190,7 @@ fn the_port_stays_open_for_a_release_that_starts_after_another_has_ended() {
 #[test]
 fn a_release_is_served_from_files_with_the_names_that_the_units_give() {
     let launch = two_releases();
-    fs::rename(launch.path("pub2/public/release.payloads"), launch.path("patch.bin")).unwrap();
+    fs::rename(launch.path("pub2/public/objects"), launch.path("patch.bin")).unwrap();
     launch.start("seed pub2/public/release.manifest patch.bin").expect("started");
 }
 
@@ -205,13 +206,11 @@ fn the_seeders_unit_leaves_an_origin_the_ports_for_its_dashboards() {
 fn a_withdrawal_that_a_seeder_of_version_one_kept_still_stands() {
     let launch = two_releases();
     let seed = |options| {
-        launch.start(&format!(
-            "seed pub1/public/release.manifest pub1/public/release.payloads {options}"
-        ))
+        launch.start(&format!("seed pub1/public/release.manifest pub1/public/objects {options}"))
     };
     let mut origin = origin(&launch, launch.port, &["pub1"]);
     withdraw(&launch, "pub1", &mut origin);
-    seed("--state pub1/public/release.payloads.seed-state").expect("withdrawn");
+    seed("--state pub1/public/objects.seed-state").expect("withdrawn");
     drop(origin);
     // That version left no notes.
     for folder in ["pub1", "pub1/public"] {
@@ -245,9 +244,11 @@ fn assert_health_warns_of_an_end(launch: &Launch) {
     let mut sites = [(); 2].map(|()| origin.expect("http")).into_iter();
     let site = sites.find(|it| it.to_string().contains(&format!("{first:.16}"))).unwrap();
     let site = Site::at(site["url"].as_str().unwrap());
-    let payloads = "pub2/public/release.payloads";
-    let edited = Vec::from_iter(launch.read(payloads).iter().map(|byte| !byte));
-    File::options().write(true).open(launch.path(payloads)).unwrap().write_all(&edited).unwrap();
+    for object in files::read_manifest(&launch.path(crate::updates::MANIFEST)).unwrap().objects() {
+        let name = format!("pub2/public/objects/{}", object.path());
+        let edited = Vec::from_iter(launch.read(&name).iter().map(|byte| !byte));
+        File::options().write(true).open(launch.path(&name)).unwrap().write_all(&edited).unwrap();
+    }
     let _player = update(launch, "pub2");
     site.wait_until(|site| {
         String::from_utf8_lossy(&site.request("GET", "/health").1).contains("release_ended")
@@ -259,11 +260,11 @@ fn a_withdrawal_that_a_seeder_of_version_one_kept_for_another_release_still_stan
     let launch = two_releases();
     let manifest = "pub1/public/release.manifest";
     let id = files::read_manifest(&launch.path(manifest)).unwrap().id();
-    let state = format!("pub2/public/release.payloads.seed-state/also/{id:.16}");
+    let state = format!("pub2/public/objects.seed-state/also/{id:.16}");
     fs::create_dir_all(launch.path(&state)).unwrap();
     let file = withdrawal_of(&launch, manifest, "pub2/publisher.key");
     launch.write(&format!("{state}/{id}.statement"), file);
-    let line = "seed pub2/public/release.manifest pub2/public/release.payloads --also pub1/public";
+    let line = "seed pub2/public/release.manifest pub2/public/objects --also pub1/public";
     launch.start(line).expect("withdrawn");
 }
 
@@ -323,7 +324,7 @@ fn a_bad_sector_under_a_statement_or_a_hint_stops_no_start_and_undoes_no_withdra
         launch.write(&format!("state/{id}.{kind}"), Statement::to_file(&both));
     }
     launch.write("manifest", manifest.to_bytes());
-    launch.write("payloads", launch.read("pub1/public/release.payloads"));
+    launch.copy("pub1/public/objects", "payloads");
     let mut command =
         launch.command("seed manifest payloads --state state --json --listen 127.0.0.1:0");
     launch.preload(&mut command, &BAD_SECTOR.replace("NAME", ".statement-spare"));
@@ -338,7 +339,7 @@ fn a_withdrawal_counts_in_a_folder_whose_release_is_also_the_first() {
         let launch = two_releases();
         let manifest = "pub1/public/release.manifest";
         launch.write("first", launch.read(manifest));
-        launch.write("payloads", launch.read("pub1/public/release.payloads"));
+        launch.copy("pub1/public/objects", "payloads");
         let withdraw = || {
             let withdrawal = withdrawal_of(&launch, manifest, "pub2/publisher.key");
             launch.write(&format!("{manifest}.statement"), withdrawal);

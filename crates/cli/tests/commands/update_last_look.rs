@@ -186,7 +186,7 @@ fn a_damaged_file_on_a_mirror_stops_no_update_that_an_origin_says_yes_to() {
 
 fn damaged_mirror() -> String {
     scripted(|path, caller| match path {
-        "/release.payloads.statement" => reply(caller, 200, b""),
+        "/objects.statement" => reply(caller, 200, b""),
         _ => reply(caller, 404, b""),
     })
 }
@@ -199,7 +199,7 @@ fn a_withdrawal_that_is_cut_short_stops_an_update_that_had_its_download_before()
     let launch = released("--open");
     let file = launch.path("upload");
     let url = scripted(move |path, caller| match fs::read(&file) {
-        Ok(upload) if path == "/release.payloads.statement" => reply(caller, 200, &upload),
+        Ok(upload) if path == "/objects.statement" => reply(caller, 200, &upload),
         _ => reply(caller, 404, b""),
     });
     let origin = updates::origin(&launch, "--no-http");

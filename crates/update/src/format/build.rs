@@ -53,7 +53,7 @@ pub enum Kind {
     },
 }
 
-/// Part of a file.
+/// A piece or a chunk, in its place in a build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Piece {
     /// Of its bytes.
@@ -143,7 +143,7 @@ impl Build {
         None
     }
 
-    /// Every file's pieces, in order. A segment reads an old build as these, end to end.
+    /// Every file's pieces, in order.
     pub fn pieces(&self) -> impl Iterator<Item = Piece> {
         (0..self.entries.len()).flat_map(|entry| self.pieces_of(entry))
     }

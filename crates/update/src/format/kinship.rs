@@ -76,7 +76,7 @@ impl Index {
     /// The old files of which a delta reads at least half. They were moved, or packed anew.
     fn read_by_deltas(&self) -> Vec<&Entry> {
         let mut read = Vec::new();
-        for payload in &self.payloads {
+        for payload in self.direct_deltas() {
             let mut ranges =
                 Vec::from_iter(payload.segments.iter().flat_map(|it| it.reads.clone()));
             ranges.sort_by_key(|it| it.start);
@@ -137,8 +137,7 @@ impl Index {
 
     /// Then most of its bytes come from an older build, whatever the files are called.
     fn has_a_small_delta(&self) -> bool {
-        let mut sizes = self.payloads.iter().map(|payload| payload.size());
-        sizes.next().is_some_and(|whole| sizes.any(|delta| delta < whole / 2))
+        self.direct_deltas().any(|delta| delta.size() < self.payloads[0].size() / 2)
     }
 }
 
@@ -200,17 +199,7 @@ mod tests {
     }
 
     fn index(paths: &[&str]) -> Index {
-        let (product, version, payloads, dropped, replaced, unproven) = Default::default();
-        Index {
-            product,
-            version,
-            number: 0,
-            build: build(paths),
-            payloads,
-            dropped,
-            replaced,
-            unproven,
-        }
+        Index::of(build(paths))
     }
 
     #[test]

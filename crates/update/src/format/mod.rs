@@ -1,18 +1,24 @@
 //! What a release consists of. Nothing here touches a file, and no input causes a panic.
 //!
-//! Each file of a build is cut into *pieces* of one length, and the index lists their hashes. A
-//! *payload* makes the pieces that some older build lacks; the whole build is the payload for an
-//! empty one. A payload is a row of *segments*, each of which can be decoded alone.
+//! Each file of a build is cut into *pieces* of one length, by which an install is checked, and into
+//! *chunks* by its content. A *payload* makes the chunks that some older build lacks; the whole build is
+//! the payload for an empty one. A payload is a list of *segments*, each of which can be decoded alone.
 
 mod build;
+mod chunks;
 mod index;
 mod kinship;
+mod packed;
+mod route;
 pub mod segment;
 
 pub use build::{Build, Entry, Kind, Piece};
 pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
+pub use chunks::{Chunk, Cuts};
+pub(crate) use chunks::{Cutter, with_starts};
 pub use index::{DELTAS_MAX, Index, Payload, Segment};
-pub(crate) use index::{DROPPED_MAX, UNPACKED_MAX};
+pub(crate) use packed::{DROPPED_MAX, UNPACKED_MAX};
+pub(crate) use route::{Leg, Placed, Start};
 
 /// Why an index or a segment cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

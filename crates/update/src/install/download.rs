@@ -17,7 +17,6 @@ use super::plan::Plan;
 use super::reading::{self, Patience, is_folder};
 use super::step::{Body, Step, zeroed};
 use crate::Error;
-use crate::format::Payload;
 
 const FOLDER: &str = "download";
 const NOTE: &str = "download/selection";
@@ -92,12 +91,6 @@ impl Download {
         };
         let new = || Self::new(manifest, plan.payload, plan.generations.iter().copied().collect());
         Ok(Self::begun(disk, manifest)?.filter(covers).unwrap_or_else(new))
-    }
-
-    /// All of the payload at this place in the index.
-    pub(super) fn of_payload(manifest: &Manifest, place: usize, payload: &Payload) -> Self {
-        let (layout, bytes) = (manifest.layout(), payload.offset..payload.offset + payload.size());
-        Self::new(manifest, place, Body { bytes, made: 0 }.generations(layout).collect())
     }
 
     pub(super) fn begun(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {

@@ -17,16 +17,20 @@ pub(super) struct Readers<'a> {
     left: BTreeMap<u32, usize>,
     /// A rewrite in place reads these again.
     kept: BTreeSet<u32>,
+    /// These may come first, and then wait for an earlier round.
+    late: BTreeSet<u32>,
 }
 
 impl<'a> Readers<'a> {
     pub(super) fn of(plan: &Plan, layout: &'a Layout) -> Self {
-        let mut readers = Self { layout, left: BTreeMap::new(), kept: BTreeSet::new() };
+        let (left, kept, late) = Default::default();
+        let mut readers = Self { layout, left, kept, late };
         for step in &plan.steps {
             let is_kept = step.writes.iter().any(|write| plan.in_place.contains(&write.to.file));
             for generation in step.body.iter().flat_map(|body| body.generations(layout)) {
                 *readers.left.entry(generation).or_default() += 1;
                 readers.kept.extend(is_kept.then_some(generation));
+                readers.late.extend((step.round > 0).then_some(generation));
             }
         }
         readers
@@ -46,7 +50,7 @@ impl<'a> Readers<'a> {
     /// The least disk that the download can do with. `None` for a release in one file, whose segments
     /// may each need two generations at once.
     pub(super) fn least_bytes(&self) -> Option<u64> {
-        let objects = self.kept.len() as u64 + WINDOW_MIN;
+        let objects = self.kept.union(&self.late).count() as u64 + WINDOW_MIN;
         self.layout.has_objects().then(|| objects * self.largest())
     }
 

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | [`admission`], [`recovery`] | |
 //! | [`survey`], [`untouched`] | a `Survey`, and a `Finding` of what a killed run has done |
-//! | [`plan`], [`room`], [`staging`] | a `Fitted` plan, and files in the stage |
+//! | [`search`], [`plan`], [`room`], [`staging`] | a `Fitted` plan, and files in the stage |
 //! | [`verified`], [`last_look`] | `Verified` and `Leave`, which the [`commit`] takes |
 
 mod admission;
@@ -39,6 +39,7 @@ mod pace;
 mod packed;
 mod pin;
 mod plan;
+mod queue;
 mod reading;
 mod record;
 mod recovery;
@@ -46,6 +47,7 @@ mod respelling;
 mod rewrite;
 mod room;
 mod schedule;
+mod search;
 mod staging;
 mod state;
 mod step;

@@ -13,6 +13,7 @@ use super::freeing::Readers;
 use super::plan::Plan;
 use super::reading;
 use super::schedule::Schedule;
+use super::search::Find;
 use super::state::State;
 use super::survey::Survey;
 use crate::Error;
@@ -53,31 +54,87 @@ impl Job<'_> {
     /// What was staged for another release is cleared out first. But while the game is half
     /// updated, that may be the only copy of a pak, so then it goes only if nothing else will do.
     pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
-        if self.record.state.commit().is_some() {
-            match self.fit(survey) {
-                Err(Error::NoSpace { .. } | Error::NoInodes { .. }) => {}
-                fitted => return fitted,
-            }
+        let mut finds = self.search(survey)?;
+        if self.record.state.commit().is_some()
+            && let Some(fitted) = self.fit_if_room(survey, &finds)?
+        {
+            return Ok(fitted);
         }
+        self.clear_stage(survey, &mut finds)?;
+        if let Some(fitted) = self.fit_with_spares(survey, &finds)? {
+            return Ok(fitted);
+        }
+        finds.retain(|find| !self.is_spare(find));
+        self.clear_stage(survey, &mut finds)?;
+        self.fit(survey, &finds)
+    }
+
+    fn fit_if_room(&self, survey: &Survey, finds: &[Find]) -> Result<Option<Fitted>, Error> {
+        match self.fit(survey, finds) {
+            Err(Error::NoSpace { .. } | Error::NoInodes { .. }) => Ok(None),
+            fitted => fitted.map(Some),
+        }
+    }
+
+    fn is_spare(&self, find: &Find) -> bool {
+        find.is_staged && self.release.index().build.find(&find.path).is_none()
+    }
+
+    /// Changes nothing unless there is [a spare](Find::as_a_spare) to be had, and room beside it.
+    fn fit_with_spares(
+        &self,
+        survey: &mut Survey,
+        finds: &[Find],
+    ) -> Result<Option<Fitted>, Error> {
+        let spare = |find: &Find| Some((find.path.clone(), find.as_a_spare(self.release.index())?));
+        let spares = BTreeMap::from_iter(finds.iter().filter_map(spare));
+        if spares.is_empty() && !finds.iter().any(|find| self.is_spare(find)) {
+            return Ok(None);
+        }
+        let (replaced, mut finds) = (BTreeSet::from_iter(spares.values()), finds.to_vec());
+        finds.retain(|find| !replaced.contains(&find.path));
+        for find in finds.iter_mut().filter(|find| find.is_staged) {
+            find.path = spares.get(&find.path).unwrap_or(&find.path).clone();
+        }
+        let taken =
+            Vec::from_iter(spares.keys().filter_map(|path| survey.staged.remove_entry(path)));
+        let Some(fitted) = self.fit_if_room(survey, &finds)? else {
+            survey.staged.extend(taken);
+            return Ok(None);
+        };
+        for (path, spare) in &spares {
+            self.disk.remove_own(&self.disk.staged(spare))?;
+            self.disk.rename(&self.disk.staged(path), &self.disk.staged(spare))?;
+        }
+        Ok(Some(fitted))
+    }
+
+    /// Deletes each staged file in which nothing of use was found.
+    fn clear_stage(&self, survey: &mut Survey, finds: &mut Vec<Find>) -> Result<(), Error> {
         let build = &self.release.index().build;
-        survey.staged.retain(|path, found| {
-            build.find(path).zip(found.as_file()).is_some_and(|(it, file)| agreeing(it, file) > 0)
+        finds.retain(|find| !find.chunks.is_empty());
+        let found = BTreeSet::from_iter(finds.iter().filter(|it| it.is_staged).map(|it| &it.path));
+        survey.staged.retain(|path, staged| {
+            let own = build.find(path).zip(staged.as_file());
+            found.contains(path) || own.is_some_and(|(entry, file)| agreeing(entry, file) > 0)
         });
-        let useful: BTreeSet<_> = survey.staged.keys().map(|path| self.disk.staged(path)).collect();
-        let staged = reading::children(&self.disk.stage())?;
-        staged.iter().filter(|it| !useful.contains(*it)).try_for_each(|it| self.disk.remove(it))?;
-        self.fit(survey)
+        let useful = survey.staged.keys().chain(found).map(|path| self.disk.staged(path));
+        let (useful, staged) =
+            (BTreeSet::from_iter(useful), reading::children(&self.disk.stage())?);
+        staged.iter().filter(|it| !useful.contains(*it)).try_for_each(|it| self.disk.remove(it))
     }
 
     /// The plan that fits, or else the one for a disk with room. The folder need not exist.
     pub(super) fn fit_if_possible(&self, survey: &Survey) -> Result<Fitted, Error> {
-        self.fit(survey)
-            .or_else(|_| self.measure(survey, &BTreeSet::new(), &self.generations_held()?))
+        let finds = self.search(survey)?;
+        self.fit(survey, &finds).or_else(|_| {
+            self.measure((survey, &finds), &BTreeSet::new(), &self.generations_held()?)
+        })
     }
 
     /// Rewriting in place takes the game away for a while and cannot overlap the download, so as few
     /// files as possible go that way, the largest first.
-    fn fit(&self, survey: &Survey) -> Result<Fitted, Error> {
+    fn fit(&self, survey: &Survey, finds: &[Find]) -> Result<Fitted, Error> {
         let (room, notes, allowed) = (self.room()?, self.bytes_of_notes(), self.bytes_allowed()?);
         let mut candidates: Vec<(&Entry, &FoundFile)> =
             (self.release.index().build.entries().iter())
@@ -97,7 +154,7 @@ impl Job<'_> {
         // The last resort, since what is deleted cannot be shared with other players.
         let mut freeing = None;
         loop {
-            let fitted = self.measure(survey, &in_place, &held)?;
+            let fitted = self.measure((survey, finds), &in_place, &held)?;
             // The limit is on the download and the game's files. The disk must hold the notes too.
             let notes = notes + fitted.journal_bytes;
             let (needed, free) = match room.saturating_sub(notes) < allowed {
@@ -237,12 +294,12 @@ impl Job<'_> {
 
     fn measure(
         &self,
-        survey: &Survey,
+        (survey, finds): (&Survey, &[Find]),
         in_place: &BTreeSet<&str>,
         held: &[u32],
     ) -> Result<Fitted, Error> {
         let (manifest, build) = (self.release.manifest(), &self.release.index().build);
-        let plan = Plan::new(self.release, survey, in_place, &self.failed, held)?;
+        let plan = Plan::new(self.release, (survey, finds), in_place, &self.failed, held);
         let schedule = Schedule::new(&plan, build.piece_len());
         let download = Download::for_plan(self.disk, manifest, &plan)?;
         let growth =

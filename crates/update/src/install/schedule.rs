@@ -14,7 +14,7 @@ use super::plan::Plan;
 use super::step::{FILE_LEN_MAX, Span, Step};
 use crate::format::segment::MADE_MAX;
 
-/// A piece has this many blocks, so that each block has one writer.
+/// A piece has this many blocks. One in which a chunk ends has several writers, and is stashed for the first.
 const BLOCKS_PER_PIECE: u32 = 16;
 
 /// A batch writes about this many pieces. Each batch costs three syncs, and the stash holds two.
@@ -48,12 +48,12 @@ enum Rule {
     LeastGrowth,
 }
 
-/// Which of the steps read each block, and which overwrites it.
+/// Which of the steps read each block, and which overwrite it.
 struct Uses {
     reads: Vec<Vec<Block>>,
     writes: Vec<Vec<Block>>,
     readers: BTreeMap<Block, BTreeSet<usize>>,
-    writer: BTreeMap<Block, usize>,
+    writers: BTreeMap<Block, BTreeSet<usize>>,
 }
 
 impl Schedule {
@@ -94,9 +94,11 @@ impl Schedule {
         // Slots by the batch that may fill them again. The journal shows that a batch is over only
         // once the next has filled its own slots, so a slot rests for one batch.
         let mut freed: BTreeSet<(usize, u32)> = BTreeSet::new();
+        let mut overwritten = BTreeSet::new();
         for (number, members) in batches.iter().enumerate() {
             let mut batch = Batch::default();
-            for &block in members.iter().flat_map(|&step| &uses.writes[step]) {
+            let writes = members.iter().flat_map(|&step| &uses.writes[step]);
+            for &block in writes.filter(|&&block| overwritten.insert(block)) {
                 let readers = uses.readers.get(&block).into_iter().flatten();
                 let last = readers.map(|&step| batch_of[step]).max();
                 let Some(last) = last.filter(|&last| last >= number) else { continue };
@@ -137,22 +139,23 @@ impl Schedule {
 
 impl Uses {
     fn new(steps: &[Step], block_len: u32) -> Self {
-        let writes: Vec<Vec<Block>> = (steps.iter())
-            .map(|step| step.writes.iter().flat_map(|it| blocks(it.to, block_len)).collect())
-            .collect();
-        let writer: BTreeMap<Block, usize> = (writes.iter().enumerate())
-            .flat_map(|(step, blocks)| blocks.iter().map(move |&block| (block, step)))
-            .collect();
+        let mut writers: BTreeMap<Block, BTreeSet<usize>> = BTreeMap::new();
+        let mut writes = vec![Vec::new(); steps.len()];
+        for (number, step) in steps.iter().enumerate() {
+            let own = step.writes.iter().flat_map(|write| blocks(write.to, block_len));
+            writes[number].extend(own.filter(|&it| writers.entry(it).or_default().insert(number)));
+        }
         let mut readers: BTreeMap<Block, BTreeSet<usize>> = BTreeMap::new();
         let mut reads = vec![Vec::new(); steps.len()];
         for (number, step) in steps.iter().enumerate() {
             for block in step.reads.iter().flat_map(|&span| blocks(span, block_len)) {
-                if writer.contains_key(&block) && readers.entry(block).or_default().insert(number) {
+                if writers.contains_key(&block) && readers.entry(block).or_default().insert(number)
+                {
                     reads[number].push(block);
                 }
             }
         }
-        Self { reads, writes, readers, writer }
+        Self { reads, writes, readers, writers }
     }
 
     fn order(&self, rule: Rule) -> Vec<usize> {
@@ -163,8 +166,9 @@ impl Uses {
                     turns: &[Option<usize>]| {
             let is_awaited =
                 |block| pending.get(block).is_some_and(|it| it.iter().any(|&it| it != step));
-            let added = self.writes[step].iter().filter(|block| is_awaited(block)).count();
-            let stashed_at = self.reads[step].iter().filter_map(|block| turns[self.writer[block]]);
+            let turn = |block| self.writers[block].iter().filter_map(|&writer| turns[writer]).min();
+            let added = self.writes[step].iter().filter(|it| is_awaited(it) && turn(it).is_none());
+            let (added, stashed_at) = (added.count(), self.reads[step].iter().filter_map(turn));
             match rule {
                 Rule::OldestFirst => {
                     (i64::from(added > 0), stashed_at.min().unwrap_or(usize::MAX), added, step)
@@ -178,10 +182,11 @@ impl Uses {
         while let Some((.., step)) = queue.pop_first() {
             turns[step] = Some(order.len());
             order.push(step);
-            let mut affected = BTreeSet::new();
+            let mut affected = BTreeSet::<usize>::new();
+            affected.extend(self.writes[step].iter().flat_map(|block| &self.writers[block]));
             for block in &self.reads[step] {
                 pending.entry(*block).and_modify(|readers| _ = readers.remove(&step));
-                affected.insert(self.writer[block]);
+                affected.extend(&self.writers[block]);
             }
             affected.extend(self.writes[step].iter().filter_map(|it| pending.get(it)).flatten());
             for other in affected.into_iter().filter(|&other| turns[other].is_none()) {

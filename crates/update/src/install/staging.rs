@@ -1,6 +1,6 @@
 //! Runs a plan's steps while their segments arrive. The game's own files are only read.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,8 @@ use super::download::{Download, Supply};
 use super::freeing::Readers;
 use super::pace::{POLL, Phase};
 use super::plan::Plan;
+use super::queue::Queue;
+use super::reading;
 use super::state::{Held, State};
 use super::step::Step;
 use crate::Error;
@@ -26,15 +28,18 @@ impl Job<'_> {
     pub(super) fn fetch_ahead(&mut self, supply: &mut dyn Supply) -> Result<(), Error> {
         let (disk, manifest, index) = (self.disk, self.release.manifest(), self.release.index());
         let State::Holds(Held { build: old, .. }) = &self.record.state else { return Ok(()) };
-        let fitting = index.payloads.iter().enumerate().find(|(_, payload)| payload.from == *old);
-        let Some((place, delta)) = fitting else { return Ok(()) };
+        if index.payloads.iter().all(|payload| payload.from != *old) {
+            return Ok(());
+        }
         let changed = index.build.entries().iter().filter(|it| old.find(&it.path) != Some(it));
         let overhead = self.file_overhead();
         let staged: u64 = changed.map(|entry| entry.size() + overhead).sum();
-        let download = Download::of_payload(manifest, place, delta);
-        if delta.size() > 0
+        let route = index.route_from(Some(old), manifest.layout());
+        let download = Download::new(manifest, route.payload, Vec::from_iter(route.generations));
+        if download.size() > 0
             && download.size() + staged <= self.free_bytes()?
             && Download::begun(disk, manifest)?.is_none()
+            && reading::children(&disk.stage())?.is_empty()
             && download.spares_all(disk, manifest)?
         {
             download.prepare(disk, manifest)?;
@@ -58,16 +63,8 @@ impl Job<'_> {
             step.body.is_some() || step.writes.iter().any(|write| is_staged(write.to.file))
         };
         let steps: Vec<&Step> = plan.steps.iter().filter(has_work).collect();
-        let generations =
-            |step: &Step| step.body.as_ref().map_or(0..0, |it| it.generations(layout));
-        let mut awaited: Vec<usize> = steps.iter().map(|step| generations(step).len()).collect();
-        let mut ready: VecDeque<usize> = (0..steps.len()).filter(|&it| awaited[it] == 0).collect();
-        let mut waiting: BTreeMap<u32, Vec<usize>> = BTreeMap::new();
-        for (number, step) in steps.iter().enumerate() {
-            generations(step).for_each(|it| waiting.entry(it).or_default().push(number));
-        }
-
-        let mut is_saved = waiting.is_empty();
+        let mut queue = Queue::new(&steps, layout);
+        let mut is_saved = queue.generations_to_come().is_empty();
         if !is_saved && self.guess.take().as_ref() != Some(download) {
             supply.end();
             download.prepare(disk, self.release.manifest())?;
@@ -81,16 +78,12 @@ impl Job<'_> {
         let mut readers = Readers::of(plan, layout);
         thread::scope(|scope| {
             let mut appliers = Appliers::start(scope, disk, plan);
-            while !is_saved || !ready.is_empty() || !appliers.are_idle() {
+            while !is_saved || queue.has_ready() || !appliers.are_idle() {
                 if !is_saved {
-                    let news = supply.news(ready.is_empty() && appliers.are_idle())?;
+                    let news = supply.news(!queue.has_ready() && appliers.are_idle())?;
                     is_saved = news.is_saved;
-                    let come =
-                        if is_saved { waiting.keys().copied().collect() } else { news.decoded };
-                    for number in come.iter().filter_map(|it| waiting.remove(it)).flatten() {
-                        awaited[number] -= 1;
-                        ready.extend((awaited[number] == 0).then_some(number));
-                    }
+                    let come = if is_saved { queue.generations_to_come() } else { news.decoded };
+                    come.iter().for_each(|&generation| queue.note_arrival(generation));
                     fetched += come.iter().map(|&it| layout.file_len(it) as u64).sum::<u64>();
                     memory = memory.max(memory_for(fetched, began.elapsed()));
                     if is_saved {
@@ -98,21 +91,20 @@ impl Job<'_> {
                     }
                 }
                 if appliers.have_room(memory)
-                    && let Some(number) = ready.pop_front()
+                    && let Some(step) = queue.next_ready()
                 {
                     let read = |offset, bytes: &mut [u8]| supply.read(offset, bytes);
-                    let step = steps[number];
                     appliers.begin(step, |body| download.read(disk, step, body, read))?;
                 }
-                let has_more = !ready.is_empty() && appliers.have_room(memory);
+                let has_more = queue.has_ready() && appliers.have_room(memory);
                 let ended = appliers.next_ended(if has_more { Duration::ZERO } else { POLL })?;
                 if let Some((step, false)) = ended {
                     failed.insert(step.body.as_ref().map(|body| body.bytes.start));
                 }
-                ended
-                    .iter()
-                    .flat_map(|(step, _)| readers.end(step))
-                    .for_each(|it| supply.applied(it));
+                if let Some((step, _)) = ended {
+                    queue.note_end(step);
+                    readers.end(step).into_iter().for_each(|it| supply.applied(it));
+                }
                 let written = ended.map_or(0, |(step, _)| step.written_bytes());
                 left -= written;
                 meter.add(written)?;

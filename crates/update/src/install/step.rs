@@ -1,6 +1,6 @@
-//! One unit of work: read some old bytes, decode a segment if there is one, and write some pieces.
+//! One unit of work: read some old bytes, decode a segment if there is one, and write some chunks.
 //!
-//! Steps read only what no step of the same plan writes, except in a file that is rewritten in
+//! Steps read only what no step of the same round writes, except in a file that is rewritten in
 //! place. So they may run in any order, and again after a crash.
 
 use std::fs::File;
@@ -24,6 +24,9 @@ const WRITE_BACK_MIN: usize = 256 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Step {
+    /// It may read what steps of lower rounds have staged. All are over before a rewrite begins.
+    #[serde(skip)]
+    pub(super) round: u8,
     /// Without one, what the step reads is what it makes.
     pub(super) body: Option<Body>,
     pub(super) reads: Vec<Span>,
@@ -46,7 +49,7 @@ pub(super) struct Span {
     pub(super) len: u32,
 }
 
-/// One piece, from this far into what the step makes.
+/// One chunk, from this far into what the step makes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Write {
     pub(super) from: u32,

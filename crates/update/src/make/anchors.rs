@@ -101,6 +101,7 @@ impl<'a> Anchors<'a> {
             }
         }
         let mut best: Vec<_> = scores.into_iter().collect();
+        best.retain(|(it, _)| self.old.has(it * self.block_len..(it + 1) * self.block_len));
         best.sort_by(|a, b| b.1.total_cmp(&a.1));
         best.truncate(READS_MAX / self.block_len as usize);
         self.ranges(best.into_iter().map(|(block, _)| block).collect())

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use patchswarm_trust::ENTRIES_MAX;
 
+use super::Recipe;
 use super::listing::Unhashed;
 use super::tree::Tree;
-use super::{Recipe, name_of};
 use crate::format::{Build, DROPPED_MAX, Entry, Index, Kind};
-use crate::{Error, Mistake};
+use crate::{Error, Mistake, Release};
 
 /// Every player fetches the index, and dropped files matter only to one who has lost its record. This
 /// holds about 40,000 of them. The oldest are forgotten first.
@@ -21,8 +21,14 @@ const REPLACED_LEN_MAX: usize = 1 << 20;
 impl Recipe {
     /// The release before this one, unless it is of another product.
     pub fn predecessor(&self) -> Option<&Index> {
-        let earlier = self.earlier.as_ref()?.index();
-        (earlier.product == self.product).then_some(earlier)
+        self.known_releases().filter(|it| it.product == self.product).max_by_key(|it| it.number)
+    }
+
+    fn known_releases(&self) -> impl Iterator<Item = &Index> {
+        let base = self.base.as_ref().map(|it| &it.release);
+        let is_base =
+            move |it: &Release| base.is_some_and(|base| base.manifest().id() == it.manifest().id());
+        self.earlier.iter().filter(move |it| !is_base(it)).chain(base).map(Release::index)
     }
 
     /// Those that show before anything is hashed.
@@ -32,7 +38,7 @@ impl Recipe {
         let empty = old.iter().filter(|it| it.size() == 0);
         mistakes.extend(empty.map(|it| Mistake::EmptyOldBuild(it.root.display().to_string())));
 
-        let earlier = self.earlier.iter().map(|it| it.index());
+        let earlier = self.known_releases();
         let installs = old.iter().filter_map(|it| it.record.as_ref()).map(|(it, _)| it);
         let known = (earlier.map(|it| (&it.version, &it.product, it.number)))
             .chain(installs.map(|it| (&it.version, &it.product, it.number)));
@@ -58,8 +64,7 @@ impl Recipe {
     pub(super) fn unrelated(&self, index: &Index, old: &[Tree]) -> Vec<Mistake> {
         let earlier =
             self.predecessor().map(|it| (format!("the earlier release {}", it.version), &it.build));
-        let old =
-            old.iter().map(|it| (format!("the old build {}", name_of(&it.root)), it.released()));
+        let old = old.iter().map(|it| (format!("the old build {}", it.name), it.released()));
         let mistake = |(earlier, build): (String, &Build)| {
             let entries = Vec::from_iter(build.entries().iter().map(|it| &**it));
             // A player may lack this knowledge, so `follows` lets a renumbered pak pass.

@@ -126,7 +126,8 @@ fn objections(entries: &[Entry]) -> Vec<String> {
 /// Whether this is a release's `--out` folder, its public folder, or one of the files there.
 fn is_of_a_release(path: &Path) -> bool {
     let is_public = |folder: &Path| {
-        [Release::MANIFEST, Release::PAYLOADS].iter().all(|it| folder.join(it).exists())
+        let has = |name| folder.join(name).exists();
+        has(Release::MANIFEST) && (has(Release::OBJECTS) || has(Release::PAYLOADS))
     };
     is_public(path)
         || path.join("public").join(Release::MANIFEST).exists()

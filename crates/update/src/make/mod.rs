@@ -1,27 +1,29 @@
 //! Making a release: the studio's side.
 
 mod anchors;
+mod base;
 mod history;
 mod listing;
 mod matcher;
+mod packer;
 mod patterns;
 mod payload;
 mod tree;
 
-use std::fs::File;
-use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
-use patchswarm_runtime::files::FileContext;
-use patchswarm_trust::{Identity, Layout, Manifest, PatchKind, Salt, Terms};
+use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_trust::{Identity, Layout, Manifest, Salt, Terms};
 
 use crate::format::segment::MADE_MAX;
-use crate::format::{Build, DELTAS_MAX, Index, Payload, Piece, UNPACKED_MAX};
+use crate::format::{Cuts, DELTAS_MAX, Index, Payload, Piece, UNPACKED_MAX};
 use crate::{Error, Release};
 use anchors::Anchors;
+pub use base::Base;
 use listing::{Lister, Unhashed};
+use packer::Packer;
 use payload::Encoder;
 use tree::Tree;
 
@@ -38,6 +40,9 @@ pub struct Recipe {
     pub build: PathBuf,
     /// The folders of older builds, each of which gets a delta.
     pub from: Vec<PathBuf>,
+    /// A release whose objects this one shares. If it is of this product, it gets a delta too, and its
+    /// own deltas are carried on.
+    pub base: Option<Base>,
     /// The last release, by which mistakes show, and whose dropped files this one lists too.
     pub earlier: Option<Release>,
     /// Patterns for the paths that are no part of the game, as in `.gitignore`.
@@ -57,7 +62,7 @@ pub struct Recipe {
     pub number: u64,
     /// zstd's level for the whole build, from 1 to 22.
     pub level: i32,
-    /// The swarm's block length. By default it suits an update of an eighth of the build.
+    /// The swarm's block length. By default it is the base's, or suits an update of an eighth of the build.
     pub block_len: Option<usize>,
     /// See [`Manifest::sign`].
     pub salt: Salt,
@@ -79,7 +84,7 @@ struct Maker<'a> {
     recipe: &'a Recipe,
     new: Tree,
     old: Vec<Tree>,
-    generation_len: u64,
+    packer: Packer<'a>,
     watcher: Watcher<'a>,
 }
 
@@ -91,6 +96,7 @@ impl Recipe {
     pub fn new(build: PathBuf) -> Self {
         Self {
             from: Vec::new(),
+            base: None,
             earlier: None,
             exclude: Vec::new(),
             executable: Vec::new(),
@@ -105,7 +111,7 @@ impl Recipe {
         }
     }
 
-    /// Writes the payloads to the file `output`, syncs it, and signs the manifest.
+    /// Writes the objects that the base lacks into the folder `output`, syncs them, and signs the manifest.
     pub fn make(
         &self,
         output: &Path,
@@ -121,10 +127,10 @@ impl Recipe {
         let new = lister.list_new(&self.build)?;
         let old: Vec<_> =
             self.from.iter().map(|it| lister.list_old(it)).collect::<Result<_, _>>()?;
-        let block_len = self.block_len.unwrap_or(Layout::default_block_len(new.size() / 8));
-        let layout = |size| Layout::new(size, block_len).map_err(|it| Error::Manifest(it.into()));
-        let generation_len = layout(new.size())?.stride();
-        let piece_len = generation_len.min(PIECE_MAX as u64) as u32;
+        let block_len = self.block_len_for(new.size())?;
+        let stride =
+            Layout::new(new.size(), block_len).map_err(|it| Error::Manifest(it.into()))?.stride();
+        let piece_len = stride.min(PIECE_MAX as u64) as u32;
         self.check_listings(&new, &old, piece_len)?;
 
         let total = old.iter().chain([&new]).map(Unhashed::size).sum();
@@ -137,19 +143,38 @@ impl Recipe {
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
 
-        let mut file = File::create(output).to("create", output)?;
-        let maker = Maker { recipe: self, new, old, generation_len, watcher };
-        let payloads = maker.write_payloads(&mut file, output)?;
-        let size = file.stream_position().to("write", output)?;
-        file.sync_all().to("sync", output)?;
+        files::create_folder(output)?;
+        let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();
+        let packer = Packer::new(output, stride, on_servers);
+        let mut maker = Maker { recipe: self, new, old, packer, watcher };
+        let scratch = output.join("base.unpacked");
+        let index = maker.pack(&scratch);
+        files::if_present(std::fs::remove_file(&scratch)).to("delete", &scratch)?;
+        let (mut index, objects) = (index?, maker.packer.finish()?);
         let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
         maker.new.check_unchanged(&lister, &progress)?;
 
-        let index = self.index(maker.new.build, payloads, &maker.old)?.to_bytes();
-        let progress = Progress::new("signing".into(), size, watcher);
-        let patch = Counted(File::open(output).to("read", output)?, &progress);
-        let kind = PatchKind::Release(&index);
-        Release::new(Manifest::sign(patch, kind, self.salt, layout(size)?, terms, publisher)?)
+        self.add_history(&mut index, &maker.old)?;
+        let index = index.to_bytes();
+        Release::new(Manifest::sign_objects(
+            &objects, &index, self.salt, block_len, terms, publisher,
+        )?)
+    }
+
+    /// Objects and chunks are cut to suit the block length, so only releases of the same share them.
+    fn block_len_for(&self, size: u64) -> Result<usize, Error> {
+        let Some(base) = &self.base else {
+            return Ok(self.block_len.unwrap_or(Layout::default_block_len(size / 8)));
+        };
+        match base.release.manifest().layout() {
+            layout if !layout.has_objects() => {
+                Err(Error::UnfitBase("an earlier patchswarm made it"))
+            }
+            layout if self.block_len.is_some_and(|it| it != layout.block_len()) => {
+                Err(Error::UnfitBase("it has another --block-size"))
+            }
+            layout => Ok(layout.block_len()),
+        }
     }
 
     /// Tells all that can be told before the slow work begins.
@@ -185,18 +210,14 @@ impl Recipe {
     }
 
     /// Whether the build follows the earlier ones shows only now, since a small delta speaks for it.
-    fn index(&self, build: Build, payloads: Vec<Payload>, old: &[Tree]) -> Result<Index, Error> {
-        let (product, version, number) = (self.product.clone(), self.version.clone(), self.number);
-        let (dropped, replaced, unproven) = Default::default();
-        let mut index =
-            Index { product, version, number, build, payloads, dropped, replaced, unproven };
-        self.refuse_unless_forced(self.unrelated(&index, old))?;
+    fn add_history(&self, index: &mut Index, old: &[Tree]) -> Result<(), Error> {
+        self.refuse_unless_forced(self.unrelated(index, old))?;
         let len = index.unpacked().len();
         self.check_index_len(len)?;
         // Half, since an entry may take a little more than `Entry::packed_len`.
         (index.dropped, index.replaced) = self.history(&index.build, old, (UNPACKED_MAX - len) / 2);
         index.unproven = self.unproven(&index.dropped, old);
-        Ok(index)
+        Ok(())
     }
 }
 
@@ -219,46 +240,72 @@ fn overlong(index_len: usize) -> Option<String> {
 }
 
 impl Maker<'_> {
-    /// Each payload starts a generation, so that nobody fetches part of another. Only the last is
-    /// not padded, so that place goes to the smallest delta.
-    fn write_payloads(&self, file: &mut File, path: &Path) -> Result<Vec<Payload>, Error> {
-        let nothing = Build::new(Vec::new(), self.new.build.piece_len())?;
-        let sources = std::iter::once(None).chain(self.old.iter().zip(&self.recipe.from).map(Some));
-        let from = |old: Option<(&Tree, _)>| old.map_or(&nothing, |(old, _)| &old.build).clone();
-        let mut jobs: Vec<_> =
-            sources.map(|old| (old, Index::pieces_lacking(&self.new.build, &from(old)))).collect();
-        jobs[1..].sort_by_key(|(_, pieces)| std::cmp::Reverse(size_of_pieces(pieces)));
+    /// Returns the index, but for its history. What is needed of the base is unpacked to `scratch`.
+    fn pack(&mut self, scratch: &Path) -> Result<Index, Error> {
+        let Recipe { product, version, number, base, .. } = self.recipe;
+        let (product, version, number) = (product.clone(), version.clone(), *number);
+        let (cuts, build) = (self.cut()?, self.new.build.clone());
+        let mut index = Index { product, version, number, cuts, ..Index::of(build) };
 
-        let mut payloads = Vec::new();
-        for (old, pieces) in jobs {
-            let mut offset = file.stream_position().to("write", path)?;
-            if !pieces.is_empty() {
-                let padding = offset.next_multiple_of(self.generation_len) - offset;
-                offset += io::copy(&mut io::repeat(0).take(padding), file).to("write", path)?;
+        let earlier = base.as_ref().filter(|it| it.release.index().product == index.product);
+        let is_given =
+            |base: &Base| self.old.iter().any(|it| it.build == base.release.index().build);
+        if let Some(base) = earlier.filter(|it| !is_given(it)) {
+            if self.old.len() == DELTAS_MAX {
+                return Err(Error::TooManyDeltas);
             }
-            let name = old.map(|(_, folder)| name_of(folder)).unwrap_or_default();
-            let (encoder, task) = match old {
-                Some((old, _)) => (self.delta_encoder(old, &name)?, format!("delta from {name}")),
-                None => (self.whole_encoder(), "compressing the build".into()),
-            };
-            let progress = Progress::new(task, size_of_pieces(&pieces), self.watcher);
-            let segments = encoder.write(&pieces, (file, path), &progress)?;
-            payloads.push(Payload { name, from: from(old), offset, segments });
+            let size = base.release.index().payloads[0].size();
+            let progress = Progress::new("unpacking the base".into(), size, self.watcher);
+            let others = self.old.iter().chain([&self.new]);
+            self.old.push(base.tree(others, &index.cuts, scratch, &progress)?);
         }
-        Ok(payloads)
+        self.pack_whole(&mut index)?;
+        self.pack_deltas(&mut index)?;
+        earlier.inspect(|base| base.carry_deltas(&mut index, &mut self.packer));
+        Ok(index)
     }
 
-    /// A segment is then no longer than a generation, so repairing one piece takes two at most.
-    fn whole_encoder(&self) -> Encoder<'_> {
+    fn cut(&self) -> Result<Cuts, Error> {
+        let known = self.recipe.base.as_ref().map(|it| it.release.index().cuts.clone());
+        let (mut cuts, trees) = (known.unwrap_or_default(), self.old.iter().chain([&self.new]));
+        let total = trees.clone().map(|it| it.build.size()).sum();
+        let progress = Progress::new("cutting the builds".into(), total, self.watcher);
+        trees.into_iter().try_for_each(|tree| tree.cut(&mut cuts, &progress))?;
+        Ok(cuts)
+    }
+
+    /// A segment makes no more than a piece, so that a repair or a hotfix touches little besides.
+    fn pack_whole(&mut self, index: &mut Index) -> Result<(), Error> {
+        if let Some(base) = &self.recipe.base {
+            let needed = index.cuts.of(&index.build).map(|it| it.chunk()).collect();
+            index.payloads[0].segments = base.whole(&needed, &mut self.packer);
+        }
+        let chunks = index.chunks_lacking(&index.payloads[0]);
+        let progress =
+            Progress::new("compressing the build".into(), size_of_all(&chunks), self.watcher);
         let segment_len = self.new.build.piece_len() as usize;
-        Encoder { new: &self.new, old: None, segment_len, level: self.recipe.level }
+        let encoder = Encoder { new: &self.new, old: None, segment_len, level: self.recipe.level };
+        index.payloads[0].segments.extend(encoder.write(&chunks, &mut self.packer, &progress)?);
+        Ok(())
     }
 
-    fn delta_encoder<'a>(&'a self, old: &'a Tree, name: &str) -> Result<Encoder<'a>, Error> {
-        let progress = Progress::new(format!("indexing {name}"), old.build.size(), self.watcher);
-        let segment_len = MADE_MAX.min(16 * self.new.build.piece_len() as usize);
-        let old = Some((old, Anchors::new(old, &progress)?));
-        Ok(Encoder { new: &self.new, old, segment_len, level: DELTA_LEVEL })
+    fn pack_deltas(&mut self, index: &mut Index) -> Result<(), Error> {
+        for old @ Tree { name, build, .. } in &self.old {
+            let mut delta = Payload::new(name.clone(), build.clone());
+            let chunks = index.chunks_lacking(&delta);
+            if !chunks.is_empty() {
+                let progress =
+                    Progress::new(format!("indexing {name}"), build.size(), self.watcher);
+                let old = Some((old, Anchors::new(old, &progress)?));
+                let segment_len = MADE_MAX.min(16 * build.piece_len() as usize);
+                let encoder = Encoder { new: &self.new, old, segment_len, level: DELTA_LEVEL };
+                let task = format!("delta from {name}");
+                let progress = Progress::new(task, size_of_all(&chunks), self.watcher);
+                delta.segments = encoder.write(&chunks, &mut self.packer, &progress)?;
+            }
+            index.payloads.push(delta);
+        }
+        Ok(())
     }
 }
 
@@ -278,16 +325,8 @@ impl<'a> Progress<'a> {
     }
 }
 
-struct Counted<'a>(File, &'a Progress<'a>);
-
-impl Read for Counted<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|&count| self.1.add(count as u64))
-    }
-}
-
-fn size_of_pieces(pieces: &[Piece]) -> u64 {
-    pieces.iter().map(|piece| u64::from(piece.len)).sum()
+fn size_of_all(chunks: &[Piece]) -> u64 {
+    chunks.iter().map(|chunk| u64::from(chunk.len)).sum()
 }
 
 /// The last name in a path, even if it is given as `.`.

@@ -1,13 +1,11 @@
 //! Encodes one payload on all cores, with one segment in memory for each.
 
-use std::io::Write;
 use std::ops::Range;
-use std::path::Path;
 
-use patchswarm_runtime::files::FileContext;
 use rayon::prelude::*;
 
 use super::anchors::Anchors;
+use super::packer::Packer;
 use super::tree::Tree;
 use super::{Progress, matcher};
 use crate::Error;
@@ -30,40 +28,46 @@ pub(super) struct Encoder<'a> {
 impl Encoder<'_> {
     pub(super) fn write(
         &self,
-        pieces: &[Piece],
-        (output, path): (&mut impl Write, &Path),
+        chunks: &[Piece],
+        packer: &mut Packer,
         progress: &Progress,
     ) -> Result<Vec<Segment>, Error> {
-        let mut segments = Vec::new();
-        for batch in self.group(pieces).chunks(SEGMENTS_PER_THREAD * rayon::current_num_threads()) {
-            let encode = |pieces: &&[Piece]| self.encode(pieces, progress);
+        let (groups, len_max) = (group(chunks, self.segment_len), packer.object_len_max());
+        for batch in groups.chunks(SEGMENTS_PER_THREAD * rayon::current_num_threads()) {
+            let encode = |chunks: &&[Piece]| self.encode_within(len_max, chunks, progress);
             let encoded: Result<Vec<_>, _> = batch.par_iter().with_max_len(1).map(encode).collect();
-            for (segment, body) in encoded? {
-                output.write_all(&body).to("write", path)?;
-                segments.push(segment);
+            for (segment, body) in encoded?.into_iter().flatten() {
+                packer.add(segment, &body)?;
             }
         }
-        Ok(segments)
+        packer.end_payload()
     }
 
-    fn group<'a>(&self, mut pieces: &'a [Piece]) -> Vec<&'a [Piece]> {
-        let mut groups = Vec::new();
-        while !pieces.is_empty() {
-            let mut made = 0;
-            let fits = |piece: &&Piece| {
-                made += piece.len as usize;
-                made <= self.segment_len
-            };
-            groups.extend(pieces.split_off(..pieces.iter().take_while(fits).count()));
+    /// One segment, or several if one would be longer than an object. A single chunk never is.
+    fn encode_within(
+        &self,
+        len_max: usize,
+        chunks: &[Piece],
+        progress: &Progress,
+    ) -> Result<Vec<(Segment, Vec<u8>)>, Error> {
+        let (segment, body) = self.encode(chunks)?;
+        if body.len() <= len_max {
+            progress.add(segment.made());
+            return Ok(vec![(segment, body)]);
         }
-        groups
+        let made_max = segment.made() * len_max as u64 / body.len() as u64;
+        let mut encoded = Vec::new();
+        for fewer in group(chunks, made_max as usize) {
+            encoded.extend(self.encode_within(len_max, fewer, progress)?);
+        }
+        Ok(encoded)
     }
 
-    fn encode(&self, pieces: &[Piece], progress: &Progress) -> Result<(Segment, Vec<u8>), Error> {
-        let made = self.new.read_pieces(pieces)?;
+    fn encode(&self, chunks: &[Piece]) -> Result<(Segment, Vec<u8>), Error> {
+        let made = self.new.read_pieces(chunks)?;
         let (mut reads, mut reference, mut covers) = Default::default();
         if let Some((old, anchors)) = &self.old {
-            let searched = anchors.reference(&made, pieces, self.new);
+            let searched = anchors.reference(&made, chunks, self.new);
             covers = matcher::covers(&made, &old.read(&searched)?);
             (reads, covers) = narrow(anchors, &searched, covers);
             reference = old.read(&reads)?;
@@ -74,9 +78,23 @@ impl Encoder<'_> {
         if body.len() == made.len() {
             reads.clear();
         }
-        progress.add(made.len() as u64);
-        Ok((Segment { pieces: pieces.len() as u32, len: body.len() as u32, reads }, body))
+        let makes = chunks.iter().map(Piece::chunk).collect();
+        Ok((Segment { offset: 0, len: body.len() as u32, makes, reads }, body))
     }
+}
+
+/// Rows of at most `made_max` bytes, which no chunk exceeds.
+fn group(mut chunks: &[Piece], made_max: usize) -> Vec<&[Piece]> {
+    let mut groups = Vec::new();
+    while !chunks.is_empty() {
+        let mut made = 0;
+        let fits = |chunk: &&Piece| {
+            made += chunk.len as usize;
+            made <= made_max
+        };
+        groups.extend(chunks.split_off(..chunks.iter().take_while(fits).count()));
+    }
+    groups
 }
 
 /// Leaves out the blocks that no cover uses. The player then reads less, and damage to them does

@@ -10,19 +10,31 @@ use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::Digest;
 use rayon::prelude::*;
 
-use super::Progress;
 use super::listing::{Lister, Unhashed};
+use super::{Progress, name_of};
 use crate::Error;
-use crate::format::{Build, Entry, Kind, Piece};
+use crate::format::{Build, Cuts, Cutter, Entry, Kind, Piece};
 
 pub(super) struct Tree {
-    pub(super) root: PathBuf,
+    /// For people.
+    pub(super) name: String,
+    /// Empty for a release's build, which is read only by its `extents`.
+    root: PathBuf,
     pub(super) build: Build,
     /// What it was given, if its record or the last release tells. `build` is the part of that which
     /// is still intact.
     pub(super) recorded: Option<Build>,
     /// Where each entry starts, with the files end to end.
     starts: Vec<u64>,
+    extents: Vec<Extent>,
+}
+
+/// Where the bytes of a build lie, from `start` to that of the next extent.
+pub(super) struct Extent {
+    /// With the build's files end to end.
+    pub(super) start: u64,
+    /// A file and an offset in it, unless the bytes are not to be had.
+    pub(super) place: Option<(Arc<Path>, u64)>,
 }
 
 impl Unhashed {
@@ -83,17 +95,18 @@ impl Unhashed {
             Some(recorded) if recorded.piece_len() == piece_len => {}
             Some(_) => self.hash_files(piece_len, &Progress::silent())?,
         }
-        let starts = self.entries.iter().scan(0, |end, entry| {
-            *end += entry.size();
-            Some(*end - entry.size())
-        });
-        let starts = starts.collect();
         let build = Build::new(self.entries.into_iter().map(Arc::new).collect(), piece_len);
         let build = build.map_err(|reason| Error::Unreleasable {
             build: self.root.clone(),
             reasons: vec![reason.to_string()],
         })?;
-        Ok(Tree { root: self.root, build, recorded, starts })
+        let starts = starts(&build);
+        let extent = |(entry, &start): (&Arc<Entry>, &u64)| Extent {
+            start,
+            place: Some((self.root.join(&entry.path).into(), 0)),
+        };
+        let extents = build.entries().iter().zip(&starts).map(extent).collect();
+        Ok(Tree { name: name_of(&self.root), root: self.root, build, recorded, starts, extents })
     }
 
     fn hash_files(&mut self, piece_len: u32, progress: &Progress) -> Result<(), Error> {
@@ -127,6 +140,45 @@ impl Unhashed {
 }
 
 impl Tree {
+    pub(super) fn of_release(name: &str, build: &Build, extents: Vec<Extent>) -> Self {
+        let (starts, recorded) = (starts(build), Some(build.clone()));
+        Self {
+            name: name.into(),
+            root: PathBuf::new(),
+            build: build.clone(),
+            recorded,
+            starts,
+            extents,
+        }
+    }
+
+    /// Adds the chunks of the files that `cuts` does not know.
+    pub(super) fn cut(&self, cuts: &mut Cuts, progress: &Progress) -> Result<(), Error> {
+        let cut = |(place, file): (usize, &Arc<Entry>)| {
+            if file.hashes().len() <= 1 || cuts.get(file).is_some() {
+                progress.add(file.size());
+                return Ok(None);
+            }
+            let mut cutter = Cutter::new(self.build.piece_len());
+            for piece in self.build.pieces_of(place) {
+                cutter.add(&self.read_pieces(&[piece])?);
+                progress.add(piece.len.into());
+            }
+            Ok(Some((place, cutter.finish())))
+        };
+        let files = self.build.entries().par_iter().enumerate().with_max_len(1);
+        for (place, chunks) in
+            files.map(cut).collect::<Result<Vec<_>, Error>>()?.into_iter().flatten()
+        {
+            cuts.insert(&self.build.entries()[place], chunks);
+        }
+        Ok(())
+    }
+
+    pub(super) fn file(&self, piece: &Piece) -> Arc<Path> {
+        self.root.join(&self.build.entries()[piece.entry].path).into()
+    }
+
     /// What the players of this build were given.
     pub(super) fn released(&self) -> &Build {
         self.recorded.as_ref().unwrap_or(&self.build)
@@ -157,17 +209,28 @@ impl Tree {
         Some(self.starts[place]..self.starts[place] + entries[place].size())
     }
 
-    /// These ranges of the files, end to end.
+    /// Whether all of this range of the files can be read.
+    pub(super) fn has(&self, range: Range<u64>) -> bool {
+        let first = self.extents.partition_point(|it| it.start <= range.start) - 1;
+        self.extents[first..]
+            .iter()
+            .take_while(|it| it.start < range.end)
+            .all(|it| it.place.is_some())
+    }
+
+    /// These ranges of the files, end to end, with zeros for what it does not [have](Self::has).
     pub(super) fn read(&self, ranges: &[Range<u64>]) -> Result<Vec<u8>, Error> {
         let mut bytes = vec![0; ranges.iter().map(|it| (it.end - it.start) as usize).sum()];
         let mut unfilled = &mut bytes[..];
         for Range { mut start, end } in ranges.iter().cloned() {
             while start < end {
-                let place = self.starts.partition_point(|&it| it <= start) - 1;
-                let (entry, offset) = (&self.build.entries()[place], start - self.starts[place]);
-                let len = (end - start).min(entry.size() - offset);
+                let next = self.extents.partition_point(|it| it.start <= start);
+                let extent = &self.extents[next - 1];
+                let len = self.extents.get(next).map_or(end, |it| it.start.min(end)) - start;
                 let part = unfilled.split_off_mut(..len as usize).expect("sized by the ranges");
-                read_at(&self.root.join(&entry.path), offset, part)?;
+                if let Some((path, offset)) = &extent.place {
+                    read_at(path, offset + start - extent.start, part)?;
+                }
                 start += len;
             }
         }
@@ -178,16 +241,21 @@ impl Tree {
     pub(super) fn read_pieces(&self, pieces: &[Piece]) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::with_capacity(pieces.iter().map(|piece| piece.len as usize).sum());
         for piece in pieces {
-            let (start, entry) = (bytes.len(), &self.build.entries()[piece.entry]);
-            let path = self.root.join(&entry.path);
+            let (start, path) = (bytes.len(), self.file(piece));
             bytes.resize(start + piece.len as usize, 0);
             read_at(&path, piece.offset, &mut bytes[start..])?;
             if Digest::of(&bytes[start..]) != piece.hash {
-                return Err(Error::BuildChanged(path));
+                return Err(Error::BuildChanged(path.to_path_buf()));
             }
         }
         Ok(bytes)
     }
+}
+
+fn starts(build: &Build) -> Vec<u64> {
+    let start =
+        |end: &mut u64, entry: &Arc<Entry>| Some(std::mem::replace(end, *end + entry.size()));
+    build.entries().iter().scan(0, start).collect()
 }
 
 fn read_at(path: &Path, offset: u64, bytes: &mut [u8]) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+from ..judge.maths import Manifest
 from .disks import tree, write_tree
 from .network import PORT
 
@@ -42,14 +43,14 @@ class Patch:
             await launch.command("release", work / "new", "--from", work / "old", "--level", "1", *terms)
             # A copy, since `amend` and `withdraw` write to the folder beside the key, and a wiped source must not find their word.
             self.source, manifest = shutil.copytree(self.keys / "public", work / "public"), work / "public/release.manifest"
-            whole = (self.source / "release.payloads").read_bytes()
+            whole = Manifest(manifest.read_bytes()).joined(self.source)
         else:
             await launch.command("publish", self.source, *terms)
             manifest = self.keys / "patch.manifest"
         (launch.out / "patch.bin").write_bytes(whole)
         paths = [it for it in (self.source, *self.source.rglob("*")) if it.is_file() and it.suffix != ".statement"]
         self.files = {it.relative_to(self.source): it.read_bytes() for it in paths}
-        self.mirrored_statement = work / ("mirror/patch/release.payloads.statement" if self.kind == "release" else "mirror/patch.statement")
+        self.mirrored_statement = work / ("mirror/patch/objects.statement" if self.kind == "release" else "mirror/patch.statement")
         (work / "mirror").mkdir()
         self.copy_to(work / "mirror/patch")
         self.manifest = Path(shutil.copy(manifest, launch.out / "manifest"))

@@ -305,7 +305,7 @@ fn the_next_release_takes_over_from_every_change() {
         newer.insert("bonus".into(), file(60, 100));
         let next = release(&newer, &[&case.old, &case.new]);
         case.sweep(|mut player, _| {
-            assert!(player.update(&next).unwrap().generations < 6, "it fetched the pak again");
+            assert!(player.update(&next).unwrap().bytes <= 5 * PIECE, "it fetched the pak again");
             player.assert_holds(&[&newer, &saves()]);
         });
     }

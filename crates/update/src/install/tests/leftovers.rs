@@ -49,7 +49,18 @@ fn what_was_fetched_for_one_plan_is_not_fetched_again_for_the_next() {
     // One file's generations now lie earlier in the download, and another's later.
     lay_out(player.root(), &tree([("file-1", new["file-1"].clone())]));
     [3, 4].into_iter().for_each(|it| remove(&player, it));
-    assert_eq!(player.update(&made).unwrap().generations, 8);
+    let (index, layout) = (made.release.index(), made.release.manifest().layout());
+    let generations_of = |files: &[usize]| {
+        let chunks = index.cuts.of(&index.build).filter(|it| files.contains(&it.entry));
+        let chunks = Vec::from_iter(chunks.map(|it| it.chunk()));
+        let own = index.payloads[0]
+            .segments
+            .iter()
+            .filter(|it| it.makes.iter().any(|it| chunks.contains(it)));
+        std::collections::BTreeSet::from_iter(own.flat_map(|it| it.generations(layout)))
+    };
+    let unfetched = &generations_of(&[3, 4]) - &generations_of(&[1, 2, 5]);
+    assert_eq!(player.update(&made).unwrap().generations, unfetched.len());
     player.assert_holds(&[&new]);
 }
 

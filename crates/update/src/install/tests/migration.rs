@@ -113,6 +113,16 @@ fn the_manifest_of_a_half_updated_game_is_still_at_hand() {
     }
 }
 
+/// The same release as a patch of one file, in which every generation but the last is full.
+fn in_one_file(made: Made) -> Made {
+    let (manifest, size) = (made.release.manifest(), made.payloads.len() as u64);
+    let layout = patchswarm_trust::Layout::new(size, manifest.layout().block_len()).unwrap();
+    let (kind, terms) =
+        (patchswarm_trust::PatchKind::Release(manifest.index().unwrap()), manifest.terms().clone());
+    let signed = Manifest::sign(&made.payloads[..], kind, [0; 16], layout, terms, &identity(1));
+    Made { release: Release::new(signed.unwrap()).unwrap(), ..made }
+}
+
 /// Turns the download into the one file that earlier releases of patchswarm kept.
 fn pack(player: &Player, made: &Made, name: &str) {
     let disk = Disk::new(player.root()).unwrap();
@@ -127,7 +137,7 @@ fn pack(player: &Player, made: &Made, name: &str) {
 fn a_download_in_one_file_is_cut_into_objects_and_not_fetched_again() {
     let (_, new) = paks(200, 0);
     for name in ["download/payload", "download/payload.partial"] {
-        let (made, mut player) = (release(&new, &[]), Player::with(&Tree::new()));
+        let (made, mut player) = (in_one_file(release(&new, &[])), Player::with(&Tree::new()));
         player.kill_at("game");
         player.update(&made).unwrap_err();
         pack(&player, &made, name);
@@ -140,7 +150,7 @@ fn a_download_in_one_file_is_cut_into_objects_and_not_fetched_again() {
 #[test]
 fn a_rewrite_whose_download_is_one_file_is_finished_with_no_network() {
     let (old, new) = paks(200, 0);
-    let (made, mut player) = (release(&new, &[&old]), Player::with(&old));
+    let (made, mut player) = (in_one_file(release(&new, &[&old])), Player::with(&old));
     player.wishes.disk_max = 150 * PIECE as u64;
     player.kill_at("position.new");
     player.update(&made).unwrap_err();

@@ -5,18 +5,10 @@ use crate::format::Index;
 
 /// The same release, signed anew after its payloads have been spoiled.
 fn spoiled(made: &Made, spoil: impl FnOnce(&Index, &mut [u8])) -> Made {
-    let (manifest, mut payloads) = (made.release.manifest(), made.payloads.to_vec());
-    spoil(made.release.index(), &mut payloads);
-    let (index, terms) = (manifest.index().unwrap(), manifest.terms().clone());
-    let manifest = patchswarm_trust::Manifest::sign(
-        &payloads[..],
-        patchswarm_trust::PatchKind::Release(index),
-        [0; 16],
-        manifest.layout().clone(),
-        terms,
-        &identity(1),
-    );
-    Made { release: Release::new(manifest.unwrap()).unwrap(), payloads: payloads.into(), ..*made }
+    let mut spoiled = made.clone();
+    spoil(made.release.index(), &mut Arc::make_mut(&mut spoiled.payloads)[..]);
+    spoiled.reindex(|_| ());
+    spoiled
 }
 
 #[test]
@@ -114,7 +106,7 @@ fn nothing_is_written_through_a_link_that_has_taken_a_folders_place() {
 fn a_faulty_delta_gives_way_to_the_whole_build() {
     let (old, new) = versions();
     let made = spoiled(&release(&new, &[&old]), |index, bytes| {
-        bytes[index.payloads[1].offset as usize + 100] ^= 1;
+        bytes[index.payloads[1].segments[0].offset as usize + 100] ^= 1;
     });
     let mut player = Player::with(&old);
     player.update(&made).unwrap();
@@ -159,19 +151,24 @@ fn a_pin_is_remembered_and_refuses_other_signers_other_games_and_older_releases(
 fn an_index_whose_segments_do_not_fit_is_refused() {
     let (old, new) = versions();
     let release = release(&new, &[&old]).release;
-    let spoilers: [fn(&mut crate::format::Payload); 6] = [
-        |delta| delta.offset = u64::MAX,
-        |delta| delta.segments[0].pieces += 1,
-        |delta| delta.segments[0].pieces -= 1,
-        |delta| delta.segments[0].len = u32::MAX,
-        |delta| delta.segments[0].reads[0].end = u64::MAX,
-        |delta| delta.name = "\u{1b}[2J".into(),
+    let spoilers: [fn(&mut Index); 11] = [
+        |it| it.payloads[1].segments[0].offset = u64::MAX,
+        |it| it.payloads[1].segments.last_mut().unwrap().offset += 1,
+        |it| it.payloads[1].segments[0].makes.clear(),
+        |it| _ = it.payloads[0].segments.pop(),
+        |it| it.payloads[1].segments[0].len = u32::MAX,
+        |it| it.payloads[1].segments[0].reads[0].end = u64::MAX,
+        |it| it.payloads[1].name = "\u{1b}[2J".into(),
+        |it| it.payloads[1].to = 1,
+        |it| it.cuts.insert(it.build.find("bin/game").unwrap(), Vec::new()),
+        |it| _ = it.part_of.insert("bin/game".into(), 1),
+        |it| _ = it.kept.insert("bin".into()),
     ];
     let read = |index: &Index| Index::from_bytes(&index.to_bytes(), release.manifest().layout());
     assert!(read(release.index()).unwrap() == *release.index());
     for spoil in spoilers {
         let mut index = release.index().clone();
-        spoil(&mut index.payloads[1]);
+        spoil(&mut index);
         assert!(read(&index).is_err());
     }
 }

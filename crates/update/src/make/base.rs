@@ -1,0 +1,193 @@
+//! What a release takes over from its base: objects, deltas, and the build to make a delta from.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use patchswarm_runtime::files::{FileContext, if_present};
+use patchswarm_trust::Object;
+
+use super::Progress;
+use super::packer::Packer;
+use super::tree::{Extent, Tree};
+use crate::format::{
+    Build, Chunk, Cuts, DELTAS_MAX, Entry, Index, Payload, Placed, Segment, segment, with_starts,
+};
+use crate::{Error, Release};
+
+/// A newcomer fetches at most one byte of old versions for this many that it needs. A stricter limit
+/// would have each release store more of the game again.
+const NEEDED_PER_WASTED: u64 = 8;
+
+/// Every player fetches the index, so the old builds that are carried on may take this much of it,
+/// or as much as the new build does.
+const CARRIED_LEN_MAX: usize = 4 << 20;
+
+/// A release that the servers have already.
+#[derive(Clone, Debug)]
+pub struct Base {
+    /// The new release lists those of its objects that are still of use.
+    pub release: Release,
+    /// Folders of objects. Only those are read that hold what the new build has changed or dropped.
+    pub folders: Vec<PathBuf>,
+}
+
+/// A file on the studio's disk, and an offset in it, for each chunk.
+type Places = HashMap<Chunk, (Arc<Path>, u64)>;
+
+impl Base {
+    /// Its build. What none of the `others` holds is unpacked into the file `scratch`.
+    pub(super) fn tree<'a>(
+        &self,
+        others: impl Iterator<Item = &'a Tree>,
+        cuts: &Cuts,
+        scratch: &Path,
+        progress: &Progress,
+    ) -> Result<Tree, Error> {
+        let Index { build, version, .. } = self.release.index();
+        let mut places = Places::new();
+        for tree in others {
+            places.extend(cuts.of(&tree.build).map(|it| (it.chunk(), (tree.file(&it), it.offset))));
+        }
+        let chunks = || cuts.of(build).map(|it| it.chunk());
+        let mut lacking: HashSet<_> = chunks().filter(|it| !places.contains_key(it)).collect();
+        places.extend(self.unpack(&mut lacking, scratch, progress)?);
+        if !lacking.is_empty() {
+            tracing::warn!(
+                "the delta from {version} may be {} bytes larger than need be, since objects of that \
+                 release are missing or damaged; give --base a folder that also has its own base's",
+                lacking.iter().map(|it| u64::from(it.len)).sum::<u64>()
+            );
+        }
+        let extent = |(start, chunk)| Extent { start, place: places.get(&chunk).cloned() };
+        Ok(Tree::of_release(version, build, with_starts(chunks()).map(extent).collect()))
+    }
+
+    /// Takes out of `lacking` those that it finds.
+    fn unpack(
+        &self,
+        lacking: &mut HashSet<Chunk>,
+        scratch: &Path,
+        progress: &Progress,
+    ) -> Result<Places, Error> {
+        let (layout, path) = (self.release.manifest().layout(), Arc::<Path>::from(scratch));
+        let mut file = File::create(scratch).to("create", scratch)?;
+        let (mut places, mut end) = (Places::new(), 0);
+        for (generation, mut segments) in self.whole_by_generation() {
+            progress.add(layout.file_len(generation) as u64);
+            segments.retain(|it| it.makes.iter().any(|chunk| lacking.contains(chunk)));
+            let Some(first) = segments.first() else { continue };
+            let Some(object) = self.read(self.object_of(first))? else { continue };
+            for segment in segments {
+                let body = &object[(segment.offset % layout.stride()) as usize..];
+                let made =
+                    segment::decode(&body[..segment.len as usize], &[], segment.made() as usize)?;
+                for (start, chunk) in with_starts(segment.makes.iter().copied()) {
+                    if lacking.remove(&chunk) {
+                        let bytes = &made[start as usize..][..chunk.len as usize];
+                        file.write_all(bytes).to("write", scratch)?;
+                        places.insert(chunk, (path.clone(), end));
+                        end += u64::from(chunk.len);
+                    }
+                }
+            }
+        }
+        Ok(places)
+    }
+
+    /// The first sound copy.
+    fn read(&self, object: Object) -> Result<Option<Vec<u8>>, Error> {
+        for path in self.folders.iter().map(|folder| folder.join(object.path())) {
+            let bytes = if_present(fs::read(&path)).to("read", &path)?;
+            if bytes.as_deref().map(Object::of) == Some(object) {
+                return Ok(bytes);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The segments of its whole build that go on making these chunks. The objects that have the least
+    /// of them are left out, until little enough is wasted.
+    pub(super) fn whole(&self, needed: &HashSet<Chunk>, packer: &mut Packer) -> Vec<Segment> {
+        let (layout, mut unclaimed) = (self.release.manifest().layout(), needed.clone());
+        let mut objects = Vec::new();
+        for (generation, mut segments) in self.whole_by_generation() {
+            let mut used = 0;
+            segments.retain(|segment| {
+                let own = segment.makes.iter().filter(|it| unclaimed.remove(it));
+                let bytes: u64 = own.map(|it| u64::from(it.len)).sum();
+                used += u64::from(segment.len) * bytes / segment.made();
+                bytes > 0
+            });
+            let len = used.max(layout.file_len(generation) as u64);
+            objects.extend((!segments.is_empty()).then_some((used, len, segments)));
+        }
+        objects.sort_by(|(a, a_len, _), (b, b_len, _)| (b * a_len).cmp(&(a * b_len)));
+        let mut spare = objects.iter().map(|(used, ..)| used).sum::<u64>() / NEEDED_PER_WASTED;
+        let kept = objects.into_iter().map_while(|(used, len, segments)| {
+            spare = spare.checked_sub(len - used)?;
+            Some(segments)
+        });
+        let mut kept = Vec::from_iter(kept.flatten());
+        kept.sort_by_key(|segment| segment.offset);
+        kept.into_iter().map(|segment| self.listed(segment, packer)).collect()
+    }
+
+    /// Adds its deltas to those of `index`, which has one from its build. Each keeps the segments that
+    /// make what the new build has, or what a later delta reads.
+    pub(super) fn carry_deltas(&self, index: &mut Index, packer: &mut Packer) {
+        let (base, new) = (self.release.index(), index.build.clone());
+        let len = |entry: &Arc<Entry>| entry.packed_len(new.piece_len());
+        let mut room =
+            CARRIED_LEN_MAX.max(new.entries().iter().map(len).sum()).min(index.room() / 8);
+        let mut needed: HashSet<_> = index.cuts.of(&new).map(|it| it.chunk()).collect();
+        let reads = |index: &Index, payload: &Payload| {
+            let old = Placed::new(index, &payload.from);
+            let parts = payload.segments.iter().flat_map(|it| old.parts(&it.reads));
+            Vec::from_iter(parts.map(|(chunk, _)| chunk))
+        };
+        needed.extend(index.payloads.iter().flat_map(|payload| reads(index, payload)));
+
+        for delta in &base.payloads[1..] {
+            let place_of = |build: &Build| match *build == new {
+                true => Some(0),
+                false => (1..index.payloads.len()).find(|&it| index.payloads[it].from == *build),
+            };
+            let target = if delta.to == 0 { &base.build } else { &base.payloads[delta.to].from };
+            let (None, Some(to)) = (place_of(&delta.from), place_of(target)) else { continue };
+            let others = delta.from.entries().iter().filter(|it| new.find(&it.path) != Some(it));
+            let left = room.checked_sub(others.map(len).sum());
+            let Some(left) = left.filter(|_| index.payloads.len() <= DELTAS_MAX) else { continue };
+            let is_needed = |it: &&Segment| it.makes.iter().any(|chunk| needed.contains(chunk));
+            let segments =
+                delta.segments.iter().filter(is_needed).map(|it| self.listed(it, packer));
+            let (name, from) = (delta.name.clone(), delta.from.clone());
+            let carried = Payload { name, from, to, segments: segments.collect() };
+            needed.extend(reads(index, &carried));
+            index.payloads.push(carried);
+            room = left;
+        }
+    }
+
+    /// The same segment, at its offset in the new release.
+    fn listed(&self, segment: &Segment, packer: &mut Packer) -> Segment {
+        let inside = segment.offset % self.release.manifest().layout().stride();
+        Segment { offset: packer.list(self.object_of(segment)) + inside, ..segment.clone() }
+    }
+
+    fn object_of(&self, segment: &Segment) -> Object {
+        let manifest = self.release.manifest();
+        let generation = manifest.layout().generation_at(segment.offset);
+        manifest.object(generation).expect("an index's segments lie in its patch")
+    }
+
+    fn whole_by_generation(&self) -> BTreeMap<u32, Vec<&Segment>> {
+        let (layout, mut all) = (self.release.manifest().layout(), BTreeMap::<_, Vec<_>>::new());
+        for segment in &self.release.index().payloads[0].segments {
+            all.entry(layout.generation_at(segment.offset)).or_default().push(segment);
+        }
+        all
+    }
+}
