@@ -17,14 +17,14 @@ use crate::evidence::Docket;
 use crate::forwarder::{self, Cue};
 use crate::load::{FORWARDERS, INTERVAL, PATCH_BYTES, STAMPEDE};
 use crate::newcomers;
-use crate::process::Launcher;
+use crate::process::{Launcher, Process};
 use crate::stage::{self, Patch, Stage};
 use crate::tally::{self, Phase, Tally, Waits};
 use crate::tree::Tree;
 
 const STAMP_P99_MAX_MS: f64 = 100.0;
 
-/// Every phase covers a whole cycle of tagging, in which each generation is read once.
+/// Every phase covers several keys.
 const PHASE: Duration = INTERVAL.checked_mul(4).unwrap();
 
 /// Loads one origin. Exits 0 only if in every phase stamps came within 100 ms at p99 and no forwarder
@@ -40,6 +40,15 @@ struct Args {
     /// A folder on a real disk for the origin's proofs [default: beside the patch, in TMPDIR]
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
+    /// The size of the patch, which is a sparse file in TMPDIR
+    #[arg(long, value_name = "MIB", default_value_t = PATCH_BYTES >> 20)]
+    patch_mib: u64,
+    /// A cgroup to put the origin in, such as one that limits its memory and page cache
+    #[arg(long, value_name = "DIR")]
+    cgroup: Option<PathBuf>,
+    /// Minutes of steady load after the cold start, in which the origin gets ahead with its tags
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    warm_up: u32,
     /// Threads for the generator's forwarders, and as many for its newcomers
     #[arg(long, value_name = "N", default_value_t = 4)]
     threads: usize,
@@ -121,16 +130,19 @@ fn run(args: Args, tree: Option<&Tree>) -> Result<ExitCode> {
 impl Trial {
     /// Joins, seals and pages go on throughout. Each phase adds its own trouble.
     async fn load(&self) -> Result<Vec<Phase>> {
-        let Self { args, launcher, stage, tally, .. } = self;
+        let Self { args, stage, tally, .. } = self;
         let stampede = |crowd: Vec<Caller>| {
             crowd.into_iter().for_each(|it| drop(tokio::spawn(newcomers::join(it, tally.clone()))));
         };
         let first_crowd = newcomers::crowd(stage, STAMPEDE).await?;
         let second_crowd = newcomers::crowd(stage, STAMPEDE).await?;
-        let mut origin = launcher.origin(stage, Some(&args.cores))?;
+        let mut origin = self.start_origin()?;
         self.start_callers(FORWARDERS).await?;
 
         let mut phases = vec![origin.watch("cold start", PHASE, tally).await?];
+        for _ in 0..args.warm_up {
+            phases.push(origin.watch("warming up", Duration::from_secs(60), tally).await?);
+        }
         phases.push(origin.watch("steady", PHASE, tally).await?);
         stampede(first_crowd);
         phases.push(origin.watch("stampede", PHASE, tally).await?);
@@ -138,7 +150,7 @@ impl Trial {
         phases.push(origin.watch("mass conviction", PHASE, tally).await?);
 
         drop(origin);
-        let mut origin = launcher.origin(stage, Some(&args.cores))?;
+        let mut origin = self.start_origin()?;
         self.cue.send_modify(|cue| cue.origin_starts += 1);
         stampede(second_crowd);
         phases.push(origin.watch("restart", PHASE, tally).await?);
@@ -147,7 +159,7 @@ impl Trial {
 
     /// Also returns how long the conviction took to reach each tier.
     async fn convict_down(&self, tree: &Tree) -> Result<(Vec<Phase>, BTreeMap<String, Waits>)> {
-        let mut origin = self.launcher.origin(&self.stage, Some(&self.args.cores))?;
+        let mut origin = self.start_origin()?;
         let peers = tree.start(&self.launcher, &self.stage)?;
         tokio::time::sleep(INTERVAL).await;
         self.start_callers(FORWARDERS - tree.roots()).await?;
@@ -157,6 +169,15 @@ impl Trial {
         let tiers = peers.waits(self.docket.key_at().context("no key came")?);
         tiers.iter().for_each(|(tier, waits)| println!("  {tier:9} {waits}"));
         Ok((phases, tiers))
+    }
+
+    fn start_origin(&self) -> Result<Process> {
+        let origin = self.launcher.origin(&self.stage, Some(&self.args.cores))?;
+        if let Some(cgroup) = &self.args.cgroup {
+            std::fs::write(cgroup.join("cgroup.procs"), origin.child.id().to_string())
+                .with_context(|| format!("cannot put the origin in {}", cgroup.display()))?;
+        }
+        Ok(origin)
     }
 
     async fn start_callers(&self, forwarders: usize) -> Result<()> {

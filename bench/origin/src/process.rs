@@ -104,7 +104,8 @@ impl Process {
         // User and system time, in hundredths of a second. They include threads that have ended.
         let stat = fs::read_to_string(self.root().join("stat"))?;
         let ticks: f64 = [13, 14].iter().filter_map(|&at| field(&stat, at)).sum();
-        let mut usage = Usage { all_cpu: ticks / 100.0, ..Usage::default() };
+        let read = field(&fs::read_to_string(self.root().join("io"))?, 1).unwrap_or(0.0);
+        let mut usage = Usage { all_cpu: ticks / 100.0, read, ..Usage::default() };
         for thread in fs::read_dir(self.root().join("task"))? {
             let thread = thread?.path();
             if fs::read_to_string(thread.join("comm")).is_ok_and(|name| name.trim() == "peer") {

@@ -55,7 +55,11 @@ impl Stage {
             }
         }
         file.set_len(len)?;
-        let patch = BufReader::new(File::open(folder.join("patch.bin"))?);
+        let patch: Box<dyn Read> = match patch {
+            // Reading the holes would fill the page cache at our expense, and not the origin's.
+            Patch::Zeros(_) => Box::new(std::io::repeat(0).take(len)),
+            Patch::Random(_) => Box::new(BufReader::new(File::open(folder.join("patch.bin"))?)),
+        };
         let layout = Layout::new(len, Layout::default_block_len(len))?;
         let manifest = Manifest::publish(patch, layout, terms, &publisher)?;
         fs::write(folder.join("patch.manifest"), manifest.to_bytes())?;

@@ -66,6 +66,7 @@ pub(crate) struct Phase {
     pub(crate) unsound: u64,
     generator_lateness: Waits,
     cores: f64,
+    read_mb_s: f64,
     /// Shares of the time in which the server's loop ran, and waited for a core.
     loop_busy: f64,
     loop_starved: f64,
@@ -147,6 +148,7 @@ impl Tally {
             unsound: seen.unsound,
             generator_lateness: Waits::of(seen.own_lateness),
             cores: share(to.all_cpu - from.all_cpu),
+            read_mb_s: share((to.read - from.read) / 1e6).round(),
             loop_busy: share(to.loop_cpu - from.loop_cpu),
             loop_starved: share(to.loop_starved - from.loop_starved),
             peak_mib: to.peak_mib.round(),
@@ -181,7 +183,7 @@ impl fmt::Display for Waits {
 
 impl fmt::Display for Phase {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { cores, loop_busy, loop_starved, peak_mib, .. } = self;
+        let Self { cores, read_mb_s, loop_busy, loop_starved, peak_mib, .. } = self;
         writeln!(f, "{}, {} s", self.name, self.seconds)?;
         writeln!(
             f,
@@ -213,7 +215,7 @@ impl fmt::Display for Phase {
         writeln!(f, "  generator late by {}", self.generator_lateness)?;
         write!(
             f,
-            "  server    {cores} cores, {peak_mib} MiB; loop busy {loop_busy}, starved {loop_starved}"
+            "  server    {cores} cores, {peak_mib} MiB, reads {read_mb_s} MB/s; loop busy {loop_busy}, starved {loop_starved}"
         )
     }
 }

@@ -1,5 +1,6 @@
 //! Tag pages: fetched ahead of their key for ourselves, and cached and forwarded for children.
 
+mod reads;
 mod sent;
 mod tagging;
 
@@ -12,7 +13,7 @@ use patchswarm_trust::{ChainId, Page, PageId, TagPage};
 
 use self::sent::Sent;
 use self::tagging::Tagging;
-use super::authority::{KEYS_PER_READ, PAGE_REACH};
+use super::authority::PAGE_REACH;
 use super::{Authority, Keyring, Routes};
 use crate::context::Context;
 use crate::time::Allowance;
@@ -30,14 +31,11 @@ const FORWARD_REACH: u32 = 1;
 /// that can be fetched while one page is in reach, so no child can push out what another needs.
 const SOURCE_KEYS_CACHED: usize = 6;
 
-/// An origin holds this many keys' more, because it makes pages before they are asked for.
-const ORIGIN_KEYS_AHEAD: usize = KEYS_PER_READ as usize;
-
 /// Pages an interval that a player serves to one neighbour even if its uplink is slow or untried.
 const PLAYER_SERVES_MIN: u32 = 96;
 
 pub(crate) struct Pages {
-    /// The newest. Reading one does not renew it, so no child decides what is kept.
+    /// The newest that we have fetched. Reading one does not renew it, so no child decides what is kept.
     cache: LruCache<PageId, Page>,
     /// One origin's part of the cache, and of what children may have us ask for.
     capacity: usize,
@@ -86,7 +84,7 @@ impl Pages {
             asks_at: cx.now,
             replies: BTreeMap::new(),
             sent: Sent::default(),
-            tagging: Tagging::default(),
+            tagging: Tagging::new(cx),
         }
     }
 
@@ -135,13 +133,9 @@ impl Pages {
         }
     }
 
-    /// An origin makes the pages that will be asked for after its next key, a few at each tick.
+    /// An origin makes the pages that will be asked for, a few at each tick.
     pub(crate) fn make_ahead(&mut self, cx: &mut Context, authority: &mut Authority) {
-        for id in authority.upcoming(cx) {
-            if !self.cache.contains(&id) && !self.asked.contains_key(&id) {
-                self.make(cx, id, authority);
-            }
-        }
+        self.tagging.sweep(cx, authority);
     }
 
     /// An origin has mended a generation, and makes the pages that it could not while it was rotten.
@@ -159,9 +153,8 @@ impl Pages {
     }
 
     fn make(&mut self, cx: &mut Context, id: PageId, authority: &mut Authority) {
-        if self.tagging.want(id, authority) {
+        if self.tagging.want(cx, id, authority) {
             self.asked.entry(id).or_default().at = cx.now;
-            self.tagging.start_jobs(cx, authority, |id| self.cache.contains(id));
         }
     }
 
@@ -173,9 +166,8 @@ impl Pages {
         pages: Vec<Page>,
         authority: &mut Authority,
     ) {
-        pages.into_iter().for_each(|page| self.insert(cx, page));
-        self.tagging.ended(generation);
-        self.tagging.start_jobs(cx, authority, |id| self.cache.contains(id));
+        pages.iter().for_each(|page| self.answer_waiters(cx, page));
+        self.tagging.ended(cx, generation, pages, authority);
     }
 
     /// A page is a hundred times the size of the request for it, so a player serves no neighbour
@@ -196,14 +188,16 @@ impl Pages {
             if cx.is_source() { self.capacity as u32 / 2 } else { blocks.max(PLAYER_SERVES_MIN) };
         let allowance = self.allowances.entry(link).or_default();
         generations.retain(|_| allowance.take(cx.now, allowed, cx.interval));
-        if let Some(authority) = upstream.authority.as_mut().filter(|a| a.owns(chain)) {
-            authority.note_wanted(&generations);
+        let own_key = upstream.authority.as_ref().and_then(|it| it.serial_of(chain, index));
+        if own_key.is_some() {
+            self.tagging.note_demand(&generations);
         }
 
         let (mut found, mut missing) = (Vec::with_capacity(generations.len()), Vec::new());
         for generation in generations {
             let id = PageId { chain, index, generation };
-            match self.cache.peek(&id) {
+            let own = own_key.and_then(|key| self.tagging.get(key, generation));
+            match own.or_else(|| self.cache.peek(&id)) {
                 Some(page) if self.sent.is_first(cx, link, page.id()) => {
                     found.push(page.signed().clone())
                 }
@@ -241,13 +235,14 @@ impl Pages {
                 cx.blame(link, Fault::Forgery);
                 break;
             };
-            self.insert(cx, page);
+            self.answer_waiters(cx, &page);
+            self.cache.put(page.id(), page);
             news = true;
         }
         news
     }
 
-    fn insert(&mut self, cx: &Context, page: Page) {
+    fn answer_waiters(&mut self, cx: &Context, page: &Page) {
         let id = page.id();
         // An origin's pages come a generation at a time. While many more are on the way, each waits
         // to share a message.
@@ -258,7 +253,6 @@ impl Pages {
                 self.reply(link, page.signed().clone(), due_at);
             }
         }
-        self.cache.put(page.id(), page);
     }
 
     /// When what is being held back for a batch must go.
@@ -310,9 +304,7 @@ impl Pages {
 
 fn cache_size(cx: &Context, capacity: usize) -> NonZero<usize> {
     let origins = if cx.is_source() { cx.manifest.terms().origins.len() } else { 1 };
-    let ahead = if cx.role == Role::Origin { ORIGIN_KEYS_AHEAD } else { 0 };
-    let size = capacity * origins + cx.generations() as usize * ahead;
-    NonZero::new(size).unwrap_or(NonZero::<usize>::MIN)
+    NonZero::new(capacity * origins).unwrap_or(NonZero::<usize>::MIN)
 }
 
 /// Whom to ask for a page next. Colluders bring stamps and hold pages back, so once one has failed

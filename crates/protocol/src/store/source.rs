@@ -13,6 +13,9 @@ use super::{Disk, Scratch, Store, sized};
 /// and lets a peer verify on many threads without holding a generation for each.
 const PIECE_LEN: usize = 128 << 10;
 
+/// Under hundreds of keys it is their sums that leave the cache, so fewer pieces are better.
+const TAGGED_PIECE_LEN: usize = 512 << 10;
+
 pub(crate) enum Judgement {
     Good,
     Guilty(Box<Conviction>),
@@ -62,7 +65,8 @@ impl Store {
             None => self.hash_and_remember(generation, scratch, add)?,
             Some(expected) => {
                 let mut check = self.private.tagger(generation);
-                for range in strips(self.manifest.layout().padded_len(generation), PIECE_LEN) {
+                for range in strips(self.manifest.layout().padded_len(generation), TAGGED_PIECE_LEN)
+                {
                     let piece = sized(&mut scratch.tile, range.len());
                     self.read_source(generation, range.start, piece)?;
                     check.add(piece);

@@ -1,73 +1,140 @@
-//! The pages that an origin has yet to make.
+//! The pages of an origin's own keys: those that it has made, and those that it has yet to.
 //!
-//! A job cannot be taken back from the workers, so pages wait here, and their keys are chosen only
-//! when a worker is nearly free. However far behind the workers fall, no page is made twice at
-//! once, and those whose keys have passed out of reach are not made at all.
+//! A job cannot be taken back from the workers, so generations wait here, and their keys are chosen
+//! only when a worker is nearly free. However far behind the workers fall, no page is made twice,
+//! and those whose keys have passed out of reach are not made at all.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_trust::PageId;
+use patchswarm_trust::{Page, PageId};
 
+use super::reads::Reads;
 use crate::context::Context;
 use crate::freshness::Authority;
+use crate::store::Task;
 
 /// Jobs that are with the workers. It is four times as many as there can be mixes, which wait in
 /// the same line, so tags get four fifths of the workers if they need them.
 const JOBS_MAX: usize = 256;
 
-#[derive(Default)]
+/// And the pages that they are to make, since a generation with none may have to wait for them all.
+const JOB_PAGES_MAX: usize = 2048;
+
+/// Keys go by their [`Authority::serial_of`].
 pub(super) struct Tagging {
-    /// By generation. Only keys in reach are added, and those that pass out of it are dropped.
-    wanted: BTreeMap<u32, BTreeSet<PageId>>,
-    /// The generations that have pages wanted and no job, oldest first.
-    queue: VecDeque<u32>,
-    /// Those that have a job.
-    running: BTreeSet<u32>,
+    /// By key and generation. They are only ever in memory, as the keys are.
+    made: BTreeMap<u64, Vec<Option<Box<Page>>>>,
+    /// By generation: the keys whose pages were asked for and missing.
+    missed: BTreeMap<u32, BTreeSet<u64>>,
+    /// By generation: the keys of its job.
+    running: BTreeMap<u32, Vec<u64>>,
+    /// By generation: whether a page was asked for since [`Self::sweep`] last came by.
+    in_demand: Vec<bool>,
+    /// How many generations that has come by, over all its rounds.
+    swept: u64,
+    reads: Reads,
 }
 
 impl Tagging {
+    pub(super) fn new(cx: &Context) -> Self {
+        let generations = if cx.role == crate::Role::Origin { cx.generations() } else { 0 };
+        let rate = cx.manifest.layout().size() as f64 / cx.interval.as_secs_f64();
+        Self {
+            made: BTreeMap::new(),
+            missed: BTreeMap::new(),
+            running: BTreeMap::new(),
+            in_demand: vec![false; generations as usize],
+            swept: 0,
+            reads: Reads::new(generations, rate),
+        }
+    }
+
+    pub(super) fn get(&self, key: u64, generation: u32) -> Option<&Page> {
+        self.made.get(&key)?[generation as usize].as_deref()
+    }
+
+    pub(super) fn note_demand(&mut self, generations: &[u32]) {
+        generations.iter().for_each(|&generation| self.in_demand[generation as usize] = true);
+    }
+
     /// Says whether the page is ours to make.
-    pub(super) fn want(&mut self, id: PageId, authority: &Authority) -> bool {
-        if !authority.can_tag(id) {
-            return false;
+    pub(super) fn want(&mut self, cx: &mut Context, id: PageId, authority: &mut Authority) -> bool {
+        let Some(key) = authority.serial_of(id.chain, id.index) else { return false };
+        let missed = self.missed.entry(id.generation).or_default();
+        missed.retain(|key| authority.reach().contains(key));
+        if missed.insert(key) {
+            self.reads.enqueue(id.generation);
+            self.start_jobs(cx, authority);
         }
-        if !self.is_pending(id.generation) {
-            self.queue.push_back(id.generation);
-        }
-        let wanted = self.wanted.entry(id.generation).or_default();
-        wanted.retain(|&id| authority.can_tag(id));
-        wanted.insert(id);
         true
     }
 
     pub(super) fn is_pending(&self, generation: u32) -> bool {
-        self.running.contains(&generation) || self.wanted.contains_key(&generation)
+        self.running.contains_key(&generation) || self.missed.contains_key(&generation)
     }
 
-    /// This generation's job has ended, with pages or without.
-    pub(super) fn ended(&mut self, generation: u32) {
-        if self.running.remove(&generation) && self.wanted.contains_key(&generation) {
-            self.queue.push_back(generation);
+    /// Goes round the generations once an interval, and has those in demand read before their pages
+    /// run out.
+    ///
+    /// Everyone asks just after a key. Pages that were made only then would be a second late, and
+    /// would take every core at the very time when that key's convictions need them.
+    pub(super) fn sweep(&mut self, cx: &mut Context, authority: &mut Authority) {
+        self.made.retain(|key, _| key >= authority.reach().start());
+        self.reads.advance_to(authority.next_serial());
+        let all = u64::from(cx.generations());
+        let due = (cx.now.since_start().div_duration_f64(cx.interval) * all as f64) as u64;
+        let from = std::mem::replace(&mut self.swept, due).max(due.saturating_sub(all));
+        for generation in (from..due).map(|turn| (turn % all) as u32) {
+            if std::mem::take(&mut self.in_demand[generation as usize])
+                && self.reads.is_due(generation)
+            {
+                self.reads.enqueue(generation);
+            }
         }
+        self.start_jobs(cx, authority);
     }
 
-    pub(super) fn start_jobs(
+    /// This generation's job has ended. It brings no pages if the generation has rotted.
+    pub(super) fn ended(
         &mut self,
         cx: &mut Context,
+        generation: u32,
+        pages: Vec<Page>,
         authority: &mut Authority,
-        is_made: impl Fn(&PageId) -> bool,
     ) {
+        let Some(keys) = self.running.remove(&generation) else { return };
+        let end = keys.last().filter(|_| !pages.is_empty()).map(|last| last + 1);
+        self.reads.finish(generation, end);
+        let mut missed = self.missed.remove(&generation).unwrap_or_default();
+        for (key, page) in keys.into_iter().zip(pages) {
+            let of_key = self.made.entry(key).or_insert_with(|| vec![None; self.in_demand.len()]);
+            of_key[generation as usize] = Some(Box::new(page));
+            missed.remove(&key);
+        }
+        if !missed.is_empty() {
+            self.missed.insert(generation, missed);
+            self.reads.enqueue(generation);
+        }
+        self.start_jobs(cx, authority);
+    }
+
+    fn start_jobs(&mut self, cx: &mut Context, authority: &mut Authority) {
+        let (oldest, next) = (*authority.reach().start(), authority.next_serial());
+        self.reads.advance_to(next);
         while self.running.len() < JOBS_MAX
-            && let Some(generation) = self.queue.pop_front()
+            && self.running.values().map(Vec::len).sum::<usize>() < JOB_PAGES_MAX
+            && let Some((generation, end)) = self.reads.start(&mut cx.rng)
         {
-            let mut wanted = self.wanted.remove(&generation).unwrap_or_default();
-            wanted.retain(|id| authority.can_tag(*id) && !is_made(id));
-            let Some(first) = wanted.pop_first() else { continue };
-            authority.tag(cx, first).iter().for_each(|id| _ = wanted.remove(id));
-            self.running.insert(generation);
-            if !wanted.is_empty() {
-                self.wanted.insert(generation, wanted);
+            let mut serials = self.missed.remove(&generation).unwrap_or_default();
+            serials.extend(next..end);
+            serials.retain(|&key| key >= oldest && self.get(key, generation).is_none());
+            if serials.is_empty() {
+                self.reads.finish(generation, Some(end));
+                continue;
             }
+            let keys = serials.iter().map(|&key| authority.page_key(cx, key)).collect();
+            cx.work(Task::Tag { generation, keys });
+            self.running.insert(generation, Vec::from_iter(serials));
         }
     }
 }
