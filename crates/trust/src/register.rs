@@ -3,6 +3,8 @@
 //! Nodes in one process may share a register, which is how a simulation holds thousands of culprits
 //! at each of 100,000 peers. A name's number then depends on who came first, so nothing may depend on it.
 
+mod short_set;
+
 use std::fmt;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
@@ -10,7 +12,8 @@ use std::sync::{Arc, Weak};
 use fixedbitset::FixedBitSet;
 use papaya::HashMap;
 
-use crate::{PeerId, Signature};
+pub use self::short_set::ShortSet;
+use crate::{CulpritId, PeerId, Signature};
 
 /// Names and pages of logs, each kept once. Clones share them.
 #[derive(Clone, Default)]
@@ -19,10 +22,13 @@ pub struct Register(Arc<Tables>);
 /// A simulation's threads read these far more often than they write, so reading takes no lock.
 #[derive(Default)]
 struct Tables {
-    numbers: HashMap<PeerId, u32>,
-    names: HashMap<u32, PeerId>,
+    numbers: HashMap<CulpritId, u32>,
+    names: HashMap<u32, CulpritId>,
     issued: AtomicU32,
     pages: HashMap<Signature, Weak<SignedPage>>,
+    short: short_set::Index,
+    /// Of the short ids whose keys somebody has found.
+    keys: HashMap<u32, u32>,
 }
 
 /// A page of a log as far as it had been filled, and the signature that covers that much.
@@ -34,7 +40,8 @@ pub(crate) struct SignedPage {
 
 impl Register {
     /// Enters the name for good, unless it is there.
-    pub fn number(&self, name: PeerId) -> u32 {
+    pub fn number(&self, name: impl Into<CulpritId>) -> u32 {
+        let name = name.into();
         let Tables { numbers, names, issued, .. } = &*self.0;
         *numbers.pin().get_or_insert_with(name, || {
             let number = issued.fetch_add(1, Ordering::Relaxed);
@@ -45,11 +52,16 @@ impl Register {
 
     /// # Panics
     /// If this register did not give out the number.
-    pub fn name(&self, number: u32) -> PeerId {
+    pub fn name(&self, number: u32) -> CulpritId {
         *self.0.names.pin().get(&number).expect("a name is entered before its number is known")
     }
 
-    fn find(&self, name: &PeerId) -> Option<usize> {
+    /// The key with this number, or the one that was found to fit the short id with it.
+    pub fn key(&self, number: u32) -> Option<PeerId> {
+        self.name(number).key().or_else(|| self.name(*self.0.keys.pin().get(&number)?).key())
+    }
+
+    fn find(&self, name: &CulpritId) -> Option<usize> {
         self.0.numbers.pin().get(name).map(|&number| number as usize)
     }
 
@@ -132,7 +144,7 @@ impl PeerSet {
     /// The names that the `other` lacks, in order.
     pub fn difference(&self, other: &Self) -> Vec<PeerId> {
         let numbers = self.members.difference(&other.members);
-        let mut names: Vec<_> = numbers.map(|number| self.register.name(number as u32)).collect();
+        let mut names: Vec<_> = numbers.filter_map(|it| self.register.key(it as u32)).collect();
         names.sort_unstable();
         names
     }
@@ -141,7 +153,7 @@ impl PeerSet {
         if self.is_empty() {
             return None;
         }
-        self.register.find(name).filter(|&number| self.members.contains(number))
+        self.register.find(&CulpritId::Key(*name)).filter(|&number| self.members.contains(number))
     }
 }
 

@@ -14,6 +14,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::file::File;
+use crate::listed::Listed;
 use crate::net::Map;
 use crate::publisher::Publisher;
 use crate::scale::Scale;
@@ -42,6 +43,7 @@ pub(crate) struct Launch {
     pub(crate) names: Register,
     /// Those that are shut out. They are few, which keeps each set of them small.
     pub(crate) culprits: Register,
+    pub(crate) listed: Listed,
     /// One copy of each proof that a peer has kept.
     proofs: Mutex<BTreeMap<PeerId, Vec<Arc<Proof>>>>,
     /// Whether there is a cut, or a moment at which no origin runs.
@@ -97,6 +99,7 @@ impl Launch {
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
+            listed: Listed::default(),
             proofs: Mutex::default(),
             may_lose_origins,
             plan,

@@ -82,7 +82,7 @@ impl Record {
 
     /// `None` for a rare one.
     fn unpack(&self, packed: Packed) -> Option<Event> {
-        let name = |number| self.names.name(number);
+        let name = |number| self.names.key(number).expect("a record names only keys");
         Some(match packed {
             Packed::Linked(peer) => Event::Linked { peer: name(peer) },
             Packed::Asked(peer, generation, blocks) => {

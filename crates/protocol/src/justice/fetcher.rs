@@ -10,15 +10,23 @@ use rand::RngExt;
 
 use super::pool::Pool;
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::{LinkId, Time};
 
 /// Answers that a neighbour may owe at first. Each that it delivers adds one, up to the most for a
 /// player, whose downlink they must not fill for long, or for a source.
 const WINDOW_FIRST: usize = 4;
-const WINDOW_MAX: (usize, usize) = (32, 64);
+const WINDOW_MAX: (usize, usize) = (32, 128);
+
+/// A neighbour that owes more than this is asked for so many more at once, and not after each answer.
+const BATCH: usize = 32;
+
+/// Refusals in an interval after which a neighbour is asked only for what is urgent, and how many each
+/// delivery makes up for. Two sources that both lack a crowd's proofs would ask each other for all.
+const REFUSALS: (u32, u32) = (512, 2);
 
 /// Things that wait in each queue of a link: more than a whole launch's culprits.
-const QUEUE_MAX: usize = 16_384;
+pub(super) const QUEUE_MAX: usize = 16_384;
 
 /// A neighbour that answers nothing for this many intervals owes nothing any more.
 const SILENCE_INTERVALS: u32 = 6;
@@ -43,8 +51,11 @@ struct Supplier<K> {
     /// What it has offered while it owed us an answer about it. A refusal of that is older news.
     crossed: BTreeSet<K>,
     delivered: usize,
+    refusals: Allowance,
     /// When it last answered, or began to owe.
     moved_at: Time,
+    /// Once `later` has had no room for something: when it was last filled, and `delivered` then.
+    filled: Option<(Time, usize)>,
 }
 
 /// A thing that has been asked for.
@@ -66,8 +77,19 @@ impl<K> Default for Fetcher<K> {
 
 impl<K: Copy + Ord> Fetcher<K> {
     pub(super) fn linked(&mut self, link: LinkId) {
-        let (first, later, is_first, owed, crossed, delivered, moved_at) = Default::default();
-        let supplier = Supplier { first, later, is_first, owed, crossed, delivered, moved_at };
+        let (first, later, is_first, owed, crossed, delivered, refusals, moved_at, filled) =
+            Default::default();
+        let supplier = Supplier {
+            first,
+            later,
+            is_first,
+            owed,
+            crossed,
+            delivered,
+            refusals,
+            moved_at,
+            filled,
+        };
         self.links.insert(link, supplier);
     }
 
@@ -85,10 +107,30 @@ impl<K: Copy + Ord> Fetcher<K> {
                 it.first.extend(it.is_first.insert(key).then_some(key))
             }
             Some(it) if !is_urgent && admits(it.later.len()) => it.later.push(key),
+            Some(it) if !is_urgent => {
+                it.filled.get_or_insert_default();
+                return false;
+            }
             _ => return false,
         }
         self.ready.insert(link);
         true
+    }
+
+    /// Neighbours whose queues were once too short and are empty now, to be filled again. Each comes up
+    /// twice in an interval at most, and only if it has delivered something since the last time.
+    pub(super) fn take_drained(&mut self, cx: &Context) -> Vec<LinkId> {
+        let mut drained = Vec::new();
+        for (&link, it) in self.links.iter_mut().filter(|(_, it)| it.later.is_empty()) {
+            if it
+                .filled
+                .is_some_and(|(at, had)| had < it.delivered && cx.now - at > cx.interval / 2)
+            {
+                it.filled = Some((cx.now, it.delivered));
+                drained.push(link);
+            }
+        }
+        drained
     }
 
     /// The same, for a neighbour that says that it has `key`.
@@ -133,9 +175,12 @@ impl<K: Copy + Ord> Fetcher<K> {
         supplier.moved_at = cx.now;
         self.ready.insert(link);
         let has_offered_since = supplier.crossed.remove(&key);
+        let price = cx.interval / REFUSALS.0;
         if has_it {
-            return;
+            return supplier.refusals.give_back(cx.now, price * REFUSALS.1);
         }
+        supplier.refusals.charge(cx.now, price);
+        supplier.refusals.forgive_beyond(cx.now, cx.interval * 5 / 4);
         let next = self.flights.get_mut(&key).and_then(|flight| {
             flight.permits = flight.permits.max(1);
             (!has_offered_since && !flight.spare.is_empty()).then(|| flight.spare.remove(0))
@@ -176,9 +221,10 @@ impl<K: Copy + Ord> Fetcher<K> {
             .collect()
     }
 
-    /// Returns what silent neighbours owed.
+    /// Returns what silent neighbours owed. Those that have refused too much get another turn.
     pub(super) fn forget_silent(&mut self, cx: &Context) -> Vec<(LinkId, K)> {
         self.pool.recount(self.links.values_mut().map(Supplier::trim));
+        self.ready.extend(self.links.iter().filter(|it| !it.1.later.is_empty()).map(|it| it.0));
         let mut unanswered = Vec::new();
         for (&link, supplier) in self.links.iter_mut().filter(|(_, it)| !it.owed.is_empty()) {
             if cx.now - supplier.moved_at > cx.interval * SILENCE_INTERVALS {
@@ -241,7 +287,13 @@ impl<K: Copy + Ord> Fetcher<K> {
         let Some(supplier) = self.links.get_mut(&link) else { return Vec::new() };
         let most = if cx.is_source() { WINDOW_MAX.1 } else { WINDOW_MAX.0 };
         let before = supplier.owed.len();
-        while supplier.owed.len() < most.min(WINDOW_FIRST + supplier.delivered)
+        let window = most.min(WINDOW_FIRST + supplier.delivered);
+        // A few urgent things are not kept waiting for a batch.
+        if before > BATCH && before + BATCH > window && !(1..BATCH).contains(&supplier.first.len())
+        {
+            return Vec::new();
+        }
+        while supplier.owed.len() < window
             && let Some(key) = supplier.next(cx)
         {
             if !is_needed(&key) || supplier.owed.contains(&key) {
@@ -278,7 +330,8 @@ impl<K: Ord> Supplier<K> {
     fn next(&mut self, cx: &mut Context) -> Option<K> {
         self.first.pop_front().inspect(|key| _ = self.is_first.remove(key)).or_else(|| {
             let len = self.later.len();
-            (len > 0).then(|| self.later.swap_remove(cx.rng.random_range(0..len)))
+            let may_ask = len > 0 && self.refusals.has(cx.now, REFUSALS.0, cx.interval);
+            may_ask.then(|| self.later.swap_remove(cx.rng.random_range(0..len)))
         })
     }
 }

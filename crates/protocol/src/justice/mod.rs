@@ -34,6 +34,6 @@ pub(crate) use failed_block::FailedBlock;
 pub(crate) use inquiries::Inquiries;
 pub(crate) use log_writer::LogWriter;
 pub(crate) use logs::Logs;
-pub(crate) use proofs::{Proofs, Urgency};
+pub(crate) use proofs::Proofs;
 pub(crate) use reviews::Reviews;
 pub(crate) use suspects::Suspects;

@@ -17,7 +17,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{CulpritId, PeerId};
 
 use self::collecting::Collection;
 use self::collectors::Collectors;
@@ -41,9 +41,9 @@ const LIKELY_MAX: usize = 6;
 /// Proofs in an interval that we start to ask everyone for, of those that nobody is waiting for.
 const SEARCHES_PER_INTERVAL: u32 = 256;
 
-/// Proofs that are sent on request in this time. Each takes a turn of the thread that answers seals,
-/// so a source that falls behind sheds this work first.
-const SERVED: (u32, Duration) = (128, Duration::from_millis(50));
+/// Proofs that are sent on request in this time: by an origin, and by any other peer. Each takes a turn
+/// of the thread that answers seals, so a source that falls behind sheds this work first.
+const SERVED: (u32, u32, Duration) = (128, 512, Duration::from_millis(50));
 
 /// Players that get the same proof at their first request, in two intervals: at least so many, and
 /// one for each so many bytes that our uplink carries in one. A culprit calls everyone at once, and a
@@ -64,29 +64,41 @@ const URGENT_PER_INTERVAL: u32 = 6;
 /// Requests of one neighbour's that wait: for us to send a proof, and for us to get it.
 const WAITING_MAX: (usize, usize) = (128, 16_384);
 
+/// A source that lacks more proofs than this says which are waited for. Fewer soon come anyway.
+const BEHIND_MIN: usize = 16;
+
 /// Unlisted culprits from before a link began that are named on it in one go, at least and at most.
 const BACKLOG: (usize, usize) = (16, 1024);
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
-pub(crate) enum Urgency {
+enum Urgency {
     /// A source keeps every proof, and has 16 intervals to get it.
     Archive,
+    /// The same, but the nearest sources have not sent it, so everyone is asked.
+    Missing,
     /// A player waits for it, and has two.
     Owed,
+}
+
+impl Urgency {
+    /// Its place in [`Proofs::searches`].
+    fn search(self) -> usize {
+        usize::from(self == Self::Owed)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct Proofs {
     links: BTreeMap<LinkId, Neighbour>,
-    fetcher: Fetcher<PeerId>,
-    wanted: BTreeMap<PeerId, Urgency>,
+    fetcher: Fetcher<CulpritId>,
+    wanted: BTreeMap<CulpritId, Urgency>,
     errands: Errands,
     collection: Collection,
     collectors: Collectors,
-    /// By urgency: since when each wanted proof has been waited for, before everyone is asked.
-    searches: [VecDeque<(Time, PeerId)>; 2],
+    /// For the archive, and for those that are owed: since when each wanted proof has been waited for, before everyone is asked.
+    searches: [VecDeque<(Time, CulpritId)>; 2],
     /// Those that have waited long enough, but that an origin is about to send.
-    due_from_origins: Vec<(Time, PeerId)>,
+    due_from_origins: Vec<(Time, CulpritId)>,
     /// When a proof last came.
     got_at: Time,
     /// Culprits that were unlisted when we got their proofs, with the neighbours that know of them.
@@ -98,7 +110,7 @@ pub(crate) struct Proofs {
     to_send: VecDeque<(LinkId, PeerId)>,
     copies: BTreeMap<PeerId, Allowance>,
     /// Requests beyond [`COPIES`], oldest first. Once offered again, they are in `waits_for`.
-    put_off: VecDeque<(Time, LinkId, PeerId)>,
+    put_off: VecDeque<(Time, LinkId, CulpritId)>,
     /// For those, and for every neighbour's `waits_for`.
     waiting: Pool,
     has_news: bool,
@@ -129,11 +141,11 @@ struct Neighbour {
     is_source: bool,
     is_origin: bool,
     /// Proofs that it has asked for and that we lack.
-    waits_for: BTreeSet<PeerId>,
+    waits_for: BTreeSet<CulpritId>,
     /// How many of its requests are in `to_send`.
     queued: usize,
     /// Proofs that it is about to be told of.
-    news: Vec<PeerId>,
+    news: Vec<CulpritId>,
     /// It has not been told of so many of the oldest in `announced`.
     backlog: usize,
     /// Unlisted culprits whose proofs it has had beyond [`COPIES`], since it claims a route.
@@ -166,7 +178,7 @@ impl Proofs {
         self.tell_backlog(link, BACKLOG.0, culprits);
         self.fetcher.linked(link);
         for (&culprit, &urgency) in &self.wanted {
-            if is_source || urgency == Urgency::Owed {
+            if is_source || urgency > Urgency::Archive {
                 self.fetcher.offer(link, culprit, urgency == Urgency::Owed);
             }
         }
@@ -181,12 +193,13 @@ impl Proofs {
 
     /// A neighbour asks for proofs. One whose culprit we have not heard of is answered when the log
     /// entry or the proof comes, so that invented names draw nothing from us.
+    /// A player always waits for them, and a source if it `is_hurried`.
     /// Our uplink has lately carried so many `blocks` in an interval.
     pub(crate) fn asked(
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        names: &[PeerId],
+        (names, is_hurried): (&[CulpritId], bool),
         culprits: &Culprits,
         (routes, blocks): (&Routes, u32),
     ) {
@@ -196,14 +209,17 @@ impl Proofs {
         // Our parents may be colluders, and so may those who have had the first copies.
         let may_lead_up = routes.claims_route(link) && !routes.is_child(cx, link);
         let (mut lacked, mut put_off) = (Vec::new(), Vec::new());
-        for &name in names {
-            if !culprits.is_proven(&name) {
-                lacked.extend(culprits.is_listed(&name).then_some(name));
+        let is_waited_for = is_hurried || !neighbour.is_source;
+        for &asked in names {
+            let Some(name) = culprits.proven_key(&asked) else {
+                lacked.extend(culprits.lists(&asked).then_some(asked));
                 let len = neighbour.waits_for.len();
-                let has_room = len < WAITING_MAX.1 && self.waiting.admits(len);
-                neighbour.waits_for.extend(has_room.then_some(name));
+                // A source's other requests must leave room for those that somebody waits for.
+                let most = WAITING_MAX.1 * (1 + usize::from(is_hurried));
+                let has_room = len < most && self.waiting.admits(len);
+                neighbour.waits_for.extend(has_room.then_some(asked));
                 continue;
-            }
+            };
             self.collectors.yield_to(cx, &mut neighbour.own_part, neighbours);
             // The first copy lets the others have theirs from each other, however long our queues are.
             let is_first = !self.copies.contains_key(&name);
@@ -214,21 +230,21 @@ impl Proofs {
             {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if !neighbour.is_source
-                && !neighbour.waits_for.remove(&name)
+                && !neighbour.waits_for.remove(&asked)
                 && (!may_lead_up || !neighbour.is_owed_a_copy(name, culprits))
                 && !(self.copies.entry(name).or_default().take(cx.now, copies, cx.interval * 2)
                     && (is_first || !culprits.is_listed(&name) || self.pace.take_copy(cx)))
             {
                 let has_room = self.waiting.admits(self.put_off.len());
-                self.put_off.extend(has_room.then_some((cx.now, link, name)));
-                put_off.push(name);
-            } else if !neighbour.is_source
+                self.put_off.extend(has_room.then_some((cx.now, link, asked)));
+                put_off.push(asked);
+            } else if is_waited_for
                 && self.pace.urgent.spend(cx.now, cx.interval / URGENT_PER_INTERVAL, urgent_max)
             {
                 cx.outputs.push_back(Output::SendUrgentProof(link, name));
             } else if neighbour.queued < WAITING_MAX.0 {
                 neighbour.queued += 1;
-                match neighbour.is_source && culprits.is_listed(&name) {
+                match !is_waited_for && culprits.is_listed(&name) {
                     true => self.to_send.push_back((link, name)),
                     false => self.to_send.push_front((link, name)),
                 }
@@ -237,7 +253,7 @@ impl Proofs {
         if !put_off.is_empty() {
             cx.send(link, Message::LackProofs(put_off));
         }
-        self.look_for(cx, link, &lacked);
+        self.look_for(cx, link, &lacked, is_hurried);
     }
 
     pub(crate) fn advance(
@@ -250,10 +266,19 @@ impl Proofs {
         self.run_errands(cx, culprits, routes);
         let wanted = &self.wanted;
         for (link, names) in self.fetcher.poll(cx, patience, |it| is_needed(wanted, culprits, it)) {
-            cx.send(link, Message::GetProofs(names));
+            let is_behind = cx.is_source() && wanted.len() > BEHIND_MIN;
+            let is_hurried = |name: &_| is_behind && wanted.get(name) == Some(&Urgency::Owed);
+            let (hurried, others): (Vec<_>, Vec<_>) = names.into_iter().partition(is_hurried);
+            if !hurried.is_empty() {
+                cx.send(link, Message::HurryProofs(hurried));
+            }
+            if !others.is_empty() {
+                cx.send(link, Message::GetProofs(others));
+            }
         }
+        let most = if cx.role == Role::Origin { SERVED.0 } else { SERVED.1 };
         while !self.to_send.is_empty()
-            && self.pace.served.take(cx.now, SERVED.0, SERVED.1)
+            && self.pace.served.take(cx.now, most, SERVED.2)
             && let Some((link, culprit)) = self.to_send.pop_front()
         {
             self.links.entry(link).and_modify(|neighbour| neighbour.queued -= 1);
@@ -307,20 +332,21 @@ impl Proofs {
 
         let waits = [(interval, interval * 8), (patience, interval / 2)];
         for (urgency, wait) in [Urgency::Archive, Urgency::Owed].into_iter().zip(waits) {
-            while let Some(&(since, name)) = self.searches[urgency as usize].front() {
+            while let Some(&(since, name)) = self.searches[urgency.search()].front() {
                 let is_wanted = self.wanted.contains_key(&name);
                 if is_wanted
                     && !(has_waited(since, self.got_at, wait) && self.may_search(cx, urgency))
                 {
                     break;
                 }
-                self.searches[urgency as usize].pop_front();
+                self.searches[urgency.search()].pop_front();
                 self.due_from_origins.extend(is_wanted.then_some((since, name)));
             }
         }
         self.search(cx);
+        self.refill(cx);
         for (link, name) in self.fetcher.forget_silent(cx) {
-            if !culprits.is_known(&name) {
+            if is_news(culprits, &name) {
                 cx.blame(link, Fault::Useless);
             } else if self.wanted.contains_key(&name) {
                 // It may be the only way to the proof, and may have failed to read it just then.
@@ -331,6 +357,11 @@ impl Proofs {
 }
 
 /// Without the proof we would not shut this peer out, or somebody wants it.
-fn is_needed(wanted: &BTreeMap<PeerId, Urgency>, culprits: &Culprits, name: &PeerId) -> bool {
-    !culprits.is_known(name) || wanted.contains_key(name)
+fn is_needed(wanted: &BTreeMap<CulpritId, Urgency>, culprits: &Culprits, name: &CulpritId) -> bool {
+    wanted.contains_key(name) || is_news(culprits, name)
+}
+
+/// A short id never is: it comes from a log, which we read for ourselves.
+fn is_news(culprits: &Culprits, name: &CulpritId) -> bool {
+    name.key().is_some_and(|key| !culprits.is_known(&key))
 }

@@ -119,10 +119,9 @@ impl Node {
             Message::GetLog(log, from) => logs.serve(cx, link, log, from),
             Message::Log(part) => self.on_log(link, part),
             Message::HaveProofs(names) => proofs.offered(cx, link, &names, culprits),
-            Message::GetProofs(names) => {
-                let blocks = self.upload.shares.blocks_in(cx.interval);
-                proofs.asked(cx, link, &names, culprits, (&self.routes, blocks));
-            }
+            Message::ShortPage(page) => self.on_short_page(link, &page),
+            Message::GetProofs(names) => self.on_ask_proofs(link, &names, false),
+            Message::HurryProofs(names) => self.on_ask_proofs(link, &names, true),
             Message::CollectProofs(names) if self.may_upload => {
                 let blocks = self.upload.shares.blocks_in(cx.interval);
                 proofs.wished_for(cx, link, &names, culprits, (blocks, self.upload.is_busy()));

@@ -75,16 +75,14 @@ impl Message {
         match self {
             Self::Block(_) => Lane::Bulk,
             // News of a few culprits has a deadline, and must not wait behind a forwarder's tag pages.
-            Self::Log(LogPart { culprits, .. }) | Self::HaveProofs(culprits)
-                if culprits.len() <= NEWS_MAX =>
-            {
-                Lane::Control
-            }
+            Self::Log(LogPart { culprits, .. }) if culprits.len() <= NEWS_MAX => Lane::Control,
+            Self::HaveProofs(culprits) if culprits.len() <= NEWS_MAX => Lane::Control,
             Self::Review { review, .. } if **review != Review::Agrees => Lane::Evidence,
             Self::Suspect(_)
             | Self::Proof(_)
             | Self::HaveProofs(_)
             | Self::Log(_)
+            | Self::ShortPage(_)
             | Self::Pages(_) => Lane::Evidence,
             _ => Lane::Control,
         }
@@ -153,6 +151,7 @@ impl Message {
             Self::GetPages { generations, .. } => generations.len() <= LIST_MAX,
             Self::HaveProofs(list)
             | Self::GetProofs(list)
+            | Self::HurryProofs(list)
             | Self::LackProofs(list)
             | Self::CollectProofs(list) => list.len() <= LIST_MAX,
             Self::LogLengths(list) => {
@@ -162,6 +161,7 @@ impl Message {
                 part.offset() + part.culprits.len() <= LOG_PAGE_LEN as usize
                     && part.end() <= LOG_LEN_MAX
             }
+            Self::ShortPage(page) => page.culprits.is_well_formed() && page.end() <= LOG_LEN_MAX,
             // An origin keeps thousands of these waiting for its workers.
             Self::Proof(_) | Self::UrgentProof(_) | Self::Excerpt(_) => {
                 self.encoded_len() <= HEADER_MAX

@@ -47,7 +47,8 @@ impl Backlog {
                 | Message::Review { .. }
                 | Message::LogLengths(_)
                 | Message::GetLog(..)
-                | Message::Log(_),
+                | Message::Log(_)
+                | Message::ShortPage(_),
             ) if !self.greeting.contains(&link) => {
                 return Some(input);
             }

@@ -26,7 +26,7 @@ pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
 use crate::summary::Keys;
-use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs, withdrawal};
+use crate::swarm::{Swarm, clocks, expulsion, innocence, keys, proofs, short_ids, withdrawal};
 use crate::violation::Breaches;
 use crate::{Summary, Violation};
 
@@ -151,6 +151,7 @@ impl Report {
             breaches.merge(&summary.breaches);
             all_keys.merge(&summary.keys);
         }
+        let summaries = &*short_ids::spell_out(summaries, &mut breaches);
         let (swarm, out) = (&Swarm::new(plan, summaries), &mut breaches);
         let time_error = Summary::time_error(summaries);
         swarm.judge_finishing(out);

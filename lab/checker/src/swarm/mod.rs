@@ -11,6 +11,7 @@ pub(crate) mod keys;
 mod network;
 pub(crate) mod proofs;
 mod reach;
+pub(crate) mod short_ids;
 pub(crate) mod withdrawal;
 
 use std::collections::{BTreeMap, HashMap};

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{CulpritId, PeerId};
 
 use super::Proofs;
 use super::collecting::WISHES_MAX;
@@ -84,19 +84,19 @@ impl Proofs {
         &mut self,
         cx: &mut Context,
         link: LinkId,
-        names: &[PeerId],
+        names: &[CulpritId],
         culprits: &Culprits,
         (blocks, is_uplink_busy): (u32, bool),
     ) {
         let collectors = &mut self.collectors;
         collectors.uplink.set_carried(cx, blocks);
-        let held = names.iter().copied().filter(|name| culprits.is_proven(name));
-        let mut held: VecDeque<_> = held.take(WISHES_MAX).collect();
+        let mut held: VecDeque<_> = names.iter().filter_map(|it| culprits.proven_key(it)).collect();
         let is_idle =
             !is_uplink_busy && self.to_send.is_empty() && cx.now >= collectors.needed_until;
         // The last proof has crossed, so the next makes no queue on however slow a line.
         let has_crossed =
-            collectors.last_sent.is_some_and(|(to, name)| to == link && !names.contains(&name));
+            collectors.last_sent.is_some_and(|(to, name)| to == link && !held.contains(&name));
+        held.truncate(WISHES_MAX);
         if (has_crossed && is_idle)
             && collectors.spare.take(cx.now, SPARE_PER_INTERVAL, cx.interval)
             && let Some(name) = held.pop_front()

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use patchswarm_trust::PeerId;
+use patchswarm_trust::CulpritId;
 
 use crate::Time;
 use crate::context::Context;
@@ -22,7 +22,7 @@ impl Lacked {
     }
 
     /// It is due at once.
-    pub(super) fn push_front(&mut self, cx: &Context, name: PeerId) {
+    pub(super) fn push_front(&mut self, cx: &Context, name: CulpritId) {
         self.numbers.push_front(cx.register.number(name));
         match self.batches.front_mut() {
             Some((due, count)) if *due == cx.now => *count += 1,
@@ -30,7 +30,7 @@ impl Lacked {
         }
     }
 
-    pub(super) fn push_back(&mut self, cx: &Context, name: PeerId, due_at: Time) {
+    pub(super) fn push_back(&mut self, cx: &Context, name: CulpritId, due_at: Time) {
         self.numbers.push_back(cx.register.number(name));
         match self.batches.back_mut() {
             Some((due, count)) if *due == due_at => *count += 1,
@@ -39,7 +39,7 @@ impl Lacked {
     }
 
     /// The first, if it is due.
-    pub(super) fn pop_due(&mut self, cx: &Context) -> Option<PeerId> {
+    pub(super) fn pop_due(&mut self, cx: &Context) -> Option<CulpritId> {
         let (_, count) = self.batches.front_mut().filter(|(due, _)| *due <= cx.now)?;
         *count -= 1;
         if *count == 0 {
