@@ -45,6 +45,9 @@ pub(crate) struct ReleaseArgs {
     /// Let players run the files that match, whatever their mode here; may be repeated
     #[arg(long, value_name = "GLOB")]
     executable: Vec<String>,
+    /// Write the files that match, such as settings, only where they are absent; may be repeated [default: as in the last release]
+    #[arg(long, value_name = "GLOB")]
+    keep: Vec<String>,
     // `Recipe::force` says why this is off.
     /// Release even what looks like a mistake, such as an empty build or another game
     #[arg(long)]
@@ -84,6 +87,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         earlier: args.launch.earlier_out().and_then(release_in),
         exclude: args.exclude.clone(),
         executable: args.executable.clone(),
+        keep: args.keep.clone(),
         force: args.force,
         product: args.product.clone(),
         version: args.name.clone().unwrap_or(defaults.version),

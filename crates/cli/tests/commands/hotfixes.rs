@@ -67,6 +67,19 @@ fn two_hotfixes_are_copied_over_their_base_and_cost_a_player_two_lines() {
 }
 
 #[test]
+fn settings_that_the_base_keeps_outlast_a_hotfix() {
+    let launch = released();
+    launch.write("build/settings.ini", "loud");
+    release(&launch, "build", "--open --base r1/public --keys r1 --keep *.ini --out r2");
+    launch.copy("r2/public", "served");
+    update(&launch, "game");
+    hotfix(&launch, 3);
+    launch.copy("r3/public", "served");
+    ["game", "build"].iter().for_each(|it| launch.write(&format!("{it}/settings.ini"), "quiet"));
+    update(&launch, "game");
+}
+
+#[test]
 fn a_withdrawn_releases_objects_serve_its_fix() {
     let launch = released();
     let mut first = origin(&launch, "served");

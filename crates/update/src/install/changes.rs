@@ -68,6 +68,7 @@ impl<'a> Job<'a> {
         let is_runnable = |it: &Entry| !runnable.is_empty() && runnable.contains(&folded(&it.path));
         for entry in build.entries() {
             match (&entry.kind, survey.installed.get(&entry.path)) {
+                _ if survey.is_the_players(entry) => {}
                 (Kind::File { executable, .. }, Some(Found::File(file))) if survey.has(entry) => {
                     let is_kept = !executable && is_runnable(entry);
                     let is_wrong = file.executable == Some(!executable) && !is_kept;
@@ -215,7 +216,9 @@ impl<'a> Job<'a> {
         'files: for entry in held.build.entries().iter().filter(|it| it.kind != Kind::Folder) {
             let path = survey.spelled(&entry.path);
             // A commit that was cut short may have taken it away, or put a later version there.
-            if state.commit().is_some() && !survey.installed.contains_key(path) {
+            if state.commit().is_some() && !survey.installed.contains_key(path)
+                || survey.is_the_players(entry)
+            {
                 continue;
             }
             for build in &builds {

@@ -6,7 +6,7 @@ use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
 use super::disk::Disk;
-use super::found;
+use super::found::{self, Found};
 use super::obstacles::recall_modes;
 use super::record::Record;
 use super::state::{Held, State, Version};
@@ -80,6 +80,12 @@ fn is_as_verified(disk: &Disk, held: &Held, leftovers: &[Build]) -> Result<bool,
             Kind::Folder => true,
             Kind::Link { .. } => {
                 found::look(&disk.listed(&entry.path))?.is_some_and(|it| it.is(entry))
+            }
+            Kind::File { .. } if held.kept.contains(&entry.path) => {
+                matches!(
+                    found::look(&disk.listed(&entry.path))?,
+                    Some(Found::File(_) | Found::Link(_))
+                )
             }
             Kind::File { executable, .. } => {
                 let then = held.times.get(place).copied().flatten();

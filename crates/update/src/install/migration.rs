@@ -84,7 +84,7 @@ fn state_of(disk: &Disk, installed: Installed, note: &str) -> Result<Option<Stat
     let noted_at = metadata(&disk.own(note))?.and_then(|it| found::time_of(&it));
     let times = times_now(disk, &build)?;
     let times = times.into_iter().map(|time| time.filter(|_| time <= noted_at)).collect();
-    Ok(Some(State::Holds(Held { version, build, times })))
+    Ok(Some(State::Holds(Held { version, build, times, kept: [].into() })))
 }
 
 /// With the name of the note that it came from. The copy meant nothing once the first was gone.

@@ -329,7 +329,13 @@ impl<'a> Job<'a> {
         let builds = (&self.release.index().build, &self.known_builds()[..]);
         let record = if let State::Holds(held) = &self.record.state { Some(held) } else { None };
         let known = Known { presume, record, last: last.filter(|it| !it.is_stale(self.pace)) };
-        Survey::take(self.disk, builds, |survey| known.fill_in(survey, builds.0), self.pace)
+        Survey::take(
+            self.disk,
+            builds,
+            &self.release.index().kept,
+            |it| known.fill_in(it, builds.0),
+            self.pace,
+        )
     }
 
     /// Every version of the game that the record or the release describes.

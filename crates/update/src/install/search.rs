@@ -113,7 +113,7 @@ impl Job<'_> {
         let files = index.builds().flat_map(|build| build.entries());
         let listed: HashSet<_> = files.flat_map(|file| file.hashes()).collect();
         let unknown = Vec::from_iter(survey.installed.iter().filter_map(|(path, found)| {
-            let file = found.as_file()?;
+            let file = found.as_file().filter(|_| !survey.kept.contains(path))?;
             let stretches = stretches(file, &listed, index.build.piece_len().into());
             (!stretches.is_empty()).then_some((path, file.len, stretches))
         }));

@@ -51,6 +51,8 @@ pub(super) struct Held {
     /// For each entry, the file's modification time when it was found right. One that has since
     /// been found wrong has none.
     pub(super) times: Vec<Option<Duration>>,
+    /// See [`Index::kept`](crate::format::Index::kept).
+    pub(super) kept: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -24,7 +24,7 @@ use super::room::agreeing;
 use super::state::{Commit, Intent, Planned, Progress, Start, State, Target, Was};
 use super::survey::Survey;
 use crate::Error;
-use crate::format::{Build, is_listable};
+use crate::format::{Build, Entry, is_listable};
 
 impl Job<'_> {
     /// To be called before the first change to the game. The state then lists both the old paths and
@@ -190,7 +190,8 @@ impl Job<'_> {
 /// The empty files and folders of an untouched game that the update may have made.
 pub(super) fn strays<'i>(commit: &Commit, intent: &'i Intent, survey: &Survey) -> Vec<&'i str> {
     let added = intent.paths.iter().filter(|it| it.was == Was::Nothing).map(|it| &*it.path);
-    added.filter(|path| commit.to.build.find(path).is_some_and(|it| survey.has(it))).collect()
+    let is_ours = |it: &Entry| survey.has(it) && !survey.is_the_players(it);
+    added.filter(|path| commit.to.build.find(path).is_some_and(is_ours)).collect()
 }
 
 fn is_our_work(planned: &Planned, is_aside: bool, commit: &Commit, survey: &Survey) -> bool {

@@ -44,8 +44,13 @@ impl Job<'_> {
 
     pub(super) fn turn_back_if_untouched(&mut self) -> Result<Option<(Finding, Survey)>, Error> {
         let Some(commit) = self.record.state.commit() else { return Ok(None) };
-        let survey =
-            Survey::take(self.disk, (&commit.to.build, &self.known_builds()), |_| (), self.pace)?;
+        let survey = Survey::take(
+            self.disk,
+            (&commit.to.build, &self.known_builds()),
+            &self.release.index().kept,
+            |_| (),
+            self.pace,
+        )?;
         let finding = self.judge(&survey)?;
         if matches!(finding, Finding::Untouched) {
             self.take_back(&survey)?;

@@ -7,6 +7,7 @@ use patchswarm_trust::ENTRIES_MAX;
 
 use super::Recipe;
 use super::listing::Unhashed;
+use super::patterns::Patterns;
 use super::tree::Tree;
 use crate::format::{Build, DROPPED_MAX, Entry, Index, Kind};
 use crate::{Error, Mistake, Release};
@@ -99,6 +100,15 @@ impl Recipe {
         self.gather(&mut list, old, |entry| new.find(&entry.path).is_some_and(|it| it != entry));
         let replaced = list.builds.split_off(count);
         (list.builds, replaced)
+    }
+
+    /// See [`Index::kept`]. A script that forgets the patterns must not reset every player's settings.
+    pub(super) fn kept(&self, patterns: &Patterns, new: &Build) -> BTreeSet<String> {
+        let last = self.predecessor().filter(|_| self.keep.is_empty());
+        let is_kept =
+            |path: &&String| patterns.cover(path) || last.is_some_and(|it| it.kept.contains(*path));
+        let files = new.entries().iter().filter(|it| matches!(it.kind, Kind::File { .. }));
+        files.map(|it| &it.path).filter(is_kept).cloned().collect()
     }
 
     /// See [`Index::unproven`].

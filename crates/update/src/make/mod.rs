@@ -24,6 +24,7 @@ use anchors::Anchors;
 pub use base::Base;
 use listing::{Lister, Unhashed};
 use packer::Packer;
+use patterns::Patterns;
 use payload::Encoder;
 use tree::Tree;
 
@@ -49,6 +50,8 @@ pub struct Recipe {
     pub exclude: Vec<String>,
     /// The same for the files that may be run, whatever their mode on this disk.
     pub executable: Vec<String>,
+    /// The same for [`Index::kept`]. With none, the files are those of the last release.
+    pub keep: Vec<String>,
     // Gains a release that is meant to look like a mistake, such as a game whose files are all new.
     // Off because such a release deletes or strands every install. Turn it on for that one release.
     // See journal/guarding-a-release.md.
@@ -100,6 +103,7 @@ impl Recipe {
             earlier: None,
             exclude: Vec::new(),
             executable: Vec::new(),
+            keep: Vec::new(),
             force: false,
             product: String::new(),
             version: name_of(&build),
@@ -123,7 +127,7 @@ impl Recipe {
             return Err(Error::TooManyDeltas);
         }
         terms.check().map_err(|reason| Error::Manifest(reason.into()))?;
-        let lister = Lister::new(self)?;
+        let (lister, keep) = (Lister::new(self)?, Patterns::new(&self.keep)?);
         let new = lister.list_new(&self.build)?;
         let old: Vec<_> =
             self.from.iter().map(|it| lister.list_old(it)).collect::<Result<_, _>>()?;
@@ -154,6 +158,7 @@ impl Recipe {
         let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
         maker.new.check_unchanged(&lister, &progress)?;
 
+        index.kept = self.kept(&keep, &index.build);
         self.add_history(&mut index, &maker.old)?;
         let index = index.to_bytes();
         Release::new(Manifest::sign_objects(

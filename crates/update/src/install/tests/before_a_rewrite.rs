@@ -41,7 +41,7 @@ fn what_is_fetched_ahead_counts_against_the_limit_on_disk() {
     fs::remove_file(player.path("b")).unwrap();
     // Both files are fetched and staged, which takes 100 pieces.
     (player.sight, player.wishes.disk_max) = (Sight::Some, 95 * PIECE as u64);
-    assert!(matches!(player.refusal(&release(&new, &[&old])), Error::NoSpace { .. }));
+    assert!(matches!(player.refusal(&in_one_file(release(&new, &[&old]))), Error::NoSpace { .. }));
 }
 
 #[test]

@@ -113,16 +113,6 @@ fn the_manifest_of_a_half_updated_game_is_still_at_hand() {
     }
 }
 
-/// The same release as a patch of one file, in which every generation but the last is full.
-fn in_one_file(made: Made) -> Made {
-    let (manifest, size) = (made.release.manifest(), made.payloads.len() as u64);
-    let layout = patchswarm_trust::Layout::new(size, manifest.layout().block_len()).unwrap();
-    let (kind, terms) =
-        (patchswarm_trust::PatchKind::Release(manifest.index().unwrap()), manifest.terms().clone());
-    let signed = Manifest::sign(&made.payloads[..], kind, [0; 16], layout, terms, &identity(1));
-    Made { release: Release::new(signed.unwrap()).unwrap(), ..made }
-}
-
 /// Turns the download into the one file that earlier releases of patchswarm kept.
 fn pack(player: &Player, made: &Made, name: &str) {
     let disk = Disk::new(player.root()).unwrap();

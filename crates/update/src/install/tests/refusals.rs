@@ -17,6 +17,8 @@ fn too_little_disk_is_found_before_anything_is_fetched() {
     let mut player = Player::with(&saves());
     (player.wishes.disk_max, player.is_offline) = (1 << 20, true);
     let error = player.refusal(&release(&new, &[]));
+    assert!(matches!(error, Error::NoSpace { needed_mib: 4, free_mib: 1, .. }), "{error}");
+    let error = player.refusal(&in_one_file(release(&new, &[])));
     assert!(matches!(error, Error::NoSpace { needed_mib: 7, free_mib: 1, .. }), "{error}");
 }
 
@@ -28,7 +30,7 @@ fn the_holes_in_an_earlier_download_do_not_count_as_room() {
     let partial = File::create(player.path(".patchswarm/download/objects/00/00.partial")).unwrap();
     partial.set_len(4 << 20).unwrap();
     (player.wishes.disk_max, player.is_offline) = (4 << 20, true);
-    let error = player.refusal(&release(&tree([("pak", file(1, 3 << 20))]), &[]));
+    let error = player.refusal(&in_one_file(release(&tree([("pak", file(1, 3 << 20))]), &[])));
     assert!(matches!(error, Error::NoSpace { needed_mib: 7, .. }), "{error}");
 }
 
