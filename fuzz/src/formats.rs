@@ -11,8 +11,8 @@ use patchswarm_net::wire::Note;
 use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{Lane, Message};
 use patchswarm_trust::{
-    Change, Channel, ChannelGrant, Lineage, Listed, WebUrl, Digest, Entry, EntryKind, Identity, Layout, Listing, Manifest, PatchKind, PeerId,
-    Proof, Standing, Statement, Survey, Ticket,
+    Change, Channel, ChannelGrant, Digest, Entry, EntryKind, Identity, Layout, Lineage, Listed,
+    Listing, Manifest, PatchKind, PeerId, Proof, Standing, Statement, Survey, Ticket, WebUrl,
 };
 
 use crate::rig::{Flaw, Launch, ORIGIN, PUBLISHER, Rig, id, identity};
@@ -32,7 +32,8 @@ static LAUNCH: LazyLock<Launch> = LazyLock::new(|| Launch::of_generations(3));
 static SIGNED_CHANNEL: LazyLock<Channel> = LazyLock::new(|| {
     let mut lineage = Lineage::new(id(2));
     lineage.hand_over("game", &identity(2), id(PUBLISHER));
-    let live = Listed { patch: LAUNCH.manifest.id(), place: "../1/manifest".into(), is_served: true };
+    let live =
+        Listed { patch: LAUNCH.manifest.id(), place: "../1/manifest".into(), is_served: true };
     let grant = ChannelGrant {
         product: "game".into(),
         name: "live.channel".into(),

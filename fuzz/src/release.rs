@@ -37,7 +37,8 @@ fn index(unpacked: &[u8]) {
     assert!(Index::from_bytes(&index.to_bytes(), layout).unwrap() == index);
     let (terms, publisher) = (LAUNCH.manifest.terms().clone(), identity(PUBLISHER));
     let kind = PatchKind::Release(&packed);
-    let manifest = Manifest::sign(&LAUNCH.bytes[..], kind, [0; 16], layout, terms, &publisher);
+    let manifest =
+        Manifest::sign(&LAUNCH.bytes[..], kind, [0; 16], layout.clone(), terms, &publisher);
     update(manifest.unwrap());
 }
 

@@ -94,7 +94,8 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
         return Err(Failure::OtherChannel { held: other.clone(), offered: product.clone() });
     }
     let lineage = args.lineage(old.as_ref().map(|it| &it.channel), product, &publisher)?;
-    if !lineage.keys().any(|key| key == manifest.publisher()) {
+    let is_ours = |signer: &PeerId| lineage.keys().any(|key| key == *signer);
+    if ![manifest.publisher(), manifest.signer()].iter().all(is_ours) {
         return Err(Failure::NotThePublisher(args.publisher_key.clone()));
     }
     let live = Listed { patch: manifest.id(), place: args.place(&manifest)?, is_served: true };
