@@ -1,6 +1,7 @@
 //! `origin --follow` and `seed --follow`.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 
 use patchswarm_runtime::files::{read_manifest, with_suffix};
@@ -9,7 +10,7 @@ use crate::channels::{
     LIVE, add_release, assert_gives, let_eight_days_pass, pin, promote, replace, studio, update,
     withdraw,
 };
-use crate::harness::{Launch, Process};
+use crate::harness::{Launch, MIB, Process};
 use crate::only_a_yes::waits;
 use crate::update_faults::copy;
 use crate::updates::assert_holds;
@@ -177,4 +178,41 @@ fn a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired() {
     expect(&mut origin, "started", &launch, 1);
     assert_eq!(waits(update(&launch, "copy", "--clock-shift shift --ask-for 1s")), "origin_unsure");
     assert!(!launch.has("game/pak"));
+}
+
+#[test]
+fn a_hotfix_keeps_a_players_download_and_its_withdrawn_base_still_fills_a_new_origin() {
+    let launch = Launch::new(12 * MIB, "");
+    add_release(&launch, 1, "--open");
+    add_release(&launch, 2, "--open --keys r1 --base r1/public");
+    add_release(&launch, 3, "--open --keys r2 --base r2/public");
+    let url = format!("{}/{LIVE}", site(&launch));
+    promote(&launch, 1, "");
+    let first = origin(&launch, &url, "");
+    let (input, mut orders) = std::io::pipe().unwrap();
+    let options = format!("{} --down-mbit 3 --commands --json --listen 127.0.0.1:0", pin(&launch));
+    let mut command = launch.command(&format!("update {url} --install game {options}"));
+    command.stdin(input);
+    let mut player = Process::spawn(command);
+    let had = player.expect_verified(MIB);
+    writeln!(orders, r#"{{"command":"pause"}}"#).unwrap();
+    player.expect("accepted");
+    promote(&launch, 2, "");
+    player.expect("superseded");
+    let status = launch.succeed(&format!("status {url} --install game --json"));
+    let left =
+        serde_json::from_str::<serde_json::Value>(&status).unwrap()["download_bytes"].as_u64();
+    assert!(left.unwrap() as usize <= 12 * MIB - had * 95 / 100, "{status} after {had}");
+    writeln!(orders, "{{\"command\":\"set_limits\"}}\n{{\"command\":\"resume\"}}").unwrap();
+    assert_eq!(player.expect("saved")["version"], "v2");
+    player.expect_success();
+    assert_holds(&launch, "game", "v2");
+
+    drop(first);
+    fs::remove_dir_all(launch.path("store")).unwrap();
+    withdraw(&launch, 1);
+    promote(&launch, 3, "--earlier 0");
+    let _second = origin(&launch, &url, "");
+    fs::remove_dir_all(launch.path("game")).unwrap();
+    assert_gives(&launch, &url, "v3");
 }
