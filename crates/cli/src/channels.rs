@@ -223,8 +223,13 @@ fn still_needed(old: &LoadedChannel, live: &Manifest, served_max: usize) -> Vec<
     let (mut served, mut unread) = (BTreeSet::new(), Vec::new());
     let earlier = || old.channel.grant().releases.iter().filter(|it| it.patch != live.id());
     for listed in earlier() {
-        let release =
-            old.load(listed, &Controls::default()).ok().and_then(|it| Release::new(it).ok());
+        let release = match old.load(listed, &Controls::default()) {
+            Err(error @ Error::Channel { .. }) => {
+                tracing::warn!(%error, "an earlier release has been overwritten, and is no longer listed");
+                continue;
+            }
+            loaded => loaded.ok().and_then(|it| Release::new(it).ok()),
+        };
         let is_withdrawn = release.as_ref().is_some_and(|it| it.manifest().withdrawal().is_some());
         let is_served = listed.is_served && !is_withdrawn && served.len() < served_max;
         served.extend(is_served.then_some(listed.patch));

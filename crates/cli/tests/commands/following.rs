@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
+use std::process::Command;
 
 use patchswarm_runtime::files::{read_manifest, with_suffix};
 
@@ -214,5 +215,48 @@ fn a_hotfix_keeps_a_players_download_and_its_withdrawn_base_still_fills_a_new_or
     promote(&launch, 3, "--earlier 0");
     let _second = origin(&launch, &url, "");
     fs::remove_dir_all(launch.path("game")).unwrap();
+    assert_gives(&launch, &url, "v3");
+}
+
+/// As docs/launch-day.md lays it out: one folder of objects, and a folder for each manifest.
+#[test]
+fn a_site_with_one_folder_of_objects_serves_a_hotfix_and_its_rollback() {
+    let launch = Launch::new(MIB, "");
+    let www = format!("{}/www/", site(&launch));
+    let (url, key) = (format!("{www}{LIVE}"), "--publisher-key r1/publisher.key");
+    let upload = |number: u8, folder: u8| {
+        let from = format!("r{number}/public");
+        let line = format!(
+            "mkdir -p www/{folder} && cp -r {from}/objects www/ && cp {from}/release.manifest* www/{folder}/"
+        );
+        assert!(
+            Command::new("sh")
+                .args(["-c", &line])
+                .current_dir(launch.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    let promote = |folder: u8| {
+        launch.succeed(&format!("promote www/{folder}/release.manifest --channel www/{LIVE} {key}"))
+    };
+    add_release(&launch, 1, &format!("--open --mirror {www}"));
+    add_release(&launch, 2, &format!("--open --mirror {www} --keys r1 --base r1/public"));
+    add_release(&launch, 3, &format!("--open --mirror {www} --keys r2 --base r2/public"));
+    let mut origin = origin(&launch, &url, "");
+    for number in [1, 2] {
+        upload(number, number);
+        promote(number);
+        expect(&mut origin, "started", &launch, number);
+        assert_gives(&launch, &url, &format!("v{number}"));
+    }
+    launch.succeed(&format!("withdraw www/2/release.manifest {key}"));
+    promote(1);
+    assert_gives(&launch, &url, "v1");
+    expect(&mut origin, "dropped", &launch, 2);
+
+    upload(3, 1);
+    assert!(!promote(1).contains("earlier"));
     assert_gives(&launch, &url, "v3");
 }
