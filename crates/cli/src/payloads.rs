@@ -106,7 +106,35 @@ pub(crate) fn with_others(first: Options, also: &[PathBuf]) -> Result<Vec<Option
         }
         move_records(elsewhere, &options.state, &options.manifest)?;
     }
+    share_objects(&all)?;
     Ok(all)
+}
+
+/// A hotfix's folder lacks its base's objects. It gets a hard link to each that another of these releases
+/// has, or else a copy, so that the base's folder can be deleted later.
+fn share_objects(all: &[Options]) -> Result<(), Error> {
+    let folders = Vec::from_iter(all.iter().filter_map(|options| match &options.part {
+        Part::Origin { path, .. } | Part::Seeder { path, .. } => Some((&options.manifest, path)),
+        Part::Player { .. } => None,
+    }));
+    let is_served = |it: &Manifest| it.layout().has_objects() && it.withdrawal().is_none();
+    for (manifest, own) in folders.iter().filter(|(manifest, _)| is_served(manifest)) {
+        for name in manifest.objects().map(|it| it.path()).filter(|it| !own.join(it).exists()) {
+            let mut others = folders.iter().map(|(_, folder)| folder.join(&name));
+            let (Some(from), to) = (others.find(|it| it.is_file()), own.join(&name)) else {
+                continue;
+            };
+            to.parent().map(files::create_folder).transpose()?;
+            if std::fs::hard_link(&from, &to).is_err() {
+                files::write_durably(
+                    &to,
+                    &std::fs::read(&from).to("read", &from)?,
+                    Readers::Anyone,
+                )?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A statement's file that was put beside the manifest under the name that `withdraw` or `amend` gave it.

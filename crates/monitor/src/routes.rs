@@ -106,7 +106,9 @@ fn launch(board: &Board, now: Instant) -> Value {
 /// The whole build comes first among the payloads, and is from nothing.
 fn release(release: &Release) -> Value {
     let index = release.index();
-    let payloads = index.payloads.iter().map(|it| json!({ "from": it.name, "bytes": it.size() }));
+    let payloads = (0..)
+        .zip(&index.payloads)
+        .map(|(place, it)| json!({ "from": it.name, "bytes": release.chain_size(place) }));
     json!({ "version": index.version, "payloads": Vec::from_iter(payloads) })
 }
 

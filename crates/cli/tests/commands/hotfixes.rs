@@ -80,6 +80,18 @@ fn settings_that_the_base_keeps_outlast_a_hotfix() {
 }
 
 #[test]
+fn an_origin_of_a_hotfix_and_its_base_needs_nothing_copied() {
+    let launch = released();
+    hotfix(&launch, 2);
+    let line = "origin r2/public/release.manifest r2/public --also r1/public --key r1/origin-0.key";
+    let line = format!("{line} --json --no-http --listen 127.0.0.1:{}", launch.port);
+    let mut both = Process::spawn(launch.command(&line));
+    both.expect("started");
+    launch.start("update r2/public/release.manifest --install game").expect_success();
+    assert_holds(&launch, "game", "build");
+}
+
+#[test]
 fn a_withdrawn_releases_objects_serve_its_fix() {
     let launch = released();
     let mut first = origin(&launch, "served");

@@ -18,7 +18,7 @@ pub use chunks::{Chunk, Cuts};
 pub(crate) use chunks::{Cutter, with_starts};
 pub use index::{DELTAS_MAX, Index, Payload, Segment};
 pub(crate) use packed::{DROPPED_MAX, UNPACKED_MAX};
-pub(crate) use route::{Leg, Placed, Start};
+pub(crate) use route::{Leg, Placed, Route, Start};
 
 /// Why an index or a segment cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

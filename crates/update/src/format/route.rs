@@ -21,6 +21,8 @@ pub(crate) struct Route<'a> {
     pub(crate) payload: usize,
     pub(crate) legs: Vec<Leg<'a>>,
     pub(crate) generations: BTreeSet<u32>,
+    /// Of those that the player does not hold.
+    pub(crate) download_bytes: u64,
 }
 
 /// One segment on a route.
@@ -41,16 +43,16 @@ pub(crate) struct Placed(Vec<(u64, Chunk)>);
 impl Index {
     /// Tries the chain of deltas from each old build, and the whole build alone.
     pub(crate) fn route(&self, start: &Start, wanted: &[Chunk], layout: &Layout) -> Route<'_> {
-        let price = |route: &Route| {
-            let len = |&it: &u32| layout.file_len(it) as u64;
-            let more = route.generations.iter().filter(|&&it| !(start.holds)(it));
-            (more.map(len).sum::<u64>(), route.generations.iter().map(len).sum::<u64>())
-        };
+        let len = |&generation: &u32| layout.file_len(generation) as u64;
         let routes = (0..self.payloads.len()).map(|payload| {
             let legs = self.legs(payload, start, wanted);
-            let generations = legs.iter().flat_map(|it| it.segment.generations(layout)).collect();
-            Route { payload, legs, generations }
+            let generations =
+                BTreeSet::from_iter(legs.iter().flat_map(|it| it.segment.generations(layout)));
+            let download_bytes =
+                generations.iter().filter(|&&it| !(start.holds)(it)).map(len).sum();
+            Route { payload, legs, generations, download_bytes }
         });
+        let price = |it: &Route| (it.download_bytes, it.generations.iter().map(len).sum::<u64>());
         routes.min_by_key(price).expect("the whole build is a payload")
     }
 

@@ -24,12 +24,9 @@ pub(crate) fn cost(release: &Release, install: &Path, pace: &Pace) -> Result<(u6
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
     let job = Job::new(&disk, release, pace)?;
     job.check_product()?;
-    let Fitted { mut plan, disk_bytes, .. } =
+    let Fitted { plan, disk_bytes, .. } =
         job.fit_if_possible(&job.survey_after(None, Presume::AllForAPlan)?)?;
-    for generation in Download::generations_held(&disk, release.manifest(), pace)? {
-        plan.generations.remove(&generation);
-    }
-    Ok((super::plan::bytes_of(&plan.generations, release.manifest().layout()), disk_bytes))
+    Ok((plan.download_bytes, disk_bytes))
 }
 
 impl Job<'_> {

@@ -266,7 +266,7 @@ impl<'a> Job<'a> {
         let payloads = &self.release.index().payloads;
         (self.pace.tell)(Report::Planned {
             from: (plan.payload > 0).then(|| payloads[plan.payload].name.clone()),
-            download_bytes: plan::bytes_of(&plan.generations, self.release.manifest().layout()),
+            download_bytes: plan.download_bytes,
             disk_bytes: *disk_bytes,
             in_place: in_place.collect(),
         });

@@ -14,7 +14,7 @@ use super::step::{Body, PlanFile, Span, Step, Write};
 use super::survey::Survey;
 use crate::Release;
 use crate::format::segment::MADE_MAX;
-use crate::format::{Chunk, Entry, Index, Leg, Piece, Start, with_starts};
+use crate::format::{Chunk, Entry, Index, Leg, Piece, Route, Start, with_starts};
 
 pub(super) struct Plan {
     pub(super) files: Vec<PlanFile>,
@@ -25,6 +25,8 @@ pub(super) struct Plan {
     /// The place of the first delta that is used among the payloads, or 0.
     pub(super) payload: usize,
     pub(super) generations: BTreeSet<u32>,
+    /// Of those that have yet to be fetched.
+    pub(super) download_bytes: u64,
 }
 
 /// Where each chunk can be read, and where each that is missing must be written.
@@ -67,8 +69,9 @@ impl Plan {
         chunks.add_between(&route.legs);
         steps.extend(route.legs.iter().flat_map(|leg| chunks.steps(leg)));
         steps.sort_by_key(|it| (it.round, it.writes.first().map(|it| (it.to.file, it.to.offset))));
+        let Route { payload, generations, download_bytes, .. } = route;
         let Chunks { files, in_place, .. } = chunks;
-        Self { files, steps, in_place, payload: route.payload, generations: route.generations }
+        Self { files, steps, in_place, payload, generations, download_bytes }
     }
 }
 
@@ -77,10 +80,6 @@ impl Body {
         let stride = layout.stride();
         (self.bytes.start / stride) as u32..self.bytes.end.div_ceil(stride) as u32
     }
-}
-
-pub(super) fn bytes_of(generations: &BTreeSet<u32>, layout: &Layout) -> u64 {
-    generations.iter().map(|&generation| layout.file_len(generation) as u64).sum()
 }
 
 impl Chunks {

@@ -203,8 +203,7 @@ impl Job<'_> {
 
     /// What has been staged since may make another payload look cheaper than the one that is here.
     fn generations_held(&self) -> Result<Vec<u32>, Error> {
-        let has_choice = self.guess.is_none() && self.release.index().payloads.len() > 1;
-        match has_choice {
+        match self.guess.is_none() {
             true => Download::generations_held(self.disk, self.release.manifest(), self.pace),
             false => Ok(Vec::new()),
         }

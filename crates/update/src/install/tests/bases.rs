@@ -23,7 +23,7 @@ fn on_part_of(base: &Made, new: &Tree, has: impl Fn(u32) -> bool) -> Made {
     })
 }
 
-fn on(base: &Made, new: &Tree) -> Made {
+pub(super) fn on(base: &Made, new: &Tree) -> Made {
     on_part_of(base, new, |_| true)
 }
 
@@ -36,7 +36,7 @@ fn with_a_line(pak: &[u8], at: usize) -> Vec<u8> {
 }
 
 /// Every chunk changes, as in a program that is linked anew, and yet a delta is small.
-fn relinked(pak: &[u8], first: usize) -> Vec<u8> {
+pub(super) fn relinked(pak: &[u8], first: usize) -> Vec<u8> {
     let mut pak = with_a_line(pak, 1000 * first);
     pak[first..].iter_mut().step_by(101).for_each(|byte| *byte = byte.wrapping_add(1));
     pak
@@ -158,6 +158,22 @@ fn what_was_staged_is_kept_though_a_hotfix_shifts_it_and_its_objects_are_gone() 
         assert!(planned(&player.update(&made).unwrap()) < missing + 4 * PIECE);
         player.assert_holds(&[&tree]);
     }
+}
+
+#[test]
+fn a_download_keeps_the_objects_that_a_hotfix_lists() {
+    let pak = noise(2, 400 * PIECE);
+    let (base, new) = (release(&game(&pak), &[]), game(&with_a_line(&pak, 777)));
+    let mut player = Player::with(&Tree::new());
+    let stage = player.path(".patchswarm/stage");
+    player.gate = Some(Box::new(move |_, path| match path.parent() == Some(&stage) {
+        true => Err(io::Error::other("killed")),
+        false => Ok(()),
+    }));
+    player.update(&base).unwrap_err();
+    let run = player.update(&on(&base, &new)).unwrap();
+    assert!(run.bytes < 4 * PIECE && planned(&run) == run.bytes);
+    player.assert_holds(&[&new]);
 }
 
 #[test]

@@ -201,6 +201,20 @@ fn swapped_halves_are_rewritten_in_place_from_every_change_without_the_network()
 }
 
 #[test]
+fn a_rewrite_through_two_deltas_is_finished_from_every_change_without_the_network() {
+    let build =
+        |code: &[u8]| tree([("data/pak", Node::File([&noise(3, 60 * PIECE), code].concat()))]);
+    let code = noise(2, 3 * PIECE);
+    let between = bases::relinked(&code, 1);
+    let (old, new) = (build(&code), build(&bases::relinked(&between, 2)));
+    let made = bases::on(&bases::on(&release(&old, &[]), &build(&between)), &new);
+    let case = Case { made, ..Case::new((old, new), 30 * PIECE as u64) };
+    let run = case.player().update(&case.made).unwrap();
+    assert_eq!((run.generations, run.plan().1.len()), (2, 1));
+    case.sweep(|player, _| case.finish_in_place(player));
+}
+
+#[test]
 fn a_withdrawal_keeps_a_release_out_wherever_a_crash_has_left_the_game_untouched() {
     for (case, is_recorded) in [(in_place(0), true), (Case::new(versions(), u64::MAX), false)] {
         let case = Case { is_recorded, ..case };
