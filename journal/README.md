@@ -92,9 +92,10 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 
 - [Updating an installed game](updates.md)
 - [A release as a folder of objects](a-folder-of-objects.md)
+- [A hotfix costs what it changes](a-hotfix-costs-what-it-changes.md)
 - [Guarding a release, and opening what users stored](guarding-a-release.md)
 - [One state for an install](one-state-for-an-install.md)
-- [The formats of a live game](formats-of-a-live-game.md), a design that is still to build
+- [The formats of a live game](formats-of-a-live-game.md), a design of which parts and the seal are still to build
 - [A library for any launcher](embedding.md)
 - [How folders are laid out](how-folders-are-laid-out.md)
 - [When to turn to a web mirror](web-mirrors.md)

@@ -1,6 +1,6 @@
 # The formats of a live game
 
-This is a design. Of what it describes, only the manifest's salt and room for additions, the index's list of dropped files, and the "current" statement are built.
+This is a design. Parts and the seal are not built. Chunks and deltas [were built otherwise](a-hotfix-costs-what-it-changes.md).
 Figures are measured unless they are marked (R), which means only reasoned.
 
 ## The problem

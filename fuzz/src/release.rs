@@ -96,7 +96,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         };
         let (terms, publisher) = (LAUNCH.manifest.terms().clone(), identity(PUBLISHER));
         let release = recipe.make(&path("payloads"), terms, &publisher, &|_, _, _| ()).unwrap();
-        tagged(0, zstd::decode_all(release.manifest().index().unwrap()).unwrap())
+        let index = release.manifest().index().unwrap();
+        Index::from_bytes(index, LAUNCH.manifest.layout()).expect("a seed must reach the update");
+        tagged(0, zstd::decode_all(index).unwrap())
     };
     let mut made = LAUNCH.bytes[50..][..1024].to_vec();
     made.iter_mut().step_by(9).for_each(|byte| *byte ^= 1);

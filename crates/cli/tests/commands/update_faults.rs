@@ -180,10 +180,11 @@ fn a_changed_plan_keeps_what_the_peer_had_fetched() {
     let call = ("openat", ".patchswarm/installed.new", "error=EIO");
     assert_eq!(failing(&launch, call, "--max-disk 7MiB"), Some(1));
 
-    // The second needs `a` too, which comes before it.
+    // The second still needs that, and `a` too.
+    assert!(launch.read("game/b") == old);
     fs::remove_file(launch.path("game/a")).unwrap();
     let mut second = Process::spawn(update(&launch, "--json"));
-    assert!(second.expect("planned")["download_bytes"].as_u64().unwrap() >= 4 * MIB as u64);
+    assert!(second.expect("planned")["download_bytes"].as_u64().unwrap() < 2 * MIB as u64);
     assert!(second.expect("saved")["swarm_bytes"].as_u64().unwrap() < 3 * MIB as u64);
     second.expect_success();
     assert_holds(&launch, "game", "v2");

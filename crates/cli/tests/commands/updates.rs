@@ -192,7 +192,7 @@ fn a_first_pin_is_remembered_though_its_run_gets_no_manifest_or_refuses_it() {
 #[test]
 fn too_little_disk_is_named_at_the_start_and_a_pak_is_rewritten_in_place_to_fit() {
     let launch = released("--open --block-size 1KiB");
-    update(&launch, "fresh", "--max-disk 1MiB").expect_failure(8, "needs 11 MiB");
+    update(&launch, "fresh", "--max-disk 1MiB").expect_failure(8, "needs 6 MiB");
     let _origin = origin(&launch, "");
     let mut update = update(&launch, "game", "--max-disk 3MiB");
     assert_eq!(update.expect("planned")["in_place"][0], "data/pak");
