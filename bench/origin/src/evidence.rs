@@ -29,11 +29,11 @@ pub(crate) struct Docket {
 }
 
 impl Docket {
-    pub(crate) fn new(proofs: Vec<Proof>) -> Self {
-        let (mut known, mut rng) = (vec![Vec::new(); FORWARDERS], rand::rng());
+    pub(crate) fn new(proofs: Vec<Proof>, forwarders: usize) -> Self {
+        let (mut known, mut rng) = (vec![Vec::new(); forwarders], rand::rng());
         for proof in &proofs {
-            (0..FORWARDERS)
-                .sample(&mut rng, VICTIMS)
+            (0..forwarders)
+                .sample(&mut rng, (VICTIMS * forwarders).div_ceil(FORWARDERS))
                 .into_iter()
                 .for_each(|forwarder| known[forwarder].push(proof.signer));
         }

@@ -16,8 +16,8 @@ use crate::tally::Tally;
 const DIALS_MAX: u32 = 4;
 
 /// Arrivals do not wait for each other, so a slow origin gets no less load.
-pub(crate) async fn arrive(stage: Arc<Stage>, tally: Tally) {
-    let mut arrivals = interval(Duration::from_secs_f64(1.0 / JOINS_PER_S));
+pub(crate) async fn arrive(stage: Arc<Stage>, tally: Tally, lighter: u8) {
+    let mut arrivals = interval(Duration::from_secs_f64(f64::from(lighter) / JOINS_PER_S));
     loop {
         arrivals.tick().await;
         let (stage, tally) = (stage.clone(), tally.clone());

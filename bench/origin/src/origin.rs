@@ -1,6 +1,7 @@
 //! `load-origin`: half of the full launch's control load on one real origin, over loopback.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -49,6 +50,10 @@ struct Args {
     /// Minutes of steady load after the cold start, in which the origin gets ahead with its tags
     #[arg(long, value_name = "N", default_value_t = 0)]
     warm_up: u32,
+    /// Divides the forwarders, joins and stampedes by this, for a machine with few cores. Up to 16,
+    /// the origin still has to tag the whole patch
+    #[arg(long, value_name = "N", default_value = "1", conflicts_with = "tree")]
+    lighter: NonZero<u8>,
     /// Threads for the generator's forwarders, and as many for its newcomers
     #[arg(long, value_name = "N", default_value_t = 4)]
     threads: usize,
@@ -67,6 +72,12 @@ struct Args {
     /// Where to write the results, as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+}
+
+impl Args {
+    fn share_of(&self, count: usize) -> usize {
+        count / usize::from(self.lighter.get())
+    }
 }
 
 /// One run.
@@ -100,7 +111,7 @@ fn run(args: Args, tree: Option<&Tree>) -> Result<ExitCode> {
         None => (PATCH_BYTES, stage::free_addresses()?),
     };
     let stage = Arc::new(Stage::publish(folder.path(), Patch::Zeros(patch_bytes), address)?);
-    let docket = Arc::new(Docket::new(stage.proofs()?));
+    let docket = Arc::new(Docket::new(stage.proofs()?, args.share_of(FORWARDERS)));
 
     // Apart, or a stamp would wait for the newcomers' own half of their handshakes.
     let runtime = || Builder::new_multi_thread().worker_threads(args.threads).enable_all().build();
@@ -119,7 +130,9 @@ fn run(args: Args, tree: Option<&Tree>) -> Result<ExitCode> {
         stamps.count > 0 && stamps.p99_ms <= STAMP_P99_MAX_MS && links_lost + unsound == 0
     };
     let met = phases.iter().all(served)
-        && phases.iter().any(|phase| phase.has_listed(FORWARDERS - tree.map_or(0, Tree::roots)))
+        && phases.iter().any(|phase| {
+            phase.has_listed(trial.args.share_of(FORWARDERS) - tree.map_or(0, Tree::roots))
+        })
         && tiers.values().all(Waits::is_within_interval);
     let Args { cores, report: path, .. } = &trial.args;
     let report =
@@ -134,10 +147,10 @@ impl Trial {
         let stampede = |crowd: Vec<Caller>| {
             crowd.into_iter().for_each(|it| drop(tokio::spawn(newcomers::join(it, tally.clone()))));
         };
-        let first_crowd = newcomers::crowd(stage, STAMPEDE).await?;
-        let second_crowd = newcomers::crowd(stage, STAMPEDE).await?;
+        let first_crowd = newcomers::crowd(stage, args.share_of(STAMPEDE)).await?;
+        let second_crowd = newcomers::crowd(stage, args.share_of(STAMPEDE)).await?;
         let mut origin = self.start_origin()?;
-        self.start_callers(FORWARDERS).await?;
+        self.start_callers(args.share_of(FORWARDERS)).await?;
 
         let mut phases = vec![origin.watch("cold start", PHASE, tally).await?];
         for _ in 0..args.warm_up {
@@ -188,7 +201,11 @@ impl Trial {
         self.apart.spawn(start).await??;
         // Seeders are there before the release.
         tokio::time::sleep(INTERVAL / 5).await;
-        tokio::spawn(newcomers::arrive(self.stage.clone(), self.tally.clone()));
+        tokio::spawn(newcomers::arrive(
+            self.stage.clone(),
+            self.tally.clone(),
+            self.args.lighter.get(),
+        ));
         Ok(())
     }
 }

@@ -108,7 +108,7 @@ pub fn main() -> Result<ExitCode> {
     let shared = Arc::new(Shared {
         seeder: (launcher.enrol(&stage, "seeder", true)?, seeder),
         tally: Tally::default(),
-        docket: Arc::new(Docket::new(stage.proofs()?)),
+        docket: Arc::new(Docket::new(stage.proofs()?, crate::load::FORWARDERS)),
         tags: tags.collect::<Result<_>>()?,
         mac,
         stage: Arc::new(stage),
