@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use patchswarm_protocol::Role;
 use patchswarm_protocol::wire::{LIST_MAX, Message};
-use patchswarm_trust::{Digest, PeerId};
+use patchswarm_protocol::{Event, Role};
+use patchswarm_trust::{Digest, KeyRelease, PeerId, TagPage};
 
 use crate::audits::{INJECTOR, player};
 use crate::pairs::pump;
-use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig, id, keys_in, named};
+use crate::rig::{Flaw, INTERVAL, Launch, ORIGIN, OWN_ORIGIN, Rig, id, identity, keys_in, named};
 use crate::{ATTACKER, HONEST, TAKER};
 
 impl Rig {
@@ -38,6 +38,50 @@ fn pages_in_demand_are_made_before_they_are_asked_for_and_no_others() {
         assert_eq!(rig.pages_for(vec![0, 1, 2, 3]), [0, 1, 2, 3]);
     }
     assert!(rig.pages_for(vec![4, 5, 6, 7]).is_empty());
+}
+
+/// The rig's chains have eight keys.
+#[test]
+fn pages_are_ready_for_the_first_keys_of_the_next_chain() {
+    let mut rig = Rig::new(&Launch::of_generations(2), Role::Origin);
+    rig.link(TAKER);
+    rig.pages_for(vec![0, 1]);
+    for interval in 0..30 {
+        rig.wait(INTERVAL);
+        assert_eq!(rig.pages_for(vec![0, 1]), [0, 1], "in interval {interval}");
+    }
+}
+
+#[test]
+fn pages_that_were_made_ahead_outlast_rot_and_no_wrong_one_follows() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.link(TAKER);
+    let mut pages = Vec::new();
+    for interval in 0..30 {
+        if interval == 10 {
+            rig.disk.rot(100);
+        }
+        let (chain, index) = rig.stamped_key(TAKER, INTERVAL / 100);
+        rig.say(TAKER, Message::GetPages { chain, index, generations: vec![0] });
+        rig.wait(INTERVAL);
+        pages.extend(rig.take(TAKER, |message| match message {
+            Message::Pages(pages) => pages.first().cloned(),
+            _ => None,
+        }));
+    }
+    assert!((13..30).contains(&pages.len()), "{} pages came", pages.len());
+    let manifest = &rig.launch.manifest;
+    let keys = rig.events.iter().filter_map(|event| match *event {
+        Event::Disclose { chain, index, secret } => {
+            KeyRelease { chain, index, secret: secret.0 }.verify(manifest, None).ok()
+        }
+        _ => None,
+    });
+    let bytes = rig.launch.generation(0);
+    let right = Vec::from_iter(keys.map(|key| {
+        TagPage::issue(manifest, &identity(OWN_ORIGIN), &key.expand(manifest), 0, &bytes)
+    }));
+    assert!(pages.iter().all(|page| right.iter().any(|it| it.signed() == page)));
 }
 
 /// The last to be asked must find their names behind all that the others were asked for.

@@ -2,9 +2,10 @@
 
 use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Event, Fault, Role, Unjudged, Verdict};
-use patchswarm_trust::{Digest, Disclosed, Grounds, TripwireRelease};
+use patchswarm_trust::{Chain, Digest, Disclosed, Grounds, TripwireRelease};
 
-use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig, id, identity};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig, id, identity, rng};
+use crate::withheld_keys::answer_from_second_origin;
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 impl Rig {
@@ -54,6 +55,25 @@ fn a_forgery_that_gets_by_one_tripwire_meets_the_next() {
     for (number, failures) in [(0, 0), (1, 1)] {
         rig.trip(ORIGIN, rig.tripwire(number));
         assert_eq!(rig.mac_verdicts(Verdict::Fail), failures);
+    }
+}
+
+#[test]
+fn another_origins_tripwires_serve_once_ours_has_fallen_silent() {
+    let mut rig = keyed_player(1);
+    let manifest = rig.launch.manifest.clone();
+    let second = Chain::new(&manifest, 1, 8, &mut rng(5));
+    rig.link(OWN_ORIGIN);
+    rig.key_round(ORIGIN);
+    answer_from_second_origin(&mut rig, OWN_ORIGIN, &second);
+    rig.link_holder(ATTACKER);
+    assert_eq!(rig.upload(ATTACKER, 1, rig.forgery()), 1);
+    for number in 0..2 {
+        rig.wait(INTERVAL / 4);
+        let tripwire = second.key(rig.next_key).tripwire(&manifest, &identity(OWN_ORIGIN), number);
+        rig.say(OWN_ORIGIN, Message::Tripwire(Box::new(tripwire)));
+        answer_from_second_origin(&mut rig, OWN_ORIGIN, &second);
+        assert_eq!(rig.mac_verdicts(Verdict::Fail), usize::from(number));
     }
 }
 

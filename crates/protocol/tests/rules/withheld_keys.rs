@@ -11,7 +11,7 @@ use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, Rig, identity, rng}
 const INJECTOR: Name = 50;
 
 /// Answers this parent's seals and requests for pages as the second origin would.
-fn answer_from_second_origin(rig: &mut Rig, parent: Name, second: &Chain) {
+pub(crate) fn answer_from_second_origin(rig: &mut Rig, parent: Name, second: &Chain) {
     let manifest = rig.launch.manifest.clone();
     let is_asked = |it: &Message| {
         matches!(it, Message::Seal(_) | Message::GetPages { .. }).then(|| it.clone())

@@ -165,6 +165,27 @@ mod tests {
     }
 
     #[test]
+    fn forgeries_get_by_the_newest_key_and_the_tripwires_since() {
+        let mut launch = Launch::new(64);
+        let mut stage = launch.stage();
+        for index in 1..20 {
+            stage.coven.share(Note::Key(launch.chain.key(index).release()));
+            let key = launch.chain.key(index + 1);
+            let tripwires = [0, 1, 2].map(|it| key.tripwire(&launch.manifest, &launch.origin, it));
+            for tripwire in &tripwires[..2] {
+                stage.coven.share(Note::Tripwire(Box::new(tripwire.clone())));
+            }
+            let mut error = stage.coven.lore().unseen_error(&stage.manifest, 64, &mut stage.rng);
+            error.resize(64, 0);
+            let seen =
+                tripwires.map(|it| it.verify(&launch.manifest).unwrap().tag(&error) != [0; 2]);
+            assert_eq!(seen, [false, false, true]);
+            let block = with_error(&mut stage, 0, &error);
+            assert!(passes(&launch, &mut stage, &block, index));
+        }
+    }
+
+    #[test]
     fn every_variant_is_well_signed_and_wrong() {
         let mut stage = Launch::new(256).stage();
         let mut deeds = BTreeSet::new();

@@ -96,7 +96,9 @@ impl Reads {
             (None, None) => 1,
             // At random, or all that were first wanted together would always be read together.
             (None, Some(last)) => last + last / 2 + rng.random_range(0..=last) + 1,
-            (Some(lap), Some(last)) if plan.end > now => lap.max(last),
+            (Some(lap), Some(last)) if plan.end > now => {
+                lap.max(last + rng.random_range(0..=last / 2))
+            }
             (Some(lap), _) => lap,
         };
         let cycle = cycle.min(self.cycle_max - rng.random_range(0..=self.cycle_max / 4));
