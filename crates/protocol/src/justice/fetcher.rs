@@ -3,14 +3,16 @@
 //! Each neighbour owes only a few answers at a time. So no sender's queue grows, and one that never
 //! answers holds up only those few. When an answer is late, twice as many others are asked.
 
+mod bulk;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 
+use self::bulk::Bulk;
 use super::pool::Pool;
 use crate::context::Context;
-use crate::time::Allowance;
 use crate::{LinkId, Time};
 
 /// Answers that a neighbour may owe at first. Each that it delivers adds one, up to the most for a
@@ -18,12 +20,8 @@ use crate::{LinkId, Time};
 const WINDOW_FIRST: usize = 4;
 const WINDOW_MAX: (usize, usize) = (32, 128);
 
-/// A neighbour that owes more than this is asked for so many more at once, and not after each answer.
-const BATCH: usize = 32;
-
-/// Refusals in an interval after which a neighbour is asked only for what is urgent, and how many each
-/// delivery makes up for. Two sources that both lack a crowd's proofs would ask each other for all.
-const REFUSALS: (u32, u32) = (512, 2);
+/// A source asks for more once this part of the window is free, and not after each answer.
+const BATCHES: usize = 4;
 
 /// Things that wait in each queue of a link: more than a whole launch's culprits.
 pub(super) const QUEUE_MAX: usize = 16_384;
@@ -48,10 +46,12 @@ struct Supplier<K> {
     /// What is in `first`, so that nothing takes two places there.
     is_first: BTreeSet<K>,
     owed: Vec<K>,
+    /// In the same order.
+    asked_at: Vec<Time>,
     /// What it has offered while it owed us an answer about it. A refusal of that is older news.
     crossed: BTreeSet<K>,
     delivered: usize,
-    refusals: Allowance,
+    bulk: Bulk,
     /// When it last answered, or began to owe.
     moved_at: Time,
     /// Once `later` has had no room for something: when it was last filled, and `delivered` then.
@@ -77,7 +77,7 @@ impl<K> Default for Fetcher<K> {
 
 impl<K: Copy + Ord> Fetcher<K> {
     pub(super) fn linked(&mut self, link: LinkId) {
-        let (first, later, is_first, owed, crossed, delivered, refusals, moved_at, filled) =
+        let (first, later, is_first, owed, crossed, delivered, asked_at, bulk, moved_at, filled) =
             Default::default();
         let supplier = Supplier {
             first,
@@ -86,7 +86,8 @@ impl<K: Copy + Ord> Fetcher<K> {
             owed,
             crossed,
             delivered,
-            refusals,
+            asked_at,
+            bulk,
             moved_at,
             filled,
         };
@@ -175,12 +176,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         supplier.moved_at = cx.now;
         self.ready.insert(link);
         let has_offered_since = supplier.crossed.remove(&key);
-        let price = cx.interval / REFUSALS.0;
+        let asked_at = supplier.asked_at.remove(at);
+        supplier.bulk.answered(cx, asked_at, has_it, WINDOW_MAX.1);
         if has_it {
-            return supplier.refusals.give_back(cx.now, price * REFUSALS.1);
+            return;
         }
-        supplier.refusals.charge(cx.now, price);
-        supplier.refusals.forgive_beyond(cx.now, cx.interval * 5 / 4);
         let next = self.flights.get_mut(&key).and_then(|flight| {
             flight.permits = flight.permits.max(1);
             (!has_offered_since && !flight.spare.is_empty()).then(|| flight.spare.remove(0))
@@ -192,7 +192,9 @@ impl<K: Copy + Ord> Fetcher<K> {
 
     /// The neighbour need not answer these requests any more: it has sent all that they ask for.
     pub(super) fn settled(&mut self, link: LinkId, is_met: impl Fn(&K) -> bool) {
-        self.links.entry(link).and_modify(|supplier| supplier.owed.retain(|key| !is_met(key)));
+        let Some(Supplier { owed, asked_at, .. }) = self.links.get_mut(&link) else { return };
+        let left = owed.drain(..).zip(asked_at.drain(..)).filter(|(key, _)| !is_met(key)).unzip();
+        (*owed, *asked_at) = left;
     }
 
     fn ask_next(&mut self, link: LinkId, key: K) {
@@ -229,6 +231,7 @@ impl<K: Copy + Ord> Fetcher<K> {
         for (&link, supplier) in self.links.iter_mut().filter(|(_, it)| !it.owed.is_empty()) {
             if cx.now - supplier.moved_at > cx.interval * SILENCE_INTERVALS {
                 unanswered.extend(supplier.owed.drain(..).map(|key| (link, key)));
+                supplier.asked_at.clear();
                 supplier.crossed.clear();
                 self.ready.insert(link);
             }
@@ -288,9 +291,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         let most = if cx.is_source() { WINDOW_MAX.1 } else { WINDOW_MAX.0 };
         let before = supplier.owed.len();
         let window = most.min(WINDOW_FIRST + supplier.delivered);
-        // A few urgent things are not kept waiting for a batch.
-        if before > BATCH && before + BATCH > window && !(1..BATCH).contains(&supplier.first.len())
-        {
+        let (limit, waiting) = match supplier.first.len() {
+            0 => (window.min(supplier.bulk.window(cx)), supplier.later.len()),
+            urgent => (window, urgent),
+        };
+        if cx.is_source() && before + waiting.min(limit / BATCHES) > limit {
             return Vec::new();
         }
         while supplier.owed.len() < window
@@ -308,6 +313,7 @@ impl<K: Copy + Ord> Fetcher<K> {
                 flight.permits -= 1;
                 flight.asked.push(link);
                 supplier.owed.push(key);
+                supplier.asked_at.push(cx.now);
             } else if !flight.spare.contains(&link) {
                 flight.spare.push(link);
             }
@@ -330,7 +336,7 @@ impl<K: Ord> Supplier<K> {
     fn next(&mut self, cx: &mut Context) -> Option<K> {
         self.first.pop_front().inspect(|key| _ = self.is_first.remove(key)).or_else(|| {
             let len = self.later.len();
-            let may_ask = len > 0 && self.refusals.has(cx.now, REFUSALS.0, cx.interval);
+            let may_ask = len > 0 && self.owed.len() < self.bulk.window(cx);
             may_ask.then(|| self.later.swap_remove(cx.rng.random_range(0..len)))
         })
     }

@@ -272,3 +272,24 @@ fn a_neighbour_that_only_refuses_is_asked_slowly_except_for_what_is_owed() {
     rig.wait(INTERVAL / 2);
     assert!((200..300).contains(&refuse_all(&mut rig)));
 }
+
+/// The neighbour's line carries 400 proofs in an interval. A log page would wait behind what it owes.
+#[test]
+fn copying_proofs_keeps_a_slow_neighbour_s_line_busy_and_its_queue_short() {
+    let (mut rig, mut names) = (seeder(), BTreeMap::new());
+    rig.link(ORIGIN);
+    for (page, culprits) in [(0, 100..600), (1, 600..1100)] {
+        let ids = rig.list_short(ORIGIN, page, culprits.clone()).culprits;
+        names.extend(culprits.map(|it| (ids.find(&id(it)).unwrap(), it)));
+    }
+    let mut queue = Vec::new();
+    for _ in 0..200 {
+        queue.extend(rig.take(ORIGIN, asks).concat());
+        assert!(queue.len() <= 50, "{} proofs wait", queue.len());
+        rig.wait(INTERVAL / 100);
+        for name in queue.drain(..queue.len().min(4)) {
+            rig.is_sent_proofs(ORIGIN, names[&name]..names[&name] + 1);
+        }
+    }
+    assert!(rig.proofs.len() > 750, "{}", rig.proofs.len());
+}
