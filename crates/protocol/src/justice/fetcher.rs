@@ -51,11 +51,19 @@ struct Supplier<K> {
     /// What it has offered while it owed us an answer about it. A refusal of that is older news.
     crossed: BTreeSet<K>,
     delivered: usize,
+    answers: Answers,
     bulk: Bulk,
     /// When it last answered, or began to owe.
     moved_at: Time,
     /// Once `later` has had no room for something: when it was last filled, and `delivered` then.
     filled: Option<(Time, usize)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Answers {
+    Unasked,
+    NoneSince(Time),
+    Some,
 }
 
 /// A thing that has been asked for.
@@ -77,19 +85,18 @@ impl<K> Default for Fetcher<K> {
 
 impl<K: Copy + Ord> Fetcher<K> {
     pub(super) fn linked(&mut self, link: LinkId) {
-        let (first, later, is_first, owed, crossed, delivered, asked_at, bulk, moved_at, filled) =
-            Default::default();
         let supplier = Supplier {
-            first,
-            later,
-            is_first,
-            owed,
-            crossed,
-            delivered,
-            asked_at,
-            bulk,
-            moved_at,
-            filled,
+            first: VecDeque::new(),
+            later: Vec::new(),
+            is_first: BTreeSet::new(),
+            owed: Vec::new(),
+            asked_at: Vec::new(),
+            crossed: BTreeSet::new(),
+            delivered: 0,
+            answers: Answers::Unasked,
+            bulk: Bulk::default(),
+            moved_at: Time::ZERO,
+            filled: None,
         };
         self.links.insert(link, supplier);
     }
@@ -152,6 +159,11 @@ impl<K: Copy + Ord> Fetcher<K> {
         self.links.get(&link).is_some_and(|it| it.is_first.contains(key) || it.owed.contains(key))
     }
 
+    /// Whether it has never answered, though it has had time to. Nobody else then waits for it.
+    pub(super) fn is_mute(&self, cx: &Context, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|it| it.is_mute(cx))
+    }
+
     /// Oldest first.
     pub(super) fn owed_by(&self, link: LinkId) -> &[K] {
         self.links.get(&link).map_or(&[], |supplier| &supplier.owed)
@@ -172,6 +184,7 @@ impl<K: Copy + Ord> Fetcher<K> {
         let Some(supplier) = self.links.get_mut(&link) else { return };
         let Some(at) = supplier.owed.iter().position(matches) else { return };
         let key = supplier.owed.remove(at);
+        supplier.answers = Answers::Some;
         supplier.delivered += usize::from(has_it);
         supplier.moved_at = cx.now;
         self.ready.insert(link);
@@ -310,7 +323,10 @@ impl<K: Copy + Ord> Fetcher<K> {
                 Flight { since: cx.now, due, asked: Vec::new(), permits: 1, spare: Vec::new() }
             });
             if flight.permits > 0 {
-                flight.permits -= 1;
+                flight.permits -= usize::from(!supplier.is_mute(cx));
+                if supplier.answers == Answers::Unasked {
+                    supplier.answers = Answers::NoneSince(cx.now);
+                }
                 flight.asked.push(link);
                 supplier.owed.push(key);
                 supplier.asked_at.push(cx.now);
@@ -331,6 +347,10 @@ impl<K: Ord> Supplier<K> {
         self.first.shrink_to(2 * self.first.len());
         self.later.shrink_to(2 * self.later.len());
         self.first.len() + self.later.len()
+    }
+
+    fn is_mute(&self, cx: &Context) -> bool {
+        matches!(self.answers, Answers::NoneSince(at) if cx.now - at > cx.interval / 4)
     }
 
     fn next(&mut self, cx: &mut Context) -> Option<K> {

@@ -7,6 +7,7 @@ use patchswarm_protocol::wire::{LIST_MAX, Message, Status};
 use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::PeerId;
 
+use crate::pairs::claim_route;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id, named};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
@@ -194,4 +195,25 @@ fn a_neighbours_request_outlasts_a_partition_among_thousands_of_others() {
     let mut player = after_a_partition();
     (0..20).for_each(|_| player.step());
     assert!(player.rig.has_expelled(1001));
+}
+
+#[test]
+fn false_seeders_that_have_never_answered_delay_only_the_first_proof() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    for name in 10..16 {
+        rig.connect(name, false);
+        rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
+        claim_route(&mut rig, name, 1);
+    }
+    assert!(rig.link(HONEST));
+    claim_route(&mut rig, HONEST, 6);
+    rig.list(HONEST, [CULPRIT, CULPRIT + 1]);
+    assert!(!rig.link(CULPRIT));
+    rig.wait(INTERVAL);
+    assert_eq!(rig.proofs_asked_of(HONEST), [id(CULPRIT)]);
+    let proof = rig.proof_against(CULPRIT);
+    rig.say(HONEST, Message::Proof(Box::new(proof)));
+
+    assert!(!rig.link(CULPRIT + 1));
+    assert_eq!(rig.proofs_asked_of(HONEST), [id(CULPRIT + 1)]);
 }
