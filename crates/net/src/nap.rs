@@ -26,6 +26,9 @@ const PERIOD_MIN: Duration = Duration::from_millis(1);
 /// The noise that readings of a queue can bear.
 const JITTER_MAX: Duration = Duration::from_millis(3);
 
+/// A peer's start is a chain of about ten short exchanges, each of which would wait for a whole nap.
+const AWAKE_AT_FIRST: Duration = Duration::from_millis(300);
+
 #[derive(Clone, Copy)]
 struct Rhythm {
     /// When the last nap ended, and how long it really took.
@@ -50,9 +53,14 @@ thread_local! {
 /// card does with interrupts. A thread that was idle is not delayed.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     let bytes_max = BUFFER_SHARE * socket_buffer().unwrap_or(BUFFER_USUAL) as f64;
+    let first_nap = Instant::now() + AWAKE_AT_FIRST;
     crate::build_runtime(
         Builder::new_current_thread()
-            .on_thread_park(move || nap(bytes_max))
+            .on_thread_park(move || {
+                if Instant::now() >= first_nap {
+                    nap(bytes_max)
+                }
+            })
             .on_thread_unpark(|| RHYTHM.set(Rhythm { woke_at: Instant::now(), ..RHYTHM.get() })),
     )
 }

@@ -225,7 +225,10 @@ impl Downlink {
         let growth = (coming / self.governor.speed() - lag).max(-PREDICTED_MAX * queue);
         let packets = (self.senders.links().len() as f64 * CUSHION.0).min(CUSHION.1);
         let cushion = (packets * PACKET / self.governor.speed() - self.governor.target()).max(0.0);
-        self.stretch * self.governor.rate(now, queue + growth - cushion, SETTLE_TIME.max(lag / 2.0))
+        // The first search builds the same queue within one lag, and so finds a fast line in half the time.
+        let is_searching = !self.governor.has_been_full() && !self.governor.is_playing();
+        let settle_time = if is_searching { lag.min(SETTLE_TIME) } else { SETTLE_TIME };
+        self.stretch * self.governor.rate(now, queue + growth - cushion, settle_time.max(lag / 2.0))
     }
 
     fn divide(&self, total: f64) -> Division {

@@ -280,3 +280,16 @@ fn a_line_of_a_quarter_of_a_megabit_is_found_to_be_slow_and_one_of_two_is_not() 
     assert!(found(0.25).is_some_and(|mbit| (0.2..0.3).contains(&mbit)), "{:?}", found(0.25));
     assert_eq!(found(2.0), None);
 }
+
+#[test]
+fn three_near_senders_soon_fill_a_fast_line_and_do_not_flood_a_slow_one() {
+    for mbit in [50.0, 500.0, 5000.0] {
+        // They have been given their caps before they have anything to send.
+        let mut model = Model::new(mbit, &[(1.0, 0.01); 3]);
+        model.run(0.1);
+        model.senders.fill((10_000.0 * MBIT, 0.01));
+        model.run(1.5);
+        let (used, longest) = (model.run(0.5).0, model.queue_max);
+        assert!(used > 0.9 && longest < 0.06, "{used} {longest} at {mbit}");
+    }
+}
