@@ -206,8 +206,8 @@ impl Store {
                 findings: self.check(&key, &page, trials, scratch)?,
             },
             Task::Screen(screening) => self.screen(screening, scratch)?,
-            Task::Solve { generation, rows, .. } => {
-                Done::Solved { generation, solved: self.solve(generation, &rows, scratch)? }
+            Task::Solve { generation, rows, haste } => {
+                Done::Solved { generation, solved: self.solve(generation, &rows, haste, scratch)? }
             }
             Task::Recall { generation, blocks } => {
                 Done::Recalled { generation, blocks: self.recall(blocks, scratch)? }

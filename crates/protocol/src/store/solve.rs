@@ -29,11 +29,17 @@ impl Store {
         &self,
         generation: u32,
         rows: &[Coefficients; GENERATION_BLOCKS],
+        haste: Haste,
         scratch: &mut Scratch,
     ) -> io::Result<Solved> {
         let idle = || self.idle_buffers.lock().unwrap_or_else(PoisonError::into_inner);
         let mut buffer = idle().pop().unwrap_or_default();
-        let solved = self.solve_in(generation, rows, &mut buffer, scratch);
+        let bytes = sized(&mut buffer, self.manifest.layout().padded_len(generation));
+        let solved = self.solve_in(generation, rows, bytes, scratch);
+        // In haste, the private tags are left to the first upload, if there ever is one.
+        if let (Ok(Solved::Whole), Haste::Later) = (&solved, haste) {
+            self.remember_source(generation, bytes);
+        }
         idle().push(buffer);
         solved
     }
@@ -42,13 +48,12 @@ impl Store {
         &self,
         generation: u32,
         rows: &[Coefficients; GENERATION_BLOCKS],
-        buffer: &mut Vec<u8>,
+        bytes: &mut [u8],
         scratch: &mut Scratch,
     ) -> io::Result<Solved> {
         let layout = self.manifest.layout();
         let inverse = invert(rows).expect("only independent blocks are given slots");
         let slots: [u8; GENERATION_BLOCKS] = std::array::from_fn(|slot| slot as u8);
-        let bytes = sized(buffer, layout.padded_len(generation));
         for strip in strips(layout.block_len_of(generation), STRIP_LEN * 2) {
             let rows = self.read_strip(generation, &slots, &strip, &mut scratch.tile)?;
             let rows = rows.try_into().expect("one row for each slot");
@@ -62,7 +67,6 @@ impl Store {
         if !self.manifest.matches(generation, file) || padding.iter().any(|&byte| byte != 0) {
             return Ok(Solved::Mismatch);
         }
-        self.remember_source(generation, bytes);
         self.write_source(generation, file)?;
         Ok(Solved::Whole)
     }

@@ -129,7 +129,7 @@ impl Store {
     }
 
     /// Sends for a decoded generation in one piece. Says whether much of it was not cached.
-    pub(super) fn fetch(&self, generation: u32) -> bool {
+    pub fn fetch(&self, generation: u32) -> bool {
         let layout = self.manifest.layout();
         let len = layout.file_len(generation);
         self.disk.fetch(layout.offset(generation), len) > len / 4

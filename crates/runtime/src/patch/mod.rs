@@ -11,6 +11,7 @@ mod objects;
 mod open;
 mod open_files;
 mod repair;
+mod reserving;
 mod saving;
 mod scan;
 mod sectors;

@@ -1,6 +1,6 @@
 //! Hashing the whole file.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, PoisonError};
 use std::{io, thread};
 
 use patchswarm_protocol::store::Scratch;
@@ -10,9 +10,9 @@ use crate::files::FileContext;
 use crate::workers::{self, join};
 use crate::{Error, platform};
 
-/// With two threads, one reads while the other hashes. Eight are ahead of any disk.
+/// With two threads, one reads while the other hashes. More help only with a fast disk or the cache.
 const THREADS_MIN: usize = 2;
-const THREADS_MAX: usize = 8;
+const THREADS_MAX: usize = 16;
 
 /// Steps of `nice` for a hash that nobody waits for.
 const LEISURE: i32 = 10;
@@ -29,11 +29,17 @@ impl Patch {
         meanwhile: impl FnOnce() -> Result<(), Error>,
     ) -> Result<Option<Vec<u32>>, Error> {
         let threads = workers::cores().clamp(THREADS_MIN, THREADS_MAX);
-        let (next, wanted) = (AtomicUsize::new(0), self.wanted_generations());
+        let wanted = self.wanted_generations();
+        let unread = Mutex::new(wanted.iter().copied());
+        // The disk is asked for whole generations, in order. Left to the threads' reads, it would seek among them.
+        let next = || {
+            let mut unread = unread.lock().unwrap_or_else(PoisonError::into_inner);
+            unread.next().inspect(|&generation| _ = self.store.fetch(generation))
+        };
         let hash = || -> io::Result<Option<Vec<u32>>> {
             let (mut scratch, mut damaged) = (Scratch::default(), Vec::new());
             while !give_up() {
-                let Some(&generation) = wanted.get(next.fetch_add(1, Ordering::Relaxed)) else {
+                let Some(generation) = next() else {
                     return Ok(Some(damaged));
                 };
                 if !self.store.is_intact(generation, &mut scratch)? {
