@@ -66,7 +66,8 @@ pub enum Input {
     /// How many neighbours our machine and uplink can serve, if not [`crate::Role::links_max`]. If it
     /// falls, those that we have may stay.
     Places(usize),
-    /// So many links have a block that waits for nothing but our uplink. Only a source need be told.
+    /// So many links have a block that waits for nothing but our uplink. To a player, more than
+    /// [`crate::BUSY_LINKS`] make no difference.
     ReadyLinks(usize),
     /// What our uplink carries, in bits a second. Evidence that can wait takes only a share of it.
     UplinkSpeed(u64),

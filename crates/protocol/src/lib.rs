@@ -27,4 +27,5 @@ pub use justice::Memo;
 pub use node::{Node, Supply};
 pub use settings::{Role, Selection, Settings, Stored};
 pub use time::{Now, Time};
+pub use transfer::BUSY_LINKS;
 pub use transfer::lag;

@@ -32,6 +32,7 @@ pub(crate) use download::Download;
 pub(crate) use gate::{Consequence, Gate, Sender};
 pub(crate) use inventory::Inventory;
 pub(crate) use shelf::Shelf;
+pub use upload::BUSY_LINKS;
 pub(crate) use upload::Upload;
 pub(crate) use warm::WARM_MAX;
 

@@ -18,7 +18,8 @@ const HEAD_START: (u32, u32) = (2, 32);
 const INTERVAL_MIB_MAX: usize = 512;
 
 /// With this many generations open, requests would soon have to wait for a key.
-const OPEN_NEARLY_MAX: usize = OPEN_MAX * 7 / 8;
+const OPEN_NEARLY_MAX: usize = 224;
+const _: () = assert!(OPEN_NEARLY_MAX < OPEN_MAX);
 
 impl Gate {
     /// A block of `generation` has been written or checked. So many more are likely to come `before_key`.
@@ -31,6 +32,7 @@ impl Gate {
     ) {
         let is_held_up = self.blocks_per_interval(cx) > cx.blocks_in_mib(INTERVAL_MIB_MAX)
             || inventory.open.len() >= OPEN_NEARLY_MAX
+            || inventory.room() == 0
             || inventory.missing().0 <= before_key;
         if is_held_up {
             inventory.solve(cx, generation, Haste::InTurn);

@@ -16,7 +16,7 @@ use super::first_copy::FirstCopy;
 use super::inventory::Stock;
 use super::shares::Shares;
 use super::warm::Warm;
-use super::{FULL, Inventory};
+use super::{BATCH_WANTED, FULL, Inventory};
 use crate::context::Context;
 use crate::store::{Checked, Inputs, Mixed, Order, Task};
 use crate::wire::{Message, Request};
@@ -27,10 +27,11 @@ pub(super) const REQUESTS_MAX: usize = 256;
 
 /// Memory for blocks that are mixed and have not left: at a player, at a source, and for one link.
 /// Each link may have a block or two besides, so that those who do not read hold up nobody else.
-const LOADED_MIB: (usize, usize, usize) = (12, 128, 12);
+const LOADED_MIB: (usize, usize, usize) = (20, 128, 12);
 
-/// The workers and the uplink have enough to do while so many links have blocks ready or being mixed.
-const BUSY_LINKS: usize = 64;
+/// The workers and the uplink have enough to do while so many links have blocks ready or being mixed:
+/// at a player, and at a source.
+pub const BUSY_LINKS: (usize, usize) = (4, 64);
 
 /// Mixes that are with the workers: eight for each of the most that a source has.
 const MIXES_MAX: usize = 64;
@@ -180,16 +181,18 @@ impl Upload {
 
     /// Mixes for every link that is about to run out, or has it queue.
     pub(crate) fn advance(&mut self, cx: &mut Context, serving: bool, inventory: &Inventory) {
+        // A player has few links, so its rounds are short even with whole batches.
+        let least = if cx.is_source() { 1 } else { BATCH_WANTED };
         for link in std::mem::take(&mut self.stirred) {
-            if self.queue.len() == 0 && self.may_mix(cx, 1) {
+            if self.queue.len() == 0 && self.may_mix(cx, least) {
                 self.feed(cx, link, u32::MAX, serving, inventory);
             } else if self.outlets.get(&link).is_some_and(|it| it.is_running_out(self.assured(cx)))
             {
                 self.queue.join(link, self.shares.share(link));
             }
         }
-        let batch =
-            (self.shares.blocks_in(ROUND) / self.queue.len().max(1) as u32).clamp(1, FULL.into());
+        let batch = (self.shares.blocks_in(ROUND) / self.queue.len().max(1) as u32)
+            .clamp(least, FULL.into());
         while self.may_mix(cx, batch)
             && let Some(link) = self.queue.next()
         {
@@ -207,8 +210,9 @@ impl Upload {
 
     /// A mix cannot be taken back from the workers, even if its link ends and frees its memory.
     fn may_mix(&self, cx: &Context, blocks: u32) -> bool {
+        let busy_links = if cx.is_source() { BUSY_LINKS.1 } else { BUSY_LINKS.0 };
         self.mixes < MIXES_MAX
-            && (self.room(cx) >= blocks || self.mixes + self.ready_links < BUSY_LINKS)
+            && (self.room(cx) >= blocks || self.mixes + self.ready_links < busy_links)
     }
 
     /// How many more blocks the common memory holds. In a crowd, blocked links' first blocks are
@@ -230,9 +234,10 @@ impl Upload {
     ) {
         let (room, assured) = (self.room(cx).min(most), self.assured(cx));
         let Some(outlet) = self.outlets.get_mut(&link) else { return };
-        let most = (outlet.loaded() + room).min(cx.blocks_in_mib(LOADED_MIB.2)).max(assured);
+        let link_max = cx.blocks_in_mib(LOADED_MIB.2);
+        let most = (outlet.loaded() + room).min(link_max).max(assured);
         while outlet.is_running_out(assured) {
-            if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded())) {
+            if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded()), link_max) {
                 self.loaded += order.weights.len() as u32;
                 self.mixes += 1;
                 cx.work(Task::Mix(order));

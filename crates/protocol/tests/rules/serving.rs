@@ -98,6 +98,28 @@ fn a_crowd_waits_for_memory_only_while_the_uplink_has_enough_to_send() {
 }
 
 #[test]
+fn a_player_whose_memory_is_full_mixes_whole_batches_unless_its_uplink_would_idle() {
+    let mut rig = crate::paced::player(1, true);
+    rig.link_holder(HONEST);
+    rig.upload_all(HONEST, Flaw::None);
+    rig.give(Input::ReadyLinks(TAKERS.len()));
+    let takers = Vec::from_iter(TAKERS.filter(|&name| rig.link(name)));
+    takers.iter().for_each(|&name| (0..40).for_each(|_| rig.ask(name, 8)));
+    let mixes = |rig: &Rig| rig.events.iter().filter(|it| matches!(it, Event::Send { .. })).count();
+    let serve = |rig: &mut Rig, blocks| {
+        for _ in 0..blocks {
+            assert!(rig.let_one_leave(|_| true).is_some());
+        }
+        mixes(rig)
+    };
+    let (before, after) = (serve(&mut rig, 400), serve(&mut rig, 400));
+    assert!(after - before <= 400 / 7, "{} mixes", after - before);
+
+    rig.give(Input::ReadyLinks(0));
+    assert!(takers.iter().all(|&name| rig.link_to(name).is_none() || rig.waiting_for(name) > 0));
+}
+
+#[test]
 fn a_cancellation_settles_every_block_and_cannot_keep_us_mixing() {
     let mut rig = seeder_with_takers();
     rig.link(ATTACKER);

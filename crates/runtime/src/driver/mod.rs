@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::store::{Job, Outcome};
-use patchswarm_protocol::{Event, Input, Machine, Role, Stored, Time};
+use patchswarm_protocol::{BUSY_LINKS, Event, Input, Machine, Role, Stored, Time};
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
 
@@ -77,6 +77,8 @@ pub(crate) struct Driver {
     totals: Totals,
     /// A resumed download has yet to find all that it had.
     is_recounting: bool,
+    /// What the machine was last told in [`Input::ReadyLinks`].
+    ready_links: usize,
     /// Names the last census that was reported.
     census_at_ms: u64,
     linger: Duration,
@@ -139,6 +141,7 @@ impl Driver {
             speedometer: Speedometer::default(),
             totals: Totals::default(),
             is_recounting: is_resumed,
+            ready_links: 0,
             census_at_ms: 0,
             linger: if options.asker.is_some() { Duration::MAX } else { options.part.linger() },
             at,
@@ -195,8 +198,10 @@ impl Driver {
 
     /// Runs the machine on all that has come.
     async fn feed(&mut self) -> Result<(), Error> {
-        if self.role != Role::Player {
-            self.inputs.push(Input::ReadyLinks(self.links.network().ready_links()));
+        let enough = if self.role == Role::Player { BUSY_LINKS.0 } else { usize::MAX };
+        let ready_links = self.links.network().ready_links().min(enough);
+        if std::mem::replace(&mut self.ready_links, ready_links) != ready_links {
+            self.inputs.push(Input::ReadyLinks(ready_links));
         }
         self.links.gather(&mut self.inputs);
         self.inputs.extend(self.keeper.statements.take_news().map(Input::Statements));

@@ -19,6 +19,10 @@ const AHEAD: Duration = Duration::from_millis(200);
 /// A batch has at least this many, if there is room: one to leave, and the next.
 const LOADED_MIN: u32 = 2;
 
+/// A link that empties its memory so many times within [`AHEAD`] would wait for each large mix. So it
+/// gets this many smaller ones, which run side by side.
+const OVERLAP: (u32, u32) = (8, 4);
+
 pub(super) struct Outlet {
     link: LinkId,
     pub(super) peer: PeerId,
@@ -82,10 +86,17 @@ impl Outlet {
         self.has_unmixed() && !is_held && self.loaded() < assured + self.left.count() / 2
     }
 
-    /// The next part of what is planned, if memory has `room` for so many more blocks.
-    pub(super) fn next_batch(&mut self, room: u32) -> Option<Order> {
+    /// The next part of what is planned, if memory has `room` for so many more blocks, and the
+    /// link may hold `link_max` in all.
+    pub(super) fn next_batch(&mut self, room: u32, link_max: u32) -> Option<Order> {
         let least = if self.taken < BATCH_WANTED { LOADED_MIN } else { BATCH_WANTED };
-        let wanted = least.max(self.left.count()).min(self.planned.as_ref()?.weights.len() as u32);
+        let usual = least.max(match self.left.count() {
+            left if left > link_max * OVERLAP.0 => link_max / OVERLAP.1,
+            left => left,
+        });
+        let rest = self.planned.as_ref()?.weights.len() as u32;
+        // A few blocks that were left over would cost a second reading.
+        let wanted = if rest < usual * 3 / 2 { rest } else { usual };
         // Or a full memory would be refilled a block at a time, at a generation's reading for each.
         if room < wanted.min(self.loaded()).max(1) {
             return None;

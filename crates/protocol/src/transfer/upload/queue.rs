@@ -1,4 +1,4 @@
-//! The links that wait for memory to mix in, when a seeder has more askers than memory for batches.
+//! The links that wait for memory to mix in, when a peer has more askers than memory for batches.
 //!
 //! A mix reads its whole generation, so a seeder that mixed one block at a time for each of 2,000
 //! links would spend its processor on reading. Instead they take turns at whole batches. Nobody waits
