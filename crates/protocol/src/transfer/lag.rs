@@ -70,7 +70,7 @@ pub struct Forecast {
 /// What is usual among one sender's takers. A few liars cannot set any of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Usual {
-    wait: f64,
+    pub(super) wait: f64,
     /// See [`SLACK`].
     slack: f64,
     /// The wait that the shortage of uplinks sets. It is zero while most are within their slack.
