@@ -13,8 +13,19 @@ const SPEED_UP_FIRST: f64 = 0.5;
 /// blocks come from players that leave, and the second if they come from sources.
 const SPEED_UP_LAST: (f64, f64) = (1.0, 8.0);
 
-/// The same for a player that will stay for half as long again as it has waited, as others then do.
+/// The same for a player that will stay, as others then do.
 const SPEED_UP_STAYING: f64 = 10.0;
+
+/// A stay counts in full if it is this part of the wait. A shorter one counts by a power of its
+/// length, since a few seconds keep no uplink for the rest.
+const STAY_IN_FULL: f64 = 0.36;
+const STAY_POWER: i32 = 3;
+
+/// A player that is linked to fewer players than usual needs a larger share of each one's uplink, and
+/// from the start. So it lengthens its forecast by this power of their ratio, down to the fewest.
+const FEW_LINKS_POWER: f64 = 0.1;
+const PLAYER_LINKS_USUAL: f64 = 18.0;
+const PLAYER_LINKS_FEWEST: f64 = 4.0;
 
 /// Stated waits grow as a launch goes on, by about this much of the time that passes. Unless an old
 /// one is aged likewise, whoever spoke last seems furthest behind.
@@ -26,11 +37,14 @@ const LIMITED_BELOW: f64 = 1.4;
 /// The fair wait for such a player, over its solo wait: if there are no others like it, how that
 /// grows with their part of the takers, and at most. A few of them go first, since they can never
 /// make up for lost time. A majority that went first would leave the fast players nothing.
-const SLACK: (f64, f64, f64) = (0.6, 0.7, 1.17);
+const SLACK: (f64, f64, f64) = (0.7, 0.7, 1.17);
 
-/// A share grows with this power of the lag, so that one 3.5% behind gets twice as much. The lag is
+/// Finding neighbours and the line's speed adds so many seconds, or this part of a short solo wait.
+const START: (f64, f64) = (3.0, 0.25);
+
+/// A share grows with this power of the lag, so that one 2.3% behind gets twice as much. The lag is
 /// the neighbour's own word, so the share is bounded.
-const POWER: i32 = 20;
+const POWER: i32 = 30;
 pub(super) const SHARES: (f64, f64) = (1.0 / 8.0, 4.0);
 
 /// An honest player states no greater lag than this, which already earns the largest share.
@@ -52,10 +66,17 @@ impl Progress {
     pub fn expected_wait(self, waited: f64, linger: f64) -> f64 {
         let between = |low: f64, high: f64, part: f64| low + (high - low) * part;
         let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, self.from_sources.powi(2));
-        let last = between(leaving, SPEED_UP_STAYING, (2.0 * linger * self.done / waited).min(1.0));
+        let stay = (linger * self.done / waited / STAY_IN_FULL).min(1.0);
+        let last = between(leaving, SPEED_UP_STAYING, stay.powi(STAY_POWER));
         let speed_up = between(SPEED_UP_FIRST, last, self.done.sqrt());
         waited + (waited * (1.0 - self.done) / self.done / speed_up).max(self.rest_at_best)
     }
+}
+
+/// The factor by which a player lengthens its forecast, if it has direct links to so many `players`.
+pub(super) fn allowance_for_links(players: usize) -> f64 {
+    let players = (players as f64).clamp(PLAYER_LINKS_FEWEST, PLAYER_LINKS_USUAL);
+    (PLAYER_LINKS_USUAL / players).powf(FEW_LINKS_POWER)
 }
 
 /// What a player says of itself, in seconds.
@@ -96,7 +117,7 @@ impl Usual {
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        (taker.solo * self.slack).max(self.common)
+        (taker.solo * self.slack + START.0.min(taker.solo * START.1)).max(self.common)
     }
 
     /// The longest wait that an honest player states, if it has this `solo` wait.

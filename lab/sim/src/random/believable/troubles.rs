@@ -82,7 +82,13 @@ impl Draft {
     }
 
     /// A fault for this share of a group on average, unless that comes to nobody.
-    pub(super) fn strike(&mut self, kind: FaultKind, group: &Group, share: f64, at_s: f64) -> Option<Fault> {
+    pub(super) fn strike(
+        &mut self,
+        kind: FaultKind,
+        group: &Group,
+        share: f64,
+        at_s: f64,
+    ) -> Option<Fault> {
         let count = (group.count as f64 * share + self.dice.between(0.0..0.999)) as usize;
         (count > 0).then(|| Fault { count: Some(count), ..lasting(kind, group, at_s) })
     }

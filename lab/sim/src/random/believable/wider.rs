@@ -44,7 +44,8 @@ impl Draft {
         let site = self.dice.pick(self.regions);
         let span_s = waits.map(|at| rounded(at * self.wait_s));
         for ((line, _), count) in LINES.into_iter().zip(split(count, &LINES.map(|it| it.1))) {
-            let group = self.add_homes(format!("{name}-{}", line.name), count, line, site, Nat::Cone);
+            let group =
+                self.add_homes(format!("{name}-{}", line.name), count, line, site, Nat::Cone);
             (group.arrive_s, group.arrive_shape) = (span_s, shape);
         }
     }
