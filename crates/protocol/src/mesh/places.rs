@@ -77,7 +77,7 @@ impl Priority {
 
 impl Role {
     /// The most neighbours of a player whose line has proved to be worth many.
-    pub const FAST_PLAYER_LINKS_MAX: usize = Self::Player.links_max() + TAKERS.1 - TAKERS.0;
+    pub const FAST_PLAYER_LINKS_MAX: usize = 72;
 
     /// The most neighbours that a peer keeps at first. A seeder may come to keep as many as
     /// [`crate::Input::Places`] says.
@@ -89,6 +89,9 @@ impl Role {
         }
     }
 }
+
+const _: () =
+    assert!(Role::FAST_PLAYER_LINKS_MAX == Role::Player.links_max() + TAKERS.1 - TAKERS.0);
 
 impl Mesh {
     fn called_guests(&self) -> impl Iterator<Item = LinkId> {
