@@ -86,11 +86,14 @@ impl Conduct {
     /// Each can take a block only once, and has most from elsewhere, so a fast uplink needs many.
     /// That also gives every player some fast neighbours. A slow uplink must not be spent on handshakes.
     pub(crate) fn takers_wanted(&self, copies: f64) -> usize {
-        let Trade { taken, given, .. } = self.total;
-        let uploaded = f64::from(taken) / (f64::from(given) + f64::from(FULL));
-        let copies = copies.min(uploaded * COPIES_BELIEVED);
+        let copies = copies.min(self.copies_uploaded() * COPIES_BELIEVED);
         let wanted = ((copies * TAKERS_PER_COPY) as usize).clamp(TAKERS.0, TAKERS.1);
-        wanted.min(taken as usize / BLOCKS_PER_HANDSHAKE)
+        wanted.min(self.total.taken as usize / BLOCKS_PER_HANDSHAKE)
+    }
+
+    /// How many blocks we have uploaded for each that we got.
+    pub(crate) fn copies_uploaded(&self) -> f64 {
+        f64::from(self.total.taken) / (f64::from(self.total.given) + f64::from(FULL))
     }
 
     fn count(&mut self, peer: PeerId, entry: impl Fn(&mut Trade)) {

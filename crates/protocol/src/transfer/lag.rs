@@ -27,6 +27,10 @@ const FEW_LINKS_POWER: f64 = 0.1;
 const PLAYER_LINKS_USUAL: f64 = 18.0;
 const PLAYER_LINKS_FEWEST: f64 = 4.0;
 
+/// A player that uploads each block more often than this runs out of new ones, unless it is ahead of
+/// its takers. It goes first until it has the second figure's part of the patch.
+const AHEAD: (f64, f64) = (2.5, 0.75);
+
 /// Stated waits grow as a launch goes on, by about this much of the time that passes. Unless an old
 /// one is aged likewise, whoever spoke last seems furthest behind.
 pub(super) const DRIFT: f64 = 0.7;
@@ -38,9 +42,6 @@ const LIMITED_BELOW: f64 = 1.4;
 /// grows with their part of the takers, and at most. A few of them go first, since they can never
 /// make up for lost time. A majority that went first would leave the fast players nothing.
 const SLACK: (f64, f64, f64) = (0.7, 0.7, 1.17);
-
-/// Finding neighbours and the line's speed adds so many seconds, or this part of a short solo wait.
-const START: (f64, f64) = (3.0, 0.25);
 
 /// A share grows with this power of the lag, so that one 2.3% behind gets twice as much. The lag is
 /// the neighbour's own word, so the share is bounded.
@@ -117,7 +118,13 @@ impl Usual {
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        (taker.solo * self.slack + START.0.min(taker.solo * START.1)).max(self.common)
+        (taker.solo * self.slack).max(self.common)
+    }
+
+    /// Whether a player should go first for its uplink's sake, having uploaded so many `copies` of
+    /// what it got. One that does not `linger` would only take that uplink away sooner.
+    pub(super) fn should_be_ahead(&self, copies: f64, done: f64, linger: f64) -> bool {
+        copies > AHEAD.0 && done < AHEAD.1 && linger >= self.wait * STAY_IN_FULL
     }
 
     /// The longest wait that an honest player states, if it has this `solo` wait.

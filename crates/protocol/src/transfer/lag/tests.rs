@@ -79,6 +79,13 @@ fn no_lie_earns_more_than_four_times_the_median_share() {
 }
 
 #[test]
+fn only_a_fast_uplink_that_will_stay_goes_ahead_and_not_to_the_end() {
+    let goes = |copies, done, linger| usual(8, 2).should_be_ahead(copies, done, linger);
+    assert!(goes(5.0, 0.3, 20.0));
+    assert!(!goes(1.0, 0.3, 20.0) && !goes(5.0, 0.9, 20.0) && !goes(5.0, 0.3, 1.0));
+}
+
+#[test]
 fn an_absurd_wait_earns_the_least_share() {
     let share = |wait| usual(8, 2).share_for(Forecast { wait, solo: 0.0 });
     assert_eq!((share(18_000.0), share(9.0)), (SHARES.0, SHARES.0));
