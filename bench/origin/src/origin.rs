@@ -108,7 +108,7 @@ fn run(args: Args, tree: Option<&Tree>) -> Result<ExitCode> {
     let launcher = Launcher::new(args.program.as_deref(), folder.path(), states.path())?;
     let (patch_bytes, [address]) = match tree {
         Some(tree) => (tree.patch_bytes(), [tree.origin_address()]),
-        None => (PATCH_BYTES, stage::free_addresses()?),
+        None => (args.patch_mib << 20, stage::free_addresses()?),
     };
     let stage = Arc::new(Stage::publish(folder.path(), Patch::Zeros(patch_bytes), address)?);
     let docket = Arc::new(Docket::new(stage.proofs()?, args.share_of(FORWARDERS)));
