@@ -24,6 +24,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 ## Safety
 
 - [Masked tags in signed pages](mac-and-tag-pages.md)
+- [Slack for expulsions](slack-for-expulsions.md)
 - [A proof is one column](proofs-of-one-column.md)
 - [Stamps, keys and tags through neighbours](sealing-through-neighbours.md)
 - [A witness among liars](a-witness-among-liars.md)
@@ -86,6 +87,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The stampede at full size](the-stampede.md)
 - [20,000 players, and a launch at its real proportions](twenty-thousand.md)
 - [An origin under load](origin-under-load.md)
+- [Tagging far ahead](tagging-far-ahead.md)
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [Modelling the full launch](modelling-the-full-launch.md)
 

@@ -9,9 +9,10 @@ and the scores here are from the trial that decided each question, so they are n
 In most homomorphic MAC schemes a block carries its own tag, so an attacker can spoil the tag of a good block and get an honest
 peer blamed. We have the origins sign the tags of the source blocks instead, and each receiver computes the tag that a block
 should have. The tags are masked until their key is disclosed, because bare tags of a known file would let anyone forge. The price
-is that every origin must tag the whole patch again for every key.
+is that every origin must tag the whole patch again for every key. It does so for many keys at each read. Three short keys within each
+interval, which can only fail a block, give expulsions their slack.
 
-[Masked tags in signed pages](mac-and-tag-pages.md)
+[Masked tags in signed pages](mac-and-tag-pages.md), [Slack for expulsions](slack-for-expulsions.md), [Tagging far ahead](tagging-far-ahead.md)
 
 ## 2. A nonce, and not a clock, shows that a key was still secret
 

@@ -1,5 +1,7 @@
 # Masked tags in signed pages
 
+Pages have since gained [tripwires' tags](slack-for-expulsions.md), and have 532 bytes.
+
 ## The problem
 
 A peer must check a mix that nobody has seen before, with symmetric keys, among colluders who know the whole patch and pool

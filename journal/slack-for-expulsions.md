@@ -29,7 +29,7 @@ knows as well, and aims just after tripwires and keys.
 | `stampede-culprits`: slowest expulsion | 1.43 | 1.39 | **0.75** |
 | culprits; score; overhead, % | 837; 1.63; 7.1 | 908; 1.66; 8.0 | 1,054; 1.70; 8.1 |
 
-Seeds 4 and 5 of `real-rates`, on a later build, both gave 0.28. The floor is 0.25. Staggering gains nothing with one origin left, which is just
+Seeds 4 and 5 of `real-rates`, on a later build, both gave 0.28, and seed 2 of `stampede-culprits` 0.80. The floor is 0.25. Staggering gains nothing with one origin left, which is just
 when slack is needed, so we chose tripwires.
 
 ## What they cost

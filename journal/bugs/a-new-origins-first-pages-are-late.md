@@ -1,4 +1,4 @@
-# After an origin starts, its first tag pages of a 40 GB patch are up to 10 s late
+# After an origin starts, its first tag pages of a large patch are late
 
 Found as K19f. Severity S2. Open.
 
@@ -20,8 +20,9 @@ So late pages need not make an expulsion late: an origin's workers answer audits
 beforehand under a key which cannot be used twice. The test runs on the rig's clock, so load cannot change its result.
 
 **What is left to try.** Tags cannot be made beforehand on an ordinary disk. An origin that finds a key and its pages there sees the same whether it crashed before disclosing that key, or disclosed it and was
-then rolled back. No neighbour can show that a key is still secret, and in the second history the key would pass forgeries. So it takes a counter in hardware, or a second origin. That leaves a faster first pass: it tags
-under up to four keys at a read, and might use one. That has not been tried, so this is open.
+then rolled back. No neighbour can show that a key is still secret, and in the second history the key would pass forgeries. So it takes a counter in hardware, or a second origin. That leaves a faster first pass. A first
+read is for three keys, or for as many as the pass takes. Tripwires have made each key 75% dearer, and a patch on a disk must be read from there: on four busy
+hyperthreads, 40 GB [took up to four minutes](../tagging-far-ahead.md#real-runs). A cheaper MAC has not been tried, so this is open.
 
-**Still open.** For about ten seconds after the only origin of a 40 GB patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. Expected failure:
+**Still open.** After the only origin of a large patch starts, some blocks cannot be checked by the MAC, and are not passed on meanwhile. That lasts for one read of the patch at best: for 40 GB, from ten seconds to four minutes on a small, busy machine. Expected failure:
 `a_new_origin_has_every_page_ready_for_its_first_key` in `crates/protocol/tests/rules/loaded_origin.rs`.
