@@ -294,6 +294,8 @@ impl<'a> Job<'a> {
             return Ok(Outcome::Made(survey.into()));
         }
         let rewrite = rewrite::Rewrite::new(&plan, schedule, (&index.build, &survey), download);
+        // It is large if the game has many files, and another survey is to come.
+        drop(plan);
         self.rewrite((&rewrite, rewrite_bytes), (&survey, finding, presume), supply)
     }
 
