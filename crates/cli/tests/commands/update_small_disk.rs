@@ -1,0 +1,63 @@
+//! A first install with little more disk than the game takes.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use crate::harness::{Launch, MIB, Process};
+use crate::update_faults::{can_run, meddled, under, update};
+use crate::updates::{self, assert_holds};
+
+/// 1.1 times the game.
+const ROOM: &str = "22MiB";
+
+fn released() -> Launch {
+    let launch = Launch::new(20 * MIB, "");
+    fs::create_dir(launch.path("v2")).unwrap();
+    fs::create_dir(launch.path("game")).unwrap();
+    for (number, pak) in launch.bytes.chunks(5 * MIB).enumerate() {
+        launch.write(&format!("v2/{number}.pak"), pak);
+    }
+    updates::release(&launch, "v2", "--out pub2 --open --block-size 8KiB");
+    launch
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let size = |child: fs::DirEntry| match child.metadata().unwrap() {
+        found if found.is_dir() => bytes_in(&child.path()),
+        found => found.blocks() * 512,
+    };
+    fs::read_dir(folder).unwrap().flatten().map(size).sum()
+}
+
+#[test]
+fn a_game_is_installed_on_a_disk_that_is_a_tenth_larger() {
+    let launch = released();
+    let _origin = updates::origin(&launch, "");
+    Process::spawn(update(&launch, "--max-disk 20MiB")).expect_failure(8, "needs 22 MiB");
+    if can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
+        let script = "mount -t tmpfs -o size=22m,mode=755 none game && \"$@\" && cp -a game copy";
+        let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
+        under(&unshare, &update(&launch, "")).expect_success();
+        assert_holds(&launch, "copy", "v2");
+    }
+}
+
+#[test]
+fn what_was_applied_and_deleted_is_not_fetched_again() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released();
+    let _origin = updates::origin(&launch, "");
+    let fault = ("openat", &[".patchswarm/installed.copy.new"][..], "error=EIO");
+    assert_eq!(meddled(&launch, fault, &format!("--max-disk {ROOM}")).end().0, Some(1));
+    assert!(bytes_in(&launch.path("game/.patchswarm/download")) < 4 * MIB as u64);
+
+    let mut staged = fs::read_dir(launch.path("game/.patchswarm/stage")).unwrap();
+    fs::remove_file(staged.next().unwrap().unwrap().path()).unwrap();
+    let mut second = Process::spawn(update(&launch, "--json"));
+    assert!(second.expect("saved")["swarm_bytes"].as_u64().unwrap() < 12 * MIB as u64);
+    second.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
