@@ -55,7 +55,7 @@ impl ObjectDownload {
     /// Verifies and syncs the objects, and gives them their own names. Whoever makes `give_up` true
     /// and then calls [`unsave`](Self::unsave) knows that this save will touch nothing more.
     pub(crate) fn save(&self, give_up: GiveUp, clear: Clear) -> Result<Attempt, Error> {
-        let (folder, size) = (&self.folder, self.patch.wanted_bytes());
+        let (folder, size) = (&self.folder, self.folder.size());
         loop {
             let lock = self.lock();
             if give_up() {

@@ -89,6 +89,11 @@ impl ObjectFolder {
         (0..).zip(&self.is_wanted).filter(|it| it.1.load(Ordering::SeqCst)).map(|it| it.0)
     }
 
+    /// The bytes of the objects that are wanted, and have not been freed.
+    fn size(&self) -> u64 {
+        self.wanted().map(|it| self.len_of(it)).sum()
+    }
+
     fn place(&self, generation: u32, name: Name) -> Place {
         let object = self.manifest.object(generation).expect("only generations have names");
         self.root.join(object.path() + if name == Name::Partial { PARTIAL } else { "" })

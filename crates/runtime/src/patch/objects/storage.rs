@@ -141,8 +141,10 @@ impl Storage for ObjectFolder {
 
     /// Each object takes its space with its first block.
     fn reserve(&self, _len: u64) -> Result<(), Error> {
-        let size: u64 = self.wanted().map(|it| self.len_of(it)).sum();
-        storage::ensure_room(size.saturating_sub(self.version()?.held), &self.root.join("00"))
+        storage::ensure_room(
+            self.size().saturating_sub(self.version()?.held),
+            &self.root.join("00"),
+        )
     }
 
     fn trim(&self, _len: u64) -> Result<(), Error> {
