@@ -39,7 +39,7 @@ every generation. At full load the generator starved, and measured nothing.
 
 | | 40 GB in 1 GiB, three runs, at 64469514 | 150 GB in 4 GiB, the first 160 s |
 | --- | --- | --- |
-| stamps' p99 in the worst phase, ms | 36, 58, 43 | **164** |
+| stamps' p99 in the worst phase, ms | 36, 58, 43 | **164**, and 280 in the stampede that followed |
 | own memory, MiB | 178, 143, 179 | 169, and rising |
 | most pages in time from | 80 s, 170 s, 140 s | never: 3% came |
 | the last late page | 200 s, 200 s, 260 s | |
