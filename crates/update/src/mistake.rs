@@ -27,6 +27,8 @@ pub enum Mistake {
         "{earlier} has the number {number}, and its players tell a newer release by a higher --number"
     )]
     NumberDoesNotRise { earlier: String, number: u64 },
+    #[error("the last release kept files that --keep now leaves out, so players' own would be reset: {}", .0.join(", "))]
+    NoLongerKept(Vec<String>),
 }
 
 /// Names the largest of these files, which are given with their sizes.

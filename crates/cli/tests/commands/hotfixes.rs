@@ -71,6 +71,7 @@ fn settings_that_the_base_keeps_outlast_a_hotfix() {
     let launch = released();
     launch.write("build/settings.ini", "loud");
     release(&launch, "build", "--open --base r1/public --keys r1 --keep *.ini --out r2");
+    refused(&launch, "build --keys r2 --keep *.cfg", "would be reset: settings.ini");
     launch.copy("r2/public", "served");
     update(&launch, "game");
     hotfix(&launch, 3);

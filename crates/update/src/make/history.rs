@@ -103,12 +103,18 @@ impl Recipe {
     }
 
     /// See [`Index::kept`]. A script that forgets the patterns must not reset every player's settings.
-    pub(super) fn kept(&self, patterns: &Patterns, new: &Build) -> BTreeSet<String> {
-        let last = self.predecessor().filter(|_| self.keep.is_empty());
-        let is_kept =
-            |path: &&String| patterns.cover(path) || last.is_some_and(|it| it.kept.contains(*path));
+    pub(super) fn kept(&self, patterns: &Patterns, new: &Build) -> Result<BTreeSet<String>, Error> {
         let files = new.entries().iter().filter(|it| matches!(it.kind, Kind::File { .. }));
-        files.map(|it| &it.path).filter(is_kept).cloned().collect()
+        let (mut kept, mut others): (Vec<_>, Vec<_>) =
+            files.map(|it| it.path.clone()).partition(|path| patterns.cover(path));
+        let last = self.predecessor();
+        others.retain(|path| last.is_some_and(|it| it.kept.contains(path)));
+        if self.keep.is_empty() {
+            kept = others;
+        } else if !others.is_empty() {
+            self.refuse_unless_forced(vec![Mistake::NoLongerKept(others)])?;
+        }
+        Ok(kept.into_iter().collect())
     }
 
     /// See [`Index::unproven`].

@@ -146,6 +146,7 @@ impl Recipe {
         let old: Vec<_> = old.collect::<Result<_, _>>()?;
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
+        let kept = self.kept(&keep, &new.build)?;
 
         files::create_folder(output)?;
         let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();
@@ -158,7 +159,7 @@ impl Recipe {
         let progress = Progress::new("checking the build".into(), maker.new.build.size(), watcher);
         maker.new.check_unchanged(&lister, &progress)?;
 
-        index.kept = self.kept(&keep, &index.build);
+        index.kept = kept;
         self.add_history(&mut index, &maker.old)?;
         let index = index.to_bytes();
         Release::new(Manifest::sign_objects(
