@@ -12,12 +12,13 @@ use patchswarm_runtime::{
     without_password,
 };
 use patchswarm_trust::{
-    Channel, ChannelGrant, Identity, Lineage, Listed, Manifest, PeerId, UrlError, WebUrl,
+    Channel, ChannelGrant, Identity, Lineage, Listed, Manifest, PeerId, UrlError, Via, WebUrl,
 };
 use patchswarm_update::Release;
 
 use crate::failure::Failure;
 use crate::screen::print;
+use crate::statement_files::amended_in;
 
 /// Another command holds the channel's folder for as long as it reads the channel's releases.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(120);
@@ -28,6 +29,7 @@ const UNREAD_MAX: usize = 64;
 
 /// An expiry bounds a withdrawal only if it comes.
 const VALID: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(366 * 86_400));
+const VALID_AT_FIRST: Duration = Duration::from_secs(7 * 86_400);
 
 #[derive(Debug, Args)]
 pub(crate) struct PromoteArgs {
@@ -42,9 +44,9 @@ pub(crate) struct PromoteArgs {
     /// The manifest's URL [default: its path from the channel's folder]
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     url: Option<String>,
-    /// How long the channel holds, from now and from each renewal
-    #[arg(long, value_name = "TIME", default_value = "7d", value_parser = parse_valid)]
-    valid: Duration,
+    /// How long the channel holds, from now and from each renewal [default: the same as before, or 7d]
+    #[arg(long, value_name = "TIME", value_parser = parse_valid)]
+    valid: Option<Duration>,
     /// How many earlier releases the servers that follow the channel keep serving
     #[arg(long, value_name = "N", default_value_t = 2)]
     earlier: usize,
@@ -78,8 +80,10 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
         Err(Error::UnpinnedUrl(_)) => load_manifest(&args.manifest, pinned)?,
         loaded => loaded?,
     };
-    if let Some(reason) = manifest.withdrawal() {
-        return Err(Error::Withdrawn(reason.into()).into());
+    // What `withdraw` wrote may not have been uploaded yet.
+    let keys = args.publisher_key.with_file_name("");
+    if let Some(reason) = withdrawal(&manifest, &keys) {
+        return Err(Error::Withdrawn(reason).into());
     }
     let release = Release::new(manifest.clone())?;
     let (product, number) = (&release.index().product, release.index().number);
@@ -99,17 +103,29 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
         return Err(Failure::NotThePublisher(args.publisher_key.clone()));
     }
     let live = Listed { patch: manifest.id(), place: args.place(&manifest)?, is_served: true };
-    let earlier = old.as_ref().map_or(Vec::new(), |it| still_needed(it, &manifest, args.earlier));
+    let earlier =
+        old.as_ref().map_or(Vec::new(), |it| still_needed(it, &release, args.earlier, &keys));
+    let mut releases = [vec![live], earlier].concat();
+    // Its bases may have been only on the channel from which it comes.
+    if let Some(Via { channel, location, .. }) = manifest.via().cloned() {
+        let from = LoadedChannel { channel, location, found_at: None };
+        for base in still_needed(&from, &release, 0, &keys) {
+            if releases.iter().all(|it| it.patch != base.patch) {
+                releases.push(Listed { place: args.way_to(&from.place_of(&base))?, ..base });
+            }
+        }
+    }
     let (renewer, new_key) = args.renewer(before)?;
+    let valid = args.valid.or(before.map(|it| Duration::from_millis(it.valid_ms)));
     let grant = ChannelGrant {
         product: product.clone(),
         name: file_name_of(&args.channel),
         // By the clock too, so that it outranks a channel whose file has been lost.
         serial: before.map_or(0, |it| it.serial.saturating_add(1)).max(unix_ms()),
         highest_number: before.map_or(0, |it| it.highest_number).max(number),
-        releases: [vec![live], earlier].concat(),
+        releases,
         renewer,
-        valid_ms: args.valid.as_millis() as u64,
+        valid_ms: valid.unwrap_or(VALID_AT_FIRST).as_millis() as u64,
     };
     let channel = Channel::sign(lineage, grant, &publisher, unix_ms());
     let channel =
@@ -179,10 +195,13 @@ impl PromoteArgs {
 
     fn place(&self, manifest: &Manifest) -> Result<String, Failure> {
         let path = manifest.via().map_or(&self.manifest, |via| &via.manifest_at[0]);
-        let place = match &self.url {
-            Some(url) => Some(url.clone()),
-            None if is_url(path) => path.to_str().map(String::from),
-            None => path_from(&folder_of(&self.channel)?, path)?,
+        self.url.clone().map_or_else(|| self.way_to(path), Ok)
+    }
+
+    fn way_to(&self, path: &Path) -> Result<String, Failure> {
+        let place = match is_url(path) {
+            true => path.to_str().map(String::from),
+            false => path_from(&folder_of(&self.channel)?, path)?,
         };
         if place.as_ref().is_some_and(|it| it.starts_with("../")) {
             tracing::warn!(
@@ -190,7 +209,7 @@ impl PromoteArgs {
                  web server, or give --url"
             );
         }
-        place.ok_or_else(|| Failure::NoPathFromChannel(path.clone()))
+        place.ok_or_else(|| Failure::NoPathFromChannel(path.into()))
     }
 
     /// Also gives the key and its path if that is yet to be written.
@@ -213,13 +232,26 @@ impl PromoteArgs {
     }
 }
 
+/// The reason, if a withdrawal lies beside the manifest or in this folder of keys. A damaged file there
+/// may be another release's, and must not hold up a rollback.
+fn withdrawal(manifest: &Manifest, keys: &Path) -> Option<String> {
+    amended_in(keys, manifest).as_ref().unwrap_or(manifest).withdrawal().map(String::from)
+}
+
 /// The old channel's releases that stay listed: the last few that are not withdrawn, to be served, and
 /// the first to have had each of their objects, since its folder may hold the only copy.
-fn still_needed(old: &LoadedChannel, live: &Manifest, served_max: usize) -> Vec<Listed> {
+fn still_needed(
+    old: &LoadedChannel,
+    live: &Release,
+    served_max: usize,
+    keys: &Path,
+) -> Vec<Listed> {
     let objects = |it: &Manifest| {
         Vec::from_iter((0..it.layout().generations()).filter_map(|at| Some(it.object(at)?.hash)))
     };
-    let (mut used, mut first_in) = (objects(live), BTreeMap::new());
+    let (own, live) = ((live.index().number, live.manifest().id()), live.manifest());
+    let mut used = objects(live);
+    let mut first_in = BTreeMap::from_iter(used.iter().map(|&object| (object, own)));
     let (mut served, mut unread) = (BTreeSet::new(), Vec::new());
     let earlier = || old.channel.grant().releases.iter().filter(|it| it.patch != live.id());
     for listed in earlier() {
@@ -230,7 +262,8 @@ fn still_needed(old: &LoadedChannel, live: &Manifest, served_max: usize) -> Vec<
             }
             loaded => loaded.ok().and_then(|it| Release::new(it).ok()),
         };
-        let is_withdrawn = release.as_ref().is_some_and(|it| it.manifest().withdrawal().is_some());
+        let is_withdrawn =
+            release.as_ref().is_some_and(|it| withdrawal(it.manifest(), keys).is_some());
         let is_served = listed.is_served && !is_withdrawn && served.len() < served_max;
         served.extend(is_served.then_some(listed.patch));
         let Some(release) = release else {

@@ -48,7 +48,7 @@ pub fn status(
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
     ensure_unexpired(manifest)?;
     if let Some(disk) = Disk::existing(install)? {
-        Seen::read(&disk)?.check(manifest, peer.location.as_deref(), peer.publisher.is_some())?;
+        Seen::read(&disk)?.check(manifest, peer.location.as_deref(), peer.publisher)?;
     }
     let (release, found) = (Release::new(manifest.clone())?, installed(install)?);
     let up_to_date = found.as_ref().is_some_and(|it| it.ready && it.release == manifest.id());

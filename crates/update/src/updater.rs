@@ -237,7 +237,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let peer = kept_within(&disk, install, peer);
     runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
-    Seen::read(&disk)?.check(&peer.manifest, peer.location.as_deref(), is_pinned)?;
+    Seen::read(&disk)?.check(&peer.manifest, peer.location.as_deref(), peer.publisher)?;
     let fetched_from = WebPlace::of(&peer);
     let wishes = Wishes {
         is_pinned,

@@ -3,6 +3,7 @@
 //! Each channel is read on a thread of its own, and each release is [served](serving) on one, so that
 //! none holds up another.
 
+mod port;
 mod serving;
 mod store;
 
@@ -14,11 +15,12 @@ use std::time::{Duration, Instant};
 
 use patchswarm_monitor::Monitor;
 use patchswarm_runtime::{
-    Controls, Error, Host, LoadedChannel, files, is_url, load_channel, unix_ms, without_password,
+    Controls, Error, LoadedChannel, files, is_url, load_channel, unix_ms, without_password,
 };
 use patchswarm_trust::{Identity, Listed, PatchId};
 use serde_json::json;
 
+use self::port::Port;
 use self::serving::Serving;
 use self::store::Store;
 use crate::args::{OriginArgs, SeedArgs};
@@ -45,8 +47,7 @@ struct Follower<'a> {
     controls: Controls,
     /// The latest of each that has been read, by its place on the command line.
     channels: Mutex<BTreeMap<usize, LoadedChannel>>,
-    /// The port, once a release has opened it.
-    host: Mutex<Option<Host>>,
+    port: Mutex<Port>,
     /// Shows the first channel's live release, so that its address never changes.
     monitor: Mutex<Option<(PatchId, Option<Monitor>)>>,
     /// What no release can be served without.
@@ -68,7 +69,7 @@ pub(crate) fn run(
         store: Store::open(args.store.as_deref().expect("--follow needs it"))?,
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
-        host: Mutex::default(),
+        port: Mutex::default(),
         monitor: Mutex::default(),
         failure: Mutex::default(),
     };

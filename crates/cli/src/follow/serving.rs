@@ -8,8 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use patchswarm_runtime::{
-    Controls, Error, Host, Loaded, Options, Part, Peer, Report, amended_manifest, copy_patch,
-    is_url, share_identity,
+    Controls, Error, Loaded, Options, Part, Peer, Report, amended_manifest, copy_patch, is_url,
+    share_identity,
 };
 use patchswarm_trust::{Manifest, PatchId, Via, WebUrl};
 use patchswarm_update::Release;
@@ -69,7 +69,8 @@ impl Serving {
             self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
             match served {
                 Ok(()) | Err(Failure::Runtime(Error::Stopped)) => pause = PAUSES.0,
-                Err(failure @ (Failure::Runtime(Error::Network(_)) | Failure::Http { .. })) => {
+                Err(failure @ Failure::Http { .. }) => return follower.fail(failure),
+                Err(failure @ Failure::Runtime(Error::Network(_))) if !self.give_way(follower) => {
                     return follower.fail(failure);
                 }
                 Err(failure) => {
@@ -86,6 +87,11 @@ impl Serving {
         }
     }
 
+    fn give_way(&self, follower: &Follower) -> bool {
+        let listed = follower.listed();
+        lock(&follower.port).give_way(self.patch, listed.into_keys())
+    }
+
     fn serve(&self, follower: &Follower, is_first: bool) -> Result<(), Failure> {
         let Some((manifest, location)) = self.manifest(follower)? else { return Ok(()) };
         let Follower { args, store, .. } = follower;
@@ -94,7 +100,7 @@ impl Serving {
         let state = inner_state(&top, &manifest);
         let manifest = amended_manifest(&state, &manifest)?;
         let host = {
-            let mut host = lock(&follower.host);
+            let mut port = lock(&follower.port);
             match &follower.origin {
                 Some((key, _)) if manifest.origin_index(&key.id()).is_none() => {
                     return Err(Error::NotAnOrigin(key.id()).into());
@@ -103,10 +109,7 @@ impl Serving {
                 // Only one release at a time can lock the folder that has the identity.
                 None => share_identity(&top, &state, &manifest)?,
             }
-            match &*host {
-                Some(host) => host.admit(&manifest)?,
-                None => host.insert(Host::lasting(manifest.clone())?).clone(),
-            }
+            port.join(&manifest)?
         };
         let repair =
             manifest.withdrawal().is_none() && !self.fetch(follower, &manifest, is_first)?;
@@ -119,7 +122,8 @@ impl Serving {
         let options =
             args.peer.options_for(&location, Loaded { manifest, found_at: None }, part, top)?;
         let surveys = follower.origin.is_some() && !args.peer.http.no_http;
-        let options = Options { state, relay_limit, surveys, host: Some(host), ..options };
+        let options =
+            Options { state, relay_limit, surveys, host: Some((*host).clone()), ..options };
         let peer = Peer::start(options.clone())?;
         *lock(&self.peer) = Some((peer.controls().clone(), location));
         self.watch(peer, options, follower)
@@ -199,6 +203,8 @@ impl Serving {
         mut options: Options,
         follower: &Follower,
     ) -> Result<(), Failure> {
+        // A new peer counts from nothing, and a monitor's counts only rise.
+        lock(&follower.monitor).take_if(|(patch, _)| *patch == self.patch);
         let mut screen = Screen::new(&options, follower.voice).naming(Some(self.patch));
         let stall_max = options.manifest.terms().key_interval * STALL_INTERVALS;
         let (mut done_bytes, mut moved_at, mut milestones) = (0, Instant::now(), Vec::new());

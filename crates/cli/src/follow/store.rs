@@ -7,12 +7,13 @@
 //! | `channels/HASH` | the latest of each channel, by its path or URL |
 
 use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
-use patchswarm_trust::{Channel, Digest, Manifest, PatchId};
+use patchswarm_trust::{Channel, Digest, Manifest, Object, PatchId};
 use patchswarm_update::Release;
 
 use crate::failure::Failure;
@@ -99,11 +100,14 @@ impl Store {
         for patch in self.releases()?.into_iter().filter(|it| !wanted.contains(it)) {
             fs::remove_dir_all(self.release(patch)).to("delete", &self.release(patch))?;
         }
-        for folder in children(&objects)? {
-            // A draft has its object's name, and an extension.
-            for path in
-                children(&folder)?.iter().filter(|it| !used.contains(&it.with_extension("")))
-            {
+        // A draft has its object's name, and an extension. What has any other name is not ours.
+        let is_unused = |path: &&PathBuf| {
+            let (own, name) = (path.with_extension(""), path.file_stem().and_then(OsStr::to_str));
+            let object = name.and_then(|it| it.parse().ok()).map(|hash| Object { len: 0, hash });
+            object.is_some_and(|it| objects.join(it.path()) == own) && !used.contains(&own)
+        };
+        for folder in children(&objects)?.iter().filter(|it| it.is_dir() && is_a_prefix(it)) {
+            for path in children(folder)?.iter().filter(is_unused) {
                 files::if_present(fs::remove_file(path)).to("delete", path)?;
             }
         }
@@ -124,6 +128,11 @@ impl Store {
             .join(CHANNELS)
             .join(Digest::of(location.as_os_str().as_encoded_bytes()).to_string())
     }
+}
+
+/// Others, such as `lost+found`, may not even be readable.
+fn is_a_prefix(folder: &Path) -> bool {
+    folder.file_name().is_some_and(|it| it.len() == 2)
 }
 
 fn children(folder: &Path) -> Result<Vec<PathBuf>, Error> {

@@ -230,6 +230,53 @@ fn a_launcher_that_pins_the_first_key_follows_a_handover_and_then_refuses_that_k
 }
 
 #[test]
+fn a_launcher_that_pins_the_new_key_undoes_a_thiefs_handover() {
+    let (launch, _) = mirrored_studio();
+    let before = promote(&launch, 1, "");
+    let hand_over = |to: &str, number| {
+        let key = launch.succeed(&format!("identity --state {to}"));
+        let line = promotion(number, LIVE).replace("r1/publisher", &format!("{to}/identity"));
+        launch.write(LIVE, &before);
+        launch.succeed(&format!("{line} --previous-key r1/publisher.key"));
+        key
+    };
+    hand_over("thief", 3);
+    assert_gives(&launch, LIVE, "v3");
+    let key = hand_over("studio", 2);
+    update(&launch, LIVE, "").expect_failure(3, "handed over");
+    launch.start(&format!("update {LIVE} --install game --publisher {key}")).expect_success();
+    assert_holds(&launch, "game", "v2");
+    assert_gives(&launch, LIVE, "v2");
+    hand_over("thief", 3);
+    update(&launch, LIVE, "").expect_failure(3, "handed over");
+}
+
+#[test]
+fn a_promotion_keeps_the_channels_lifetime() {
+    let launch = studio("--open");
+    promote(&launch, 1, "--valid 1h");
+    assert_eq!(Channel::from_bytes(&promote(&launch, 2, "")).unwrap().grant().valid_ms, 3_600_000);
+}
+
+#[test]
+fn a_rollback_unlists_a_hotfix_whose_withdrawal_is_yet_to_be_uploaded() {
+    let launch = Launch::new(300_000, "");
+    add_release(&launch, 1, "--open");
+    add_release(&launch, 2, "--open --keys r1 --base r1/public");
+    copy(&launch, "r2/public", "uploaded");
+    let by_r2 = |public| {
+        format!(
+            "promote {public}/release.manifest --channel {LIVE} --publisher-key r2/publisher.key"
+        )
+    };
+    launch.succeed(&by_r2("uploaded"));
+    withdraw(&launch, 2);
+    launch.succeed(&by_r2("r1/public"));
+    assert_eq!(Channel::from_bytes(&launch.read(LIVE)).unwrap().grant().releases.len(), 1);
+    launch.fail(&by_r2("uploaded"), 11, "withdrawn");
+}
+
+#[test]
 fn promotions_and_renewals_at_once_lose_no_release_and_a_crashs_draft_is_in_nobodys_way() {
     let launch = studio("--open");
     let first = Channel::from_bytes(&promote(&launch, 1, "")).unwrap();

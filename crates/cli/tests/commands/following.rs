@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -11,7 +12,7 @@ use crate::channels::{
     LIVE, add_release, assert_gives, let_eight_days_pass, pin, promote, replace, studio, update,
     withdraw,
 };
-use crate::harness::{Launch, MIB, Process};
+use crate::harness::{Launch, MIB, Process, free_port};
 use crate::only_a_yes::waits;
 use crate::update_faults::copy;
 use crate::updates::assert_holds;
@@ -149,6 +150,77 @@ fn a_restarted_origin_takes_no_older_channel_and_mends_its_store() {
     assert!(origin.expect("channel_failed")["message"].as_str().unwrap().contains("older"));
     assert_gives(&launch, "r2/public/release.manifest", "v2");
     launch.start("seed --follow live.channel --store store").expect_failure(6, "another --store");
+}
+
+#[test]
+fn what_is_no_object_stays_in_a_store_and_keeps_no_old_object_there() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    let mut origin = origin(&launch, LIVE, "");
+    expect(&mut origin, "started", &launch, 1);
+    for folder in ["mine", "store/objects/lost+found", "store/objects/00"] {
+        fs::create_dir_all(launch.path(folder)).unwrap();
+    }
+    std::os::unix::fs::symlink(launch.path("mine"), launch.path("store/objects/link")).unwrap();
+    let old = format!("00/{}", "0".repeat(64));
+    let names = [&*old, ".DS_Store", "link/notes", "lost+found/12", "00/notes"];
+    let paths = names.map(|it| format!("store/objects/{it}"));
+    paths.iter().for_each(|it| launch.write(it, "mine"));
+    promote(&launch, 2, "--earlier 0");
+    expect(&mut origin, "dropped", &launch, 1);
+    assert_eq!(paths.map(|it| launch.has(&it)), [false, true, true, true, true]);
+}
+
+#[test]
+fn a_seeder_that_starts_on_a_release_with_other_keys_follows_the_rollback() {
+    let launch = studio("--open");
+    add_release(&launch, 4, "--open --publisher-key r1/publisher.key");
+    promote(&launch, 4, "");
+    let line = format!("seed --follow {LIVE} --store store --no-http --json --listen 127.0.0.1");
+    let mut seeder = Process::spawn(launch.command(&format!("{line}:{}", free_port())));
+    expect(&mut seeder, "started", &launch, 4);
+    promote(&launch, 1, "--earlier 0");
+    expect(&mut seeder, "started", &launch, 1);
+}
+
+#[test]
+fn an_origin_ends_only_if_no_releases_port_is_free() {
+    let (launch, taken) = (studio("--open"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = taken.local_addr().unwrap();
+    launch.succeed(&format!("release v3 --keys r1 --open --out r4 --origin {address}"));
+    let line =
+        format!("origin --follow {LIVE} --store store --key r1/origin-0.key --no-http --json");
+    promote(&launch, 4, "");
+    Process::spawn(launch.command(&line)).expect_failure(7, "cannot listen");
+    [1, 4].into_iter().for_each(|number| drop(promote(&launch, number, "")));
+    expect(&mut Process::spawn(launch.command(&line)), "started", &launch, 1);
+}
+
+#[test]
+fn a_beta_that_goes_live_brings_its_bases_along() {
+    let launch = Launch::new(MIB, "");
+    add_release(&launch, 1, "--open");
+    add_release(&launch, 2, "--open --keys r1 --base r1/public");
+    let (first, second) = ("r1/public/release.manifest", "r2/public/release.manifest");
+    let beta = "betas/beta.channel";
+    for (from, to) in [(first, beta), (second, beta), (beta, LIVE)] {
+        launch.succeed(&format!("promote {from} --channel {to} --publisher-key r1/publisher.key"));
+    }
+    let _origin = origin(&launch, LIVE, "");
+    assert_gives(&launch, LIVE, "v2");
+}
+
+#[test]
+fn a_release_that_begins_again_after_a_stall_gets_a_new_monitor() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    fs::remove_dir_all(launch.path("r1/public/objects")).unwrap();
+    let mut origin = origin(&launch, LIVE, "");
+    for _ in 0..2 {
+        origin.expect("started");
+        origin.expect("progress");
+    }
+    assert_eq!(origin.count("http"), 2);
 }
 
 #[test]

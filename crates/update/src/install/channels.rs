@@ -36,17 +36,24 @@ impl Seen {
         Ok(Self::default())
     }
 
-    /// Refuses what is older than what has been seen. `is_pinned` says that the caller has checked the
-    /// signer against a key of its own.
+    /// Refuses what is older than what has been seen. `named` is a key of the caller's own, against
+    /// which it has checked the signer.
     pub(crate) fn check(
         &self,
         manifest: &Manifest,
         location: Option<&Path>,
-        is_pinned: bool,
+        named: Option<PeerId>,
     ) -> Result<(), Error> {
-        // A launcher goes on naming the first key, so naming one does not bring it back.
-        let is_undone =
-            |(old, new): &&(PeerId, PeerId)| manifest.is_from(*old) && !manifest.is_from(*new);
+        // A launcher goes on naming the first key, so naming one does not bring it back. But a thief may
+        // have handed a key over too, and a launcher that names a later one says which handover is true.
+        let unretired = named.filter(|key| self.handovers.iter().all(|(old, _)| old != key));
+        let leads_to_named = |old: PeerId| {
+            let keys = manifest.channel().into_iter().flat_map(|it| it.lineage().keys());
+            keys.skip_while(|&key| key != old).any(|key| Some(key) == unretired)
+        };
+        let is_undone = |&&(old, new): &&(PeerId, PeerId)| {
+            manifest.is_from(old) && !manifest.is_from(new) && !leads_to_named(old)
+        };
         if let Some(&(old, new)) = self.handovers.iter().find(is_undone) {
             return Err(Error::RetiredKey { old, new });
         }
@@ -68,7 +75,7 @@ impl Seen {
                 offered: offered.product.clone(),
             }),
             true => Err(Error::OlderChannel { seen: held.serial, offered: offered.serial }),
-            false if is_pinned => Ok(()),
+            false if named.is_some() => Ok(()),
             false => {
                 Err(Error::OtherPublisher { signer: channel.publisher(), pinned: seen.publisher() })
             }
@@ -80,11 +87,14 @@ impl Seen {
         let mut seen = Self::read(disk)?;
         let earlier = seen.named(&channel.grant().name);
         // A renewal alone is not worth a write, which a full disk would refuse.
-        if earlier.as_ref().is_none_or(|it| it.grant() != channel.grant()) {
+        let differs =
+            |it: &Channel| (it.grant(), it.lineage()) != (channel.grant(), channel.lineage());
+        if earlier.as_ref().is_none_or(differs) {
             let earlier = earlier.map(|it| it.to_bytes());
             seen.channels.retain(|it| Some(it) != earlier.as_ref());
             seen.channels.push(channel.to_bytes());
         }
+        seen.handovers.retain(|&(old, new)| !channel.has_key(old) || channel.has_key(new));
         seen.handovers.extend(channel.lineage().keys().zip(channel.lineage().keys().skip(1)));
         seen.handovers.sort();
         seen.handovers.dedup();
