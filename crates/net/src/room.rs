@@ -12,8 +12,8 @@ use crate::wire::{FIRST_CREDIT, frame_cost};
 const OPEN: [usize; 3] = [128 << 10, 128 << 10, FIRST_CREDIT];
 /// Evidence's and Bulk's once the owner has asked it for anything: 84 Mbit/s over 100 ms.
 const BASE: usize = 1 << 20;
-/// Bytes beyond the base that all neighbours share, and that those whom the owner trusts share. Each
-/// pool grows to what the owner waits for from its links, if that is more.
+/// Bytes beyond the base that all neighbours share, and that those whom the owner trusts share. While the
+/// owner waits for more than a pool holds, a link may overdraw it by as much as it has delivered.
 const POOLS: [usize; 2] = [32 << 20, 96 << 20];
 
 /// For each of the [`POOLS`], in bytes.
@@ -29,6 +29,8 @@ pub(crate) struct Room {
     expected: usize,
     /// Bytes of room beyond the base.
     extra: usize,
+    /// Bytes of the bulk frames that the owner has asked for and taken.
+    delivered: usize,
     is_trusted: bool,
     is_open: bool,
     was_asked: bool,
@@ -59,7 +61,8 @@ impl Room {
         self.set_expected(self.expected.saturating_add_signed(frames), pools);
         self.was_asked |= frames > 0;
         let pool = usize::from(self.is_trusted);
-        let free = POOLS[pool].max(pools.expected[pool]).saturating_sub(pools.taken[pool]);
+        let overdraft = pools.expected[pool].saturating_sub(POOLS[pool]).min(self.delivered);
+        let free = (POOLS[pool] + overdraft).saturating_sub(pools.taken[pool]);
         let more = self.wanted().saturating_sub(self.extra).min(free);
         self.extra += more;
         pools.taken[pool] += more;
@@ -69,6 +72,7 @@ impl Room {
     pub(crate) fn on_frame(&mut self, lane: Lane, len: usize, pools: &mut Pools) {
         self.is_open = true;
         if lane == Lane::Bulk {
+            self.delivered = self.delivered.saturating_add(if self.expected > 0 { len } else { 0 });
             self.set_expected(self.expected.saturating_sub(1), pools);
             self.release(self.extra.saturating_sub(self.wanted()).min(frame_cost(len)), pools);
         }
@@ -101,5 +105,28 @@ impl Room {
     /// Credit is told only now and then, hence the quarter to spare.
     fn wanted(&self) -> usize {
         (self.expected * frame_cost(self.frame_len) * 5 / 4).saturating_sub(BASE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn a_window_beyond_the_pool_is_earned_by_deliveries_and_ends_at_what_is_asked_for() {
+        let (mut room, mut pools) = (Room::new(MIB), Pools::default());
+        room.expect(80, &mut pools);
+        let mut mib_after = |frames| {
+            for _ in 0..frames {
+                room.on_frame(Lane::Bulk, MIB, &mut pools);
+                room.expect(1, &mut pools);
+            }
+            room.extra / MIB
+        };
+        assert_eq!([0, 10, 500].map(&mut mib_after), [32, 42, 80]);
+        room.close(&mut pools);
+        assert_eq!((pools.taken, pools.expected), ([0; 2], [0; 2]));
     }
 }
