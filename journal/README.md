@@ -62,6 +62,8 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Which generation, how many at once, and how large a block](which-generation.md)
 - [What recoding buys](what-coding-buys.md)
 - [Where held blocks wait](where-held-blocks-wait.md)
+- [No line and no save waits for a key](no-wait-for-a-key.md)
+- [What a player asks of its disk](a-players-disk.md)
 - [Three controllers and one scheduler](three-controllers.md), which extends [Congestion control](congestion-control.md)
 - [One governor for both directions](one-governor.md): the household's ping, and a share beside TCP
 - [BBR under the pacer](bbr-under-the-pacer.md)

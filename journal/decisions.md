@@ -52,9 +52,9 @@ conduct](one-table-of-conduct.md)
 
 A fast player receives hundreds of megabytes between two keys. Holding them in memory took five times the memory and saved no
 time, and a cap on that memory cut the speed to a small fraction. Each block therefore waits in the part of the file that its
-generation will occupy, and is decoded in place.
+generation will occupy, and is decoded in place. Where the line or the save would wait for a key, the hash settles a full set at once.
 
-[Where held blocks wait](where-held-blocks-wait.md), [Saving the output](saving-the-output.md)
+[Where held blocks wait](where-held-blocks-wait.md), [No line and no save waits for a key](no-wait-for-a-key.md), [Saving the output](saving-the-output.md)
 
 ## 7. Uplinks go to whoever is furthest behind
 
