@@ -125,7 +125,7 @@ fn a_newcomer_to_an_open_patch_finishes_from_a_seeder_while_no_origin_is_in_reac
 }
 
 #[test]
-fn a_key_that_is_far_off_is_not_blamed_on_the_neighbours() {
+fn a_key_that_is_far_off_holds_up_no_save() {
     let launch = Launch::new(MIB, "--open");
     let origin = format!("--origin localhost:{}", launch.port);
     launch.succeed(&format!("publish patch --open --out slow {origin} --key-interval 1h"));
@@ -134,7 +134,7 @@ fn a_key_that_is_far_off_is_not_blamed_on_the_neighbours() {
     let mut origin = Process::spawn(launch.command(&line));
     origin.expect("progress");
     let mut player = launch.start("get slow/patch.manifest --output out");
-    assert_eq!(player.expect("stalled")["reason"], "no_keys");
+    player.expect("saved");
 }
 
 #[test]

@@ -53,6 +53,12 @@ pub(super) struct Situation<'a> {
 }
 
 impl Situation<'_> {
+    /// Nothing has moved for so long. Even a key that is on time can be a whole interval away.
+    fn awaits_key(&self, still: Duration) -> bool {
+        (self.is_cut_off() || still < self.terms.key_interval * 3 / 2)
+            && self.progress.unchecked_bytes > 0
+    }
+
     /// Whether no origin's word reaches the peer.
     fn is_cut_off(&self) -> bool {
         let overdue_ms = self.terms.key_interval.as_millis() as u64 * 2;
@@ -92,8 +98,6 @@ impl Stalls {
             self.probe(at, network);
         }
 
-        // Even a key that is on time can be a whole interval away.
-        let awaits_key = is_cut_off || still < at.terms.key_interval * 3 / 2;
         let fault = self.found.as_ref().filter(|_| is_cut_off);
         let fault = fault.and_then(|(stall, origin)| Some(((*stall)?, Some(origin.as_str()))));
         let (reason, origin) = match fault {
@@ -101,7 +105,7 @@ impl Stalls {
             _ if at.turned_away && at.progress.links == 0 => (Stall::TurnedAway, None),
             Some(fault) => fault,
             None if at.progress.links == 0 => (Stall::NoPeers, None),
-            None if awaits_key && unchecked_bytes > 0 => (Stall::NoKeys, None),
+            None if at.awaits_key(still) => (Stall::NoKeys, None),
             None => (Stall::NoBlocks, None),
         };
         let patience = if reason < Stall::NoPeers { PATIENCE_WITH_CAUSE } else { PATIENCE };
@@ -140,4 +144,22 @@ async fn examine(origin: Origin, network: Network) -> (Option<Stall>, String) {
         Found::Nothing => Some(Stall::OriginDown),
     });
     (stalls.min().unwrap_or(Some(Stall::NameUnknown)), origin.address)
+}
+
+#[cfg(test)]
+mod tests {
+    use patchswarm_trust::PeerId;
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_is_far_off_is_not_blamed_on_the_neighbours() {
+        let key_interval = Duration::from_secs(3600);
+        let terms = &Terms { key_interval, ..Terms::example(PeerId([1; 32])) };
+        let progress =
+            Progress { unchecked_bytes: 1, links: 1, key_age_ms: Some(0), ..Progress::default() };
+        let at =
+            Situation { now: Time::ZERO, progress, is_waiting: true, turned_away: false, terms };
+        assert!(at.awaits_key(PATIENCE) && !at.awaits_key(key_interval * 2));
+    }
 }
