@@ -48,12 +48,6 @@ class Launch(contextlib.ExitStack):
     def player(self, output, *options):
         return self.start(["get", self.manifest, "--output", output, *ON_LOOPBACK, *options])
 
-    def profile(self, peer, output):
-        """Records the peer with `perf` until the launch ends."""
-        perf = subprocess.Popen(["perf", "record", "-qg", "-o", output, "-p", str(peer.process.pid)])
-        self.callback(perf.wait)
-        self.callback(perf.send_signal, signal.SIGINT)
-
     def start(self, arguments, prefix=()):
         peer = Peer([*prefix, PROGRAM, *map(str, arguments), "--json"])
         self.callback(peer.stop)

@@ -91,6 +91,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [An origin under load](origin-under-load.md)
 - [Tagging far ahead](tagging-far-ahead.md)
 - [A seeder with 2,000 links](two-thousand-links.md)
+- [A cheaper seeder](a-cheaper-seeder.md)
 - [Modelling the full launch](modelling-the-full-launch.md)
 
 ## For the studio

@@ -88,5 +88,7 @@ when it is full, now forgives its quietest address where it used to refuse a new
 
 ## Left for later
 
+[A cheaper seeder](a-cheaper-seeder.md) has since dealt with both of these.
+
 The simulator still has its own model of a handshake, with one round trip and larger flights. `handshake/tests/rig.rs` shows how to drive the real one. A source still has one socket
 for each family of addresses; a second needs only another `Sockets`.

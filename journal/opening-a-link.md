@@ -48,6 +48,8 @@ To an unproven address, the old answer was sixteen times the probe, where the RF
 
 ## In the simulator
 
+> **Replaced.** It now takes [the real handshake's steps](a-cheaper-seeder.md#the-simulators-handshake).
+
 It charged every caller 7,570 bytes and every callee 4,542. That was **too little for nearly every link with any delay**, before this work, and still is for one through a relay.
 Now it charges no less than the most that the command above gave in four runs (`lab/sim/src/net/flights.rs`), where *t* is the round trip in ms:
 

@@ -1,5 +1,7 @@
 # A seeder with 2,000 links
 
+> **Partly replaced.** [A cheaper seeder](a-cheaper-seeder.md) changed the threads, and nearly doubled the rate.
+
 ## The problem
 
 A seeder kept 192 neighbours, and each player wants four seeders, so a launch needed over 5,000 seeders however fast they were. We wanted

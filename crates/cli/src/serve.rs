@@ -20,10 +20,7 @@ pub(crate) fn run(
 ) -> Result<(), Failure> {
     args.log.install();
     let is_player = role == Role::Player;
-    patchswarm_runtime::reuse_freed_blocks();
-    if is_player {
-        patchswarm_runtime::share_one_heap();
-    }
+    tune_process(role);
     let steering = Steering::start(args)?;
     let mut all = match load(&steering.controls()) {
         Err(Error::Stopped) if !is_player => return Ok(()),
@@ -89,4 +86,14 @@ pub(crate) fn run(
     })
     .map_err(Error::System)?;
     failure.into_inner().unwrap_or_else(PoisonError::into_inner).map_or(Ok(()), Err)
+}
+
+/// Makes the choices that the library leaves to a program, since they hold for its whole process.
+pub(crate) fn tune_process(role: Role) {
+    patchswarm_runtime::reuse_freed_blocks();
+    match role {
+        Role::Player => patchswarm_runtime::share_one_heap(),
+        Role::Seeder => patchswarm_runtime::map_served_files(),
+        Role::Origin => {}
+    }
 }

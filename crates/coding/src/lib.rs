@@ -37,7 +37,7 @@ mod span;
 
 pub use coefficients::Coefficients;
 pub use mac::{LinearMac, Mac, SourceTagger, Tag};
-pub use mix::{decode, encode, recode};
+pub use mix::{decode, encode, encode_onto, recode};
 pub use span::{Span, invert};
 
 /// Source blocks in a generation. Decoding costs this many multiplications for each byte.

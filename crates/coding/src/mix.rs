@@ -10,6 +10,12 @@ pub fn encode(generation: &[u8], coefficients: &[Coefficients], out: &mut [&mut 
     Kernel::chosen().encode(generation, coefficients, out);
 }
 
+/// Like [`encode`], but appends each mix. New blocks then need no zeros first, which cost a third as
+/// much as mixing.
+pub fn encode_onto(generation: &[u8], coefficients: &[Coefficients], out: &mut [Vec<u8>]) {
+    Kernel::chosen().encode_onto(generation, coefficients, out);
+}
+
 /// Overwrites each of `out`, at most 32, with a mix of 1 to 32 coded rows. Weights past the last
 /// row are ignored.
 pub fn recode(rows: &[&[u8]], weights: &[Coefficients], out: &mut [&mut [u8]]) {

@@ -65,6 +65,19 @@ pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     )
 }
 
+/// A runtime for a server's [`Network`](crate::Network), with so many `threads`.
+///
+/// Each naps for up to a millisecond when it runs out of work, or it would wake for every
+/// acknowledgement.
+pub fn server_runtime(threads: usize) -> std::io::Result<tokio::runtime::Runtime> {
+    let nap = || {
+        thread::sleep(PERIOD_MIN.saturating_sub(RHYTHM.get().napped_at.elapsed()));
+        RHYTHM.set(Rhythm::after(Duration::ZERO, 0.0, 0.0));
+    };
+    let mut builder = Builder::new_multi_thread();
+    crate::build_runtime(builder.worker_threads(threads).thread_name("network").on_thread_park(nap))
+}
+
 /// How much of the delay of a packet that is read `now` may be our own doing, beyond mere noise.
 /// A neighbour that took it for a queue would slow down, and slowing down would not shorten it.
 pub(crate) fn own_delay(now: Instant) -> Duration {

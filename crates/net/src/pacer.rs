@@ -4,6 +4,7 @@
 mod copies;
 mod farewells;
 mod incoming;
+mod lending;
 mod memory;
 mod pump;
 mod tcp;
@@ -18,9 +19,10 @@ use bytes::Bytes;
 use patchswarm_pacing::{Downlink, Lane, Scheduler};
 use tokio::sync::{Notify, oneshot};
 
-pub(crate) use self::pump::Outgoing;
+pub(crate) use self::pump::{Outgoing, Task};
 use self::{
     farewells::Farewells,
+    lending::Loans,
     memory::{Holding, Memory},
 };
 use crate::{
@@ -47,8 +49,10 @@ pub(crate) struct Pacer {
     /// Each link that waits for a time.
     timers: BTreeSet<(Instant, u64)>,
     sweep_at: Instant,
-    /// When the pump will run if nobody rings.
+    /// When the pacer's own task will pump if nobody rings. `None` once it has been rung.
     pump_at: Option<Instant>,
+    /// A pump is under way, and will itself see what its changes call for.
+    is_pumping: bool,
     scheduler: Scheduler,
     budget: Budget,
     /// The configured limit on what is sent, in bytes a second.
@@ -65,6 +69,7 @@ pub(crate) struct Pacer {
     late: VecDeque<(Instant, u64, Lane, Bytes)>,
     /// Packets that were written between pumps.
     written: Vec<Outgoing>,
+    loans: Loans,
     farewells: Farewells,
     /// Probes go round the links; this one was the last.
     probed: u64,
@@ -132,6 +137,7 @@ impl Pacer {
             timers: BTreeSet::new(),
             sweep_at: now,
             pump_at: None,
+            is_pumping: false,
             scheduler: Scheduler::default(),
             budget: Budget::new(now),
             limit: None,
@@ -143,6 +149,7 @@ impl Pacer {
             delivered: 0,
             late: VecDeque::new(),
             written: Vec::new(),
+            loans: Loans::default(),
             farewells: Farewells::default(),
             probed: 0,
             shared,
@@ -427,7 +434,7 @@ impl Pacer {
     }
 
     fn ring(&mut self) {
-        if self.pump_at.take().is_some() {
+        if !self.is_pumping && self.pump_at.take().is_some() {
             self.shared.bell.ring();
         }
     }

@@ -1,49 +1,47 @@
 //! Runs a pacer, and seals and sends what it writes.
+//!
+//! The pacer only decides and keeps accounts, and touches no payload. So one pacer, with one fair
+//! share and one limit, can feed a task on each thread. Each task takes what may go now, and then
+//! copies, seals and sends that with no lock held.
 
 use std::{pin::pin, sync::Arc, time::Instant};
 
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
+    sync::Notify,
     task::{JoinSet, yield_now},
     time::sleep_until,
 };
 
 use crate::{
     lines::{Line, Lines},
-    pacer::Outgoing,
+    pacer::{Outgoing, Task},
     transport::Transport,
 };
 
-/// The one task that writes the packets could not keep more of them busy.
-const SEALERS_MAX: usize = 4;
-/// Batches that may wait for each. When they are full the pacer waits.
-const WAITING_MAX: usize = 16;
+/// A task calls in another after so many full pumps in a row, which take about a millisecond.
+/// A shorter burst is cheaper to finish than to share.
+const HELP_AFTER: usize = 4;
 
-/// On a runtime with several threads, a pacer that has more to send than one pump holds leaves
-/// sealing and sending to other tasks. Below that, waking them would cost more than it saves.
+#[derive(Clone)]
+struct Sender {
+    lines: Arc<Lines>,
+    line: Line,
+    transport: Arc<Transport>,
+    help: Arc<Notify>,
+    out: Vec<Outgoing>,
+    /// One batch's sealed packets. It stays in the processor's cache.
+    buffer: Vec<u8>,
+}
+
 pub(crate) async fn pace(lines: Arc<Lines>, line: Line, transport: Arc<Transport>) {
-    let mut tasks = JoinSet::new();
-    let count = (Handle::current().metrics().num_workers() - 1).min(SEALERS_MAX);
-    let sealers: Vec<_> =
-        (0..count).map(|_| Sealer::spawn(&mut tasks, transport.clone())).collect();
-    let mut out = Vec::new();
+    let (help, out, buffer) = Default::default();
+    let mut sender = Sender { lines: lines.clone(), line, transport, help, out, buffer };
+    let threads = Handle::current().metrics().num_workers();
+    let _helpers: JoinSet<()> = (1..threads).map(|_| sender.clone().help()).collect();
     let mut timer = pin!(sleep_until(Instant::now().into()));
     loop {
-        let now = Instant::now();
-        let next = lines.pacer(line).pump(now, &mut out);
-        for outgoing in out.drain(..) {
-            // A link always has the same one, and its packets overtake none that wait there.
-            let sealer = (outgoing.link as usize / Line::ALL.len()).checked_rem(count);
-            match sealer.map(|it| &sealers[it]).filter(|it| next <= now || it.is_busy()) {
-                Some(sealer) => sealer.give(outgoing).await,
-                None => send(&transport, outgoing),
-            }
-        }
-        if next <= now {
-            yield_now().await;
-            continue;
-        }
+        let next = sender.send_all_that_may_go(Task::Own).await;
         if timer.deadline() != next.into() {
             timer.as_mut().reset(next.into());
         }
@@ -55,35 +53,38 @@ pub(crate) async fn pace(lines: Arc<Lines>, line: Line, transport: Arc<Transport
     }
 }
 
-struct Sealer {
-    queue: mpsc::UnboundedSender<(Outgoing, OwnedSemaphorePermit)>,
-    /// A batch holds one until it has been sent.
-    places: Arc<Semaphore>,
-}
+impl Sender {
+    async fn help(mut self) {
+        loop {
+            self.help.notified().await;
+            self.send_all_that_may_go(Task::Helper).await;
+        }
+    }
 
-impl Sealer {
-    fn spawn(tasks: &mut JoinSet<()>, transport: Arc<Transport>) -> Self {
-        let (queue, mut waiting) = mpsc::unbounded_channel();
-        tasks.spawn(async move {
-            while let Some((outgoing, _place)) = waiting.recv().await {
-                send(&transport, outgoing);
+    /// Returns when more may.
+    async fn send_all_that_may_go(&mut self, task: Task) -> Instant {
+        let mut full_pumps = 0;
+        loop {
+            let mut next = self.lines.pacer(self.line).pump(task, Instant::now(), &mut self.out);
+            while !self.out.is_empty() {
+                self.out.iter().for_each(|it| send(&self.transport, it, &mut self.buffer));
+                let links = Vec::from_iter(self.out.drain(..).map(|it| it.link));
+                let was_wanted = self.lines.pacer(self.line).on_sent(&links, &mut self.out);
+                next = next.filter(|_| !was_wanted);
             }
-        });
-        Self { queue, places: Arc::new(Semaphore::new(WAITING_MAX)) }
-    }
-
-    fn is_busy(&self) -> bool {
-        self.places.available_permits() < WAITING_MAX
-    }
-
-    async fn give(&self, outgoing: Outgoing) {
-        if let Ok(place) = self.places.clone().acquire_owned().await {
-            self.queue.send((outgoing, place)).ok();
+            if let Some(next) = next {
+                return next;
+            }
+            full_pumps += 1;
+            if full_pumps % HELP_AFTER == 0 && self.lines.pacer(self.line).has_work_for_two() {
+                self.help.notify_one();
+            }
+            yield_now().await;
         }
     }
 }
 
-pub(crate) fn send(transport: &Transport, Outgoing { path, batch, .. }: Outgoing) {
-    let packet_len = batch.packet_len();
-    transport.send_all(&path, &batch.seal(), packet_len);
+pub(crate) fn send(transport: &Transport, outgoing: &Outgoing, buffer: &mut Vec<u8>) {
+    outgoing.batch.seal_into(buffer);
+    transport.send_all(&outgoing.path, buffer, outgoing.batch.packet_len());
 }

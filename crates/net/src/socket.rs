@@ -15,6 +15,7 @@ use socket2::{Domain, Protocol, Type};
 use tokio::{
     io::Interest,
     net::UdpSocket,
+    runtime::Handle,
     sync::Notify,
     task::{JoinSet, yield_now},
     time::sleep,
@@ -29,8 +30,9 @@ pub(crate) const BUFFER_WANTED: usize = 7 << 20;
 pub(crate) const PORTS: usize = 192;
 /// The system may join one sender's datagrams, up to this length.
 const READ_MAX: usize = 1 << 16;
-/// After so many reads of a datagram or a joined run, other tasks get their turn.
-const READS_PER_TURN: usize = 32;
+/// After so many reads of a datagram or a joined run, other tasks get their turn. The second is for a
+/// runtime with other threads, whose packets draw acknowledgements all the while.
+const READS_PER_TURN: (usize, usize) = (32, 1024);
 /// A socket whose reads have failed so often in a row is broken.
 const ERRORS_MAX: usize = 100;
 /// The pause before each try at binding a socket again.
@@ -226,6 +228,8 @@ impl Socket {
 
     async fn read_until_broken(&self, scanning: Option<u16>, reading: &Reading) {
         let (mut errors, mut reads) = (0, 0);
+        let is_alone = Handle::current().metrics().num_workers() == 1;
+        let reads_max = if is_alone { READS_PER_TURN.0 } else { READS_PER_TURN.1 };
         while errors < ERRORS_MAX {
             match self.udp.async_io(Interest::READABLE, || self.read(scanning, reading)).await {
                 Ok(count) => (errors, reads) = (0, reads + count),
@@ -233,7 +237,7 @@ impl Socket {
                 Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
                 Err(_) => errors += 1,
             }
-            if reads >= READS_PER_TURN {
+            if reads >= reads_max {
                 reads = 0;
                 yield_now().await;
             }

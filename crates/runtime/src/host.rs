@@ -7,15 +7,15 @@ use std::sync::{Arc, RwLock};
 
 use patchswarm_net::{BindError, Config, Events, Network};
 use patchswarm_trust::{Change, Manifest, PeerId};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 
 use crate::Error;
 use crate::workers::cores;
 
-/// A source has a network thread for every three cores, within these bounds. Handshakes and tag pages
-/// at a full launch's rate keep between one and two busy, and each carries about 10 Gbit/s of blocks.
-const NETWORK_THREADS: (usize, usize) = (2, 5);
+/// A source has a network thread for every two cores, within these bounds. Handshakes and tag pages
+/// at a full launch's rate keep between one and two busy, and sending is about half of a seeder's work.
+const NETWORK_THREADS: (usize, usize) = (2, 16);
 
 /// A lasting port has the links of so many full swarms. Most of its releases are old, and have few players.
 const LASTING_PATCHES: usize = 4;
@@ -158,7 +158,5 @@ fn have_the_same_keys(one: &Manifest, other: &Manifest) -> bool {
 }
 
 pub(crate) fn network_threads() -> io::Result<Runtime> {
-    let mut builder = Builder::new_multi_thread();
-    let threads = cores().div_ceil(3).clamp(NETWORK_THREADS.0, NETWORK_THREADS.1);
-    patchswarm_net::build_runtime(builder.worker_threads(threads).thread_name("network"))
+    patchswarm_net::server_runtime(cores().div_ceil(2).clamp(NETWORK_THREADS.0, NETWORK_THREADS.1))
 }

@@ -112,3 +112,12 @@ pub fn share_one_heap() {
 pub fn reuse_freed_blocks() {
     platform::reuse_freed_blocks();
 }
+
+/// Saves a busy seeder on Linux a fifth or more of its processor time, by letting it read its patch in the page
+/// cache with no copy. That part of the cache then shows as the process's shared memory.
+///
+/// This takes over `SIGBUS` for the whole process, so it is off until a program that only seeds calls this.
+/// `journal/a-cheaper-seeder.md` has the figures.
+pub fn map_served_files() {
+    platform::allow_mappings();
+}

@@ -13,15 +13,15 @@ use tokio::sync::mpsc;
 
 use crate::platform;
 
-/// Tagging keeps all of an origin's cores busy for seconds at a time, and stamps cannot wait for
+/// Tagging or mixing can keep all of a source's cores busy, and stamps and packets cannot wait for
 /// one. At this many steps of `nice` a worker gets a fifth as much as the loop or the network.
-const ORIGIN_WORKERS_YIELD: i32 = 7;
+const SOURCE_WORKERS_YIELD: i32 = 7;
 
 /// With two writers, decoding does not hold up arriving blocks. Four keep up with the network's thread.
 const WRITERS: (usize, usize) = (2, 4);
 
-/// A player has one reader. Eight mix faster than a source's network thread can send.
-const SOURCE_READERS_MAX: usize = 8;
+/// A player has one reader. A seeder's one loop cannot keep more than these busy, and an origin needs fewer.
+const READERS_MAX: (usize, usize) = (24, 8);
 
 /// Jobs that write have threads of their own. A write can wait seconds for a busy disk, and
 /// uploads and verdicts, which are served from the cache, must not wait with it.
@@ -56,10 +56,10 @@ impl Workers {
     pub(crate) fn start(store: &Arc<Store>, role: Role) -> io::Result<Self> {
         let reader_count = match role {
             Role::Player => 1,
-            Role::Seeder => cores().min(SOURCE_READERS_MAX),
+            Role::Seeder => cores().min(READERS_MAX.0),
             // Linux leaves each busy worker a core, however nice it is, and crowds the loop and the
             // network onto the rest. At a launch's peaks they need three of eight.
-            Role::Origin => (cores() - cores() * 3 / 8).min(SOURCE_READERS_MAX),
+            Role::Origin => (cores() - cores() * 3 / 8).min(READERS_MAX.1),
         };
         let (sender, outcomes) = mpsc::unbounded_channel();
         let (readers, writers) = (Shared::new(reader_count), Shared::new(1));
@@ -73,8 +73,8 @@ impl Workers {
         for shared in queues {
             let (store, sender) = (store.clone(), sender.clone());
             let work = move || {
-                if role == Role::Origin {
-                    platform::lower_thread_priority(ORIGIN_WORKERS_YIELD);
+                if role != Role::Player {
+                    platform::lower_thread_priority(SOURCE_WORKERS_YIELD);
                 }
                 let (mut scratch, mut had_place) = (Scratch::default(), false);
                 while let Some(job) = shared.take(had_place) {

@@ -56,9 +56,10 @@ impl Block {
         manifest: &Manifest,
         identity: &Identity,
         generation: u32,
-        mixes: Vec<(Coefficients, Bytes)>,
+        mixes: impl IntoIterator<Item = (Coefficients, Bytes)>,
     ) -> Vec<(Self, SignedHeader)> {
-        let hashes = Vec::from_iter(mixes.iter().map(|(_, payload)| Digest::of(payload)));
+        let (hashes, mixes): (Vec<_>, Vec<_>) =
+            mixes.into_iter().map(|mix| (Digest::of(&mix.1), mix)).unzip();
         let leaves =
             mixes.iter().zip(&hashes).map(|(mix, &hash)| Leaf::new(generation, &mix.0, hash));
         let leaves = Vec::from_iter(leaves);

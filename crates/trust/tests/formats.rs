@@ -125,7 +125,7 @@ fn block_and_proof() {
     let (manifest, vector, payload) = (manifest(), [3; 32], [9; 64]);
     let uploader = Identity::from_bytes(&UPLOADER_SEED);
     let mixes = [vector, [4; 32]].map(|it| (Coefficients(it), payload.to_vec().into()));
-    let (block, signed_header) = Block::sign_all(&manifest, &uploader, 1, mixes.into()).remove(0);
+    let (block, signed_header) = Block::sign_all(&manifest, &uploader, 1, mixes).remove(0);
     let hash = blake3::hash(&payload);
     let [leaf, sibling]: [[u8; 32]; _] =
         [vector, [4; 32]].map(|it| derive("block leaf", &[&it, hash.as_bytes(), &[1, 0, 0, 0]]));

@@ -14,6 +14,7 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use patchswarm_monitor::Monitor;
+use patchswarm_protocol::Role;
 use patchswarm_runtime::{
     Controls, Error, LoadedChannel, files, is_url, load_channel, unix_ms, without_password,
 };
@@ -60,7 +61,7 @@ pub(crate) fn run(
     voice: Voice,
 ) -> Result<(), Failure> {
     args.peer.log.install();
-    patchswarm_runtime::reuse_freed_blocks();
+    crate::serve::tune_process(if origin.is_some() { Role::Origin } else { Role::Seeder });
     args.peer.ticket.as_deref().map(files::read_ticket).transpose()?;
     let follower = Follower {
         args,

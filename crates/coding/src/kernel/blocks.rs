@@ -20,6 +20,30 @@ impl Kernel {
         self.run(unsafe { Product::new(weights, inputs, &outputs, len) });
     }
 
+    /// See [`crate::encode_onto`].
+    pub(crate) fn encode_onto(
+        self,
+        generation: &[u8],
+        vectors: &[Coefficients],
+        out: &mut [Vec<u8>],
+    ) {
+        assert_eq!(vectors.len(), out.len(), "each vector needs one output");
+        let len = block_len(generation);
+        let weights = ByOutput { vectors, inputs: GENERATION_BLOCKS };
+        let inputs = Interleaved(generation.as_ptr().cast_mut());
+        let room = |row: &mut Vec<u8>| {
+            row.reserve(len);
+            ptr::slice_from_raw_parts_mut(row.spare_capacity_mut().as_mut_ptr().cast(), len)
+        };
+        let outputs = Separate::new(out.iter_mut().map(room), len);
+        // SAFETY: as in `encode`. With these weights the product reads no output, and writes every
+        // byte of each.
+        unsafe {
+            self.run(Product::new(weights, inputs, &outputs, len));
+            out.iter_mut().for_each(|row| row.set_len(row.len() + len));
+        }
+    }
+
     /// See [`crate::recode`].
     pub(crate) fn recode(self, rows: &[&[u8]], vectors: &[Coefficients], out: &mut [&mut [u8]]) {
         assert_eq!(vectors.len(), out.len(), "each vector needs one output");

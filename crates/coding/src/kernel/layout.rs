@@ -18,6 +18,8 @@ pub(super) trait Layout {
     /// Whether rows can lie a multiple of 4 KiB apart. They then share one set of the L1 cache,
     /// which holds 8 or 12 lines, and reading a strip of 32 rows evicts it.
     const ROWS_MAY_COLLIDE: bool = false;
+    /// How far beyond each write to prefetch, if the rows are unlikely to be in any cache.
+    const WRITE_AHEAD: Option<usize> = None;
 
     /// The address of a row's byte `offset`, which is a multiple of the stripe length.
     fn at(&self, row: usize, offset: usize) -> *mut u8;
@@ -46,6 +48,7 @@ impl Separate {
 
 impl Layout for &Separate {
     const ROWS_MAY_COLLIDE: bool = true;
+    const WRITE_AHEAD: Option<usize> = Some(2 * PREFETCH_AHEAD);
 
     #[inline(always)]
     fn at(&self, row: usize, offset: usize) -> *mut u8 {
@@ -84,10 +87,10 @@ impl<const LEN: usize> Layout for Packed<LEN> {
         self.0.wrapping_add(row * LEN + offset)
     }
 
-    /// The same place in the next band.
+    /// The same place in the next band, or a page ahead if bands are shorter than that.
     #[inline(always)]
     fn upcoming(&self, row: usize, offset: usize, _width: usize) -> Option<*const u8> {
-        Some(self.at(row + BAND_ROWS, offset))
+        Some(self.at(row + BAND_ROWS.max(4096 / LEN), offset))
     }
 }
 

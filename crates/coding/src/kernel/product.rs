@@ -127,6 +127,9 @@ impl<W: Weights, I: Layout, O: Layout> Product<W, I, O> {
                     let to = self.outputs.at(first + k, offset).add(i * stripes * O::GAP);
                     let sum = if W::ACCUMULATE { sum.add(L::load(to, O::GAP)) } else { sum };
                     sum.store(to, O::GAP);
+                    if let Some(ahead) = O::WRITE_AHEAD {
+                        L::prefetch(to.wrapping_add(ahead));
+                    }
                 }
             }
         }

@@ -54,6 +54,13 @@ fn encode_matches_at_every_batch_size() {
             assert_writes(&expected[..batch], |kernel, out| {
                 kernel.encode(generation, &vectors[..batch], out);
             });
+            assert_writes(&expected[..batch], |kernel, out| {
+                let mut rows = vec![vec![9]; batch];
+                kernel.encode_onto(generation, &vectors[..batch], &mut rows);
+                for (out, row) in out.iter_mut().zip(rows) {
+                    out.copy_from_slice(row.strip_prefix(&[9]).unwrap());
+                }
+            });
         }
     }
 }

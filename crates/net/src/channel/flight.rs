@@ -109,6 +109,7 @@ impl Flight {
         self.bytes + self.size.get() >= self.window.size()
     }
 
+    #[inline]
     pub(super) fn add(&mut self, number: u32, load: Load, now: Instant) {
         self.records.push_back(Record { number, sent_at: now, len: 0, load });
     }

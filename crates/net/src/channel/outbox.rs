@@ -160,15 +160,16 @@ impl Outbox {
         Some(Span { end, ..span })
     }
 
-    pub(super) fn piece(&mut self, span: Span) -> Piece<'_> {
+    /// The piece, and the part of its frame that it lies in.
+    pub(super) fn piece(&mut self, span: Span) -> (Piece<'_>, &Bytes) {
         let (parts, start) = (&self.frame(span).parts, span.start as usize);
-        let rest = match start.checked_sub(parts[0].len()) {
-            Some(start) => &parts[1][start..],
-            None => &parts[0][start..],
+        let (part, within) = match start.checked_sub(parts[0].len()) {
+            Some(within) => (&parts[1], within),
+            None => (&parts[0], start),
         };
-        let bytes = &rest[..span.end as usize - start];
+        let bytes = &part[within..][..span.end as usize - start];
         let Span { lane, frame, start: offset, .. } = span;
-        Piece { lane, frame, frame_len: len(parts) as u32, offset, bytes }
+        (Piece { lane, frame, frame_len: len(parts) as u32, offset, bytes }, part)
     }
 
     pub(super) fn on_lost(&mut self, span: Span, now: Instant) {

@@ -44,7 +44,7 @@ impl Channel {
             false => ends_frame && lane == Lane::Bulk,
         };
         if lane != Lane::Control {
-            batch.bytes.reserve(packets * batch.packet_len());
+            batch.reserve(packets);
         }
         for _ in 0..packets {
             let has_room = self.flight.has_room(lane);
@@ -53,7 +53,7 @@ impl Channel {
                 Part::Note(note).encode(&mut batch.bytes);
             }
             // Nothing more can follow until this packet is acknowledged.
-            if self.is_ready(lane) && self.flight.is_nearly_full() {
+            if self.flight.is_nearly_full() && self.is_ready(lane) {
                 Part::Ping(0).encode(&mut batch.bytes);
             }
             while has_room
@@ -61,7 +61,8 @@ impl Channel {
                 && let Some(size @ 1..) = batch.room_in_packet().checked_sub(PIECE_HEADER)
                 && let Some(span) = self.next_span(lane, size, &mut ends_frame, now)
             {
-                Part::Piece(self.outboxes[span.lane as usize].piece(span)).encode(&mut batch.bytes);
+                let (piece, source) = self.outboxes[span.lane as usize].piece(span);
+                batch.add_piece(&piece, source);
                 self.flight.add(self.next_number, Load::Piece(span), now);
             }
             let is_full = self.end_packet(batch, now) == batch.packet_len();

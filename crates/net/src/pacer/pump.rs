@@ -33,10 +33,25 @@ pub(crate) struct Outgoing {
     pub(crate) batch: Batch,
 }
 
+/// Who pumps.
+#[derive(Clone, Copy)]
+pub(crate) enum Task {
+    /// The one that waits for the bell and the timers.
+    Own,
+    /// One that stays only while there is more to send at once.
+    Helper,
+}
+
 impl Pacer {
-    /// Writes what may go now, and says when to call again if the bell does not ring.
-    pub(crate) fn pump(&mut self, now: Instant, out: &mut Vec<Outgoing>) -> Instant {
-        self.pump_at = None;
+    /// Writes what may go now, and says when to call again if the bell does not ring: `None` if that is
+    /// at once. [`on_sent`](Self::on_sent) must follow.
+    pub(crate) fn pump(
+        &mut self,
+        by: Task,
+        now: Instant,
+        out: &mut Vec<Outgoing>,
+    ) -> Option<Instant> {
+        self.is_pumping = true;
         self.take_receipts(now);
         self.sweep(now);
         let due: Vec<_> = self.timers.range(..=(now, u64::MAX)).map(|&(_, link)| link).collect();
@@ -65,7 +80,15 @@ impl Pacer {
         // Links that have closed meanwhile.
         out.append(&mut self.written);
         self.count_tcp_among(out);
-        *self.pump_at.insert(if bytes < PUMP_MAX { self.next_pump(now) } else { now })
+        self.loans.lend(out);
+        self.is_pumping = false;
+        let next = (bytes < PUMP_MAX).then(|| self.next_pump(now)).filter(|&next| next > now);
+        match by {
+            Task::Own => self.pump_at = next.or(Some(now)),
+            Task::Helper if next.is_some() && next < self.pump_at => self.ring(),
+            Task::Helper => {}
+        }
+        next
     }
 
     fn next_pump(&self, now: Instant) -> Instant {
@@ -121,7 +144,8 @@ impl Pacer {
     fn next_turn(&mut self, now: Instant) -> Option<(u64, Lane)> {
         let has_room = |&lane: &Lane| self.budget.wait(lane, now).is_zero();
         let lowest = Lane::ALL.into_iter().take_while(has_room).last()?;
-        self.scheduler.next(self.budget.seconds(now), lowest, |_, _| true)
+        let is_free = |link, lane| lane == Lane::Control || self.loans.is_free(link);
+        self.scheduler.next(self.budget.seconds(now), lowest, is_free)
     }
 
     /// Returns the bytes that it takes on the link.

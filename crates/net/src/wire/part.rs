@@ -73,6 +73,17 @@ pub struct Ack {
     pub ranges: Vec<Range<u32>>,
 }
 
+impl Piece<'_> {
+    /// All of the part but its bytes.
+    pub(crate) fn header(&self) -> [u8; PIECE_HEADER] {
+        let body_len = (PIECE_HEADER - PART_HEADER + self.bytes.len()) as u16;
+        let [a, b] = ((self.lane as u16) << LENGTH_BITS | body_len).to_be_bytes();
+        let [[c, d, e, f], [_, g, h, i], [_, j, k, l]] =
+            [self.frame, self.frame_len, self.offset].map(u32::to_be_bytes);
+        [a, b, c, d, e, f, g, h, i, j, k, l]
+    }
+}
+
 impl<'a> Part<'a> {
     /// The part on its own.
     pub fn to_vec(&self) -> Vec<u8> {
@@ -87,11 +98,8 @@ impl<'a> Part<'a> {
         out.put_u16(0);
         let kind = match self {
             Self::Piece(piece) => {
-                out.put_u32(piece.frame);
-                out.put_uint(piece.frame_len.into(), 3);
-                out.put_uint(piece.offset.into(), 3);
-                out.extend_from_slice(piece.bytes);
-                piece.lane as u16
+                out.splice(start.., piece.header());
+                return out.extend_from_slice(piece.bytes);
             }
             Self::Ack(ack) => {
                 ack.encode(out);

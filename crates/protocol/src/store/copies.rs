@@ -53,6 +53,12 @@ impl Disk for Overlaid {
         Ok(())
     }
 
+    fn try_in_place(&self, offset: u64, len: usize, attempt: &mut dyn FnMut(&[u8]) -> bool) {
+        if !self.is_in_memory(offset) {
+            self.disk.try_in_place(offset, len, attempt);
+        }
+    }
+
     fn fetch(&self, offset: u64, len: usize) -> usize {
         if self.is_in_memory(offset) { 0 } else { self.disk.fetch(offset, len) }
     }

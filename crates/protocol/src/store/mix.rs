@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 
-use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Tag, encode, recode};
+use patchswarm_coding::{Coefficients, GENERATION_BLOCKS, Tag, encode_onto, recode};
 use patchswarm_trust::{Block, SignedHeader};
 
 use super::{Checked, Disk, Scratch, Store, sized};
@@ -32,9 +32,11 @@ pub(crate) enum Inputs {
     Partial(Vec<Checked>),
 }
 
+type Signed = Vec<(Block, SignedHeader)>;
+
 pub(crate) enum Mixed {
     Signed {
-        signed: Vec<(Block, SignedHeader)>,
+        signed: Signed,
         from_disk: bool,
     },
     /// The inputs on disk are not the ones that were checked.
@@ -43,56 +45,86 @@ pub(crate) enum Mixed {
 
 impl Store {
     pub(super) fn mix(&self, order: &Order, scratch: &mut Scratch) -> io::Result<Mixed> {
-        let Order { generation, inputs, weights, .. } = order;
-        let block_len = self.manifest.layout().block_len_of(*generation);
-        let mut payloads = vec![vec![0; block_len]; weights.len()];
-        let from_disk = matches!(inputs, Inputs::Source) && self.fetch(*generation);
-        let (rows, tags): (Vec<Coefficients>, Vec<Tag>) = match inputs {
-            Inputs::Source => {
-                let Some(tags) = self.source_tags(*generation, scratch)? else {
-                    return Ok(Mixed::Spoiled);
-                };
-                self.encode_strips(*generation, weights, &mut payloads, scratch)?;
-                (0..GENERATION_BLOCKS).map(Coefficients::unit).zip(tags).unzip()
-            }
-            Inputs::Partial(blocks) => {
-                let slots: Vec<u8> = blocks.iter().map(Checked::slot).collect();
-                for strip in strips(block_len, STRIP_LEN * 4) {
-                    let rows = self.read_strip(*generation, &slots, &strip, &mut scratch.tile)?;
-                    recode(&rows, weights, &mut parts(&mut payloads, &strip));
-                }
-                blocks.iter().map(|block| (block.coefficients(), block.tag())).unzip()
-            }
+        let from_disk = matches!(order.inputs, Inputs::Source) && self.fetch(order.generation);
+        let signed = match &order.inputs {
+            Inputs::Source => self.mix_source(order, from_disk, scratch)?,
+            Inputs::Partial(blocks) => self.mix_partial(order, blocks, scratch)?,
         };
-
-        let mut mixes = Vec::with_capacity(weights.len());
-        for (weights, payload) in weights.iter().zip(payloads) {
-            let coefficients = Coefficients::combine(weights, &rows);
-            // A signature on a wrong block would expel us, whatever made it wrong.
-            if self.private.tag(*generation, &coefficients, &payload)
-                != Tag::combine(weights, &tags)
-            {
-                return Ok(Mixed::Spoiled);
-            }
-            mixes.push((coefficients, payload.into()));
-        }
-        let signed = Block::sign_all(&self.manifest, &self.identity, *generation, mixes);
-        Ok(Mixed::Signed { signed, from_disk })
+        Ok(signed.map_or(Mixed::Spoiled, |signed| Mixed::Signed { signed, from_disk }))
     }
 
-    fn encode_strips(
+    fn mix_source(
         &self,
-        generation: u32,
-        coefficients: &[Coefficients],
-        payloads: &mut [Vec<u8>],
+        order: &Order,
+        from_disk: bool,
         scratch: &mut Scratch,
-    ) -> io::Result<()> {
-        for strip in strips(self.manifest.layout().block_len_of(generation), STRIP_LEN) {
-            let tile = sized(&mut scratch.tile, strip.len() * GENERATION_BLOCKS);
-            self.read_source(generation, strip.start * GENERATION_BLOCKS, tile)?;
-            encode(tile, coefficients, &mut parts(payloads, &strip));
+    ) -> io::Result<Option<Signed>> {
+        let (&Order { generation, ref weights, .. }, layout) = (order, self.manifest.layout());
+        let Some(tags) = self.source_tags(generation, scratch)? else { return Ok(None) };
+        let rows: [_; GENERATION_BLOCKS] = std::array::from_fn(Coefficients::unit);
+        let (block_len, len) = (layout.block_len_of(generation), layout.padded_len(generation));
+        let mut signed = None;
+        if !from_disk {
+            self.disk.try_in_place(
+                layout.offset(generation),
+                layout.file_len(generation),
+                &mut |file| {
+                    let mut payloads = empty_payloads(order, block_len);
+                    for strip in strips(len, STRIP_LEN * GENERATION_BLOCKS) {
+                        encode_onto(padded(file, strip, &mut scratch.tile), weights, &mut payloads);
+                    }
+                    signed = self.sign_if_sound(order, payloads, &rows, &tags);
+                    signed.is_some()
+                },
+            );
         }
-        Ok(())
+        // Only an ordinary read may find a generation spoiled: it knows of bad sectors and repairs.
+        if signed.is_some() {
+            return Ok(signed);
+        }
+        let mut payloads = empty_payloads(order, block_len);
+        for strip in strips(len, STRIP_LEN * GENERATION_BLOCKS) {
+            let tile = sized(&mut scratch.tile, strip.len());
+            self.read_source(generation, strip.start, tile)?;
+            encode_onto(tile, weights, &mut payloads);
+        }
+        Ok(self.sign_if_sound(order, payloads, &rows, &tags))
+    }
+
+    fn mix_partial(
+        &self,
+        order: &Order,
+        blocks: &[Checked],
+        scratch: &mut Scratch,
+    ) -> io::Result<Option<Signed>> {
+        let block_len = self.manifest.layout().block_len_of(order.generation);
+        let slots: Vec<u8> = blocks.iter().map(Checked::slot).collect();
+        let mut payloads = empty_payloads(order, block_len);
+        for strip in strips(block_len, STRIP_LEN * 4) {
+            let rows = self.read_strip(order.generation, &slots, &strip, &mut scratch.tile)?;
+            recode(&rows, &order.weights, &mut extend(&mut payloads, strip.len()));
+        }
+        let (rows, tags): (Vec<_>, Vec<_>) =
+            blocks.iter().map(|block| (block.coefficients(), block.tag())).unzip();
+        Ok(self.sign_if_sound(order, payloads, &rows, &tags))
+    }
+
+    /// A signature on a wrong block would expel us, whatever made it wrong. The inputs had these `rows`
+    /// and `tags`. Each payload is hashed straight after its check, while it is still in the cache.
+    fn sign_if_sound(
+        &self,
+        order: &Order,
+        payloads: Vec<Vec<u8>>,
+        rows: &[Coefficients],
+        tags: &[Tag],
+    ) -> Option<Signed> {
+        let sound = order.weights.iter().zip(payloads).map_while(|(weights, payload)| {
+            let coefficients = Coefficients::combine(weights, rows);
+            let tag = self.private.tag(order.generation, &coefficients, &payload);
+            (tag == Tag::combine(weights, tags)).then(|| (coefficients, payload.into()))
+        });
+        let signed = Block::sign_all(&self.manifest, &self.identity, order.generation, sound);
+        (signed.len() == order.weights.len()).then_some(signed)
     }
 
     /// The same range of each of these slots.
@@ -117,6 +149,21 @@ pub(super) fn strips(block_len: usize, strip_len: usize) -> impl Iterator<Item =
     (0..block_len).step_by(strip_len).map(move |start| start..block_len.min(start + strip_len))
 }
 
-fn parts<'a>(payloads: &'a mut [Vec<u8>], strip: &Range<usize>) -> Vec<&'a mut [u8]> {
-    payloads.iter_mut().map(|payload| &mut payload[strip.clone()]).collect()
+fn empty_payloads(order: &Order, block_len: usize) -> Vec<Vec<u8>> {
+    order.weights.iter().map(|_| Vec::with_capacity(block_len)).collect()
+}
+
+/// Adds a strip of zeros to each payload, and returns those. They are then in the cache for the kernel.
+fn extend(payloads: &mut [Vec<u8>], len: usize) -> Vec<&mut [u8]> {
+    let start = payloads.first().map_or(0, Vec::len);
+    payloads.iter_mut().for_each(|payload| payload.resize(start + len, 0));
+    payloads.iter_mut().map(|payload| &mut payload[start..]).collect()
+}
+
+/// That range of the file's bytes, with zeros for what lies past their end.
+fn padded<'a>(file: &'a [u8], range: Range<usize>, tile: &'a mut Vec<u8>) -> &'a [u8] {
+    file.get(range.clone()).unwrap_or_else(|| {
+        file[range.start.min(file.len())..].clone_into(tile);
+        sized(tile, range.len())
+    })
 }

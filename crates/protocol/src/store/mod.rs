@@ -44,6 +44,10 @@ pub trait Disk: Send + Sync {
     /// Writes `bytes`. The last generation's slots may reach up to 2 KiB past the patch's end.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// May show `attempt` a whole generation where it lies, with no copy. Those bytes may be wrong, and
+    /// may change while they are read, so `attempt` checks what it has made and says whether it passed.
+    fn try_in_place(&self, _offset: u64, _len: usize, _attempt: &mut dyn FnMut(&[u8]) -> bool) {}
+
     /// A hint that this range, and no more, is about to be read. Returns how many of its bytes
     /// have to come from the device and not from a cache, as far as that is known.
     fn fetch(&self, _offset: u64, _len: usize) -> usize {

@@ -33,7 +33,7 @@ const LOADED_MIB: (usize, usize, usize) = (20, 128, 12);
 /// at a player, and at a source.
 pub const BUSY_LINKS: (usize, usize) = (4, 64);
 
-/// Mixes that are with the workers: eight for each of the most that a source has.
+/// Mixes that are with the workers: over two for each of the most that a source has.
 const MIXES_MAX: usize = 64;
 
 /// Batches are cut short so that all who queue have a turn in this long, well before they cancel.

@@ -6,6 +6,7 @@ mod download;
 mod file;
 mod folder;
 mod lent;
+mod mapped;
 mod names;
 mod objects;
 mod open;

@@ -17,6 +17,7 @@ use patchswarm_trust::{Generation, Manifest};
 
 use super::aside::Aside;
 use super::careful::Careful;
+use super::mapped::Mapped;
 use super::scan::GiveUp;
 use super::shared_record::{SharedRecord, Turn};
 use super::spool::Spool;
@@ -38,6 +39,7 @@ pub(super) struct Repair {
     file: Arc<dyn Storage>,
     pub(super) spool: Spool,
     careful: Careful,
+    mapped: Mapped,
     manifest: Manifest,
     path: PathBuf,
     /// The user has asked for whatever is there to be overwritten. That holds for this run only,
@@ -73,6 +75,7 @@ impl Repair {
             careful: Careful::new(file.clone(), aside, manifest.layout()),
             shared: SharedRecord::beside(&path, manifest.id()),
             manifest: manifest.clone(),
+            mapped: Mapped::default(),
             retry_at: Mutex::default(),
             file,
             path,
@@ -297,6 +300,10 @@ impl Disk for Repair {
             None => self.spool.keep_block(offset, bytes),
         }
         Ok(())
+    }
+
+    fn try_in_place(&self, offset: u64, len: usize, attempt: &mut dyn FnMut(&[u8]) -> bool) {
+        self.mapped.try_in_place(&*self.file, (offset, len), attempt);
     }
 
     fn fetch(&self, offset: u64, len: usize) -> usize {

@@ -53,6 +53,10 @@ impl Disk for WriteBack {
         self.disk.write(offset, bytes)
     }
 
+    fn try_in_place(&self, offset: u64, len: usize, attempt: &mut dyn FnMut(&[u8]) -> bool) {
+        self.disk.try_in_place(offset, len, attempt);
+    }
+
     fn fetch(&self, offset: u64, len: usize) -> usize {
         self.disk.fetch(offset, len)
     }

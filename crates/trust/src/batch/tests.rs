@@ -9,7 +9,7 @@ fn batch(patch: &Patch, count: usize, bad: &[usize]) -> Vec<(Block, SignedHeader
         let good = patch.mix(1, vector);
         (vector, if bad.contains(&at) { flipped(&good, 9) } else { good }.into())
     };
-    Block::sign_all(&patch.manifest, &identity(UPLOADER), 1, (0..count).map(mix).collect())
+    Block::sign_all(&patch.manifest, &identity(UPLOADER), 1, (0..count).map(mix))
 }
 
 fn ticket(patch: &Patch) -> std::sync::Arc<Ticket> {

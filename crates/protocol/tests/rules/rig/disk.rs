@@ -5,11 +5,16 @@ use std::sync::Mutex;
 
 use patchswarm_protocol::store::Disk;
 
-pub(crate) struct MemoryDisk(Mutex<Vec<u8>>);
+/// Its bytes, and those that it shows in place, if any.
+pub(crate) struct MemoryDisk(Mutex<Vec<u8>>, Mutex<Option<Vec<u8>>>);
 
 impl MemoryDisk {
     pub(crate) fn holding(bytes: &[u8]) -> Self {
-        Self(Mutex::new(bytes.to_vec()))
+        Self(Mutex::new(bytes.to_vec()), Mutex::default())
+    }
+
+    pub(crate) fn show_in_place(&self, bytes: Vec<u8>) {
+        *self.1.lock().unwrap() = Some(bytes);
     }
 
     pub(crate) fn rot(&self, at: usize) {
@@ -31,6 +36,12 @@ impl Disk for MemoryDisk {
         buffer[..len].copy_from_slice(&rest[..len]);
         buffer[len..].fill(0);
         Ok(())
+    }
+
+    fn try_in_place(&self, offset: u64, len: usize, attempt: &mut dyn FnMut(&[u8]) -> bool) {
+        if let Some(bytes) = &*self.1.lock().unwrap() {
+            attempt(&bytes[offset as usize..][..len]);
+        }
     }
 
     fn write(&self, offset: u64, new: &[u8]) -> io::Result<()> {

@@ -57,6 +57,11 @@ impl Storage for ObjectFolder {
         &self.root
     }
 
+    fn map(&self, offset: u64, len: usize) -> Option<platform::Mapping> {
+        let (generation, in_file) = self.find(offset).ok()?;
+        platform::Mapping::new(&*self.file(generation, false).ok()?, in_file, len)
+    }
+
     fn allow_writes(&self, path: &Path) -> Result<(), Error> {
         self.ensure_at(path)?;
         self.writable.store(true, Ordering::SeqCst);
