@@ -165,9 +165,11 @@ fn only_senders_that_are_asked_hear_of_the_wait_between_statuses() {
 
 #[test]
 fn requests_that_stand_at_busy_neighbours_leave_a_full_downlink_room_to_ask_others() {
-    let mut rig = crate::keyed_player(12);
+    let mut rig = keyed_player(12);
     rig.link_holder(HONEST);
     (0..100).for_each(|_| assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1));
+    // Recent deliveries would make room too.
+    rig.hang_up(HONEST);
     rig.give(Input::DownlinkFull);
     for name in 100..120 {
         rig.link_holder(name);
