@@ -1,5 +1,7 @@
 # Fair waits, when downlinks differ
 
+> **Partly replaced.** [Uneven lines](uneven-lines.md) changed the forecast and how steeply shares follow it.
+
 This changes the rule of [Who is served next](who-is-served-next.md) and [Equal waits](equal-waits.md).
 
 ## The problem
