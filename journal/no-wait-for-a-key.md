@@ -48,6 +48,8 @@ of which two thirds are hashing and decoding.
 
 ## What is left
 
+One seeder now gives a player about 850 MB/s, well short of that roofline. We have not found what holds one link there.
+
 With three seeders a player takes 8 to 11% more bytes than the patch, against 3% for headers alone. They are no spare blocks, of which one run had 3 in 4,096.
 They are packets that overflow the player's socket: 1,011 batches of about 50 KB in that run of 1 GiB. When the player's own thread is the bottleneck, the socket
 is its queue. Its 8 MB hold less than the 8 ms that the downlink's controller aims for, so that sees no queue. No line is full then, but the seeders pay.
