@@ -37,6 +37,16 @@ The figures are the phases of the same runs, before and after. The download got 
 Rewriting 100,000 files of 8 KiB in place takes 42 s of user time, and 10,000 take 3.0 s, on a busy machine. That is 14 times, where the review found 23. The search of a list that it named had gone
 already. The largest part of the profile is now comparing paths in sorted sets. That run took 289 MiB.
 
+## Rust and C
+
+The command and the two example launchers installed 512 MiB by turns, four times each, in the dev profile on a very busy machine. The game was ready after 4.8 to 9.7 s with the command,
+5.6 to 7.7 s from Rust, and 5.4 to 8.8 s from C. That rules out a large difference, and no more. No game larger than 3 GiB has been timed.
+
+## Faults
+
+`tools/each-call/run --every 40` broke none of 3,738 trials of `update` and none of 1,442 of `install`, which runs on threads and deletes its objects. 24 and 18 of them never came to their call.
+`quick-update` ran with power cuts only, and broke none of 740. The two updates ran before releases were made of objects.
+
 ## Wrong guesses
 
 - We expected a hotfix to any large pak to be written in place. The first benchmark wrote a third of the game, and so showed the bound of 512 pieces.
