@@ -4,6 +4,7 @@ import copy
 import json
 
 from .judge import judge, load
+from .judge.maths import short_id
 
 
 def events(history, name, role=""):
@@ -75,6 +76,12 @@ def honest_suspended(history, records):
     events(history, "suspended")[0]["answer"]["culprits"].append(of(history, "node", role="seeder")[0]["key"])
 
 
+def honest_short_id(history, records):
+    key, once = bytes.fromhex(of(history, "node", role="seeder")[0]["key"]), iter([True])
+    page = {"salt": [0] * 8, "ids": list(short_id(key, bytes(8)))}
+    edit(records, "sample", lambda line: line.update(event="suspended_by_ids", culprits=page), lambda line: next(once, False))
+
+
 def altered_proof(history, records):
     proof = of(history, "proof")[0]
     proof["bytes"] = proof["bytes"][:-2] + f"{int(proof['bytes'][-2:], 16) ^ 1:02x}"
@@ -135,6 +142,15 @@ def leftover_never_sent(history, records):
 
 def stale_key(history, records):
     edit(records, "check", lambda line: line["gate"]["mac"].update(index=1), lambda line: isinstance(line["gate"], dict))
+
+
+def passed_by_a_tripwire(history, records):
+    """Blocks pass under a key that is disclosed only later."""
+
+    def hasten(line):
+        line["gate"]["mac"]["index"] += 2
+
+    edit(records, "check", hasten, lambda line: isinstance(line["gate"], dict))
 
 
 def false_key(history, records):
@@ -206,6 +222,7 @@ ALTERATIONS = [
     (exit_0_unsaved, "X1"),
     (crash, "5d"),
     (honest_suspended, "3a"),
+    (honest_short_id, "3a"),
     (altered_proof, "3b"),
     (missing_proof, "E6"),
     (seeders_never_expel, "4a 4c"),
@@ -219,6 +236,7 @@ ALTERATIONS = [
     (called_a_leftover, "2e"),
     (leftover_never_sent, "2e"),
     (stale_key, "2d"),
+    (passed_by_a_tripwire, "2h"),
     (false_key, "2g"),
     (never_refused, "5e"),
     (refused_for_nothing, "5f"),

@@ -87,6 +87,7 @@ def verdict(h, node, line, block, disclosed):
         h.tried["7d"] += 1
         key = disclosed.get(key_name(gate["mac"]), {"t": -inf})
         h.check("2d", key["t"] > block["at"], node, t, "a block passed on a key that was public when it came")
+        h.check("2h", key["t"] <= t, node, t, "a block passed before its key was out")
 
 
 def block_name(sender, block):

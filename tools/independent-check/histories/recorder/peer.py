@@ -15,6 +15,9 @@ from .disks import small_files, tree, wrong_bytes
 from .network import HTTP_PORT, PORT
 from .shell import aside
 
+# The attackers among them stand for seeders that have been broken into. Their proofs have a form of their own.
+ADMITTED_TO_ALL = "seeder-1", "attacker-2", "attacker-5"
+
 
 class Peer:
     def __init__(self, launch, name, role, place, disk):
@@ -49,6 +52,8 @@ class Peer:
             self.key = (await launch.command("identity", "--state", self.state))[1].strip()
         if self.role == "attacker" or self.role != "origin" and not patch.is_open:
             ticket, flag = launch.work / f"{self.name}.ticket", ["--seeder"] * (self.role == "seeder")
+            if self.name in ADMITTED_TO_ALL:
+                flag = ["--seeder", "--all-releases"]
             ticket.write_text((await launch.command("ticket", patch.manifest, self.key, "--key", patch.keys / "admission.key", *flag))[1])
             self.argv += ["--ticket", ticket]
         if self.role != "attacker":
