@@ -212,6 +212,33 @@ def changed_with_no_yes(history, records):
     of(history, "look", node=held_back)[0]["output"]["run.sh"] = of(history, "world")[0]["truth"]["run.sh"]
 
 
+def rollback_ignored(history, records):
+    """Players go on installing a hotfix though the channel has gone back."""
+    promotions = [it for it in of(history, "command") if it["argv"][0] == "promote"]
+    promotions[-1]["argv"] = promotions[0]["argv"]
+
+
+def download_begun_again(history, records):
+    for entry in events(history, "planned"):
+        entry["answer"]["download_bytes"] = 20_000_000
+
+
+def follower_stays_behind(history, records):
+    for entry in events(history, "progress", "seeder"):
+        entry["answer"]["verified_bytes"] = 0
+
+
+OF_A_CHANNEL = [
+    (rollback_ignored, "H2"),
+    (download_begun_again, "U23"),
+    (follower_stays_behind, "H9"),
+    (wrong_save, "1a"),
+    (lost_save, "1c"),
+    (lost_edit, "1f U4"),
+    (honest_suspended, "3a"),
+    (altered_proof, "3b"),
+    (crash, "5d"),
+]
 ALTERATIONS = [
     (source_spoiled, "F15"),
     (withdraw_hasty, "W11"),
@@ -256,7 +283,7 @@ def main(kept):
     history, records = load(kept)
     first, missed = judge(kept, copy.deepcopy(history), records), 0
     before = {breach[:4] for breach in first.breaches}
-    for alter, promises in ALTERATIONS:
+    for alter, promises in OF_A_CHANNEL if first.world.get("channel") else ALTERATIONS:
         if alter is changed_with_no_yes and not first.is_update:
             continue
         altered = copy.deepcopy(history), {name: list(lines) for name, lines in records.items()}

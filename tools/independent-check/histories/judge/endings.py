@@ -49,26 +49,34 @@ def stops(h, run, words):
         h.check("L5", not run.looks[0]["partial"], node, run.end, "`cancel` left the download")
 
 
-def check(h):
-    for run in h.runs:
-        node, is_player, last = run.node, run.node.role == "player", run.events[-1][1] if run.events else {}
-        words = f"exit {run.code}: {run.stderr.strip()[-300:] or last.get('message')}"
-        h.check("N5", "panicked" not in run.stderr, node, run.end, "a panic", words)
-        if run.code in (None, -9):
-            h.check("X2", run.how == "KILL" or run.code is None, node, run.told, "it did not stop within 15 s", run.how)
-            continue
-        if is_player and run.code == 0:
-            h.check("X1", run.first("saved") < inf, node, run.end, "exit 0 with no `saved`")
-        if run.code > 0:
-            h.check(
-                "X8", (last.get("event"), last.get("code")) == ("error", run.code), node, run.end, "the last line is not the error", words
-            )
-        if run.code == 11:
-            h.check("W3", is_player and run.end > h.withdrawn_at, node, run.end, "exit 11 with no withdrawal")
-        elif not run.how:
-            ends_unasked(h, run, words)
-        elif run.end > run.told + 0.001 and (run.told - run.start > 0.2 or run.code > 0):
-            stops(h, run, words)
+def ends(h, run):
+    node, is_player, last = run.node, run.node.role == "player", run.events[-1][1] if run.events else {}
+    words = f"exit {run.code}: {run.stderr.strip()[-300:] or last.get('message')}"
+    h.check("N5", "panicked" not in run.stderr, node, run.end, "a panic", words)
+    if run.code in (None, -9):
+        h.check("X2", run.how == "KILL" or run.code is None, node, run.told, "it did not stop within 15 s", run.how)
+        return
+    if is_player and run.code == 0:
+        h.check("X1", run.first("saved") < inf, node, run.end, "exit 0 with no `saved`")
+    if run.code > 0:
+        h.check(
+            "X8", (last.get("event"), last.get("code")) == ("error", run.code), node, run.end, "the last line is not the error", words
+        )
+    if run.code == 11:
+        h.check("W3", is_player and run.end > h.withdrawn_at, node, run.end, "exit 11 with no withdrawal")
+    elif not run.how:
+        ends_unasked(h, run, words)
+    elif run.end > run.told + 0.001 and (run.told - run.start > 0.2 or run.code > 0):
+        stops(h, run, words)
+
+
+def twins_are_turned_away(h):
     for entry in h.of_kind("twin"):
         if entry["first_ran_on"]:
             h.check("X6", entry["code"] == 6, h.nodes[entry["node"]], entry["t"], "a second process was not turned away", entry["code"])
+
+
+def check(h):
+    for run in h.runs:
+        ends(h, run)
+    twins_are_turned_away(h)

@@ -14,9 +14,8 @@ def is_unlisted(path):
     return path.startswith("saves") or path.endswith(".mod")
 
 
-def wrong_paths(h, node, found):
+def wrong_paths(node, found, truth):
     """Leaves out what the player has written where the new version has no file, and the folders that it wrote that in."""
-    truth = h.world["truth"]
     extra = [it for it in node.edits if it["path"] and it["path"] not in truth]
     own = {(it["path"], it["hash"]) for it in extra} | {(it["path"].split("/")[0], "folder") for it in extra}
     return {path: it for path, it in differences(found, truth).items() if not is_unlisted(path) and (path, it) not in own}
@@ -64,7 +63,7 @@ def dropped_mods_are_moved(h, node):
 
 
 def output_is_right(h, node, look):
-    t, found, wrong = look["t"], look["output"], wrong_paths(h, node, look["output"])
+    t, found, wrong = look["t"], look["output"], wrong_paths(node, look["output"], h.world["truth"])
     run, saved_at = last_save(h, node, t)
     edits = [it for it in node.edits if (run.start if run else -inf) < it["t"] < t and not is_unlisted(it["path"])]
     rotted = any(rot["saved"] and saved_at < rot["t"] < t for rot in node.rots)
@@ -126,5 +125,5 @@ def check(h):
             dropped_mods_are_moved(h, node)
     for entry in h.of_kind("verify"):
         node = h.nodes[entry["node"]]
-        code = 5 if wrong_paths(h, node, entry["output"]) else 0
+        code = 5 if wrong_paths(node, entry["output"], h.world["truth"]) else 0
         h.check("U9", entry["code"] == code, node, entry["t"], "`verify` is wrong", entry["code"])

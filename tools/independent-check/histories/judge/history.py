@@ -169,8 +169,10 @@ class History:
 
     def __init__(self, kept, entries, records, hashes):
         self.entries, self.hashes, self.breaches, self.tried, self.figures = entries, hashes, [], Counter(), {}
-        self.manifest, self.patch = maths.Manifest((kept / "manifest").read_bytes()), (kept / "patch.bin").read_bytes()
         self.read_entries()
+        if self.world.get("channel"):
+            return
+        self.manifest, self.patch = maths.Manifest((kept / "manifest").read_bytes()), (kept / "patch.bin").read_bytes()
         for name, lines in records.items():
             self.read_record(self.nodes[name], lines)
         for run in self.runs:

@@ -14,7 +14,7 @@ SABOTEURS = ["frame", "tag-pollution", "flood", "withhold", "time-lie", "useless
 async def add_source(launch, role, place, manifest=None):
     peer = await launch.peer(role, place, can_lose_power=True)
     await aside(launch.patch.copy_to, peer.output)
-    argv = [launch.program, "origin" if role == "origin" else "seed", manifest or peer.manifest, peer.output]
+    argv = [launch.program, "origin" if role == "origin" else "seed", *peer.subject(manifest)]
     argv += ["--key", launch.patch.keys / f"{peer.name}.key"] * (role == "origin")
     await peer.enrol(argv, added=bool(manifest))
     launch.spawn(peer.supervise())
@@ -37,7 +37,7 @@ async def add_player(launch, place, rng, linger=None, only_mirror=None):
     facts = await aside(furnish, peer, rng) if peer.is_update else {}
     contacts = [it for it in launch.seeders if rng.random() < 0.4 or only_mirror]
     facts |= dict(linger=linger or rng.choice(launch.size.lingers), contacts=[it.name for it in contacts])
-    argv = [launch.program, *(("update", peer.manifest, "--install") if peer.is_update else ("get", peer.manifest, "--output"))]
+    argv = [launch.program, *(("update", *peer.subject(), "--install") if peer.is_update else ("get", peer.manifest, "--output"))]
     argv += [peer.output, "--linger", f"{facts['linger']}s", *(word for it in contacts for word in it.contact)]
     for option, value, share in (("up_mbit", place.up / 2, 0.2), ("upload_budget", 1_500_000, 0.1), ("correct_clock", None, 0.15)):
         if rng.random() < share:
@@ -72,8 +72,8 @@ async def attackers_at(launch, place, kinds):
         peer, attack, turns = await launch.peer("attacker", place), rng.choice(kinds), time.monotonic() + rng.uniform(1, 5)
         turns += -turns % launch.size.wave_s if launch.size.wave_s else 0
         argv = [f"{launch.program}-lab", "attacker", peer.manifest, "--output", peer.output, "--linger", "1h", "--attack", attack]
-        argv += ["--from-us", int(1e6 * turns), "--seed", rng.getrandbits(32), "--patch", launch.out / "patch.bin"]
-        argv += ["--coven", launch.work / "coven", "--admission-key", launch.patch.keys / "admission.key"]
+        argv += ["--from-us", int(1e6 * turns), "--seed", rng.getrandbits(32), "--patch", launch.patch.joined]
+        argv += ["--coven", launch.work / f"{launch.patch.joined.stem}.coven", "--admission-key", launch.patch.keys / "admission.key"]
         argv += ["--per-s", rng.choice([0.3, 1, 5, 20])] * (attack in INJECTORS)
         await peer.enrol(argv, attack=attack, turns=turns)
         await peer.start()

@@ -6,7 +6,7 @@ import random
 import subprocess
 import time
 from contextlib import suppress
-from subprocess import DEVNULL
+from subprocess import DEVNULL, PIPE
 
 from .disks import digest, sync
 from .network import HTTP_PORT, PORT, UDP_FILTERS
@@ -46,16 +46,14 @@ async def start_on_changed_disk(peer, span):
 async def wipe(peer, rng, span):
     await peer.end()
     gone = [it for it in peer.state.iterdir() if it.name != "identity.key"] if peer.state.exists() else []
-    if peer.role == "player":
-        gone += [peer.partial] + [peer.output] * (not peer.is_update)
-    await aside(subprocess.check_call, ["rm", "-rf", *gone])
+    await aside(subprocess.check_call, ["rm", "-rf", *gone, *peer.downloads])
     peer.note("wiped")
     await start_on_changed_disk(peer, span)
 
 
 async def rollback(peer, rng, span):
     root, copy = peer.disk.root, peer.launch.work / f"{peer.name}.copy"
-    names = "state* manifest" + " out*" * (peer.role == "player")
+    names = "state* manifest" + " out*" * bool(peer.downloads)
     peer.signal("STOP")
     await asyncio.sleep(0.05)
     await aside(sh, f"mkdir {copy}; cd {root}; cp -a $(ls -d {names} 2>/dev/null) {copy}")
@@ -165,7 +163,8 @@ async def twin(peer, rng, span):
             str(it).replace(f":{PORT}", ":7401").replace(f":{HTTP_PORT}", ":7481").replace("record.jsonl", "twin.jsonl") for it in peer.argv
         ]
         first = peer.process
-        second = await asyncio.create_subprocess_exec(*peer.place.inside(argv), stdin=DEVNULL, stdout=DEVNULL, stderr=DEVNULL)
+        # Its input stays open, since the end of that would stop it while it fetches a channel.
+        second = await asyncio.create_subprocess_exec(*peer.place.inside(argv), stdin=PIPE, stdout=DEVNULL, stderr=DEVNULL)
         try:
             code = await asyncio.wait_for(second.wait(), 15)
         except asyncio.TimeoutError:  # One that is not turned away may never end.

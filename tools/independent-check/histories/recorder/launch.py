@@ -40,14 +40,16 @@ CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 7
 
 
 class Launch:
+    patch_type, peer_type = Patch, Peer
+
     def __init__(self, programs, seed, out, work, seconds, size, only_faults):
         self.program, self.seed, self.out, self.work, self.seconds, self.size = programs / "patchswarm", seed, out, work, seconds, size
         self.faults = {name: weight for name, weight in faults.WEIGHTS.items() if only_faults is None or name in only_faults}
         self.has_stranger = only_faults is None or "stranger" in only_faults
-        self.history, self.chance = open(out / "history.jsonl", "w"), self.stream("chance")
+        self.history, self.chance, self.world = open(out / "history.jsonl", "w"), self.stream("chance"), self.stream("world")
         self.peers, self.seeders, self.places, self.tasks, self.proofs, self.counts = [], [], [], set(), {}, Counter()
         self.is_arriving, self.is_cut, self.failure, self.commands_run = True, False, None, Counter()
-        self.patch = Patch(self, size.interval_s, size.shrink)
+        self.patch = self.patch_type(self, size.interval_s, size.shrink)
 
     def stream(self, *name):
         return random.Random(repr((self.seed, name)))
@@ -79,7 +81,7 @@ class Launch:
     async def peer(self, role, place, can_lose_power=False):
         name = f"{role}-{self.counts[role]}"
         self.counts[role] += 1
-        return Peer(self, name, role, place, await aside(Ext4 if can_lose_power else Memory, self.work / name))
+        return self.peer_type(self, name, role, place, await aside(Ext4 if can_lose_power else Memory, self.work / name))
 
     async def cut(self, side, one_way=False):
         """The history has it begin no later, and end no sooner, than it does. A `sure_cut` errs the other way."""
@@ -101,7 +103,7 @@ class Launch:
         out, errors = (text.decode() for text in await process.communicate())
         self.note("command", argv=argv, sent=sent, code=process.returncode, out=out, errors=errors)
         self.commands_run[argv[0]] += 1
-        if process.returncode and argv[0] in ("publish", "release", "identity", "ticket"):
+        if process.returncode and argv[0] in ("publish", "release", "promote", "identity", "ticket"):
             raise RuntimeError(f"{argv}: {errors}")
         return process.returncode, out
 
@@ -133,9 +135,26 @@ class Launch:
         ]
         return list(map(self.spawn, crowd))
 
+    def publish_more(self, rng):
+        return publisher.add_origin(self, self.spare, rng.uniform(0.3, 0.7) * self.seconds)
+
+    def watchers(self):
+        return [monitor.ask(self), monitor.measure(self), monitor.read_copies(self)]
+
+    async def finish(self):
+        self.note("phase", phase="withdrawal")
+        waiting = await holdouts.bring(self)
+        await publisher.withdraw(self, self.latecomers, self.world)
+        await holdouts.let_go_on(self, waiting)
+
+    async def verify_proofs(self):
+        for name, data in self.proofs.items():
+            (self.work / name).write_bytes(data)
+            await self.command("evidence", "verify", self.patch.manifest, self.work / name)
+
     async def inflict_faults(self, rng):
         end = time.monotonic() + self.seconds
-        jobs = [self.spawn(publisher.add_origin(self, self.spare, rng.uniform(0.3, 0.7) * self.seconds))]
+        jobs = [self.spawn(self.publish_more(rng))]
         await asyncio.sleep(5)
         while time.monotonic() < end and self.faults:
             name = rng.choices(list(self.faults), self.faults.values())[0]
@@ -144,27 +163,21 @@ class Launch:
         await self.until(lambda: time.monotonic() > end and all(it.done() for it in jobs), self.seconds + 60)
 
     async def run(self):
-        rng = self.stream("world")
-        crowd = await self.begin(rng)
-        watchers = [self.spawn(monitor.ask(self)), self.spawn(monitor.measure(self)), self.spawn(monitor.read_copies(self))]
+        crowd = await self.begin(self.world)
+        watchers = list(map(self.spawn, self.watchers()))
         self.note("phase", phase="faults")
-        await self.inflict_faults(rng)
+        await self.inflict_faults(self.world)
         self.is_arriving = False
         self.note("phase", phase="calm")
         await self.until(lambda: all(it.done() for it in crowd), SETTLE_S + max(self.size.lingers))
-        self.note("phase", phase="withdrawal")
-        waiting = await holdouts.bring(self)
-        await publisher.withdraw(self, self.latecomers, rng)
-        await holdouts.let_go_on(self, waiting)
+        await self.finish()
         self.note("phase", phase="end")
         for task in watchers + crowd:
             task.cancel()
         for peer in self.peers:
             peer.done = True
         await asyncio.gather(*(it.end("KILL" if it.role == "attacker" else "TERM") for it in self.peers if it.watcher))
-        for name, data in self.proofs.items():
-            (self.work / name).write_bytes(data)
-            await self.command("evidence", "verify", self.patch.manifest, self.work / name)
+        await self.verify_proofs()
         self.note("phase", phase="over", processor_s=sum(os.times()[:4]))
         self.history.close()
         if self.failure:

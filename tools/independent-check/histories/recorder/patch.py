@@ -8,10 +8,11 @@ from .disks import tree, write_tree
 from .network import PORT
 
 KINDS = "file", "release", "folder"
-SKEW_S = 0.5
 
 
 class Patch:
+    skew_s = 0.5
+
     def __init__(self, launch, interval_s, shrink):
         rng, self.launch, self.interval_s = launch.stream("patch"), launch, interval_s
         self.kind, self.is_open, self.keys = KINDS[launch.seed % 3], launch.seed % 4 == 0, launch.work / "launch"
@@ -28,10 +29,12 @@ class Patch:
         self.new = {name: data for name, data in self.old.items() if not name.startswith("gone")} | {"run.sh": b"new"}
         self.new |= {name: self.old.get(name, b"")[:kept] + data for name, data in fresh.items()}
 
+    def terms(self, out, origins):
+        terms = ["--out", out, "--key-interval", f"{self.interval_s}s", "--max-skew", f"{self.skew_s}s", "--block-size", self.block_size]
+        return terms + ["--open"] * self.is_open + ["--origin", *(f"{place.ip}:{PORT}" for place in origins)]
+
     async def publish(self, origins):
-        launch, work = self.launch, self.launch.work
-        terms = ["--out", self.keys, "--key-interval", f"{self.interval_s}s", "--max-skew", f"{SKEW_S}s", "--block-size", self.block_size]
-        terms += ["--open"] * self.is_open + ["--origin", *(f"{place.ip}:{PORT}" for place in origins)]
+        launch, work, terms = self.launch, self.launch.work, self.terms(self.keys, origins)
         write_tree(work / "old", self.old)
         write_tree(work / "new", self.new)
         self.source, whole = work / "new", b"".join(self.new[name] for name in sorted(self.new))
@@ -47,14 +50,15 @@ class Patch:
         else:
             await launch.command("publish", self.source, *terms)
             manifest = self.keys / "patch.manifest"
-        (launch.out / "patch.bin").write_bytes(whole)
+        self.joined = launch.out / "patch.bin"
+        self.joined.write_bytes(whole)
         paths = [it for it in (self.source, *self.source.rglob("*")) if it.is_file() and it.suffix != ".statement"]
         self.files = {it.relative_to(self.source): it.read_bytes() for it in paths}
         self.mirrored_statement = work / ("mirror/patch/objects.statement" if self.kind == "release" else "mirror/patch.statement")
         (work / "mirror").mkdir()
         self.copy_to(work / "mirror/patch")
         self.manifest = Path(shutil.copy(manifest, launch.out / "manifest"))
-        facts = dict(patch=self.kind, open=self.is_open, T=self.interval_s, S=SKEW_S, changed_bytes=self.changed_bytes)
+        facts = dict(patch=self.kind, open=self.is_open, T=self.interval_s, S=self.skew_s, changed_bytes=self.changed_bytes)
         launch.note("world", seed=launch.seed, truth=truth, old=tree(work / "old"), **facts)
 
     def copy_to(self, path):

@@ -26,7 +26,7 @@ class Peer:
         self.is_update = role == "player" and launch.patch.kind == "release"
         self.is_source = role in ("origin", "seeder")
         self.partial = self.output / ".patchswarm/stage" if self.is_update else disk.root / "out.partial"
-        self.manifest = shutil.copy(launch.patch.manifest, disk.root)
+        self.manifest, self.ticket = shutil.copy(launch.patch.manifest, disk.root / "manifest"), launch.work / f"{name}.ticket"
         self.key = self.process = self.watcher = self.progress = None
         self.busy = self.done = self.saved = self.started = self.unconfirmed = self.edited = False
         self.shift, self.argv, self.own = [0, 0], [], set()
@@ -45,21 +45,30 @@ class Peer:
     async def enrol(self, argv, **facts):
         launch, patch, records = self.launch, self.launch.patch, self.launch.out / "records" / self.name
         await aside(self.disk.sync)
-        self.argv = [*argv, "--state", self.state, "--json", "--record", records / "record.jsonl"]
-        self.argv += ["--listen", f"{self.place.own_ip}:{PORT}"]
+        self.argv = [*argv, "--state", self.state, "--json", "--listen", f"{self.place.own_ip}:{PORT}"]
+        self.argv += ["--record", records / "record.jsonl"] * ("--follow" not in argv)
         records.mkdir(parents=True)
         if self.role != "origin":
             self.key = (await launch.command("identity", "--state", self.state))[1].strip()
         if self.role == "attacker" or self.role != "origin" and not patch.is_open:
-            ticket, flag = launch.work / f"{self.name}.ticket", ["--seeder"] * (self.role == "seeder")
-            if self.name in ADMITTED_TO_ALL:
-                flag = ["--seeder", "--all-releases"]
-            ticket.write_text((await launch.command("ticket", patch.manifest, self.key, "--key", patch.keys / "admission.key", *flag))[1])
-            self.argv += ["--ticket", ticket]
+            is_for_all = self.name in ADMITTED_TO_ALL or "--follow" in argv
+            flag = ["--seeder", "--all-releases"] if is_for_all else ["--seeder"] * (self.role == "seeder")
+            _, ticket = await launch.command("ticket", self.manifest, self.key, "--key", patch.keys / "admission.key", *flag)
+            self.ticket.write_text(ticket)
+            self.argv += ["--ticket", self.ticket]
         if self.role != "attacker":
             self.argv += ["--commands", "--clock-shift", self.clock, "--http", f"127.0.0.1:{HTTP_PORT}"]
         self.note("node", role=self.role, place=self.place.name, nat=self.place.nat, key=self.key, **facts)
         launch.peers.append(self)
+
+    def subject(self, manifest=None):
+        """The arguments that say what it fetches or serves."""
+        return [manifest or self.manifest] + [self.output] * self.is_source
+
+    @property
+    def downloads(self):
+        """What a wipe takes, besides the state folder."""
+        return [self.partial] + [self.output] * (not self.is_update) if self.role == "player" else []
 
     @property
     def alive(self):
