@@ -148,6 +148,8 @@ pub(crate) struct Keys {
     pub(crate) first_accepted: BTreeMap<(KeyId, Digest), Deed>,
     /// The latest arrival of a block that passed under each key.
     pub(crate) last_arrival: BTreeMap<KeyId, Deed>,
+    /// The earliest pass under each key.
+    pub(crate) first_pass: BTreeMap<KeyId, Deed>,
 }
 
 impl Summary {
@@ -255,7 +257,9 @@ impl Keys {
         *known = deed.min(*known);
     }
 
-    pub(crate) fn pass(&mut self, key: KeyId, arrival: Deed) {
+    pub(crate) fn pass(&mut self, key: KeyId, arrival: Deed, deed: Deed) {
+        let known = self.first_pass.entry(key).or_insert(deed);
+        *known = deed.min(*known);
         let known = self.last_arrival.entry(key).or_insert(arrival);
         *known = arrival.max(*known);
     }
@@ -263,6 +267,8 @@ impl Keys {
     pub(crate) fn merge(&mut self, other: &Self) {
         other.disclosed.iter().for_each(|(&key, &(deed, secret))| self.disclose(key, secret, deed));
         other.first_accepted.iter().for_each(|(&(key, secret), &at)| self.accept(key, secret, at));
-        other.last_arrival.iter().for_each(|(&key, &arrival)| self.pass(key, arrival));
+        for (&key, &arrival) in &other.last_arrival {
+            self.pass(key, arrival, other.first_pass[&key]);
+        }
     }
 }

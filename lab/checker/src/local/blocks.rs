@@ -171,7 +171,7 @@ impl<'a> Flow<'a> {
             return;
         }
         if let Gate::Mac { chain, index } = gate {
-            out.keys.pass((chain, index), (block.arrived, out.peer));
+            out.keys.pass((chain, index), (block.arrived, out.peer), (time, out.peer));
         }
         if !block.good {
             let what = format!("bad block {arrival} was judged {verdict:?} by {gate:?}");

@@ -27,6 +27,14 @@ pub(crate) fn judge(
         out.add(Promise::KeysAreTrue, peer, time, what);
     }
 
+    // A tripwire's verdict names the key that is still to come.
+    for (&key, &(time, peer)) in &keys.first_pass {
+        if public_from(keys, key).is_some_and(|public| time < public - time_error) {
+            let what = format!("passed a block before key {} of chain {} was out", key.1, key.0);
+            out.add(Promise::KeyWasSecret, peer, time, what);
+        }
+    }
+
     let mut margins = Vec::new();
     for (&key, &(arrived, peer)) in &keys.last_arrival {
         let margin = public_from(keys, key).map(|public| public - arrived);

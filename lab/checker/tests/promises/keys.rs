@@ -21,6 +21,16 @@ fn a_block_must_arrive_before_its_key_is_public_even_if_it_is_good() {
 }
 
 #[test]
+fn no_block_passes_before_its_key_is_out() {
+    for (passed, broken) in [(2.0, &[][..]), (1.999, &["2d"])] {
+        let mut launch = Launch::clean();
+        launch.transfer((SEEDER, &[]), (BOB, 5), 1.5, launch.good(&[4]));
+        launch.check(BOB, passed, 5, launch.mac(2), Verdict::Pass);
+        launch.breaks(broken);
+    }
+}
+
+#[test]
 fn a_later_key_gives_away_those_that_it_skips() {
     for (arrived, broken) in [(3.9, &[][..]), (4.1, &["2d"])] {
         let mut launch = Launch::clean();
