@@ -41,6 +41,18 @@ And all but the first copy of a listed culprit's proof take a sixth of an uplink
 | both, with no end to the putting off | 4 | 1.7 |
 | both, as we kept them | 4 | 1.9 |
 
+It collapsed a third time when tripwires and the true handshake took more of that line. The origin got 500 audits a second, and its answers came too late to be narrowed down. Nothing slowed an asker
+whose answers were late. Now a peer sends no new audit to an origin that has lately answered one and owes it another, nor to forwarders. These are the slowest expulsions in 20 s, in `T`. Before those two changes they were 1.8 to 2.2.
+
+| an origin is left alone while it owes | seeds | slowest expulsion |
+| --- | --- | --- |
+| never | 6 | 5.4 to 8.9 |
+| never, but no tripwires on so slow a line | 10 | 2.4 to 14.6 |
+| one answer for `T/4` | 6 | 4.3 to 6.8 |
+| two answers for `T/8` | 6 | 2.2 to 6.1 |
+| **one answer for `T/8`** | 10 | 2.3 to 3.5 |
+| the same, and no tripwires | 10 | 2.2 to 3.1, which is not worth a second rule |
+
 Nobody saves in the 70 s even so. Owing blocks a third of what control sends let all twelve save, in three runs of three, but each run then broke a deadline, and two broke 3b. A version that began to owe only after 3 s without room brought the collapse back.
 Promise 3 comes before finishing, so we left the scheduler alone.
 

@@ -50,6 +50,8 @@ pub(crate) struct Audits {
     polluted: BTreeMap<u32, Time>,
     /// The neighbour whose answer last convicted.
     helper: Option<LinkId>,
+    /// When each origin that we are linked to last answered an audit, however late.
+    origins_heard: BTreeMap<LinkId, Time>,
     /// Kept for two intervals. The allowances limit their number.
     sent: BTreeMap<AuditId, Sent>,
     allowances: BTreeMap<LinkId, Allowance>,
@@ -107,9 +109,12 @@ impl Audits {
         subjects.retain(|_, waiting| waiting.iter().any(|it| it.1));
         self.cases.retain(|subject, _| subjects.contains_key(subject));
 
-        let mut plans = Vec::new();
+        let (mut plans, behind) = (Vec::new(), self.origins_that_are_behind(cx));
         for (subject, waiting) in subjects {
-            let reviewers = reviewers(cx, subject.generation);
+            let mut reviewers = reviewers(cx, subject.generation);
+            if reviewers.iter().any(|it| it.is_holder && behind.contains(&it.link)) {
+                reviewers.retain(|it| it.is_holder && !behind.contains(&it.link));
+            }
             let case = self.cases.entry(subject).or_insert_with(|| Case::new(cx.now));
             let has_failed = failed.iter().any(|it| subject_of(it) == subject);
             let (to, extras) = case.due(cx, (&waiting, has_failed), reviewers, self.helper);
@@ -163,6 +168,7 @@ impl Audits {
         (id, review): (AuditId, &Review),
         waiting: impl FnOnce(u32) -> Vec<&'a Held>,
     ) -> bool {
+        self.origins_heard.extend(is_origin.then_some((link, cx.now)));
         let Some(sent) = self.sent.get_mut(&id) else { return false };
         let Some(left) = sent.awaited.get_mut(&link).filter(|left| **left > 0) else {
             return false;
@@ -202,8 +208,20 @@ impl Audits {
 
     pub(crate) fn unlinked(&mut self, link: LinkId) {
         self.allowances.remove(&link);
+        self.origins_heard.remove(&link);
         self.leads.remove(&link);
         self.cases.values_mut().for_each(|case| case.unlinked(link));
+    }
+
+    /// Those that hear us, but owe us answers. More audits would only make those later, until all came
+    /// too late to count. Forwarders would take theirs to the same line.
+    fn origins_that_are_behind(&self, cx: &Context) -> Vec<LinkId> {
+        let owes = |link: &LinkId| {
+            let mut late = self.sent.values().filter(|it| cx.now - it.at > cx.interval / 8);
+            late.any(|it| it.chunk.is_none() && it.awaited.get(link).is_some_and(|&left| left > 0))
+        };
+        let hearing = self.origins_heard.iter().filter(|&(_, &at)| cx.now - at < cx.interval * 2);
+        hearing.map(|(&link, _)| link).filter(owes).collect()
     }
 
     /// Each subject gets one in turn. They come in lumps, since one blend can go to many.
