@@ -35,7 +35,8 @@ fn release_of(old: &[&str], new: &[&str]) -> Launch {
             launch.write(&path, if path.ends_with("same") { "same" } else { bytes });
         }
     }
-    updates::release(&launch, "v2", "--from v1 --out pub2 --open");
+    // Some of these builds drop most of their few bytes.
+    updates::release(&launch, "v2", "--from v1 --out pub2 --open --force");
     launch
 }
 
