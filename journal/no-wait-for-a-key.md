@@ -30,7 +30,7 @@ These are single runs or pairs, on a quiet 32-core EPYC without GFNI, unless the
 | the rule, and four writers for two | 4 GiB on ext4 at 1.76 times the rival; 128 MiB at 0.63 | Writers share their 8 MiB buffers, and what a key releases is decoded one set at a time. |
 | room for long paths, with the rule | `ten-gigabit`, simulated: the line 79% full, from 27% | up to 80 MiB more may be requested, above 500 Mbit/s |
 | no private tags for a set that is decoded in haste | the player's CPU from 4.3 to 3.6 s/GB | The first upload of that generation hashes it again. |
-| a tmpfs gives its space while the download begins | 2 GiB from 574 to 739 MB/s, with the step above; reserving nothing gave 702 | Another program can take that memory in the first seconds. |
+| a tmpfs gives its space while the download begins | 2 GiB from 574 to 739 MB/s, with the step above; reserving nothing gave 702 | Another program can take that memory in the first seconds. That weakens a promise, and no player's disk gains by it, so it was taken back. It is in 4578a3c8. |
 | a quicker first search for the downlink's speed | three seeders, simulated: 2 GiB at 10 Gbit/s from 2.7 to 2.3 s at 2 ms, and from 6.4 to 5.0 s at 40 ms; 128 MiB at 500 Mbit/s from 3.5 to 2.9 s | none in six pairs of simulated launches |
 
 Three more were not measured alone. One link gave 720 MB/s where three gave 1,360, so a very fast link now gets smaller mixes that overlap.

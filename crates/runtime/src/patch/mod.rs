@@ -12,7 +12,6 @@ mod objects;
 mod open;
 mod open_files;
 mod repair;
-mod reserving;
 mod saving;
 mod scan;
 mod sectors;
