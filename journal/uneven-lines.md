@@ -74,4 +74,7 @@ The branch `later/waits-trials` has the probe, and most trials behind `K_` varia
 - The slowest are nearly always behind symmetric NATs, with three to eight players for neighbours and the largest share at each. The budget for scans sets that number,
   and most of it goes on slow uplinks. Spending it on fast ones is the next thing to try.
 - The worst launches of the wider family last only a few key intervals. In those that we looked at, players had every block and waited up to 15 s for a key, or were held back to the others' wait.
+- These changes did little for the wider family: on eight launches, from 1.48 to 1.46 times ideal sharing's score, with nearly the final constants.
+- We gave `launch-100` two origins of half the speed, and crashed one and a seeder for good at 20 s. The slowest 1% waited 6.8 s longer, and the bound grew by only 2.
+  It is the same at `b72c93a3`. The uplinks stayed full after the crash, and we have not traced the end.
 - `few-fast` still scores 1.6 to 2.8, by whether its four fast players leave early.
