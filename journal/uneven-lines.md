@@ -77,4 +77,5 @@ The branch `later/waits-trials` has the probe, and most trials behind `K_` varia
 - These changes did little for the wider family: on eight launches, from 1.48 to 1.46 times ideal sharing's score, with nearly the final constants.
 - We gave `launch-100` two origins of half the speed, and crashed one and a seeder for good at 20 s. The slowest 1% waited 6.8 s longer, and the bound grew by only 2.
   It is the same at `b72c93a3`. The uplinks stayed full after the crash, and we have not traced the end.
+- `slow-last` scored 1.68 on seed 801, which is 1.26 times ideal sharing.
 - `few-fast` still scores 1.6 to 2.8, by whether its four fast players leave early.
