@@ -48,6 +48,9 @@ struct Follower<'a> {
     controls: Controls,
     /// The latest of each that has been read, by its place on the command line.
     channels: Mutex<BTreeMap<usize, LoadedChannel>>,
+    /// The releases of whose withdrawal an origin goes on telling once no channel lists them. A player
+    /// may still be given an earlier channel, which says yes until it expires.
+    withdrawn: Mutex<BTreeSet<PatchId>>,
     port: Mutex<Port>,
     /// Shows the first channel's live release, so that its address never changes.
     monitor: Mutex<Option<(PatchId, Option<Monitor>)>>,
@@ -63,11 +66,14 @@ pub(crate) fn run(
     args.peer.log.install();
     crate::serve::tune_process(if origin.is_some() { Role::Origin } else { Role::Seeder });
     args.peer.ticket.as_deref().map(files::read_ticket).transpose()?;
+    let origin = origin.map(OriginArgs::key_and_relay_limit).transpose()?;
+    let store = Store::open(args.store.as_deref().expect("--follow needs it"))?;
     let follower = Follower {
         args,
-        origin: origin.map(OriginArgs::key_and_relay_limit).transpose()?,
+        origin,
         voice,
-        store: Store::open(args.store.as_deref().expect("--follow needs it"))?,
+        withdrawn: store.withdrawn().into(),
+        store,
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
         port: Mutex::default(),
@@ -135,7 +141,10 @@ impl Follower<'_> {
         let mut running = BTreeMap::<PatchId, (Arc<Serving>, ScopedJoinHandle<()>)>::new();
         let (mut started, mut is_tidy, mut tried_at) = (BTreeSet::new(), false, Instant::now());
         while !(self.controls.is_stopped() && running.is_empty()) {
-            let listed = self.listed();
+            let mut listed = self.listed();
+            let mut remembered = lock(&self.withdrawn).clone();
+            remembered.retain(|it| !listed.contains_key(it));
+            listed.extend(remembered.iter().map(|&it| (it, false)));
             running.retain(|_, (_, thread)| !thread.is_finished());
             for (patch, (serving, _)) in &running {
                 serving.steer(self, listed.contains_key(patch));
@@ -150,14 +159,15 @@ impl Follower<'_> {
             if let Some((&patch, _)) = next.filter(|_| !self.controls.is_stopped()) {
                 let serving = Arc::new(Serving::new(patch, &self.controls));
                 let own = serving.clone();
-                started.insert(patch);
+                started.extend((!remembered.contains(&patch)).then_some(patch));
                 running.extend(
                     self.spawn(scope, move || own.run(self)).map(|it| (patch, (serving, it))),
                 );
             }
             let wanted = BTreeSet::from_iter(listed.keys().chain(running.keys()).copied());
+            let wanted = &wanted - &remembered;
             if !(is_tidy && started.is_subset(&wanted)) && tried_at.elapsed() >= LOOK_EVERY {
-                (is_tidy, tried_at) = (self.keep_only(&wanted), Instant::now());
+                (is_tidy, tried_at) = (self.keep_only(&wanted, &remembered), Instant::now());
                 for patch in started.extract_if(.., |it| is_tidy && !wanted.contains(it)) {
                     tracing::info!(%patch, "no channel lists this release any more");
                     self.tell(json!({ "event": "dropped", "patch": patch }));
@@ -168,13 +178,24 @@ impl Follower<'_> {
     }
 
     /// Deletes all else, unless it is too early to tell: a channel that has never been read may list anything.
-    fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> bool {
+    fn keep_only(&self, wanted: &BTreeSet<PatchId>, remembered: &BTreeSet<PatchId>) -> bool {
         let knows_all = lock(&self.channels).len() == self.args.follow.len();
         let give_up = |error| {
             tracing::warn!(%error, "old releases stay on the disk");
             true
         };
-        knows_all && self.store.keep_only(wanted).unwrap_or_else(give_up)
+        knows_all && self.store.keep_only(wanted, remembered).unwrap_or_else(give_up)
+    }
+
+    fn remember_withdrawal(&self, patch: PatchId) {
+        let mut withdrawn = lock(&self.withdrawn);
+        match self.store.mark_as_withdrawn(patch) {
+            Ok(()) => *withdrawn = self.store.withdrawn(),
+            Err(error) => {
+                tracing::warn!(%error, "after a restart, this withdrawal may no longer be told");
+                withdrawn.insert(patch);
+            }
+        }
     }
 
     /// Each release to be served, and whether it is live on any channel.

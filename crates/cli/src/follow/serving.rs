@@ -99,6 +99,10 @@ impl Serving {
         let top = top.expect("--follow needs --store");
         let state = inner_state(&top, &manifest);
         let manifest = amended_manifest(&state, &manifest)?;
+        // Its state folder has been lost. With no channel to bound it, this peer would say yes for ever.
+        if manifest.channel().is_none() && manifest.withdrawal().is_none() {
+            return Ok(());
+        }
         let host = {
             let mut port = lock(&follower.port);
             match &follower.origin {
@@ -129,11 +133,14 @@ impl Serving {
         self.watch(peer, options, follower)
     }
 
-    /// With the path or URL of its channel. A kept manifest needs no web server, and the peer looks for
-    /// statements itself.
+    /// With the path or URL of its channel, or else its own. A kept manifest needs no web server, and the
+    /// peer looks for statements itself.
     fn manifest(&self, follower: &Follower) -> Result<Option<(Manifest, PathBuf)>, Error> {
-        let Some((by, listed)) = follower.channel_for(self.patch, None) else { return Ok(None) };
-        let manifest = match follower.store.manifest(self.patch) {
+        let kept = follower.store.manifest(self.patch);
+        let Some((by, listed)) = follower.channel_for(self.patch, None) else {
+            return Ok(kept.map(|it| (it, follower.store.manifest_path(self.patch))));
+        };
+        let manifest = match kept {
             Some(kept) => kept.found_via(Via {
                 channel: by.channel.clone(),
                 location: by.location.clone(),
@@ -229,6 +236,9 @@ impl Serving {
                     self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
                 }
                 Report::Withdrawn { .. } => {
+                    if follower.origin.is_some() {
+                        follower.remember_withdrawal(self.patch);
+                    }
                     self.is_on_its_first_fetch.store(false, Ordering::Relaxed)
                 }
                 _ => {}

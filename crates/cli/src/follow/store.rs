@@ -3,7 +3,7 @@
 //! | path | holds |
 //! | --- | --- |
 //! | `objects/` | the objects of all the releases, each once |
-//! | `releases/PATCH/` | a manifest, a mark once the release is whole, and the file of one that has no objects |
+//! | `releases/PATCH/` | a manifest, marks once the release is whole or withdrawn, and the file of one that has no objects |
 //! | `channels/HASH` | the latest of each channel, by its path or URL |
 
 use std::collections::BTreeSet;
@@ -23,6 +23,10 @@ const MARK: &str = "patchswarm-store";
 const RELEASES: &str = "releases";
 const CHANNELS: &str = "channels";
 const WHOLE: &str = "whole";
+const WITHDRAWN: &str = "withdrawn";
+
+/// So many of the latest withdrawals outlast their releases. Each takes a peer.
+const WITHDRAWALS_MAX: usize = 16;
 
 pub(super) struct Store {
     root: PathBuf,
@@ -53,8 +57,24 @@ impl Store {
     }
 
     pub(super) fn manifest(&self, patch: PatchId) -> Option<Manifest> {
-        let kept = files::read_manifest(&self.release(patch).join(Release::MANIFEST));
-        kept.ok().filter(|it| it.id() == patch)
+        files::read_manifest(&self.manifest_path(patch)).ok().filter(|it| it.id() == patch)
+    }
+
+    pub(super) fn manifest_path(&self, patch: PatchId) -> PathBuf {
+        self.release(patch).join(Release::MANIFEST)
+    }
+
+    pub(super) fn mark_as_withdrawn(&self, patch: PatchId) -> Result<(), Error> {
+        let path = self.release(patch).join(WITHDRAWN);
+        if path.exists() { Ok(()) } else { files::write_durably(path, &[], Readers::Anyone) }
+    }
+
+    /// The releases that were last marked so.
+    pub(super) fn withdrawn(&self) -> BTreeSet<PatchId> {
+        let marked_at = |it| self.release(it).join(WITHDRAWN).metadata()?.modified();
+        let releases = self.releases().unwrap_or_default().into_iter();
+        let marked = BTreeSet::from_iter(releases.filter_map(|it| Some((marked_at(it).ok()?, it))));
+        marked.into_iter().rev().take(WITHDRAWALS_MAX).map(|(_, patch)| patch).collect()
     }
 
     pub(super) fn keep_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
@@ -90,15 +110,26 @@ impl Store {
     }
 
     /// Deletes all that these releases do not use. Returns false, and deletes nothing, while one of their
-    /// manifests has yet to come: it may be a hotfix of a release that is going.
-    pub(super) fn keep_only(&self, wanted: &BTreeSet<PatchId>) -> Result<bool, Error> {
+    /// manifests has yet to come: it may be a hotfix of a release that is going. Of those that
+    /// are `remembered`, the manifest and the mark of the withdrawal stay.
+    pub(super) fn keep_only(
+        &self,
+        wanted: &BTreeSet<PatchId>,
+        remembered: &BTreeSet<PatchId>,
+    ) -> Result<bool, Error> {
         let (objects, mut used) = (self.root.join(Release::OBJECTS), BTreeSet::new());
         for &patch in wanted {
             let Some(manifest) = self.manifest(patch) else { return Ok(false) };
             used.extend(manifest.objects().map(|it| objects.join(it.path())));
         }
         for patch in self.releases()?.into_iter().filter(|it| !wanted.contains(it)) {
-            fs::remove_dir_all(self.release(patch)).to("delete", &self.release(patch))?;
+            let folder = self.release(patch);
+            if !remembered.contains(&patch) {
+                fs::remove_dir_all(&folder).to("delete", &folder)?;
+            }
+            for path in [WHOLE, Release::PAYLOADS].map(|name| folder.join(name)) {
+                files::if_present(fs::remove_file(&path)).to("delete", &path)?;
+            }
         }
         // A draft has its object's name, and an extension. What has any other name is not ours.
         let is_unused = |path: &&PathBuf| {

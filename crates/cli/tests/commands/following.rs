@@ -254,6 +254,33 @@ fn a_lone_origin_with_an_empty_disk_says_no_yes_once_its_channel_has_expired() {
 }
 
 #[test]
+fn an_origin_tells_of_a_withdrawal_after_the_rollback_and_after_a_restart() {
+    let launch = studio("--open");
+    promote(&launch, 2, "");
+    fs::create_dir(launch.path("cache")).unwrap();
+    [LIVE, "r2"].iter().for_each(|it| copy(&launch, it, &format!("cache/{it}")));
+    let cache = format!("{}/cache", site(&launch));
+    let assert_is_kept_out = || {
+        update(&launch, &format!("{cache}/{LIVE}"), &format!("--mirror {cache}/r2/public/"))
+            .expect_failure(11, "withdrawn");
+        fs::remove_dir_all(launch.path("game")).unwrap();
+    };
+    let mut first = origin(&launch, LIVE, "");
+    expect(&mut first, "started", &launch, 2);
+    withdraw(&launch, 2);
+    expect(&mut first, "withdrawn", &launch, 2);
+    promote(&launch, 1, "");
+    expect(&mut first, "dropped", &launch, 2);
+    assert_is_kept_out();
+
+    drop(first);
+    let mut second = origin(&launch, LIVE, "");
+    expect(&mut second, "withdrawn", &launch, 2);
+    assert_is_kept_out();
+    assert_gives(&launch, LIVE, "v1");
+}
+
+#[test]
 fn a_hotfix_keeps_a_players_download_and_its_withdrawn_base_still_fills_a_new_origin() {
     let launch = Launch::new(12 * MIB, "");
     add_release(&launch, 1, "--open");
