@@ -6,10 +6,11 @@
 //! | `releases/PATCH/` | a manifest, marks once the release is whole or withdrawn, and the file of one that has no objects |
 //! | `channels/HASH` | the latest of each channel, by its path or URL |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 
 use patchswarm_runtime::Error;
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
@@ -30,6 +31,8 @@ const WITHDRAWALS_MAX: usize = 16;
 
 pub(super) struct Store {
     root: PathBuf,
+    /// Manifests that could not be written. Only they can say what may be deleted to make room.
+    unwritten: Mutex<BTreeMap<PatchId, Manifest>>,
     _lock: Lock,
 }
 
@@ -45,7 +48,7 @@ impl Store {
         [Release::OBJECTS, CHANNELS]
             .iter()
             .try_for_each(|it| files::create_folder(root.join(it)))?;
-        Ok(Self { root: root.into(), _lock: lock })
+        Ok(Self { root: root.into(), unwritten: Mutex::default(), _lock: lock })
     }
 
     pub(super) fn channel(&self, location: &Path) -> Option<Channel> {
@@ -79,8 +82,17 @@ impl Store {
 
     pub(super) fn keep_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
         let folder = self.release(manifest.id());
-        files::create_folder(&folder)?;
-        files::write_durably(folder.join(Release::MANIFEST), &manifest.to_bytes(), Readers::Anyone)
+        let write = |()| {
+            files::write_durably(
+                folder.join(Release::MANIFEST),
+                &manifest.to_bytes(),
+                Readers::Anyone,
+            )
+        };
+        files::create_folder(&folder).and_then(write).inspect_err(|_| {
+            let mut unwritten = self.unwritten.lock().unwrap_or_else(PoisonError::into_inner);
+            unwritten.insert(manifest.id(), manifest.clone());
+        })
     }
 
     /// What a server of this release is given as its patch.
@@ -118,8 +130,11 @@ impl Store {
         remembered: &BTreeSet<PatchId>,
     ) -> Result<bool, Error> {
         let (objects, mut used) = (self.root.join(Release::OBJECTS), BTreeSet::new());
+        let mut unwritten = self.unwritten.lock().unwrap_or_else(PoisonError::into_inner);
+        unwritten.retain(|patch, _| wanted.contains(patch));
         for &patch in wanted {
-            let Some(manifest) = self.manifest(patch) else { return Ok(false) };
+            let manifest = self.manifest(patch).or_else(|| unwritten.get(&patch).cloned());
+            let Some(manifest) = manifest else { return Ok(false) };
             used.extend(manifest.objects().map(|it| objects.join(it.path())));
         }
         for patch in self.releases()?.into_iter().filter(|it| !wanted.contains(it)) {

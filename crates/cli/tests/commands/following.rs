@@ -223,6 +223,23 @@ fn a_release_that_begins_again_after_a_stall_gets_a_new_monitor() {
     assert_eq!(origin.count("http"), 2);
 }
 
+/// As on a disk that the old ones have filled.
+#[test]
+fn old_releases_go_though_the_new_ones_manifest_cannot_be_written() {
+    let launch = studio("--open");
+    promote(&launch, 1, "");
+    expect(&mut origin(&launch, LIVE, ""), "started", &launch, 1);
+    fs::remove_dir_all(launch.path("store/channels")).unwrap();
+    let obstacle = format!("store/releases/{}/release.manifest/inside", id(&launch, 2));
+    fs::create_dir_all(launch.path(&obstacle)).unwrap();
+    promote(&launch, 2, "");
+    let mut origin = origin(&launch, LIVE, "");
+    expect(&mut origin, "ended", &launch, 2);
+    expect(&mut origin, "started", &launch, 1);
+    promote(&launch, 2, "--earlier 0");
+    expect(&mut origin, "dropped", &launch, 1);
+}
+
 #[test]
 fn a_folder_with_somebody_elses_releases_is_no_store() {
     let launch = studio("--open");

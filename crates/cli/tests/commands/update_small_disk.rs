@@ -4,6 +4,8 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use patchswarm_runtime::files::read_manifest;
+
 use crate::harness::{Launch, MIB, Process};
 use crate::update_faults::{can_run, meddled, under, update};
 use crate::updates::{self, assert_holds};
@@ -35,12 +37,30 @@ fn a_game_is_installed_on_a_disk_that_is_a_tenth_larger() {
     let launch = released();
     let _origin = updates::origin(&launch, "");
     Process::spawn(update(&launch, "--max-disk 20MiB")).expect_failure(8, "needs 22 MiB");
+    assert_fits_after(&launch, "true");
+}
+
+/// `first` is a shell's command that is run once the small disk is mounted.
+fn assert_fits_after(launch: &Launch, first: &str) {
     if can_run("unshare --map-root-user --mount mount -t tmpfs none /tmp") {
-        let script = "mount -t tmpfs -o size=22m,mode=755 none game && \"$@\" && cp -a game copy";
-        let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, "-"];
-        under(&unshare, &update(&launch, "")).expect_success();
-        assert_holds(&launch, "copy", "v2");
+        let mount = "mount -t tmpfs -o size=22m,mode=755 none game";
+        let script = format!("{mount} && {first} && \"$@\" && cp -a game copy");
+        let unshare = ["unshare", "--map-root-user", "--mount", "sh", "-c", &script, "-"];
+        under(&unshare, &update(launch, "")).expect_success();
+        assert_holds(launch, "copy", "v2");
     }
+}
+
+#[test]
+fn the_unfinished_objects_of_killed_runs_are_not_in_its_way() {
+    let launch = released();
+    let _origin = updates::origin(&launch, "");
+    for object in read_manifest(&launch.path(updates::MANIFEST)).unwrap().objects().step_by(4) {
+        let name = format!("left/.patchswarm/download/objects/{}.partial", object.path());
+        fs::create_dir_all(launch.path(&name).parent().unwrap()).unwrap();
+        launch.write(&name, vec![1; object.len as usize]);
+    }
+    assert_fits_after(&launch, "cp -r left/. game");
 }
 
 #[test]

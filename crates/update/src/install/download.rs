@@ -138,6 +138,23 @@ impl Download {
         Ok(held)
     }
 
+    /// Deletes the objects of which only a part has come, if the last run was short of disk and so left no
+    /// note. The next peer would not count them, and would begin others beside them.
+    pub(super) fn drop_unfinished(
+        disk: &Disk,
+        manifest: &Manifest,
+        pace: &Pace,
+    ) -> Result<(), Error> {
+        if reading::is_present(&disk.own(NOTE))? {
+            return Ok(());
+        }
+        let (found, held) = (files_held(disk)?, Self::generations_held(disk, manifest, pace)?);
+        let lacking =
+            (0..).zip(manifest.objects()).filter(|(it, _)| held.binary_search(it).is_err());
+        let partial = lacking.map(|(_, object)| with_suffix(&Self::path_of(disk, object), PARTIAL));
+        partial.filter(|it| found.contains(it)).try_for_each(|it| disk.remove_own(&it))
+    }
+
     /// Whether offsets into it can be worked out.
     pub(super) fn is_bounded(&self) -> bool {
         (1..=u32::MAX.into()).contains(&self.generation_len)

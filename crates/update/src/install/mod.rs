@@ -179,6 +179,7 @@ impl<'a> Job<'a> {
         if !self.is_committing() {
             self.heed_withdrawal(&Finding::Untouched, supply)?;
         }
+        Download::drop_unfinished(self.disk, self.release.manifest(), self.pace)?;
         self.fetch_ahead(supply)?;
         let mut presume = if wishes.quick { Presume::All } else { Presume::AllForAPlan };
         let (mut plans, mut is_first_plan, mut last) = (0, true, None);
