@@ -122,6 +122,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [An independent check](an-independent-check.md)
 - [Reading the replaced tests](reading-the-replaced-tests.md)
 - [Attacking the yes, the spool and the install's state](attacking-the-yes.md)
+- [Attacking channels, hotfixes and the install pipeline](attacking-a-live-game.md)
 - [Checking every promise](checking-every-promise.md)
 - [Checking the yes on real processes](checking-the-yes.md)
 - [Failing each call, and cutting the power at each step](each-call.md)
