@@ -102,7 +102,7 @@ struct Division {
 impl Default for Downlink {
     fn default() -> Self {
         Self {
-            governor: Governor::new(SPEED_FIRST, QUEUE_TARGET),
+            governor: Governor::new(k!("FIRST", SPEED_FIRST), k!("QT", QUEUE_TARGET)),
             senders: Senders::default(),
             grants: Grants::default(),
             slowness: Slowness::default(),
@@ -197,7 +197,7 @@ impl Downlink {
             false => 0.0,
         };
         let is_crowd = self.senders.links().len() >= CROWD;
-        let doubt = DOUBT.0 * (self.governor.shortfall() / DOUBT.1).min(1.0);
+        let doubt = k!("DOUBT", DOUBT.0) * (self.governor.shortfall() / DOUBT.1).min(1.0);
         let queue = (queue - if is_crowd { doubt } else { 0.0 }).max(0.0);
         let was_empty = queue < self.governor.empty() / 2.0;
         self.carried += self.senders.end_round(now, length, was_empty, &self.grants);
@@ -223,7 +223,7 @@ impl Downlink {
         let coming = self.senders.parts().sum::<f64>() * self.grants.bytes_each(now - lag, now);
         let queue = self.governor.last_queue();
         let growth = (coming / self.governor.speed() - lag).max(-PREDICTED_MAX * queue);
-        let packets = (self.senders.links().len() as f64 * CUSHION.0).min(CUSHION.1);
+        let packets = (self.senders.links().len() as f64 * CUSHION.0).min(k!("CUSH", CUSHION.1));
         let cushion = (packets * PACKET / self.governor.speed() - self.governor.target()).max(0.0);
         self.stretch * self.governor.rate(now, queue + growth - cushion, SETTLE_TIME.max(lag / 2.0))
     }
@@ -234,7 +234,7 @@ impl Downlink {
         let power = PART_POWER.0 / (1.0 + self.queue() / PART_POWER.1);
         let count: f64 = self.senders.parts().map(|part| (part / busiest).powf(power)).sum();
 
-        let (promised, arriving) = (PROMISED_MAX * total, self.senders.rate());
+        let (promised, arriving) = (if self.governor.has_been_full() { k!("PROM", PROMISED_MAX) } else { k!("PROM0", 2.5) } * total, self.senders.rate());
         let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
         Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate }

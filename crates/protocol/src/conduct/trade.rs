@@ -72,7 +72,7 @@ impl Conduct {
         let Some(Trade { taken, given, .. }) = self.records.peek(peer).map(|it| it.trade) else {
             return 1.0;
         };
-        let paid = f64::from(grace.max(GRACE_MIN)) + TAKEN_PER_GIVEN * f64::from(given);
+        let paid = f64::from(grace.max(GRACE_MIN)) + k!("TPG", TAKEN_PER_GIVEN) * f64::from(given);
         (paid / f64::from(taken)).min(1.0).powi(EXCESS_POWER).max(SHARE_LEAST)
     }
 
@@ -80,10 +80,13 @@ impl Conduct {
     ///
     /// Each can take a block only once, and has most from elsewhere, so an uplink that is many
     /// times as fast as the download needs many. A slow one must not be spent on handshakes.
-    pub(crate) fn takers_wanted(&self) -> usize {
+    pub(crate) fn copies(&self) -> f64 {
+        f64::from(self.total.taken) / (f64::from(self.total.given) + f64::from(FULL))
+    }
+    pub(crate) fn takers_wanted(&self, feeds: f64) -> usize {
         let Trade { taken, given, .. } = self.total;
         let copies = f64::from(taken) / (f64::from(given) + f64::from(FULL));
-        let wanted = ((copies * TAKERS_PER_COPY) as usize).clamp(TAKERS.0, TAKERS.1);
+        let wanted = ((if k!("RATE", 1) > 0.0 { feeds.min(copies * k!("CC", 1.5)) } else { copies } * k!("TPC", 16)) as usize).clamp(k!("TMIN", TAKERS.0) as usize, k!("TMAX", 59) as usize);
         wanted.min(taken as usize / BLOCKS_PER_HANDSHAKE)
     }
 

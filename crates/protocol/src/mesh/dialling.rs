@@ -263,7 +263,7 @@ impl Mesh {
             Want::Seeder => false,
             Want::Player if needs.starved => players(true) < PLAYERS_WANTED_STARVED,
             Want::Player if needs.blocks => {
-                players(true) < PLAYERS_WANTED || players(false) < needs.takers
+                players(true) < k!("PW", PLAYERS_WANTED) as usize || players(false) < needs.takers
             }
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
             Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,

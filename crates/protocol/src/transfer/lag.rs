@@ -51,10 +51,10 @@ impl Progress {
     /// The whole wait to expect, having `waited` so many seconds, if the player will then `linger`.
     pub fn expected_wait(self, waited: f64, linger: f64) -> f64 {
         let between = |low: f64, high: f64, part: f64| low + (high - low) * part;
-        let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, self.from_sources.powi(2));
-        let last = between(leaving, SPEED_UP_STAYING, (2.0 * linger * self.done / waited).min(1.0));
-        let speed_up = between(SPEED_UP_FIRST, last, self.done.sqrt());
-        waited + (waited * (1.0 - self.done) / self.done / speed_up).max(self.rest_at_best)
+        let leaving = between(k!("L0", SPEED_UP_LAST.0), k!("L1", SPEED_UP_LAST.1), self.from_sources.powi(2));
+        let last = between(leaving, SPEED_UP_STAYING, (k!("LG", 2) * linger * self.done / waited).min(1.0).powf(k!("LP", 3)));
+        let speed_up = between(k!("F", SPEED_UP_FIRST), last, self.done.sqrt());
+        waited + (waited * (1.0 - self.done) / self.done / speed_up).max(self.rest_at_best * k!("M", 1))
     }
 }
 
@@ -70,7 +70,7 @@ pub struct Forecast {
 /// What is usual among one sender's takers. A few liars cannot set any of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Usual {
-    wait: f64,
+    pub(super) wait: f64,
     /// See [`SLACK`].
     slack: f64,
     /// The wait that the shortage of uplinks sets. It is zero while most are within their slack.
@@ -88,7 +88,7 @@ impl Usual {
             (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
         };
         let limited = takers.iter().filter(|it| it.wait < it.solo * LIMITED_BELOW).count();
-        let slack = (SLACK.0 + SLACK.1 * limited as f64 / takers.len() as f64).min(SLACK.2);
+        let slack = (k!("S0", 0.7) + SLACK.1 * limited as f64 / takers.len() as f64).min(k!("S2", 1.17));
         let mut usual = Self { wait: median(&|it| it.wait)?, slack, common: 0.0, stretch: 1.0 };
         usual.common = median(&|it| if it.wait < usual.fair_wait(it) { 0.0 } else { it.wait })?;
         usual.stretch = median(&|it| it.wait / usual.fair_wait(it))?;
@@ -96,7 +96,7 @@ impl Usual {
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        (taker.solo * self.slack).max(self.common)
+        (taker.solo * self.slack + k!("ST", 3).min(taker.solo * 0.25)).max(self.common)
     }
 
     /// The longest wait that an honest player states, if it has this `solo` wait.
@@ -109,8 +109,8 @@ impl Usual {
     /// since liars who are the majority decide what is usual.
     pub fn share_for(&self, taker: Forecast) -> f64 {
         let lag = taker.wait / self.fair_wait(taker) / self.stretch;
-        let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
-        share.clamp(SHARES.0, SHARES.1)
+        let share = lag.powi(k!("POW", POWER) as i32).min(k!("HI", SHARES.1) * self.wait_max(taker.solo) / taker.wait);
+        share.clamp(k!("LO", 0.125), k!("HI", SHARES.1))
     }
 }
 

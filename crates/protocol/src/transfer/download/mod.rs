@@ -180,6 +180,8 @@ impl Download {
         let nearest = self.suppliers.values().map(|it| it.round_trip).min().unwrap_or_default();
         let wait = progress.expected_wait(waited.as_secs_f64(), linger.as_secs_f64())
             + (nearest * LAST_ROUND_TRIPS).as_secs_f64();
+        let players = self.suppliers.values().filter(|it| it.role == Role::Player && !it.relayed).count();
+        let wait = wait * (18.0 / (players as f64).clamp(4.0, k!("LMAX", 18))).powf(k!("LINKP", 0.1));
         // As if for the whole patch, or a small update would be held back for the new installs.
         let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
