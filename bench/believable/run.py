@@ -35,6 +35,7 @@ def arguments():
     # time that was not measured. Turn it on before trusting simulated waits. See
     # journal/fair-waits.md.
     parser.add_argument("--simulate", action="store_true", help="simulate each launch afterwards")
+    parser.add_argument("--wider", action="store_true", help="draw from the wider family")
     parser.add_argument("--programs", type=Path, default=ROOT / "target/quick")
     parser.add_argument("--reports", type=Path, help="keep the scenarios and reports here")
     return parser.parse_args()
@@ -44,6 +45,7 @@ def draw(lab, options, folder):
     count = options.skip + options.count
     command = [lab, "sim", "--random", str(count), "--believable", "--one-machine"]
     command += ["--seed", str(options.seed), "--write-scenarios", folder]
+    command += ["--wider"] if options.wider else []
     paths = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     return [Path(line) for line in paths.splitlines()[options.skip :]]
 

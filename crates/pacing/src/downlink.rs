@@ -45,6 +45,9 @@ const PART_POWER: (f64, f64) = (0.85, 0.05);
 /// All caps together are at most this many times the total, or many links that start at once would
 /// overflow the downlink.
 const PROMISED_MAX: f64 = 1.15;
+/// The same until the downlink has once been full. The total is then only the best rate so far, and
+/// a sender that suddenly has more to give must be able to prove a better one.
+const PROMISED_AT_FIRST: f64 = 2.5;
 /// This much of that is shared evenly, so that a link can start. The rest goes by each link's rate,
 /// up to the second figure times that rate.
 const PORTION: (f64, f64) = (0.2, 4.0);
@@ -174,8 +177,8 @@ impl Downlink {
         });
         let is_known = self.governor.has_been_full() || self.governor.is_playing();
         let found = (is_known || self.senders.links().len() >= CROWD).then(|| self.rate(now, lag));
-        self.division =
-            found.into_iter().chain(limit).min_by(f64::total_cmp).map(|it| self.divide(it));
+        let total = found.into_iter().chain(limit).min_by(f64::total_cmp);
+        self.division = total.map(|it| self.divide(it, is_known || total == limit));
         let speed = self.governor.speed();
         let (total, each) = self.division.map_or((speed, speed), |it| (it.total, it.each));
         self.grants.push(Grant { at: now, total, each });
@@ -228,13 +231,15 @@ impl Downlink {
         self.stretch * self.governor.rate(now, queue + growth - cushion, SETTLE_TIME.max(lag / 2.0))
     }
 
-    fn divide(&self, total: f64) -> Division {
+    /// The `total` is a measured or configured speed if it `is_known`.
+    fn divide(&self, total: f64, is_known: bool) -> Division {
         // Loss, or a coarse timer, keeps even the busiest link below its cap.
         let busiest = self.senders.parts().fold(f64::MIN_POSITIVE, f64::max);
         let power = PART_POWER.0 / (1.0 + self.queue() / PART_POWER.1);
         let count: f64 = self.senders.parts().map(|part| (part / busiest).powf(power)).sum();
 
-        let (promised, arriving) = (PROMISED_MAX * total, self.senders.rate());
+        let times = if is_known { PROMISED_MAX } else { PROMISED_AT_FIRST };
+        let (promised, arriving) = (times * total, self.senders.rate());
         let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
         Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate }

@@ -125,6 +125,17 @@ fn unequal_senders_fill_it_together() {
 }
 
 #[test]
+fn a_sender_may_speed_up_at_once_only_until_the_downlink_has_been_full() {
+    let headroom = |mbit| {
+        let mut model = Model::new(mbit, &[[(2.0, 0.03); 4].as_slice(), &[(20.0, 0.03)]].concat());
+        model.run(8.0);
+        model.downlink.cap(0).unwrap().rate / (2.0 * MBIT)
+    };
+    let (with_room, when_full) = (headroom(500.0), headroom(15.0));
+    assert!(with_room > 3.5 && when_full < 2.0, "{with_room} {when_full}");
+}
+
+#[test]
 fn changes_of_capacity_and_of_senders_are_followed() {
     let mut model = Model::new(40.0, &[(1000.0, 0.05); 6]);
     for mbit in [40.0, 5.0, 300.0] {

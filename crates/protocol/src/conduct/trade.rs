@@ -23,9 +23,14 @@ const SHARE_LEAST: f64 = 1.0 / 64.0;
 
 const OFFENDER_SHARE: f64 = 1.0 / 8.0;
 
-/// Players to be linked to: usually and at most, and for each time that we upload what we got.
-pub(crate) const TAKERS: (usize, usize) = (11, 35);
-const TAKERS_PER_COPY: f64 = 5.0;
+/// Players to be linked to: usually and at most, and for each copy of the patch that our uplink
+/// carries while a neighbour waits. We then supply a sixteenth of each one's download.
+pub(crate) const TAKERS: (usize, usize) = (11, 59);
+const TAKERS_PER_COPY: f64 = 16.0;
+
+/// That wait is the neighbours' word. So the copies count only up to this many times those that we
+/// have really uploaded of what we got.
+const COPIES_BELIEVED: f64 = 1.5;
 
 /// A handshake costs about half of the smallest block.
 const BLOCKS_PER_HANDSHAKE: usize = 2;
@@ -76,13 +81,14 @@ impl Conduct {
         (paid / f64::from(taken)).min(1.0).powi(EXCESS_POWER).max(SHARE_LEAST)
     }
 
-    /// How many players it takes to keep our uplink full.
+    /// How many players it takes to fill an uplink that carries so many `copies` in the usual wait.
     ///
-    /// Each can take a block only once, and has most from elsewhere, so an uplink that is many
-    /// times as fast as the download needs many. A slow one must not be spent on handshakes.
-    pub(crate) fn takers_wanted(&self) -> usize {
+    /// Each can take a block only once, and has most from elsewhere, so a fast uplink needs many.
+    /// That also gives every player some fast neighbours. A slow uplink must not be spent on handshakes.
+    pub(crate) fn takers_wanted(&self, copies: f64) -> usize {
         let Trade { taken, given, .. } = self.total;
-        let copies = f64::from(taken) / (f64::from(given) + f64::from(FULL));
+        let uploaded = f64::from(taken) / (f64::from(given) + f64::from(FULL));
+        let copies = copies.min(uploaded * COPIES_BELIEVED);
         let wanted = ((copies * TAKERS_PER_COPY) as usize).clamp(TAKERS.0, TAKERS.1);
         wanted.min(taken as usize / BLOCKS_PER_HANDSHAKE)
     }
@@ -107,6 +113,10 @@ mod tests {
         Conduct::new(Duration::from_secs(1))
     }
 
+    fn takers(taken: u32, given: u32, copies: f64) -> usize {
+        Conduct { total: Trade { taken, given, had: taken }, ..conduct() }.takers_wanted(copies)
+    }
+
     #[test]
     fn a_slow_uplink_keeps_its_share_and_a_leech_does_not() {
         let mut conduct = conduct();
@@ -123,13 +133,15 @@ mod tests {
 
     #[test]
     fn takers_are_added_as_the_uplink_shows_that_it_can_feed_them() {
-        let after = |taken: u32, given: u32| {
-            Conduct { total: Trade { taken, given, had: taken }, ..conduct() }.takers_wanted()
-        };
-        assert_eq!(after(0, 100), 0);
-        assert_eq!(after(100, 1000), TAKERS.0);
-        assert_eq!(after(4000, 968), 20);
-        assert_eq!(after(100_000, 1000), TAKERS.1);
+        assert_eq!(takers(0, 100, 2.0), 0);
+        assert_eq!(takers(100, 1000, 0.1), TAKERS.0);
+        assert_eq!(takers(4000, 968, 2.0), 32);
+        assert_eq!(takers(100_000, 1000, 100.0), TAKERS.1);
+    }
+
+    #[test]
+    fn neighbours_who_state_long_waits_add_no_takers_to_a_slow_uplink() {
+        assert_eq!(takers(400, 1000, 1e6), TAKERS.0);
     }
 
     #[test]

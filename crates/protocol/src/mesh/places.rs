@@ -12,6 +12,7 @@ use rand::RngExt;
 
 use super::history::Outcome;
 use super::{Link, Mesh};
+use crate::conduct::TAKERS;
 use crate::context::Context;
 use crate::time::Allowance;
 use crate::wire::CloseReason;
@@ -75,8 +76,11 @@ impl Priority {
 }
 
 impl Role {
-    /// The most neighbours that a peer keeps at first. A player whose line proves to be worth many
-    /// may keep up to twice as many, and a seeder as many as [`crate::Input::Places`] says.
+    /// The most neighbours of a player whose line has proved to be worth many.
+    pub const FAST_PLAYER_LINKS_MAX: usize = 72;
+
+    /// The most neighbours that a peer keeps at first. A seeder may come to keep as many as
+    /// [`crate::Input::Places`] says.
     pub const fn links_max(self) -> usize {
         match self {
             Self::Origin => 256,
@@ -85,6 +89,9 @@ impl Role {
         }
     }
 }
+
+const _: () =
+    assert!(Role::FAST_PLAYER_LINKS_MAX == Role::Player.links_max() + TAKERS.1 - TAKERS.0);
 
 impl Mesh {
     fn called_guests(&self) -> impl Iterator<Item = LinkId> {

@@ -13,8 +13,19 @@ const SPEED_UP_FIRST: f64 = 0.5;
 /// blocks come from players that leave, and the second if they come from sources.
 const SPEED_UP_LAST: (f64, f64) = (1.0, 8.0);
 
-/// The same for a player that will stay for half as long again as it has waited, as others then do.
+/// The same for a player that will stay, as others then do.
 const SPEED_UP_STAYING: f64 = 10.0;
+
+/// A stay counts in full if it is this part of the wait. A shorter one counts by a power of its
+/// length, since a few seconds keep no uplink for the rest.
+const STAY_IN_FULL: f64 = 0.36;
+const STAY_POWER: i32 = 3;
+
+/// A player that is linked to fewer players than usual needs a larger share of each one's uplink, and
+/// from the start. So it lengthens its forecast by this power of their ratio, down to the fewest.
+const FEW_LINKS_POWER: f64 = 0.1;
+const PLAYER_LINKS_USUAL: f64 = 18.0;
+const PLAYER_LINKS_FEWEST: f64 = 4.0;
 
 /// Stated waits grow as a launch goes on, by about this much of the time that passes. Unless an old
 /// one is aged likewise, whoever spoke last seems furthest behind.
@@ -26,12 +37,19 @@ const LIMITED_BELOW: f64 = 1.4;
 /// The fair wait for such a player, over its solo wait: if there are no others like it, how that
 /// grows with their part of the takers, and at most. A few of them go first, since they can never
 /// make up for lost time. A majority that went first would leave the fast players nothing.
-const SLACK: (f64, f64, f64) = (0.6, 0.7, 1.17);
+const SLACK: (f64, f64, f64) = (0.7, 0.7, 1.17);
 
-/// A share grows with this power of the lag, so that one 3.5% behind gets twice as much. The lag is
+/// Finding neighbours and the line's speed adds so many seconds, or this part of a short solo wait.
+const START: (f64, f64) = (3.0, 0.25);
+
+/// A share grows with this power of the lag, so that one 2.3% behind gets twice as much. The lag is
 /// the neighbour's own word, so the share is bounded.
-const POWER: i32 = 20;
+const POWER: i32 = 30;
 pub(super) const SHARES: (f64, f64) = (1.0 / 8.0, 4.0);
+
+/// Sources are all that some players have. Those who are only a little behind can catch up at other
+/// players, so at a source the share grows more slowly, and the largest is worth more.
+const SOURCE_POWER: i32 = 8;
 
 /// An honest player states no greater lag than this, which already earns the largest share.
 const LAG_MAX: f64 = 2.0;
@@ -52,10 +70,17 @@ impl Progress {
     pub fn expected_wait(self, waited: f64, linger: f64) -> f64 {
         let between = |low: f64, high: f64, part: f64| low + (high - low) * part;
         let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, self.from_sources.powi(2));
-        let last = between(leaving, SPEED_UP_STAYING, (2.0 * linger * self.done / waited).min(1.0));
+        let stay = (linger * self.done / waited / STAY_IN_FULL).min(1.0);
+        let last = between(leaving, SPEED_UP_STAYING, stay.powi(STAY_POWER));
         let speed_up = between(SPEED_UP_FIRST, last, self.done.sqrt());
         waited + (waited * (1.0 - self.done) / self.done / speed_up).max(self.rest_at_best)
     }
+}
+
+/// The factor by which a player lengthens its forecast, if it has direct links to so many `players`.
+pub(super) fn allowance_for_links(players: usize) -> f64 {
+    let players = (players as f64).clamp(PLAYER_LINKS_FEWEST, PLAYER_LINKS_USUAL);
+    (PLAYER_LINKS_USUAL / players).powf(FEW_LINKS_POWER)
 }
 
 /// What a player says of itself, in seconds.
@@ -70,7 +95,7 @@ pub struct Forecast {
 /// What is usual among one sender's takers. A few liars cannot set any of it.
 #[derive(Clone, Copy, Debug)]
 pub struct Usual {
-    wait: f64,
+    pub(super) wait: f64,
     /// See [`SLACK`].
     slack: f64,
     /// The wait that the shortage of uplinks sets. It is zero while most are within their slack.
@@ -96,7 +121,7 @@ impl Usual {
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        (taker.solo * self.slack).max(self.common)
+        (taker.solo * self.slack + START.0.min(taker.solo * START.1)).max(self.common)
     }
 
     /// The longest wait that an honest player states, if it has this `solo` wait.
@@ -108,8 +133,18 @@ impl Usual {
     /// one who really takes that long needs little at a time. But it falls no lower than the least,
     /// since liars who are the majority decide what is usual.
     pub fn share_for(&self, taker: Forecast) -> f64 {
+        self.share_by_power(taker, POWER)
+    }
+
+    /// The same at an origin or a seeder.
+    pub(super) fn share_at_a_source(&self, taker: Forecast) -> f64 {
+        static P: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("K_SP").map_or(SOURCE_POWER, |it| it.parse().unwrap()));
+        self.share_by_power(taker, *P)
+    }
+
+    fn share_by_power(&self, taker: Forecast, power: i32) -> f64 {
         let lag = taker.wait / self.fair_wait(taker) / self.stretch;
-        let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
+        let share = lag.powi(power).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
         share.clamp(SHARES.0, SHARES.1)
     }
 }

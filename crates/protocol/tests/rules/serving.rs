@@ -142,6 +142,18 @@ fn only_senders_that_are_asked_hear_of_the_wait_between_statuses() {
 }
 
 #[test]
+fn requests_that_stand_at_busy_neighbours_leave_a_full_downlink_room_to_ask_others() {
+    let mut rig = crate::keyed_player(12);
+    rig.link_holder(HONEST);
+    (0..100).for_each(|_| assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1));
+    rig.give(Input::DownlinkFull);
+    for name in 100..120 {
+        rig.link_holder(name);
+        assert!(!rig.offer(name, 1).is_empty(), "{name} was not asked");
+    }
+}
+
+#[test]
 fn a_newcomer_is_served_ahead_of_one_whose_wait_is_the_usual() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
     let takers = Vec::from_iter(TAKERS.take(8));

@@ -362,7 +362,11 @@ impl Links {
 /// Besides the neighbours there are handshakes, links that have shown no ticket yet, and those being
 /// turned away. An eighth of all is kept for our own dials.
 fn connections_max(role: Role) -> usize {
-    places::most(role, cores()) + 2 * role.links_max().max(places::most(role, cores()) / 6)
+    let places = places::most(role, cores());
+    match role {
+        Role::Player => Role::FAST_PLAYER_LINKS_MAX + role.links_max(),
+        Role::Origin | Role::Seeder => places + 2 * role.links_max().max(places / 6),
+    }
 }
 
 /// For a player of this patch, with no limits.

@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::Options;
+use believable::Family;
 pub use summary::{Failure, Summary};
 
 /// Later than any fault ends and any bound, until the real deadline is known.
@@ -36,6 +37,10 @@ pub struct Variant {
     /// With --random, draw believable launches of 100 to 2,000 peers, not small and hostile ones
     #[arg(long, conflicts_with_all = ["scenario", "attacks", "shared_address"])]
     believable: bool,
+    // Gains today's uneven lines and arrivals. Turn it on to judge waits. See journal/uneven-lines.md.
+    /// With --believable, draw uneven lines, latecomers, players who give nothing and a crash at the peak
+    #[arg(long, requires = "believable")]
+    wider: bool,
     // Gains a draw that real processes can repeat. Turn it on for bench/believable. See
     // journal/fair-waits.md.
     /// Skip the seeds whose launches are too large for real processes on one machine
@@ -101,7 +106,8 @@ impl Variant {
     /// The scenario that belongs to `seed` in this variant.
     pub fn scenario(&self, seed: u64) -> Scenario {
         if self.believable {
-            return believable::scenario(seed);
+            let family = if self.wider { Family::Wider } else { Family::First };
+            return believable::scenario(seed, family);
         }
         let attacks = if self.attacks.is_empty() { swarm::DRAWN_ATTACKS } else { &self.attacks };
         let mut dice = Dice(crate::launch::rng(seed, "scenario"));
@@ -145,6 +151,7 @@ impl Variant {
     pub(crate) fn replay(&self, seed: u64) -> String {
         let mut line = format!("replay: patchswarm-lab sim --random 1 --seed {seed}");
         line.extend(self.believable.then_some(" --believable"));
+        line.extend(self.wider.then_some(" --wider"));
         line.extend(self.attacks.iter().map(|attack| format!(" --attacks {attack}")));
         line.extend(self.shared_address.then_some(" --shared-address"));
         line.extend(self.mirrors.then_some(" --mirrors"));

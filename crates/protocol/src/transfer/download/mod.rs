@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use super::supplier::{Pending, Supplier};
 use super::warm::Hint;
-use super::{FULL, Inventory};
+use super::{FULL, Inventory, lag};
 use crate::context::Context;
 use crate::mesh::Neighbour;
 use crate::{Fault, LinkId, Role, Time};
@@ -181,6 +181,8 @@ impl Download {
         let nearest = self.suppliers.values().map(|it| it.round_trip).min().unwrap_or_default();
         let wait = progress.expected_wait(waited.as_secs_f64(), linger.as_secs_f64())
             + (nearest * LAST_ROUND_TRIPS).as_secs_f64();
+        let players = self.suppliers.values().filter(|it| it.role == Role::Player && !it.relayed);
+        let wait = wait * lag::allowance_for_links(players.count());
         // As if for the whole patch, or a small update would be held back for the new installs.
         let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)

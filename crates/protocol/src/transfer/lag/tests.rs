@@ -38,6 +38,28 @@ fn one_that_is_nearly_done_waits_for_the_rest_if_the_supply_leaves_with_it() {
 }
 
 #[test]
+fn a_stay_of_a_few_seconds_counts_for_little() {
+    let wait = |linger| Progress { from_sources: 0.1, ..at(0.5) }.expected_wait(15.0, linger);
+    assert!(wait(0.0) - wait(3.0) < (wait(0.0) - wait(f64::MAX)) / 3.0);
+}
+
+#[test]
+fn a_player_with_half_the_links_gets_at_least_twice_the_share() {
+    let taker = |links| Forecast { wait: 30.0 * allowance_for_links(links), solo: 0.0 };
+    let usual = Usual::among(&[taker(18), taker(18), taker(60), taker(9)]).unwrap();
+    assert!(usual.share_for(taker(9)) >= 2.0);
+    assert_eq!(usual.share_for(taker(60)), 1.0);
+}
+
+#[test]
+fn a_source_keeps_its_largest_share_for_those_who_are_far_behind() {
+    let taker = |wait| Forecast { wait, solo: 0.0 };
+    let usual = Usual::among(&[taker(30.0)]).unwrap();
+    assert!(usual.share_at_a_source(taker(32.0)) < usual.share_for(taker(32.0)) / 2.0);
+    assert_eq!(usual.share_at_a_source(taker(40.0)), SHARES.1);
+}
+
+#[test]
 fn a_full_downlink_goes_before_one_with_room() {
     let wait = |rest_at_best| Progress { rest_at_best, ..at(0.25) }.expected_wait(10.0, 0.0);
     assert!(wait(30.0) > wait(10.0) * 1.1);

@@ -5,6 +5,7 @@
 
 mod people;
 mod troubles;
+mod wider;
 
 use patchswarm_scenario::{Bound, Link, Plan, Scenario, seconds};
 
@@ -26,6 +27,14 @@ const ONE_MACHINE_PEERS: usize = 300;
 const ONE_MACHINE_PATCHES_MIB: f64 = 12.0 * 1024.0;
 const ONE_MACHINE_UPLINKS_MBIT: f64 = 4000.0;
 
+/// Which players and troubles a launch has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Family {
+    First,
+    /// See [`wider`].
+    Wider,
+}
+
 struct Draft {
     dice: Dice,
     scenario: Scenario,
@@ -37,16 +46,20 @@ struct Draft {
 }
 
 /// The launch that belongs to `seed`.
-pub(super) fn scenario(seed: u64) -> Scenario {
-    let mut dice = Dice(crate::launch::rng(seed, "believable scenario"));
+pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
+    let (name, supply_mbit, add_players): (_, _, fn(&mut Draft, usize)) = match family {
+        Family::First => ("believable", SUPPLY_MBIT, Draft::add_players),
+        Family::Wider => ("wider", wider::SUPPLY_MBIT, Draft::add_uneven_players),
+    };
+    let mut dice = Dice(crate::launch::rng(seed, &format!("{name} scenario")));
     // Half have under 220 peers and a sixth over 1,000, which keeps a thousand launches affordable.
     let share = dice.skewed(0.0..1.0);
     let peers = 100 + (1900.0 * share * share) as usize;
     let patch_mib = dice.between(16.0..(12_000.0 / peers as f64).clamp(24.0, 96.0));
     let patch_mbit = patch_mib * 8.388_608;
-    let scale = (patch_mbit / (dice.between(35.0..90.0) * SUPPLY_MBIT)).max(SCALE_MIN);
+    let scale = (patch_mbit / (dice.between(35.0..90.0) * supply_mbit)).max(SCALE_MIN);
     let scenario = Scenario {
-        name: format!("believable-{seed}"),
+        name: format!("{name}-{seed}"),
         seed,
         patch_mib,
         key_interval_s: dice.between(2.0..5.0),
@@ -59,11 +72,14 @@ pub(super) fn scenario(seed: u64) -> Scenario {
         withdrawals: Vec::new(),
     };
     let regions = &REGIONS[..dice.pick(&[1, 2, 2, 3, 3])];
-    let wait_s = patch_mbit / (scale * SUPPLY_MBIT);
+    let wait_s = patch_mbit / (scale * supply_mbit);
     let mut draft = Draft { dice, scenario, regions, scale, wait_s };
-    draft.populate(peers);
+    draft.populate(peers, add_players);
     draft.join_sites();
     draft.add_outages();
+    if family == Family::Wider {
+        draft.add_crash_at_the_peak();
+    }
     draft.scenario.deadline_s = deadline_s(&Plan::draw(&draft.scenario));
     // Churn never ends, so the deadline cannot be counted from its end.
     draft.add_churn();
@@ -118,7 +134,7 @@ mod tests {
     #[test]
     fn every_launch_is_valid_and_within_the_family_s_limits() {
         let (mut attacks, mut fitting) = (BTreeSet::new(), 0);
-        for drawn in (0..40).map(scenario) {
+        for drawn in (0..40).map(|seed| scenario(seed, Family::First)) {
             assert_eq!(toml::to_string(&drawn).unwrap().parse::<Scenario>().unwrap(), drawn);
             let peers = Plan::draw(&drawn).peers;
             assert!((100..=2000).contains(&peers.len()), "{}", peers.len());
@@ -128,5 +144,17 @@ mod tests {
         }
         assert_eq!(attacks.len(), people::ATTACKS.len());
         assert!((10..40).contains(&fitting));
+    }
+
+    #[test]
+    fn the_wider_family_is_valid_and_has_each_kind_of_player() {
+        let mut names = BTreeSet::new();
+        for drawn in (0..12).map(|seed| scenario(seed, Family::Wider)) {
+            assert_eq!(toml::to_string(&drawn).unwrap().parse::<Scenario>().unwrap(), drawn);
+            names.extend(drawn.groups.into_iter().map(|group| group.name));
+        }
+        for kind in ["ten-gig", "rural", "tail", "crowd", "gives-nothing"] {
+            assert!(names.iter().any(|name| name.starts_with(kind)), "{kind}");
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Draws who takes part: on what lines, behind what routers, and when they come and go.
 
+use std::ops::Range;
+
 use patchswarm_scenario::{ArriveShape, AttackKind, Group, Nat, Role};
 
 use super::super::{rounded, swarm};
@@ -11,10 +13,10 @@ const UP_MBIT_MIN: f64 = 0.5;
 
 /// A kind of access line, with its real speeds.
 #[derive(Clone, Copy)]
-struct Line {
-    name: &'static str,
-    up_mbit: f64,
-    down_mbit: f64,
+pub(super) struct Line {
+    pub(super) name: &'static str,
+    pub(super) up_mbit: f64,
+    pub(super) down_mbit: f64,
 }
 
 const ORIGIN: Line = Line { name: "origin", up_mbit: 2000.0, down_mbit: 2000.0 };
@@ -26,7 +28,7 @@ const PHONE: Line = Line { name: MOBILE, up_mbit: 15.0, down_mbit: 80.0 };
 const DISH: Line = Line { name: SATELLITE, up_mbit: 10.0, down_mbit: 100.0 };
 
 impl Draft {
-    pub(super) fn populate(&mut self, peers: usize) {
+    pub(super) fn populate(&mut self, peers: usize, add_players: fn(&mut Self, usize)) {
         let regions = self.regions;
         // One group each, so that a fault can single one out.
         for number in 0..self.dice.count(2, 4) {
@@ -45,7 +47,7 @@ impl Draft {
         let first = self.scenario.groups.len();
         self.add_attackers(peers);
         let players = peers - self.scenario.groups.iter().map(|group| group.count).sum::<usize>();
-        self.add_players(players);
+        add_players(self, players);
         for group in &mut self.scenario.groups[first..] {
             if group.arrive_s == [0.0; 2] {
                 (group.arrive_s, group.arrive_shape) = ([0.0, rush_s], ArriveShape::Front);
@@ -69,14 +71,17 @@ impl Draft {
         }
     }
 
-    fn add_players(&mut self, players: usize) {
-        let dice = &mut self.dice;
-        let mut some = |chance, shares: std::ops::Range<f64>| {
-            let share = if dice.chance(chance) { dice.between(shares) } else { 0.0 };
-            (players as f64 * share).ceil() as usize
-        };
-        let (mobile, satellite) = (some(0.5, 0.03..0.15), some(0.2, 0.005..0.03));
-        let (late, wrong_clock) = (some(0.4, 0.05..0.25), some(0.3, 0.002..0.01));
+    /// With this `chance`, a part of the players that lies in the range of `shares`.
+    pub(super) fn some_of(&mut self, players: usize, chance: f64, shares: Range<f64>) -> usize {
+        let share = if self.dice.chance(chance) { self.dice.between(shares) } else { 0.0 };
+        (players as f64 * share).ceil() as usize
+    }
+
+    pub(super) fn add_players(&mut self, players: usize) {
+        let mobile = self.some_of(players, 0.5, 0.03..0.15);
+        let satellite = self.some_of(players, 0.2, 0.005..0.03);
+        let late = self.some_of(players, 0.4, 0.05..0.25);
+        let wrong_clock = self.some_of(players, 0.3, 0.002..0.01);
         self.add_homes(MOBILE.into(), mobile, PHONE, MOBILE, Nat::Symmetric);
         self.add_homes(SATELLITE.into(), satellite, DISH, SATELLITE, Nat::Symmetric);
 
@@ -87,17 +92,19 @@ impl Draft {
         let error_s = self.dice.skewed(2.0..3600.0) * self.dice.pick(&[-1.0, 1.0]);
         self.add_homes("wrong-clock".into(), wrong_clock, CABLE, site, Nat::Cone).clock_offset_s =
             error_s;
-        self.add_wired(players - mobile - satellite - late - wrong_clock);
+        let lines = [(FIBRE, 0.1..0.4), (CABLE, 0.4..0.7), (DSL, 0.05..0.25)];
+        let lines = lines.map(|(line, weights)| (line, self.dice.between(weights)));
+        self.add_wired(players - mobile - satellite - late - wrong_clock, &lines);
     }
 
-    /// Most players: a group for each region, kind of line and kind of router.
-    fn add_wired(&mut self, players: usize) {
+    /// Most players: a group for each region, kind of line and kind of router. Each line has a weight.
+    pub(super) fn add_wired(&mut self, players: usize, lines: &[(Line, f64)]) {
         let dice = &mut self.dice;
-        let lines = [dice.between(0.1..0.4), dice.between(0.4..0.7), dice.between(0.05..0.25)];
+        let weights = Vec::from_iter(lines.iter().map(|&(_, weight)| weight));
         let (behind, symmetric) = (dice.between(0.5..0.95), dice.between(0.1..0.4));
         let nats = [1.0 - behind, behind * (1.0 - symmetric), behind * symmetric];
         for (site, count) in self.regions.iter().zip(self.split_by_region(players)) {
-            for (line, count) in [FIBRE, CABLE, DSL].into_iter().zip(split(count, &lines)) {
+            for (&(line, _), count) in lines.iter().zip(split(count, &weights)) {
                 let kinds = [Nat::None, Nat::Cone, Nat::Symmetric];
                 for (nat, count) in kinds.into_iter().zip(split(count, &nats)) {
                     self.add_homes(format!("{}-{site}-{nat}", line.name), count, line, site, nat);
@@ -106,7 +113,7 @@ impl Draft {
         }
     }
 
-    fn add_homes(
+    pub(super) fn add_homes(
         &mut self,
         name: String,
         count: usize,
@@ -147,7 +154,7 @@ impl Draft {
 }
 
 /// Whole numbers that add up to `count`, as nearly in proportion to `weights` as they can be.
-fn split(count: usize, weights: &[f64]) -> Vec<usize> {
+pub(super) fn split(count: usize, weights: &[f64]) -> Vec<usize> {
     let total: f64 = weights.iter().sum();
     let up_to = |end| (count as f64 * weights[..end].iter().sum::<f64>() / total).round() as usize;
     (0..weights.len()).map(|index| up_to(index + 1) - up_to(index)).collect()

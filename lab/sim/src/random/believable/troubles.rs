@@ -82,7 +82,13 @@ impl Draft {
     }
 
     /// A fault for this share of a group on average, unless that comes to nobody.
-    fn strike(&mut self, kind: FaultKind, group: &Group, share: f64, at_s: f64) -> Option<Fault> {
+    pub(super) fn strike(
+        &mut self,
+        kind: FaultKind,
+        group: &Group,
+        share: f64,
+        at_s: f64,
+    ) -> Option<Fault> {
         let count = (group.count as f64 * share + self.dice.between(0.0..0.999)) as usize;
         (count > 0).then(|| Fault { count: Some(count), ..lasting(kind, group, at_s) })
     }
@@ -96,7 +102,7 @@ impl Draft {
         self.groups(|group| group.role == Role::Player && group.attack.is_none())
     }
 
-    fn groups(&self, wanted: impl Fn(&Group) -> bool) -> Vec<Group> {
+    pub(super) fn groups(&self, wanted: impl Fn(&Group) -> bool) -> Vec<Group> {
         self.scenario.groups.iter().filter(|group| wanted(group)).cloned().collect()
     }
 }
