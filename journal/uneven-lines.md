@@ -57,7 +57,7 @@ Their median was 1.53 and 1.24 before, and 1.55 and 1.49 after. This is not mend
 
 ## What lost
 
-The branch `later/waits-trials` has the probe, and most trials behind `K_` variables. `later/waits-gentler-sources` has the last one.
+f86d26ac has the probe, and most trials behind `K_` variables. f3ca89f5 has the last one.
 
 - **A least share of 1/32** gained about 0.04 on `uneven-lines` and nothing on `home-networks`. A majority of liars could use it against the honest.
 - **A largest share of 16** helped the players behind symmetric NATs and cost the others as much. A liar would get four times more.
