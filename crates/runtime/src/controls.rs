@@ -10,7 +10,7 @@ use crate::{Goal, Limits, Manners};
 
 /// Steers a [`Peer`](crate::Peer) from any thread. No call waits, and after the end none matters.
 #[derive(Clone, Debug)]
-pub struct Controls(watch::Sender<Wishes>, WantedProofs, Arc<Mutex<Option<Ticket>>>);
+pub struct Controls(watch::Sender<Wishes>, WantedProofs, Arc<Mutex<Vec<Ticket>>>);
 
 /// Culprits whose proofs have been asked for since the peer last looked.
 type WantedProofs = Arc<Mutex<Vec<PeerId>>>;
@@ -118,12 +118,16 @@ impl Controls {
     }
 
     /// Gives an update the ticket for the next release, when its channel has gone on to that.
+    /// Earlier ones are kept, so that one for another release cannot displace the one that is awaited.
     pub fn set_ticket(&self, ticket: Ticket) {
-        *self.2.lock().unwrap_or_else(PoisonError::into_inner) = Some(ticket);
+        let mut tickets = self.2.lock().unwrap_or_else(PoisonError::into_inner);
+        if !tickets.contains(&ticket) {
+            tickets.push(ticket);
+        }
     }
 
-    /// The last that was [set](Self::set_ticket).
-    pub fn ticket(&self) -> Option<Ticket> {
+    /// All that have been [set](Self::set_ticket).
+    pub fn tickets(&self) -> Vec<Ticket> {
         self.2.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
@@ -170,7 +174,7 @@ impl Controls {
     fn give(&self, mut ours: Wishes, other: &Self) {
         let culprits = std::mem::take(&mut *self.wanted_proofs());
         culprits.into_iter().for_each(|culprit| other.fetch_proof(culprit));
-        self.ticket().into_iter().for_each(|ticket| other.set_ticket(ticket));
+        self.tickets().into_iter().for_each(|ticket| other.set_ticket(ticket));
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.
             ours.time_after = ours.time_after.max(theirs.time_after);

@@ -12,6 +12,9 @@ use crate::{Error, Report};
 /// Between tries at a release that may still be on its way to the web server.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// The key intervals between readings of the channel while a ticket is awaited, as during a download.
+const CHANNEL_ROUND: u32 = 6;
+
 /// The release that the channel names now, if that is another.
 pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
     let via = manifest.via()?;
@@ -45,24 +48,32 @@ pub(crate) fn await_release(
 }
 
 /// The peer's options for that release. A player's ticket holds for one release, so this may wait up
-/// to `patience` for the owner to give another.
+/// to `patience` for the owner to give another. If the channel goes on meanwhile, so does this.
 pub(crate) fn options_for(
-    manifest: Manifest,
+    mut manifest: Manifest,
     peer: &runtime::Options,
     patience: Duration,
     pace: &Pace,
 ) -> Result<runtime::Options, Error> {
-    let mut ticket = None;
-    if !manifest.terms().open {
-        let key = runtime::peer_key(&peer.state)?;
+    let (since, mut asked_for) = (Instant::now(), None);
+    while !manifest.terms().open {
+        let (key, release) = (runtime::peer_key(&peer.state)?, manifest.id());
         let fits = |ticket: &Ticket| ticket.verify(&manifest, &key).is_ok();
-        let given = || pace.controls.ticket().into_iter().chain(peer.ticket.clone()).find(fits);
-        if given().is_none() {
-            (pace.tell)(Report::NeedsTicket { release: manifest.id(), peer: key });
+        let given = || pace.controls.tickets().into_iter().chain(peer.ticket.clone()).find(fits);
+        if given().is_none() && asked_for.replace(release) != Some(release) {
+            (pace.tell)(Report::NeedsTicket { release, peer: key });
         }
-        ticket = Some(wait_for(patience, pace, given)?.ok_or(runtime::Error::NoTicket(key))?);
+        let round = manifest.terms().key_interval * CHANNEL_ROUND;
+        let ticket = wait_for(round.min(patience.saturating_sub(since.elapsed())), pace, given)?;
+        if ticket.is_some() {
+            return Ok(runtime::Options { manifest, ticket, ..peer.clone() });
+        }
+        if since.elapsed() >= patience {
+            return Err(runtime::Error::NoTicket(key).into());
+        }
+        manifest = successor(&manifest, pace).unwrap_or(manifest);
     }
-    Ok(runtime::Options { manifest, ticket, ..peer.clone() })
+    Ok(runtime::Options { manifest, ticket: None, ..peer.clone() })
 }
 
 fn load(via: &Via, seen: &Channel, pace: &Pace) -> Result<Manifest, Error> {

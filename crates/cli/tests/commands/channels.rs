@@ -8,6 +8,7 @@ use patchswarm_runtime::files::read_key;
 use patchswarm_trust::Channel;
 
 use crate::harness::{Launch, Process};
+use crate::orders::Steered;
 use crate::update_faults::{can_run, copy, under};
 use crate::updates::{MANIFEST, assert_holds, release};
 use crate::uploads::site;
@@ -357,6 +358,24 @@ fn an_update_waits_for_the_next_releases_manifest_and_for_its_ticket() {
     let _origin = origin(&launch, "r2/public", "");
     player.expect_success();
     assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_ticket_that_was_sent_outlasts_the_stale_file_and_a_second_promotion() {
+    let launch = studio("");
+    let key = launch.succeed("identity --state state");
+    let ticket = || launch.succeed(&format!("ticket {LIVE} {key} --key r1/admission.key"));
+    promote(&launch, 1, "");
+    launch.write("ticket", ticket());
+    let options = "--state state --ticket ticket --listen 127.0.0.1:0 --json --commands";
+    let mut player = Steered::run(&launch, &format!("update {LIVE} --install game {options}"));
+    promote(&launch, 2, "");
+    player.process.expect("needs_ticket");
+    promote(&launch, 3, "");
+    player.order("set_ticket", &format!(r#","ticket":"{}""#, ticket().trim()));
+    let _origin = origin(&launch, "r3/public", "");
+    player.process.expect_success();
+    assert_holds(&launch, "game", "v3");
 }
 
 /// Neither can know of the withdrawal: see the two pages on them in journal/bugs.

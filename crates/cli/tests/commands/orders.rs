@@ -12,8 +12,11 @@ pub(crate) struct Steered {
 impl Steered {
     pub(crate) fn start(launch: &Launch, options: &str) -> Self {
         let line = "get pub/patch.manifest --output out --listen 127.0.0.1:0 --json --commands";
-        let (mut command, (reader, input)) =
-            (launch.command(&format!("{line} {options}")), std::io::pipe().unwrap());
+        Self::run(launch, &format!("{line} {options}"))
+    }
+
+    pub(crate) fn run(launch: &Launch, line: &str) -> Self {
+        let (mut command, (reader, input)) = (launch.command(line), std::io::pipe().unwrap());
         command.stdin(reader);
         let mut process = Process::spawn(command);
         process.expect("started");
