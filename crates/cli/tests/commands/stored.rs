@@ -8,6 +8,7 @@ use patchswarm_trust::{Change, Statement};
 
 use crate::harness::{GENERATION, Launch, Process, ROOT};
 use crate::updates::{assert_holds, release};
+use crate::withdrawals::withdrawal_of;
 
 const ALL: [&str; 3] = ["5455195", "892281a", "1607d67b"];
 const WITH_RELEASES: [&str; 2] = ["892281a", "1607d67b"];
@@ -174,5 +175,21 @@ fn an_install_keeps_its_pin_and_takes_a_release_of_today() {
         update("r3").expect_success();
         assert_holds(&launch, "game", "v2");
         assert_eq!(launch.read("game/save"), b"mine\n");
+    }
+}
+
+#[test]
+fn a_withdrawal_that_a_seeder_kept_beside_the_payloads_still_stands() {
+    for (withdrawn, options) in [("r2", ""), ("r1", "--also r1/public")] {
+        let (launch, manifest) =
+            (unpacked("892281a"), format!("{withdrawn}/public/release.manifest"));
+        let id = files::read_manifest(&launch.path(&manifest)).unwrap().id();
+        let inner = if options.is_empty() { String::new() } else { format!("also/{id:.16}") };
+        let state = format!("r2/public/release.payloads.seed-state/{inner}");
+        fs::create_dir_all(launch.path(&state)).unwrap();
+        let file = withdrawal_of(&launch, &manifest, "r2/publisher.key");
+        launch.write(&format!("{state}/{id}.statement"), file);
+        let line = "seed r2/public/release.manifest r2/public/release.payloads";
+        launch.start(&format!("{line} {options}")).expect("withdrawn");
     }
 }
