@@ -119,6 +119,17 @@ impl Life {
         self.times_of(Seen::Heard).any(|time| (from..=to).contains(&time))
     }
 
+    /// Whether it knew of a withdrawal at this place in `seen`. One packet can bring a yes and then
+    /// the withdrawal, so in the microsecond in which it first hears, the order of the record decides.
+    pub(crate) fn knew_at(&self, place: usize) -> bool {
+        let (before, after) = self.seen.split_at(place);
+        let (time, _) = after[0];
+        let hears_later = !self.knows.contains(time - 1)
+            && !before.contains(&(time, Seen::Heard))
+            && after.contains(&(time, Seen::Heard));
+        self.knows.contains(time) && !hears_later
+    }
+
     /// A process knows from when it is told. Its disk must know a moment later, and before a receipt.
     fn note_withdrawal(&mut self) {
         let to_its_end = |time| Some(Span::new(time, self.process_at(time)?.span.until));

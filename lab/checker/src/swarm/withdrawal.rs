@@ -77,7 +77,7 @@ type Yes = (Option<PeerIndex>, Time);
 impl Case<'_> {
     fn judge_questions(&mut self) {
         let (mut question, mut yeses) = (None, Vec::new());
-        for &(time, seen) in &self.life.seen {
+        for (place, &(time, seen)) in self.life.seen.iter().enumerate() {
             match seen {
                 Seen::Question(act) => {
                     question = Some((act, time));
@@ -94,7 +94,8 @@ impl Case<'_> {
                 Seen::Did(act) => {
                     let since = started(self.life, time);
                     let asked = question.take().filter(|&(it, at)| it == act && at >= since);
-                    self.judge_act(act, Span::new(asked.map_or(time, |it| it.1), time), &yeses);
+                    let hearing = Span::new(asked.map_or(time, |it| it.1), time);
+                    self.judge_act(act, place, hearing, &yeses);
                 }
                 Seen::Spoke => {
                     let what = "went on talking after it had heard of the withdrawal";
@@ -105,15 +106,15 @@ impl Case<'_> {
         }
     }
 
-    /// 8a, 8c and 8d. The `hearing` lasts from the question to the act.
-    fn judge_act(&mut self, act: Act, hearing: Span, yeses: &[Yes]) {
+    /// 8a, 8c and 8d. The `hearing` lasts from the question to the act, which has this `place` in the record.
+    fn judge_act(&mut self, act: Act, place: usize, hearing: Span, yeses: &[Yes]) {
         let (life, time) = (self.life, hearing.until);
         let did = if act == Act::Save { "saved" } else { "changed its game" };
         if self.swarm.plan.true_withdrawals().any(|it| micros(it.at_s) as Time <= time) {
             let Withdrawal { saves_unaware, commits_unaware, .. } = self.figures;
             *(if act == Act::Save { saves_unaware } else { commits_unaware }) += 1;
         }
-        if life.knows.contains(time) {
+        if life.knew_at(place) {
             let what = format!("{did} after it had heard of the withdrawal");
             return self.out.add(Promise::HeedsAWithdrawal, self.index, time, what);
         }

@@ -134,6 +134,22 @@ fn a_peer_that_has_heard_neither_saves_nor_trades() {
 }
 
 #[test]
+fn within_one_microsecond_the_order_of_the_record_decides() {
+    let record = |order: &[(f64, Seen)]| {
+        let mut launch = Launch::withdrawn();
+        launch.note(ANN, 20.5, Seen::Question(Act::Commit)).yes(Some(ORIGIN), 20.5);
+        order.iter().for_each(|&(time, seen)| _ = launch.note(ANN, time, seen));
+        launch.leave(ANN, 23.0);
+        launch
+    };
+    let (did, heard) = ((21.0, Seen::Did(Act::Commit)), (21.0, Seen::Heard));
+    assert_eq!(record(&[did, heard]).breaks(&[]).withdrawal.commits, 1);
+    record(&[heard, did]).breaks(&["8c"]);
+    record(&[heard, did, heard]).breaks(&["8c"]);
+    record(&[(20.999_999, Seen::Heard), did, heard]).breaks(&["8c"]);
+}
+
+#[test]
 fn a_save_hears_out_an_origin_or_a_mirror_in_reach() {
     let mut launch = Launch::withdrawn();
     launch.confirm(20.0).act(Act::Save, [21.0, 29.0]).breaks(&["8d"]);
