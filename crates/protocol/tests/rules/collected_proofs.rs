@@ -6,6 +6,7 @@ use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, Role};
 
 use crate::owed_proofs::talk;
+use crate::pairs::claim_route;
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id, keys_in, named};
 use crate::{ATTACKER, HONEST, TAKER};
 
@@ -90,6 +91,22 @@ fn a_new_proof_is_asked_of_an_origin_first_and_soon_of_others() {
     assert_eq!(wishes(&mut rig, ORIGIN), 1);
     rig.wait(INTERVAL * 2 / 5);
     assert_eq!((10..30).map(|name| wishes(&mut rig, name)).sum::<usize>(), 1);
+}
+
+/// The others can have the proof only through us.
+#[test]
+fn with_no_origin_the_third_request_goes_to_a_neighbour_that_is_nearer_to_one() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    (10..30).chain([HONEST]).for_each(|name| assert!(rig.link(name)));
+    claim_route(&mut rig, HONEST, 1);
+    rig.list(HONEST, [100]);
+    let mut asked = Vec::new();
+    for _ in 0..20 {
+        asked.extend((10..30).chain([HONEST]).filter(|&name| wishes(&mut rig, name) > 0));
+        rig.wait(INTERVAL / 10);
+    }
+    assert_eq!(asked[2], HONEST, "{asked:?}");
+    assert!(asked[3..].iter().any(|&it| it != HONEST), "it may be a colluder: {asked:?}");
 }
 
 /// Forty are listed in each of ten intervals, and the origin sends each proof that it is asked for.

@@ -8,12 +8,13 @@
 
 use patchswarm_trust::CulpritId;
 use rand::RngExt;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Proofs;
 use super::lacked::Lacked;
 use super::share::Share;
 use crate::context::Context;
+use crate::freshness::Routes;
 use crate::justice::Culprits;
 use crate::time::Allowance;
 use crate::wire::Message;
@@ -33,6 +34,10 @@ const EAGER_MAX: u32 = 32;
 /// For how many intervals after a culprit is listed.
 const EAGER_INTERVALS: u32 = 4;
 
+/// After so many requests in vain, an eager player asks a neighbour that is nearer to the origins: it may
+/// be the only way there for all the others. It does not always ask those, since they may be colluders.
+const MISSES_MAX: u8 = 2;
+
 #[derive(Default)]
 pub(super) struct Collection {
     lacked: Lacked,
@@ -41,6 +46,8 @@ pub(super) struct Collection {
     asked: Option<(LinkId, CulpritId)>,
     /// That proof has come.
     is_answered: bool,
+    /// Requests in a row that have not been answered, counted from the last to a nearer neighbour.
+    misses: u8,
     downlink: Share,
     eager: Allowance,
     eager_until: Time,
@@ -79,11 +86,12 @@ impl Proofs {
         &mut self,
         cx: &mut Context,
         culprits: &Culprits,
+        routes: &Routes,
         blocks: u32,
         is_downlink_full: bool,
     ) {
         let is_eager = self.collection.is_eager(cx);
-        let Collection { lacked, ask_at, asked, is_answered, downlink, eager, .. } =
+        let Collection { lacked, ask_at, asked, is_answered, misses, downlink, eager, .. } =
             &mut self.collection;
         downlink.set_carried(cx, blocks);
         let goes_on = *is_answered && (is_eager || !is_downlink_full) && self.wanted.is_empty();
@@ -111,11 +119,16 @@ impl Proofs {
         // Sources have every proof, but seeders may be colluders, and an origin may be busy.
         let others = self.links.iter().filter(|(link, _)| Some(**link) != last_asked);
         let origins = others.clone().filter(|(_, it)| it.is_origin && is_eager).map(|it| *it.0);
-        let sources = others.filter(|(_, it)| it.is_source).map(|it| *it.0);
+        let sources = others.clone().filter(|(_, it)| it.is_source).map(|it| *it.0);
+        let looks_up = is_eager && *misses >= MISSES_MAX;
+        let nearer = others.map(|it| *it.0).filter(|&it| looks_up && routes.is_nearer(cx, it));
+        let nearer = Vec::from_iter(nearer);
         let link = giver
             .or_else(|| origins.choose(&mut cx.rng))
+            .or_else(|| nearer.choose(&mut cx.rng).copied())
             .or_else(|| sources.choose(&mut cx.rng).filter(|_| cx.rng.random()))
             .or_else(|| self.links.keys().copied().choose(&mut cx.rng));
+        *misses = if giver.is_some() || looks_up { 1 } else { misses.saturating_add(1) };
         *ask_at = cx.now + cx.jitter(cx.interval / if is_eager { 4 } else { 2 });
         *asked = link.map(|link| (link, last));
         link.into_iter().for_each(|link| cx.send(link, Message::CollectProofs(names.clone())));
