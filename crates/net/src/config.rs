@@ -34,6 +34,10 @@ impl Config {
     pub(crate) fn is_origin(&self) -> bool {
         self.serve_relay.as_ref().is_some_and(|service| service.is_origin)
     }
+
+    pub(crate) fn is_seeder(&self) -> bool {
+        self.serve_relay.is_some() && !self.is_origin()
+    }
 }
 
 /// The relay that an origin or a seeder embeds. It listens on TCP, at the port that it has on UDP.

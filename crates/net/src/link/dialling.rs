@@ -71,7 +71,11 @@ impl Dial<'_> {
         // for us to find out why.
         let is_suspect = host.is_linked_to(&id) || host.is_answered_by_udp() == Some(false);
         let remote = nat::locate(&host.nat, id, address, is_suspect).await?;
-        let turn = timeout(DIAL_WAIT_MAX, host.dialling.acquire()).await;
+        // A seeder has a server's uplink, and until it has a link its handshakes hold up nothing. If no
+        // origin answers it, any of its contacts may be its only way to them, and may soon be gone.
+        let is_hurried = host.config.is_seeder() && host.neighbours().is_empty();
+        let wait_max = if is_hurried { Duration::ZERO } else { DIAL_WAIT_MAX };
+        let turn = timeout(wait_max, host.dialling.acquire()).await;
         let room = async {
             let reserved = self.room_for_repeats(&remote).await;
             room_for_handshake(host).await;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use patchswarm_protocol::{Input, LinkId};
-use patchswarm_scenario::{Nat, PeerIndex};
+use patchswarm_scenario::{Nat, PeerIndex, Role};
 use patchswarm_trust::PeerId;
 
 use super::link::State;
@@ -62,7 +62,7 @@ impl Net {
     pub(super) fn start_dials(&mut self, now: Nanos) {
         while let Some(&(since, peer, route)) = self.dials.front() {
             let has_turn = self.dial_turns.len() < DIALS_AT_ONCE;
-            if !has_turn && now - since < DIAL_WAIT_MAX {
+            if !has_turn && now - since < DIAL_WAIT_MAX && !self.is_seeder_without_links() {
                 return;
             }
             self.dials.pop_front();
@@ -75,6 +75,12 @@ impl Net {
             self.handshakes.push_back((now, Handshake::Call(id, peer, route)));
             self.start_handshakes(now);
         }
+    }
+
+    /// Its dials wait for no turn.
+    fn is_seeder_without_links(&self) -> bool {
+        self.map.plan.peers[self.host].role == Role::Seeder
+            && self.links.values().all(|link| link.state != State::Open)
     }
 
     /// Handshakes overtake the control lane, so one starts only when that could still follow it.
