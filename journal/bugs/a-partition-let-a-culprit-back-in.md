@@ -35,6 +35,7 @@ Under 60 new streams, the first 62 s of 1003330 had no lapse either before or af
 
 In seed 92000028 the last holders left 0.85 intervals after the word. The one player beside them had no origin, and had asked by lot among fifteen neighbours, of whom three had the proof. We tried asking one that is nearer to an
 origin first, and then every second time. One of the four streams of `a_proof_is_collected_before_its_holders_lose_their_disks` then had five lapses, so we took that back.
+A player now turns to such a neighbour only [after two requests in vain](../seeds-after-tripwires.md), and then draws lots again.
 
 **Test.** `a_partition_straight_after_the_log_entry_lets_no_culprit_back_in` and the others in `crates/protocol/tests/rules/collected_proofs.rs`. Without eagerness and savings, `nor_does_one_while_the_line_is_full_of_blocks`,
 `a_new_proof_is_asked_of_an_origin_first_and_soon_of_others` and `a_holder_saves_up_for_a_crowd_that_wants_a_new_proof` fail. `a_proof_is_collected_before_its_holders_lose_their_disks` in `lab/sim/tests/late_expulsions.rs` was an expected failure that searched 200 streams for a lapse, and now bounds that count. The search is kept beside it, to be run by hand, and found no lapse in its 202 streams.

@@ -27,6 +27,7 @@ We did not check that those stamps answered the peer's own seals.
 **Fix.** None so far. [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
 
 **Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. Each runs one of the scenarios as it was drawn, but 44001082 now runs under the stream 44001093. Other changes had reshuffled it, and 2 of the next 16 streams broke 5e. In this one the stamps came 0.1 s before the time was up. The launch as it was drawn stays, as a test that passes.
+So it is with 44011744, which holds by chance: 2 of the next 53 streams broke 4c, and the expected failure runs under 44011778.
 
 **Cost.** None.
 

@@ -3,7 +3,7 @@
 //! Any change to the protocol reshuffles a random launch, so each cause has several.
 
 use patchswarm_checker::Report;
-use patchswarm_scenario::Scenario;
+use patchswarm_scenario::{FaultKind, Scenario};
 use patchswarm_sim::{Options, random, simulate};
 
 /// Whether it has broken a deadline of promises 3 and 4.
@@ -26,6 +26,16 @@ fn reshuffled(scenario: &Scenario, seed: u64) -> Report {
 fn every_path_that_honest_peers_could_find_is_found_in_time() {
     let seeds = [7_301_108, 7_302_452, 7_301_410, 5_102_415, 5_100_382, 5_101_775, 7_402_411];
     assert!(!any_is_late(&seeds));
+}
+
+/// One of those launches, but its only bridge dies after two round trips, and not after nine.
+#[test]
+#[should_panic(expected = "known issue: a bridge died before its link had opened")]
+fn a_path_is_found_though_its_bridge_dies_in_the_handshake() {
+    let mut scenario = random::scenario(5_102_415);
+    scenario.faults.iter_mut().find(|it| it.kind == FaultKind::Rollback).unwrap().at_s = 0.1;
+    let report = reshuffled(&scenario, scenario.seed);
+    assert!(!is_late(&report), "known issue: a bridge died before its link had opened");
 }
 
 /// Many attackers turn at once, and all the evidence must cross a line of about 1 Mbit/s.

@@ -25,9 +25,16 @@ fn a_wrong_clock_that_gets_stamps_is_refused_in_time() {
 }
 
 #[test]
+fn a_launch_whose_last_player_was_once_late_expels_in_time() {
+    assert!(!breaks("4c", include_str!("random-44011744.toml").parse().unwrap()));
+}
+
+/// The seed that was drawn no longer shows it.
+#[test]
 #[should_panic(expected = "known issue: one player expelled a polluter late")]
 fn the_last_player_expels_a_polluter_in_time() {
-    let is_late = breaks("4c", include_str!("random-44011744.toml").parse().unwrap());
+    let drawn = include_str!("random-44011744.toml").parse().unwrap();
+    let is_late = breaks("4c", Scenario { seed: 44_011_778, ..drawn });
     assert!(!is_late, "known issue: one player expelled a polluter late");
 }
 
