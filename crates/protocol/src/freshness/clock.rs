@@ -21,6 +21,9 @@ use crate::{Event, Role, Time};
 /// A smaller jump of the wall clock is only the delay between reading the two clocks.
 const STEP_MIN_MS: i64 = 50;
 
+/// No link outlasts a freeze this long, so no seal that waited one out can show us to be so far ahead.
+const THAW_MAX_MS: i64 = 30_000;
+
 pub(crate) struct Clock {
     origins: OriginTimes,
     pub(crate) poll: Poll,
@@ -104,13 +107,15 @@ impl Clock {
         // An origin that thaws answers the seals that waited, and may begin to doubt, before it has
         // read the latest votes. It knows better by our next seal, which may be `T/4` off.
         let doubts = stamp.latest_ms.saturating_sub(stamp.earliest_ms) > skew_ms(cx) as u64;
-        if (doubts || cx.now - asked_at > cx.interval / 2) && !self.is_accused {
+        let (asked, now) = (asked_at.millis(), cx.now.millis());
+        let stated = TimeBounds::new([stamp.earliest_ms, stamp.latest_ms], asked, now);
+        let may_have_thawed =
+            cx.now - asked_at > cx.interval / 2 && stated.error(self.offset) < THAW_MAX_MS;
+        if (doubts || may_have_thawed) && !self.is_accused {
             self.spared_until = cx.now + cx.interval * 3 / 8;
         }
-        let (asked, now) = (asked_at.millis(), cx.now.millis());
         let went_back = self.origins.stamped(stamp, asked, now, self.offset);
         self.must_tell |= went_back;
-        let stated = TimeBounds::new([stamp.earliest_ms, stamp.latest_ms], asked, now);
         went_back && !self.refused && stated.error(self.offset) > skew_ms(cx)
     }
 

@@ -34,6 +34,10 @@ const SOURCE_KEYS_CACHED: usize = 6;
 /// Pages an interval that a player serves to one neighbour even if its uplink is slow or untried.
 const PLAYER_SERVES_MIN: u32 = 96;
 
+/// Late pages that a player asks of several neighbours at once: so many, in so many intervals. Beyond
+/// that it hurries for none. Pages that keep coming late are in a queue, which more requests only lengthen.
+const HURRIES: (u32, u32) = (256, 8);
+
 pub(crate) struct Pages {
     /// The newest that we have fetched. Reading one does not renew it, so no child decides what is kept.
     cache: LruCache<PageId, Page>,
@@ -43,6 +47,7 @@ pub(crate) struct Pages {
     allowances: BTreeMap<LinkId, Allowance>,
     asks: BTreeMap<(LinkId, ChainId, u32), Vec<u32>>,
     asks_at: Time,
+    hurries: Allowance,
     replies: BTreeMap<LinkId, Reply>,
     sent: Sent,
     tagging: Tagging,
@@ -82,6 +87,7 @@ impl Pages {
             allowances: BTreeMap::new(),
             asks: BTreeMap::new(),
             asks_at: cx.now,
+            hurries: Allowance::default(),
             replies: BTreeMap::new(),
             sent: Sent::default(),
             tagging: Tagging::new(cx),
@@ -104,8 +110,10 @@ impl Pages {
         let before = self.asked.get(&id);
         // Once its key is out, a page is all that stands between a polluter and its conviction.
         let is_late = upstream.keyring.next_index(id.chain).is_some_and(|next| id.index < next);
+        let (most, span) = (HURRIES.0, cx.interval * HURRIES.1);
+        let is_hurried = is_late && self.hurries.has(cx.now, most, span);
         let patience =
-            if is_late && cx.role == Role::Player { cx.interval / 6 } else { upstream.patience };
+            if is_hurried && cx.role == Role::Player { cx.interval / 6 } else { upstream.patience };
         let expected = |asked: &Asked| asked.of.is_empty() || cx.now - asked.at < patience;
         if self.cache.contains(&id) || before.is_some_and(expected) {
             return;
@@ -122,7 +130,10 @@ impl Pages {
                 upstream.routes.missed_pages(cx, link);
             }
         }
-        let of = choose(cx, upstream.routes, id.chain, &asked, is_late);
+        let of = choose(cx, upstream.routes, id.chain, &asked, is_hurried);
+        if of.len() > 1 {
+            self.hurries.take(cx.now, most, span);
+        }
         for &link in &of {
             self.asks.entry((link, id.chain, id.index)).or_default().push(id.generation);
         }
