@@ -24,10 +24,10 @@ Found as new. Severity S2. Open.
 
 We did not check that those stamps answered the peer's own seals.
 
-**Fix.** None so far. [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
+**Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
 
-**Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. Each runs one of the scenarios as it was drawn, but 44001082 now runs under the stream 44001093. Other changes had reshuffled it, and 2 of the next 16 streams broke 5e. In this one the stamps came 0.1 s before the time was up. The launch as it was drawn stays, as a test that passes.
-So it is with 44011744, which holds by chance: 2 of the next 53 streams broke 4c, and the expected failure runs under 44011778.
+**Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. 44010982 runs as it was drawn. 44001082 runs with its wrong clocks only 20 s ahead, since a slow stamp still puts off their refusal.
+44011744 now holds by chance: 2 of the next 53 streams broke 4c, and the expected failure runs under 44011778. The streams that no longer fail stay, as tests that pass.
 
 **Cost.** None.
 

@@ -255,6 +255,22 @@ fn a_stamp_that_waited_out_a_pause_refuses_nobody() {
 }
 
 #[test]
+fn a_slow_stamp_refuses_at_once_only_a_clock_that_no_thaw_could_explain() {
+    let is_refused = |ahead_ms: i64| {
+        let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+        rig.link(ORIGIN);
+        rig.wait(INTERVAL / 5);
+        let seals = std::mem::take(&mut rig.sent);
+        rig.wait(INTERVAL * 3 / 5);
+        rig.sent = seals;
+        rig.tell_time(ORIGIN, [-ahead_ms; 2]);
+        rig.wait(INTERVAL / 10);
+        rig.is_refused()
+    };
+    assert_eq!([FAR_MS, 6 * FAR_MS].map(is_refused), [false, true]);
+}
+
+#[test]
 fn a_busy_forwarder_passes_on_both_stamps_only_while_the_origins_disagree() {
     let stamps_passed_on = |first_ms: i64| {
         let mut rig = player_with_two_origins();

@@ -15,12 +15,20 @@ fn a_launch_that_once_refused_a_wrong_clock_late_does_so_in_time() {
     assert!(!breaks("5e", include_str!("random-44001082.toml").parse().unwrap()));
 }
 
-/// The clock is 73 s ahead, and no origin doubts its own. The seed that was drawn no longer shows it.
+/// The clock is 73 s ahead, and no origin doubts its own.
+#[test]
+fn a_clock_that_is_far_ahead_is_refused_at_its_first_slow_stamp() {
+    let drawn = include_str!("random-44001082.toml").parse().unwrap();
+    assert!(!breaks("5e", Scenario { seed: 44_001_093, deadline_s: 14.0, ..drawn }));
+}
+
+/// At 20 s ahead, a slow stamp may be from an origin that has just thawed, so the refusal waits.
 #[test]
 #[should_panic(expected = "known issue: a wrong clock was refused late, though stamps came")]
 fn a_wrong_clock_that_gets_stamps_is_refused_in_time() {
-    let drawn = include_str!("random-44001082.toml").parse().unwrap();
-    let is_late = breaks("5e", Scenario { seed: 44_001_093, deadline_s: 14.0, ..drawn });
+    let mut drawn: Scenario = include_str!("random-44001082.toml").parse().unwrap();
+    drawn.groups.iter_mut().for_each(|it| it.clock_offset_s = it.clock_offset_s.min(20.0));
+    let is_late = breaks("5e", Scenario { deadline_s: 14.0, ..drawn });
     assert!(!is_late, "known issue: a wrong clock was refused late, though stamps came");
 }
 
