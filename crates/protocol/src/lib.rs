@@ -28,4 +28,4 @@ pub use node::{Node, Supply};
 pub use settings::{Role, Selection, Settings, Stored};
 pub use time::{Now, Time};
 pub use transfer::BUSY_LINKS;
-pub use transfer::lag;
+pub use transfer::{lag, pace};

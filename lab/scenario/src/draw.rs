@@ -24,6 +24,7 @@ impl Plan {
             key_interval_us: micros(scenario.key_interval_s),
             max_skew_us: micros(scenario.max_skew_s),
             deadline_us: micros(scenario.deadline_s),
+            warm_up_us: scenario.warm_up_s.map(micros),
             buffer_us: micros(scenario.buffer_ms / 1e3),
             peers,
             mirrors,

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub max_skew_s: f64,
     /// The run ends here at the latest.
     pub deadline_s: f64,
+    /// The report also gives figures for only the players who arrive after this.
+    pub warm_up_s: Option<f64>,
     /// How much traffic a link queues before it drops, in time at its rate.
     #[serde(default = "default_buffer_ms")]
     pub buffer_ms: f64,

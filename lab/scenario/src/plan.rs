@@ -19,6 +19,9 @@ pub struct Plan {
     pub max_skew_us: u64,
     /// The run ends here at the latest.
     pub deadline_us: u64,
+    /// See [`Scenario::warm_up_s`](crate::Scenario::warm_up_s).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warm_up_us: Option<u64>,
     /// How much traffic a link queues before it drops, in time at its rate.
     pub buffer_us: u64,
     /// Group after group, in the scenario's order.

@@ -60,6 +60,7 @@ impl Scenario {
         positive("key_interval_s", self.key_interval_s)?;
         not_negative("max_skew_s", self.max_skew_s)?;
         positive("deadline_s", self.deadline_s)?;
+        positive("warm_up_s", self.warm_up_s)?;
         positive("buffer_ms", self.buffer_ms)?;
         let has_origin = self.groups.iter().any(|g| g.role == Role::Origin && g.count > 0);
         require(has_origin, "a launch needs an origin; add a group with role = \"origin\"")

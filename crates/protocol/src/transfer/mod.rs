@@ -14,6 +14,7 @@ mod leftovers;
 mod mac_gate;
 mod meter;
 mod overdue;
+pub mod pace;
 mod partial;
 mod picker;
 mod ranks;

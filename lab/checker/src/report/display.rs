@@ -44,6 +44,14 @@ impl Report {
             self.equal_sharing_score,
             100.0 * self.players_share
         )?;
+        if let Some(late) = self.after_warm_up {
+            let (wait, studio) = (late.wait_s, 100.0 * late.studio_share);
+            writeln!(
+                f,
+                "  warmed up  wait p50 {:.1} s, max {:.1} s; {studio:.1}% came from the studio",
+                wait.p50, wait.max
+            )?;
+        }
         self.bound_jump.iter().try_for_each(|jump| writeln!(f, "  note       {jump}"))?;
         for (name, group) in &self.groups {
             let (wait, bound, score) = (group.wait_s, group.bound_s.max, group.score.p99);

@@ -22,6 +22,7 @@ pub use excused::Excused;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
 pub use origins::{Charged, OriginLoad, Received};
+pub use tally::Latecomers;
 pub use waits::{Group, Quantiles, Waits};
 
 use crate::spans::seconds;
@@ -68,6 +69,9 @@ pub struct Report {
     pub studio_share: f64,
     /// The share that came from another site than the player's.
     pub cross_site_share: f64,
+    /// The players who came after the scenario's `warm_up_s`, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after_warm_up: Option<Latecomers>,
     /// The share of scored players that saved by the deadline, counted from release.
     pub saved_in_time_share: f64,
     /// The share whose arrival and bound allowed that.

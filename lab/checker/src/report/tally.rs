@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use patchswarm_coding::GENERATION_BLOCKS;
 use patchswarm_protocol::Fault;
 use patchswarm_scenario::{AttackKind, Peer, Role};
+use serde::Serialize;
 
-use super::{Attack, Bans, Injector, Report, share};
+use super::{Attack, Bans, Injector, Quantiles, Report, share};
+use crate::spans::{Time, seconds};
 use crate::summary::{Dealings, Name};
 use crate::swarm::Swarm;
 
@@ -51,13 +53,51 @@ pub(super) fn attacks(swarm: &Swarm, injectors: &[Injector]) -> BTreeMap<AttackK
     attacks
 }
 
+/// How the players fared who came once the swarm was in its steady state.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Latecomers {
+    /// See [`Report::studio_share`].
+    pub studio_share: f64,
+    /// The waits of those who are scored.
+    pub wait_s: Quantiles,
+}
+
 impl Report {
-    /// Says where the good blocks that honest players received came from. A generation from a
-    /// mirror counts as all its blocks.
     pub(super) fn add_supply_shares(&mut self, swarm: &Swarm) {
+        let supply = Supply::since(swarm, 0);
+        self.players_share = share(supply.from_players, supply.all);
+        self.mirror_share = share(supply.from_mirrors, supply.all);
+        self.studio_share = supply.studio_share();
+        self.cross_site_share = share(supply.from_afar, supply.all);
+        self.after_warm_up = swarm.plan.warm_up_us.map(|from_us| {
+            let waits = swarm.plan.scored().filter_map(|index| {
+                let arrive_us = swarm.plan.peers[index].arrive_us;
+                let saved = swarm.conduct(index).and_then(|conduct| conduct.saved);
+                let wait = saved.map_or(f64::INFINITY, |at| seconds(at - arrive_us as Time));
+                (arrive_us >= from_us).then_some(wait)
+            });
+            let studio_share = Supply::since(swarm, from_us).studio_share();
+            Latecomers { studio_share, wait_s: Quantiles::of(waits) }
+        });
+    }
+}
+
+/// Where the good blocks that honest players received came from. A generation from a mirror counts
+/// as all its blocks.
+struct Supply {
+    all: f64,
+    from_players: f64,
+    from_mirrors: f64,
+    from_afar: f64,
+}
+
+impl Supply {
+    /// Counts the players who arrived at `from_us` or later.
+    fn since(swarm: &Swarm, from_us: u64) -> Self {
         let plan = swarm.plan;
         let (mut all, mut from_players, mut from_mirrors, mut from_afar) = (0.0, 0.0, 0.0, 0.0);
-        for (index, peer) in swarm.honest().filter(|&(it, _)| plan.peers[it].role == Role::Player) {
+        let counts = |it: &Peer| it.role == Role::Player && it.arrive_us >= from_us;
+        for (index, peer) in swarm.honest().filter(|&(it, _)| counts(&plan.peers[it])) {
             let is_afar = |sender: &Peer| sender.site != plan.peers[index].site;
             let imported =
                 peer.conduct.blocks.imported_generations as f64 * GENERATION_BLOCKS as f64;
@@ -75,10 +115,11 @@ impl Report {
                 from_afar += if sender.is_some_and(is_afar) { good } else { 0.0 };
             }
         }
-        self.players_share = share(from_players, all);
-        self.mirror_share = share(from_mirrors, all);
-        self.studio_share = share(all - from_players, all);
-        self.cross_site_share = share(from_afar, all);
+        Self { all, from_players, from_mirrors, from_afar }
+    }
+
+    fn studio_share(&self) -> f64 {
+        share(self.all - self.from_players, self.all)
     }
 }
 

@@ -65,6 +65,7 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         key_interval_s: dice.between(2.0..5.0),
         max_skew_s: 0.5,
         deadline_s: HORIZON_S,
+        warm_up_s: None,
         buffer_ms: dice.pick(&[50.0, 100.0, 100.0, 200.0]),
         groups: Vec::new(),
         links: Vec::new(),
