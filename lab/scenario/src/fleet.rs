@@ -21,6 +21,9 @@ pub struct Fleet {
     /// The machines at each site.
     #[serde(default)]
     pub sites: BTreeMap<String, Vec<usize>>,
+    /// Peers that have a machine to themselves, by name.
+    #[serde(default)]
+    pub alone: BTreeMap<String, usize>,
     /// The delay and loss that the network has between sites.
     #[serde(default, rename = "link")]
     pub links: Vec<Link>,
@@ -50,10 +53,15 @@ impl Fleet {
     /// The machine of each peer. They are dealt out in turn, so each machine has its part of every
     /// group. A group whose site the fleet names is dealt to that site's machines alone.
     pub fn place(&self, plan: &Plan) -> Vec<usize> {
-        let everywhere = Vec::from_iter(0..self.hosts.len());
+        let everywhere = self.shared(0..self.hosts.len());
+        let sites: BTreeMap<_, _> =
+            self.sites.iter().map(|(site, all)| (site, self.shared(all.iter().copied()))).collect();
         let mut dealt = BTreeMap::<&[usize], usize>::new();
         let deal = |peer: &crate::Peer| {
-            let machines = self.sites.get(&peer.site).unwrap_or(&everywhere);
+            if let Some(&machine) = self.alone.get(&peer.name) {
+                return machine;
+            }
+            let machines = sites.get(&peer.site).unwrap_or(&everywhere);
             let turn = dealt.entry(machines).or_default();
             *turn += 1;
             machines[(*turn - 1) % machines.len()]
@@ -61,9 +69,26 @@ impl Fleet {
         plan.peers.iter().map(deal).collect()
     }
 
+    /// Those of `machines` that no peer has to itself.
+    fn shared(&self, machines: impl Iterator<Item = usize>) -> Vec<usize> {
+        machines.filter(|machine| self.alone.values().all(|taken| taken != machine)).collect()
+    }
+
+    /// A name in `alone` that no peer of `plan` has.
+    pub fn stranger(&self, plan: &Plan) -> Option<&String> {
+        self.alone.keys().find(|&name| plan.peers.iter().all(|peer| peer.name != *name))
+    }
+
+    /// `plan`, without the links that the real network has already.
+    pub fn to_impose(&self, plan: &Plan) -> Plan {
+        let mut plan = plan.clone();
+        plan.links.retain(|link| !self.links.contains(link));
+        plan
+    }
+
     /// `plan`, with the sites, links and cuts that this fleet adds to it.
     pub fn declare(&self, plan: &Plan) -> Plan {
-        let (homes, mut plan) = (self.place(plan), plan.clone());
+        let (homes, mut plan) = (self.place(plan), self.to_impose(plan));
         for (site, machines) in &self.sites {
             peers_on(machines, &homes).for_each(|peer| plan.peers[peer].site.clone_from(site));
         }
@@ -88,6 +113,14 @@ impl Fleet {
             if machines.is_empty() || machines.iter().any(|&machine| machine >= self.hosts.len()) {
                 return Err(format!("list machines by number, 0 to {}", self.hosts.len() - 1));
             }
+        }
+        if self.alone.values().any(|&machine| machine >= self.hosts.len()) {
+            return Err(format!("give `alone` machines by number, 0 to {}", self.hosts.len() - 1));
+        }
+        let everywhere = Vec::from_iter(0..self.hosts.len());
+        let mut places = self.sites.values().chain([&everywhere]);
+        if places.any(|machines| self.shared(machines.iter().copied()).is_empty()) {
+            return Err("`alone` leaves a site no machine for its other peers".into());
         }
         let sited: Vec<_> = self.sites.values().flatten().collect();
         if BTreeSet::from_iter(&sited).len() < sited.len() {
@@ -188,6 +221,26 @@ mod tests {
     }
 
     #[test]
+    fn no_other_peer_is_dealt_to_the_machine_of_one_that_is_alone() {
+        let (plan, fleet) = (plan(""), fleet("alone = { origin-0 = 1 }").unwrap());
+        assert_eq!(fleet.place(&plan), [1, 0, 2, 0, 2, 0, 2, 0, 2, 0, 2]);
+        assert_eq!(fleet.stranger(&plan), None);
+        assert!(self::fleet("alone = { origin-1 = 1 }").unwrap().stranger(&plan).is_some());
+    }
+
+    #[test]
+    fn a_link_that_the_network_has_is_judged_once_and_not_imposed() {
+        let plan = plan("site = 'eu'\n[[link]]\nsites = ['main', 'eu']\nrtt_ms = 80");
+        let with = |ms| {
+            let link = format!("link = [{{ sites = ['main', 'eu'], rtt_ms = {ms} }}]");
+            fleet(&format!("sites = {{ main = [0], eu = [1, 2] }}\n{link}")).unwrap()
+        };
+        assert_eq!(with(80).to_impose(&plan).links, []);
+        assert_eq!(with(80).declare(&plan).links, plan.links);
+        assert_eq!(with(20).to_impose(&plan).links, plan.links);
+    }
+
+    #[test]
     fn declared_links_and_cuts_follow_the_machines() {
         let fleet = fleet(
             "sites = { eu = [0], us = [1, 2] }
@@ -217,6 +270,8 @@ mod tests {
     fn mistakes_are_named() {
         for (rest, expected) in [
             ("sites = { eu = [3] }", "0 to 2"),
+            ("alone = { origin-0 = 3 }", "0 to 2"),
+            ("sites = { eu = [0] }\nalone = { origin-0 = 0 }", "no machine for its other peers"),
             ("sites = { eu = [0], us = [0] }", "only one site"),
             ("link = [{ sites = ['eu', 'us'] }]", "\"eu\""),
         ] {

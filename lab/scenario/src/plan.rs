@@ -161,11 +161,8 @@ impl Plan {
     /// The keys in use that only the simulator can carry out.
     pub fn simulator_keys(&self) -> Vec<&'static str> {
         let any = |has: fn(&Peer) -> bool| self.peers.iter().any(has);
-        let keys = [
-            ("withdrawal", !self.withdrawals.is_empty()),
-            ("commits", any(|peer| peer.commits)),
-            ("upload_copies", any(|peer| peer.upload_copies.is_some())),
-        ];
+        let keys =
+            [("withdrawal", !self.withdrawals.is_empty()), ("commits", any(|peer| peer.commits))];
         keys.into_iter().filter_map(|(key, is_used)| is_used.then_some(key)).collect()
     }
 

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use patchswarm_scenario::{Fleet, Plan, RunFolder};
 
 use crate::launch::Launch;
@@ -51,10 +51,14 @@ pub fn run_share(plan: &Plan, programs: &Programs, share: &Share) -> Result<RunF
     sys::raise_open_file_limit()?;
     let (machines, own) = (machines_of(&share.fleet)?, share.machine);
     ensure!(own < machines.len(), "--machine must be from 0 to {}", machines.len() - 1);
+    if let Some(name) = share.fleet.stranger(plan) {
+        bail!("the fleet file gives a machine to \"{name}\", and the scenario has no such peer");
+    }
+    let imposed = &share.fleet.to_impose(plan);
     let network: Arc<dyn Network> = match share.net {
-        Mode::Loopback => Arc::new(Hosts::build(plan, &share.fleet, &machines, own)?),
+        Mode::Loopback => Arc::new(Hosts::build(imposed, &share.fleet, &machines, own)?),
         Mode::Kernel => {
-            Arc::new(KernelNet::build_share(plan, &machines, &share.fleet.place(plan), own)?)
+            Arc::new(KernelNet::build_share(imposed, &machines, &share.fleet.place(plan), own)?)
         }
     };
     let plan = &share.fleet.declare(plan);

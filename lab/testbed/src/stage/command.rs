@@ -42,6 +42,8 @@ impl Stage<'_> {
         }
         command.args(planned.goal_us.map(|us| format!("--deadline={us}us")));
         command.args(planned.min_mbit.map(|mbit| format!("--min-mbit={mbit}")));
+        let budget = planned.upload_copies.map(|copies| copies * self.plan.patch_bytes as f64);
+        command.args(budget.map(|bytes| format!("--upload-budget={bytes:.0}")));
         // The lab's mirrors are reached directly, whatever proxy this machine has.
         command.env("NO_PROXY", "*");
         if let Some(file) = self.clock_file(peer) {
