@@ -206,7 +206,7 @@ fn statement(bytes: &[u8]) {
     );
     let Ok(amended) = manifest.amended(&signed) else { return };
     assert!(Statement::to_file([&signed]).len() <= Statement::LEN_MAX);
-    assert!(!signed.outranks(amended.statement()));
+    assert!(!signed.outranks(amended.statements().next()));
     assert!(amended.terms().origins.len() >= manifest.terms().origins.len());
     for (index, origin) in (0..).zip(&amended.terms().origins) {
         assert_eq!(manifest.origin_index(&origin.key), Some(index));

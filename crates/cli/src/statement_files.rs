@@ -31,8 +31,11 @@ pub(crate) fn write_statements(
         return Err(Error::Withdrawn(reason.into()));
     }
     let write = |path: &Path, file: Vec<u8>| files::write_durably(path, &file, Readers::Everyone);
-    if let servers @ Some(_) = manifest.statements().nth(1)
-        && let Err(error) = write(&servers_location(path), Statement::to_file(servers))
+    let mut rest =
+        Vec::from_iter(manifest.statements().filter(|&it| Some(it) != manifest.statement()));
+    if manifest.withdrawal().is_some()
+        && !rest.is_empty()
+        && let Err(error) = write(&servers_location(path), Statement::to_file(rest.drain(..)))
     {
         tracing::warn!(%error, "the last list of servers was not kept");
     }
@@ -41,7 +44,7 @@ pub(crate) fn write_statements(
         && manifest.index().is_some()
         && manifest.has_current_statement();
     let current = is_current.then(|| current_at(path, manifest, publisher)).transpose()?;
-    write(path, Statement::to_file(manifest.statement().into_iter().chain(&current)))
+    write(path, Statement::to_file(manifest.statement().into_iter().chain(&current).chain(rest)))
 }
 
 /// The files beside the `manifest` and in the key's folder that say that it is current, but for `path`.

@@ -11,7 +11,7 @@ use patchswarm_runtime::{
     Error, Exchange, is_url, load_manifest, load_manifest_as_published, read_with_servers,
     servers_location, statement_location, without_password,
 };
-use patchswarm_trust::{Change, Identity, Manifest, Origin, Statement, StatementError};
+use patchswarm_trust::{Change, Identity, Manifest, Notice, Origin, Statement, StatementError};
 use patchswarm_update::Release;
 
 use crate::args::{parse_contact, parse_origin};
@@ -27,7 +27,7 @@ const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 const TURN_LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Args)]
-struct StatementArgs {
+pub(crate) struct StatementArgs {
     /// The patch's manifest; the statement is written beside it, as MANIFEST.statement
     manifest: PathBuf,
     /// The publisher.key that signed the manifest
@@ -193,17 +193,28 @@ impl AmendArgs {
         add_missing(&mut origins, &self.add_origin);
         add_missing(&mut mirrors, &mirror_urls(old, &self.add_mirror));
 
-        // By the clock too, so that it outranks a statement that nobody could show us.
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let serial = match old.statement().map(|it| &it.change) {
-            Some(Change::Servers { serial, .. }) => now.max(serial.saturating_add(1)),
-            _ => now,
-        };
-        Ok(Change::Servers { serial, origins, mirrors })
+        Ok(Change::Servers { serial: next_serial(old), origins, mirrors })
     }
 }
 
 impl StatementArgs {
+    /// Signs the notice that `make` gives for the manifest, writes it beside that, and tells the swarm.
+    #[allow(dead_code, reason = "the commands that sign notices are being added")]
+    pub(crate) fn give_notice<N: Notice>(
+        mut self,
+        make: impl FnOnce(&Manifest) -> Result<N, Failure>,
+    ) -> Result<(), Failure> {
+        log::install_for_warnings();
+        self.look_past_a_channel();
+        let _turn = self.take_turn();
+        let (old, publisher) = self.open()?;
+        if let Some(reason) = old.withdrawal() {
+            return Err(Error::Withdrawn(reason.into()).into());
+        }
+        let new = sign(&old, &publisher, Change::notice(next_serial(&old), &make(&old)?))?;
+        self.announce((&old, &new), &publisher, self.peers(&old.terms().origins)).map(drop)
+    }
+
     /// A statement belongs beside the manifest that a channel names. Any failure is met again.
     fn look_past_a_channel(&mut self) {
         // A pipe can be read only once.
@@ -355,7 +366,8 @@ impl StatementArgs {
         if !latest.statements().eq(manifest.statements()) {
             written = write(latest);
         }
-        if latest.statement() != manifest.statement() {
+        let is_in_force = latest.statements().any(|it| Some(it) == manifest.statements().next());
+        if !is_in_force || latest.withdrawal() != manifest.withdrawal() {
             return Err(Failure::Outranked);
         }
         tell_the_rest(&exchange, (&peers, &unmoved), &earlier)?;
@@ -386,7 +398,7 @@ impl StatementArgs {
         let upload = |file: &Path, copy: PathBuf| {
             print(format_args!("to upload  {} as {}", file.display(), copy.display()));
         };
-        if latest.statements().nth(1).is_some() {
+        if latest.withdrawal().is_some() && latest.statements().nth(1).is_some() {
             print(format_args!("to servers {} too", servers_location(path).display()));
             if is_url(&self.manifest) {
                 let url = without_password(&self.manifest.to_string_lossy());
@@ -440,6 +452,10 @@ fn tell_the_rest(
         }
     }
     Ok(())
+}
+
+fn next_serial(manifest: &Manifest) -> u64 {
+    manifest.next_serial(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
 }
 
 fn sign(manifest: &Manifest, publisher: &Identity, change: Change) -> Result<Manifest, Failure> {

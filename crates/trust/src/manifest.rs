@@ -25,8 +25,8 @@ pub struct Manifest(Arc<Checked>, Option<Arc<Amendment>>, Option<Arc<crate::Via>
 /// The best statement of each kind, checked, and the terms as they leave them.
 #[derive(Clone, PartialEq, Eq)]
 struct Amendment {
-    withdrawal: Option<Statement>,
-    servers: Option<Statement>,
+    /// In the order of [`Manifest::statements`].
+    statements: Vec<Statement>,
     terms: Terms,
 }
 

@@ -1,9 +1,13 @@
 //! What the publisher may say about a patch after publishing it.
 
+mod notice;
+
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use self::notice::NOTICE_LEN_MAX;
+pub use self::notice::Notice;
 use crate::domain::{Derive, Kind, Message};
 use crate::{Digest, PatchId, PeerId, Signature, TermsError};
 
@@ -28,7 +32,7 @@ const TAG_DIGITS_MIN: usize = 12;
 
 /// The publisher's signed word, as it travels. [`Manifest::amended`](crate::Manifest::amended) checks it.
 ///
-/// A peer passes on only the one statement that [outranks](Self::outranks) all it has seen, so the
+/// Of each kind, a peer passes on only the one that [outranks](Self::outranks) all it has seen, so the
 /// order in which they arrive, and any replay, make no difference.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
@@ -65,8 +69,7 @@ pub enum Change {
         /// Names the file that it was written to; see [`Change::home`].
         home: Digest,
     },
-    /// A kind that a later program knows, such as a key that unlocks the patch, or one that may sign
-    /// [`Self::Current`] for the publisher. This program passes over it.
+    /// A [`Notice`], or a kind that only a later program knows. This program passes over those.
     Other {
         /// What the body is.
         kind: u32,
@@ -87,6 +90,9 @@ pub enum StatementError {
     /// The reason could not be shown safely.
     #[error("the reason must be one line of at most {REASON_LEN_MAX} bytes")]
     Reason,
+    /// A notice would not fit a statement's file.
+    #[error("the statement must have at most {NOTICE_LEN_MAX} bytes")]
+    TooLong,
     /// The lists of servers are out of range.
     #[error(transparent)]
     Terms(#[from] TermsError),
@@ -99,14 +105,12 @@ impl Statement {
     /// Whether this would take the place of the statement that a peer `holds`. It costs little, so
     /// a replay never gets as far as its signature.
     pub fn outranks(&self, holds: Option<&Self>) -> bool {
-        match (&self.change, holds.map(|held| (&held.change, held.signature))) {
-            (Change::Current { .. } | Change::Other { .. }, _)
-            | (_, Some((Change::Withdrawal { .. }, _))) => false,
-            // Should the publisher use a number twice, everyone still settles on the same one.
-            (Change::Servers { serial, .. }, Some((Change::Servers { serial: held, .. }, by))) => {
-                (serial, self.signature.0) > (held, by.0)
-            }
-            _ => true,
+        // Should the publisher use a number twice, everyone still settles on the same one.
+        let rank = |it: &Self| Some((it.change.serial()?, it.signature.0));
+        match (&self.change, holds.map(|held| &held.change)) {
+            (_, Some(Change::Withdrawal { .. })) => false,
+            (Change::Withdrawal { .. }, _) => true,
+            _ => rank(self) > holds.and_then(rank),
         }
     }
 
@@ -166,6 +170,11 @@ impl Statement {
                 if reason.len() > REASON_LEN_MAX || reason.contains(char::is_control) =>
             {
                 Err(StatementError::Reason)
+            }
+            Change::Other { body, .. }
+                if body.len() > NOTICE_LEN_MAX && self.change.serial().is_some() =>
+            {
+                Err(StatementError::TooLong)
             }
             _ => Ok(()),
         }

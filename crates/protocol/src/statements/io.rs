@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use patchswarm_trust::{Channel, Manifest, Origin, PeerId, Statement};
+use patchswarm_trust::{Change, Channel, Manifest, Origin, PeerId, Statement};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Cleared, Place};
@@ -90,7 +90,7 @@ pub enum Why {
 pub struct Exchange {
     /// With the best statement that anyone held.
     pub manifest: Manifest,
-    /// The best statement that anyone showed which ours has replaced.
+    /// The best withdrawal or list of servers that anyone showed which ours has replaced.
     pub replaced: Option<Statement>,
     /// Those who showed what they hold.
     pub answered: BTreeSet<PeerId>,
@@ -109,7 +109,7 @@ impl Exchange {
     /// Whether the peer has shown its statement, and confirmed any that we `brought`.
     pub fn is_done_with(&self, brought: &Manifest, peer: &PeerId) -> bool {
         self.informed.contains(peer)
-            || (brought.statement().is_none() && self.answered.contains(peer))
+            || (brought.statements().next().is_none() && self.answered.contains(peer))
     }
 
     /// The listed origins that may not hold our statement. A withdrawal is complete only if there are
@@ -121,6 +121,7 @@ impl Exchange {
     /// The `manifest` has taken `theirs` into account.
     pub(super) fn shown(&mut self, manifest: &Manifest, theirs: &Statement) {
         if manifest.statement() != Some(theirs)
+            && !matches!(theirs.change, Change::Other { .. })
             && theirs.outranks(self.replaced.as_ref())
             && manifest.is_signed(theirs)
         {

@@ -140,7 +140,7 @@ impl Statements {
         let mut machine = Self::asker(manifest, places, &contacts, settings.seed, now);
         machine.cx.peer = Some((settings.role, settings.identity.id()));
         // They may have come from a file or a URL that the next run does not find.
-        if machine.cx.manifest.statement().is_some() {
+        if machine.cx.manifest.statements().next().is_some() {
             machine.keep();
         }
         if settings.role == Role::Origin {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use patchswarm_protocol::statements::{Answer, Heard, Order};
 use patchswarm_protocol::wire::{Address, Contact, Message};
 use patchswarm_protocol::{Fault, Input, Role};
-use patchswarm_trust::{Digest, Statement};
+use patchswarm_trust::{Change, Digest, Statement};
 
 use crate::publishers_word::{A_ROUND, BOTH, beside, file, mirror, started};
 use crate::rig::{INTERVAL, ORIGIN, Rig, id, identity};
@@ -221,4 +221,23 @@ fn it_calls_soon_again_once_that_origin_has_gone_down() {
     rig.dials.clear();
     rig.idle(Duration::from_secs(6));
     assert!(rig.dials[&id(ORIGIN)] >= 3);
+}
+
+#[test]
+fn a_notice_from_a_neighbour_or_a_file_is_kept_and_passed_on() {
+    let mut rig = started(Role::Seeder, &[beside()]);
+    let notices = [1, 2].map(|kind| rig.signed(Change::Other { kind, body: vec![9 - kind as u8] }));
+    rig.link(HONEST);
+    rig.say(HONEST, Message::Statement(Box::new(notices[0].clone())));
+    assert_eq!(rig.receipts(HONEST), 0);
+    rig.sync_statements();
+    assert_eq!(rig.receipts(HONEST), 1);
+
+    rig.drive(INTERVAL * 3, |_| file(Statement::to_file([&notices[1]])));
+    rig.link(TAKER);
+    let told = rig.take(TAKER, |it| match it {
+        Message::Statement(statement) => Some(Statement::clone(statement)),
+        _ => None,
+    });
+    assert!(told == notices && !rig.node.is_withdrawn());
 }

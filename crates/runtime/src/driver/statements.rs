@@ -72,6 +72,7 @@ impl Driver {
         self.mirrors.set_urls(&manifest.terms().mirrors);
         if let Some(Change::Servers { serial, origins, mirrors }) =
             manifest.statement().map(|it| it.change.clone())
+            && manifest.statement() != self.links.manifest().statement()
         {
             self.news.push(Report::Amended { serial, origins, mirrors });
         }

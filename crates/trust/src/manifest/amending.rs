@@ -4,12 +4,14 @@
 //! address. So a peer that has missed the statement still accepts what that origin signs, and so
 //! does anyone who checks a proof with the manifest alone.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
 use crate::{
-    Change, Channel, Digest, Identity, Origin, PeerId, Statement, StatementError, TermsError, Via,
+    Change, Channel, Digest, Identity, Notice, Origin, PeerId, Statement, StatementError,
+    TermsError, Via,
 };
 
 impl Manifest {
@@ -18,21 +20,15 @@ impl Manifest {
     /// A withdrawal leaves the list of servers in force: they must still be found, to be told of it
     /// and to tell others.
     pub fn amended(&self, statement: &Statement) -> Result<Self, StatementError> {
-        let mut amendment = self.1.as_deref().cloned().unwrap_or_else(|| Amendment {
-            withdrawal: None,
-            servers: None,
-            terms: self.terms().clone(),
-        });
-        let held = match statement.change {
-            Change::Servers { .. } => &mut amendment.servers,
-            Change::Withdrawal { .. } => &mut amendment.withdrawal,
-            Change::Current { .. } | Change::Other { .. } => return Ok(self.clone()),
-        };
-        if !statement.outranks(held.as_ref()) {
+        let is_rival = |it: &&Statement| it.change.is_of_the_kind_of(&statement.change);
+        if !statement.outranks(self.statements().find(is_rival)) {
             return Ok(self.clone());
         }
         statement.verify(self.id(), self.publisher())?;
-        *held = Some(statement.clone());
+        let others = self.statements().filter(|it| !is_rival(it));
+        let mut statements = Vec::from_iter(others.chain([statement]).cloned());
+        statements.sort_by_key(|it| (it.change.serial().map(Reverse), it.signature.0));
+        let mut amendment = Amendment { statements, terms: self.terms().clone() };
         if let Change::Servers { origins, mirrors, .. } = &statement.change {
             let known = self.0.body.terms.origins.len()..=self.origin_keys().count();
             if !known.contains(&origins.len()) {
@@ -89,15 +85,27 @@ impl Manifest {
         statements.into_iter().fold(self.clone(), amend)
     }
 
-    /// The statement that outranks all others that this manifest has been given.
+    /// The withdrawal, or else the list of servers.
     pub fn statement(&self) -> Option<&Statement> {
-        self.statements().next()
+        self.statements().find(|it| !matches!(it.change, Change::Other { .. }))
     }
 
-    /// The withdrawal and then the list of servers, if there are such. They are no part of
-    /// [`to_bytes`](Self::to_bytes).
+    /// The best of each kind: any withdrawal, and then the latest first, since a peer's first receipt
+    /// vouches only for the first that it was sent. They are no part of [`to_bytes`](Self::to_bytes).
     pub fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.1.iter().flat_map(|it| it.withdrawal.iter().chain(&it.servers))
+        self.1.iter().flat_map(|it| &it.statements)
+    }
+
+    /// What the best statement of this kind says.
+    pub fn notice<N: Notice>(&self) -> Option<N> {
+        self.statements().find_map(|it| it.change.as_notice())
+    }
+
+    /// The serial for a new statement of any kind. It goes by the Unix time too, so that it outranks
+    /// one that nobody could show the publisher.
+    pub fn next_serial(&self, now_s: u64) -> u64 {
+        let held = self.statements().filter_map(|it| it.change.serial());
+        held.map(|serial| serial.saturating_add(1)).fold(now_s, u64::max)
     }
 
     /// The origins that the manifest itself lists, whatever a statement has said since.

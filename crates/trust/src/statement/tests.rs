@@ -112,3 +112,43 @@ fn an_added_origins_stamp_is_good_to_a_peer_that_has_not_heard_of_it() {
     assert!(manifest.spare_origin(&identity(STRANGER), 2).is_none());
     assert!(manifest.spare_origin(&identity(PUBLISHER), 1).is_none());
 }
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Words<const KIND: u32>(String);
+
+impl<const KIND: u32> Notice for Words<KIND> {
+    const KIND: u32 = KIND;
+}
+
+fn words<const KIND: u32>(serial: u64, text: &str) -> Change {
+    Change::notice(serial, &Words::<KIND>(text.into()))
+}
+
+#[test]
+fn every_order_of_delivery_ends_in_the_best_of_each_kind() {
+    let Patch { manifest, .. } = Patch::typical();
+    let changes = [
+        withdrawal("no"),
+        words::<2>(300, "new"),
+        servers(3, 2),
+        words::<3>(2, "other"),
+        words::<2>(4, "old"),
+    ];
+    let all = changes.map(|change| signed(&manifest, change));
+    for end in outcomes(&manifest, &all, &all) {
+        assert!(end.statements().eq(&all[..4]));
+        assert_eq!(end.notice(), Some(Words::<2>("new".into())));
+        assert_eq!(end.notice::<Words<1>>(), None);
+        assert_eq!((end.withdrawal(), end.next_serial(7)), (Some("no"), 301));
+    }
+}
+
+#[test]
+fn a_notice_that_is_forged_too_long_or_of_a_later_kind_is_not_held() {
+    let Patch { manifest, .. } = Patch::typical();
+    let forged = Statement::issue(&manifest, &identity(STRANGER), words::<1>(1, ""));
+    assert_eq!(manifest.amended(&forged), Err(StatementError::Signature));
+    let long = signed(&manifest, words::<1>(1, &"x".repeat(NOTICE_LEN_MAX)));
+    assert_eq!(manifest.amended(&long), Err(StatementError::TooLong));
+    assert_eq!(manifest.amended(&signed(&manifest, words::<99>(1, ""))), Ok(manifest));
+}
