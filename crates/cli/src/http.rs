@@ -3,9 +3,10 @@
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use clap::Args;
-use patchswarm_monitor::Monitor;
+use patchswarm_monitor::{Monitor, Site};
 use patchswarm_protocol::Role;
-use patchswarm_runtime::{Error, Options};
+use patchswarm_runtime::Error;
+use patchswarm_trust::PatchId;
 
 use crate::failure::Failure;
 
@@ -27,33 +28,34 @@ pub(crate) struct HttpArgs {
 }
 
 impl HttpArgs {
-    /// Starts the monitor, if there is to be one, and has an origin find the figures for it.
-    pub(crate) fn start(&self, options: &mut Options) -> Result<Option<Monitor>, Failure> {
-        self.start_nth(options, 0)
-    }
-
-    /// The same, for one of several releases. Each takes the port after the one before.
-    pub(crate) fn start_nth(
+    /// Serves the monitor, if it is to be served. With a `patch`, the site is that release's, at this
+    /// place among several. Each takes the port after the one before.
+    pub(crate) fn serve(
         &self,
-        options: &mut Options,
+        monitor: &Monitor,
+        patch: Option<PatchId>,
         place: usize,
-    ) -> Result<Option<Monitor>, Failure> {
+    ) -> Result<Option<Site>, Failure> {
         let shifted = |address: SocketAddr| match address.port() {
             0 => address,
             port => (address.ip(), port.saturating_add(place as u16)).into(),
         };
-        let is_origin = options.part.role() == Role::Origin;
         let listener = match self.http.map(shifted) {
             _ if self.no_http => None,
             Some(address) => Some(
                 TcpListener::bind(address).map_err(|reason| Failure::Http { address, reason })?,
             ),
-            None if is_origin => default_listener(DASHBOARD_PORT + place as u16),
+            None if monitor.role() == Role::Origin => {
+                default_listener(DASHBOARD_PORT + place as u16)
+            }
             None => None,
         };
-        let Some(listener) = listener else { return Ok(None) };
-        options.surveys = is_origin;
-        Ok(Some(Monitor::start(listener, options).map_err(Error::System)?))
+        Ok(listener.map(|it| monitor.serve(it, patch)).transpose().map_err(Error::System)?)
+    }
+
+    /// Whether a peer of this role is to find the figures for a dashboard.
+    pub(crate) fn wants_surveys(&self, role: Role) -> bool {
+        role == Role::Origin && !self.no_http
     }
 }
 

@@ -79,6 +79,9 @@ pub(crate) fn report(report: &Report) {
         Report::Census(census) => {
             debug!(answers = census.answers.len(), one_in = census.one_in, "surveyed the swarm");
         }
+        Report::Surroundings(it) => {
+            debug!(origins = ?it.origins, failures = ?it.failures, "surroundings")
+        }
         Report::Decoded { generation } => debug!(generation, "decoded"),
         Report::Saved { swarm_bytes, mirror_bytes } => info!(swarm_bytes, mirror_bytes, "saved"),
         Report::MirrorUsed { reason } => info!(?reason, "using a web mirror"),

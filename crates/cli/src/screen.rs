@@ -48,6 +48,7 @@ impl Voice {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Screen {
     voice: Voice,
     path: PathBuf,
@@ -66,7 +67,12 @@ impl Screen {
             Part::Origin { path, .. } | Part::Seeder { path, .. } => (path.clone(), false),
         };
         let bar = is_player.then(new_bar);
-        Self { voice, path, bar, progress_reports: 0, expulsions: 0, patch: None }
+        Self { voice, path, bar, ..Self::default() }
+    }
+
+    /// For what is about no one peer.
+    pub(crate) fn of_process(voice: Voice) -> Self {
+        Self { voice, ..Self::default() }
     }
 
     pub(crate) fn naming(self, patch: Option<PatchId>) -> Self {
@@ -184,6 +190,7 @@ impl Screen {
             Report::Stalled { message, .. } => format!("stalled: {message}"),
             // Origins and seeders have no screen, but a log.
             Report::Census(_) | Report::Matched | Report::Doubted { .. } => return None,
+            Report::Surroundings(_) => return None,
             Report::Decoded { .. } | Report::Suspended { .. } => return None,
             Report::Started { peer, listen, .. } => format!("listening on {listen} as {peer}"),
             Report::Saved { .. } => format!("saved {path}"),

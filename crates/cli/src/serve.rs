@@ -1,8 +1,9 @@
 //! Runs the peers of `origin`, `seed` and `get`. A server has one for each release that it is given.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 use std::thread;
 
+use patchswarm_monitor::Monitor;
 use patchswarm_protocol::Role;
 use patchswarm_runtime::{Controls, Ending, Error, Host, Options, Peer, Report};
 
@@ -31,31 +32,31 @@ pub(crate) fn run(
         let host = Host::new(all.iter().map(|options| options.manifest.clone()).collect())?;
         all.iter_mut().for_each(|options| options.host = Some(host.clone()));
     }
-    let mut peers = Vec::new();
+    let (monitor, mut peers) = (Monitor::new(role), Vec::new());
     for (place, mut options) in all.into_iter().enumerate() {
-        let monitor = args.http.start_nth(&mut options, place)?.map(Arc::new);
+        options.surveys = args.http.wants_surveys(role);
+        monitor.watch(&options);
+        let site = args.http.serve(&monitor, Some(options.manifest.id()), place)?;
         let screen = Screen::new(&options, voice).naming(is_shared.then(|| options.manifest.id()));
-        peers.push((Peer::start(options.clone())?, monitor, screen, options));
+        peers.push((Peer::start(options.clone())?, site, screen, options));
     }
     steering.hand_over(peers.iter().map(|(peer, ..)| peer.controls().clone()).collect());
 
-    // A supervisor asks only the first. It ends with its own release.
-    let first_monitor = peers[0].1.as_ref().map(Arc::downgrade).unwrap_or_default();
     let failure = Mutex::new(None);
     thread::scope(|scope| {
-        for (mut peer, monitor, mut screen, options) in peers {
-            let (steering, failure, first_monitor) = (&steering, &failure, &first_monitor);
+        for (mut peer, site, mut screen, options) in peers {
+            let (steering, failure, monitor) = (&steering, &failure, &monitor);
             let shown = thread::Builder::new().spawn_scoped(scope, move || {
                 let mut has_started = false;
                 while let Some(report) = peer.next_report() {
                     if let Report::Withdrawn { .. } = report {
                         crate::payloads::note_withdrawal(&options);
                     }
-                    monitor.iter().for_each(|monitor| monitor.observe(&report));
+                    monitor.observe(options.manifest.id(), &report);
                     screen.show(&report);
                     if let Report::Started { .. } = report {
                         has_started = true;
-                        monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
+                        site.iter().for_each(|site| screen.show_http(site.address()));
                     }
                 }
                 let failed = match peer.wait() {
@@ -69,7 +70,7 @@ pub(crate) fn run(
                     // One release that ends, as when it is withdrawn, is no reason to end the others.
                     Err(error) if has_started && is_shared => {
                         screen.show_ended(&error);
-                        first_monitor.upgrade().inspect(|it| it.note_that_a_release_has_ended());
+                        monitor.note_failure(options.manifest.id(), &error.to_string());
                         Some(error.into())
                     }
                     Err(error) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::Args;
 use indicatif::HumanBytes;
+use patchswarm_monitor::Monitor;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
 use patchswarm_update::{
@@ -127,9 +128,10 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     let loaded = load_manifest_unless_stopped(manifest, *publisher, install, &controls, &tell)
         .map_err(told)?;
     let part = Part::Player { output: install.clone(), linger, repair: true };
-    let mut peer =
-        args.peer.options_for(manifest, loaded, part, Options::default_state(install))?;
-    let monitor = args.peer.http.start(&mut peer)?;
+    let peer = args.peer.options_for(manifest, loaded, part, Options::default_state(install))?;
+    let (monitor, patch) = (Monitor::new(peer.part.role()), peer.manifest.id());
+    monitor.watch(&peer);
+    let site = args.peer.http.serve(&monitor, None, 0)?;
     let mut screen = Screen::new(&peer, voice);
     let ask_for = args.ask_for.unwrap_or(if args.peer.commands { Duration::MAX } else { ASK_FOR });
     let (install, unconfirmed, fetch_only) = (install.clone(), args.unconfirmed, args.fetch_only);
@@ -147,7 +149,7 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
     };
     let mut updater = Updater::start(options)?;
     steering.hand_over(vec![updater.controls().clone()]);
-    monitor.iter().for_each(|monitor| screen.show_http(monitor.address()));
+    site.iter().for_each(|site| screen.show_http(site.address()));
     let mut ticket_file = args.peer.ticket.clone();
     while let Some(report) = updater.next_report() {
         let for_monitor = match &report {
@@ -157,12 +159,12 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
                 Some(runtime::Report::Saved { swarm_bytes, mirror_bytes })
             }
             Report::Phase { phase, .. } if *phase != Phase::Downloading => {
-                monitor.iter().for_each(|monitor| monitor.note_other_work());
+                monitor.note_other_work(patch);
                 None
             }
             _ => None,
         };
-        monitor.iter().zip(&for_monitor).for_each(|(monitor, report)| monitor.observe(report));
+        for_monitor.iter().for_each(|report| monitor.observe(patch, report));
         show(&mut screen, &report, &args.install);
         if let Report::NeedsTicket { .. } = report
             && let Some(path) = ticket_file.take()

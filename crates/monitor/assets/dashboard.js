@@ -1,32 +1,29 @@
-// Polls the origin and fills in the page. Whatever came from a peer is set as text, never as HTML.
+// Polls the origin and fills in the page.
 
 import { bars, lines } from "./charts.js";
-import { bitRate, bytes, duration, rough, whole } from "./format.js";
+import { bitRate, bytes, count as countOf, duration, percent, rough, timeLeft, whole } from "./format.js";
+import { showFailures, showReleases, showServers, showVerdict } from "./overview.js";
+import { element, fillTable, hasChanged, show } from "./page.js";
 
 const POLL_MS = 1000;
 const PATIENCE_MS = 5000;
 
-const element = (id) => document.getElementById(id);
 let page = 0;
-let listed = "";
 
-function show(id, text, tone) {
-  element(id).textContent = text;
-  ["good", "warn", "bad"].forEach((name) => element(id).classList.toggle(name, name === tone));
-}
-
-async function get(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(PATIENCE_MS) });
-  return response.json();
+// About the release that the page's own address names. Gives null if that is not served.
+async function get(path, fields = {}) {
+  const query = new URLSearchParams([...Object.entries(fields), ...new URLSearchParams(location.search)]);
+  const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(PATIENCE_MS) });
+  return response.status === 404 ? null : response.json();
 }
 
 function showOrigin(launch) {
   const { health, status, key_age_s, doubted_ms } = launch;
   const name = launch.origin === null ? "origin" : `origin-${launch.origin}`;
-  const patch = `patch ${launch.patch.slice(0, 12)} · ${bytes(launch.patch_bytes)}`;
-  show("about", `${patch} · seen from ${name} · up ${duration(launch.uptime_s)}`);
-  const troubles = [...health.failures, ...health.warnings].join(", ").replaceAll("_", " ");
-  show("health", troubles || "healthy", !health.healthy ? "bad" : troubles ? "warn" : "good");
+  show("product", launch.release?.product || "patchswarm launch");
+  show("about", `seen from ${name}`);
+  show("shown", launch.release ? `Version ${launch.release.version}` : "The patch");
+  show("shown-note", `${launch.patch.slice(0, 12)} · ${bytes(launch.patch_bytes)} · up ${duration(launch.uptime_s)}`);
   show("key-interval", `${launch.key_interval_s} s`);
   show("skew", `${launch.max_skew_s} s`);
   const doubt = `${rough(Math.abs(doubted_ms) / 1000)} s ${doubted_ms < 0 ? "behind" : "ahead"}?`;
@@ -46,11 +43,7 @@ function showSwarm(launch) {
   const { swarm } = launch;
   const sampled = swarm.one_in > 1;
   document.body.classList.toggle("sampled", sampled);
-  const count = ({ value, margin }) => {
-    if (swarm.overflowed) return `> ${rough(value)}`;
-    if (!sampled) return whole(value);
-    return value ? `≈ ${rough(value)}` : `< ${rough(margin)}`;
-  };
+  const count = (it) => countOf(swarm, it);
   const peers = (it) => [`${count(it)} ${it.value === 1 ? "peer" : "peers"}`, it.value ? "warn" : "good"];
   const margin = (it) => (sampled && it.value ? `estimate, ± ${rough(it.margin)} · ` : "");
   const share = Math.round((100 * swarm.finished.value) / Math.max(swarm.players.value, 1));
@@ -64,6 +57,12 @@ function showSwarm(launch) {
   show("swarm-rate", `${sampled ? "≈ " : ""}${bitRate(8 * swarm.bytes_per_s)}`);
   const delivered = launch.release ? bytes(launch.delivered_bytes) : `${copies} copies`;
   show("swarm-rate-note", `an estimated ${delivered} delivered`);
+  show("time-left", timeLeft(swarm, "median_s"));
+  const stalled = swarm.stalled.value ? ` · ${count(swarm.stalled)} stalled` : "";
+  const slower = `for half · ${timeLeft(swarm, "nine_in_ten_s")} for nine in ten${stalled}`;
+  show("time-left-note", swarm.time_left ? slower : "nobody is downloading");
+  show("studio-share", percent(launch.studio_share));
+  show("studio-share-note", `from servers, relays and mirrors · mirrors alone: ${percent(launch.mirror_share)}`);
   show("keyless", ...peers(swarm.keyless));
   show("refused", ...peers(swarm.refused));
 
@@ -79,7 +78,6 @@ function showSwarm(launch) {
 
 function showPayloads({ release, swarm }) {
   element("release").hidden = false;
-  show("version", release.version);
   const count = (it) => (swarm.one_in > 1 ? `≈ ${rough(it.value)}` : whole(it.value));
   const rows = release.payloads.map((payload, place) => {
     const audience = swarm?.payloads[place];
@@ -87,11 +85,9 @@ function showPayloads({ release, swarm }) {
       ? [count(audience.players), count(audience.finished), bitRate(8 * audience.bytes_per_s)]
       : ["–", "–", "–"];
     const name = place === 0 ? "whole build, for installs and repairs" : `delta from ${payload.from}`;
-    const row = document.createElement("tr");
-    [name, bytes(payload.bytes), ...figures].forEach((text) => (row.insertCell().textContent = text));
-    return row;
+    return [name, bytes(payload.bytes), ...figures];
   });
-  element("payloads").replaceChildren(...rows);
+  fillTable("payloads", rows);
 }
 
 function drawCharts({ history, swarm }) {
@@ -109,20 +105,18 @@ function expulsionRow({ culprit, at_ms, proof }) {
   const row = element("expulsion").content.cloneNode(true);
   row.querySelector("td").textContent = new Date(at_ms).toLocaleString();
   row.querySelector("code").textContent = culprit;
-  row.querySelector("a").href = proof;
+  row.querySelector("a").href = proof + location.search;
   return row;
 }
 
 async function showExpulsions() {
   const key = element("search").value.trim().toLowerCase();
-  const { pages, expulsions } = await get(`api/expulsions?${new URLSearchParams({ page, key })}`);
+  const { pages, expulsions } = (await get("api/expulsions", { page, key })) ?? { pages: 0, expulsions: [] };
   element("pager").hidden = pages < 2;
   element("newer").disabled = page === 0;
   element("older").disabled = page + 1 >= pages;
   show("page", `${page + 1} of ${pages}`);
-  // Redrawing the same rows would undo a selection that someone is about to copy.
-  if (listed === JSON.stringify(expulsions)) return;
-  listed = JSON.stringify(expulsions);
+  if (!hasChanged("expulsions", expulsions)) return;
   element("expulsions").replaceChildren(...expulsions.map(expulsionRow));
 }
 
@@ -131,16 +125,36 @@ function turnTo(wanted) {
   showExpulsions();
 }
 
+function showRelease(launch) {
+  // A figure that the next release lacks must not stay from the last.
+  if (hasChanged("release", [launch?.patch, !launch?.swarm, !launch?.status])) {
+    document.querySelectorAll(".figure strong, dd").forEach(({ id }) => show(id, "–"));
+    document.querySelectorAll(".figure p, #expelled, #method").forEach(({ id }) => show(id, ""));
+  }
+  element("details").hidden = !launch;
+  if (!launch) return;
+  showOrigin(launch);
+  showServers(launch);
+  showFailures(launch);
+  if (launch.swarm) showSwarm(launch);
+  if (launch.release) showPayloads(launch);
+  drawCharts(launch);
+}
+
 async function poll() {
-  const [launch, list] = await Promise.allSettled([get("api/launch"), showExpulsions()]);
+  const answers = await Promise.allSettled([get("api/overview"), get("api/launch"), showExpulsions()]);
   setTimeout(poll, POLL_MS);
-  const lost = launch.status === "rejected" || list.status === "rejected";
+  const [overview, launch] = answers.map((it) => it.value);
+  const lost = !overview || answers.some((it) => it.status === "rejected");
   document.body.classList.toggle("stale", lost);
-  if (lost) return show("health", "the origin does not answer; these figures are old", "bad");
-  showOrigin(launch.value);
-  if (launch.value.swarm) showSwarm(launch.value);
-  if (launch.value.release) showPayloads(launch.value);
-  drawCharts(launch.value);
+  if (lost) {
+    show("verdict", "this origin does not answer; these figures are old", "bad");
+  } else {
+    showVerdict(overview);
+    showReleases(overview, launch?.patch);
+    showRelease(launch);
+  }
+  document.title = `${element("verdict").textContent} · ${element("product").textContent}`;
 }
 
 element("search").addEventListener("input", () => turnTo(0));

@@ -20,3 +20,20 @@ export function duration(seconds) {
   const start = minutes < 60 ? minutes : `${Math.floor(minutes / 60)}:${two(minutes % 60)}`;
   return `${start}:${two(seconds % 60)}`;
 }
+
+export const percent = (share) => (share === null ? "–" : `${Math.round(100 * share)}%`);
+
+// One of a survey's counts, with what is unsure about it.
+export function count(swarm, { value, margin }) {
+  if (swarm.overflowed) return `> ${rough(value)}`;
+  if (swarm.one_in === 1) return whole(value);
+  return value ? `≈ ${rough(value)}` : `< ${rough(margin)}`;
+}
+
+export function timeLeft(swarm, which) {
+  if (!swarm?.time_left) return "–";
+  const seconds = swarm.time_left[which];
+  if (seconds === null) return "unknown";
+  if (seconds < 100) return `${seconds} s`;
+  return seconds < 6000 ? `${Math.round(seconds / 60)} min` : `${rough(Math.round(seconds / 360) / 10)} h`;
+}

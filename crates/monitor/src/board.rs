@@ -1,16 +1,20 @@
-//! All that is known of the peer, gathered from its reports.
+//! All that is known of one release's peer, gathered from its reports.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use patchswarm_protocol::{Census, Role};
 use patchswarm_runtime::{Options, Report, Status};
-use patchswarm_trust::{Manifest, PeerId};
+use patchswarm_trust::{Manifest, PeerId, Terms};
 use patchswarm_update::Release;
 
 use crate::estimate::Estimate;
 use crate::history::History;
+use crate::servers::{Servers, State};
+
+/// So many key intervals, and the second or two that a report takes.
+const PATIENCE: (u32, Duration) = (3, Duration::from_secs(2));
 
 /// The newest proofs of an open patch take the places of older ones. This is well over what its disk holds.
 const OPEN_EXPULSIONS_MAX: usize = 100_000;
@@ -19,8 +23,10 @@ pub(crate) struct Board {
     pub(crate) manifest: Manifest,
     /// Origins only, since no other peer has a dashboard.
     pub(crate) release: Option<Release>,
-    /// How many origins the latest statement lists.
-    pub(crate) origins: usize,
+    /// Those that the latest statement lists.
+    pub(crate) servers: Servers,
+    /// How many players have lately failed with each exit code.
+    pub(crate) failures: BTreeMap<u8, u32>,
     pub(crate) role: Role,
     state: PathBuf,
     pub(crate) started_at: Instant,
@@ -36,7 +42,6 @@ pub(crate) struct Board {
     pub(crate) doubted_ms: Option<i64>,
     pub(crate) turned_away: bool,
     pub(crate) withdrawn: bool,
-    pub(crate) has_lost_a_release: bool,
     pub(crate) swarm: Option<Estimate>,
     pub(crate) history: History,
     /// Origins only. One for each proof on disk, so not much longer than the peer's own list.
@@ -51,10 +56,11 @@ pub(crate) struct Expulsion {
 impl Board {
     pub(crate) fn new(options: &Options, now: Instant) -> Self {
         let is_origin = options.part.role() == Role::Origin;
-        Self {
+        let mut board = Self {
             manifest: options.manifest.clone(),
             release: is_origin.then(|| Release::new(options.manifest.clone()).ok()).flatten(),
-            origins: options.manifest.terms().origins.len(),
+            servers: Servers::default(),
+            failures: BTreeMap::new(),
             role: options.part.role(),
             state: options.state.clone(),
             started_at: now,
@@ -66,11 +72,12 @@ impl Board {
             doubted_ms: None,
             turned_away: false,
             withdrawn: false,
-            has_lost_a_release: false,
             swarm: None,
             history: History::default(),
             expulsions: BTreeMap::new(),
-        }
+        };
+        board.list_servers(options.manifest.terms(), now);
+        board
     }
 
     pub(crate) fn observe(&mut self, report: &Report, now: Instant) {
@@ -81,7 +88,7 @@ impl Board {
                 if let Ok(amended) =
                     patchswarm_runtime::amended_manifest(&self.state, &self.manifest)
                 {
-                    self.origins = amended.terms().origins.len();
+                    self.list_servers(amended.terms(), now);
                 }
             }
             Report::Progress(status) => {
@@ -99,10 +106,17 @@ impl Board {
             }
             Report::Doubted { error_ms } => self.doubted_ms = Some(*error_ms),
             Report::Admitted => self.doubted_ms = None,
-            Report::Amended { origins, .. } => self.origins = origins.len(),
+            Report::Amended { origins, mirrors, .. } => {
+                self.servers.set_lists(origins, mirrors, now)
+            }
+            Report::Surroundings(found) => {
+                self.servers.hear(&found.origins, now);
+                self.failures.clone_from(&found.failures);
+            }
             // No later report comes, and there are no neighbours any more.
             Report::Withdrawn { .. } => {
                 (self.withdrawn, self.swarm) = (true, None);
+                self.failures.clear();
                 self.status.iter_mut().for_each(|(status, _)| status.detail.links = 0);
             }
             Report::TurnedAway { .. } => self.turned_away = true,
@@ -116,6 +130,47 @@ impl Board {
             Role::Origin => self.disclosed_at.map(|at| (now - at).as_secs_f64()),
             _ => Some(self.status?.0.detail.key_age_ms? as f64 / 1000.0),
         }
+    }
+
+    /// How long a key may be overdue, or another origin silent.
+    pub(crate) fn patience(&self) -> Duration {
+        self.manifest.terms().key_interval * PATIENCE.0 + PATIENCE.1
+    }
+
+    /// For the start of a sentence.
+    pub(crate) fn title(&self) -> String {
+        match &self.release {
+            Some(release) => format!("Version {}", release.index().version),
+            None => format!("Patch {:.12}", self.manifest.id()),
+        }
+    }
+
+    pub(crate) fn is_whole(&self) -> bool {
+        self.status.is_some_and(|(it, _)| it.detail.verified_bytes >= self.manifest.layout().size())
+    }
+
+    pub(crate) fn failed(&self) -> u64 {
+        self.failures.values().copied().map(u64::from).sum()
+    }
+
+    /// This origin's place in the manifest.
+    pub(crate) fn own_place(&self) -> Option<u8> {
+        self.manifest.origin_index(&self.peer?)
+    }
+
+    pub(crate) fn origin_states(&self, now: Instant) -> impl Iterator<Item = State> {
+        (0..).zip(&self.servers.origins).map(move |(place, origin)| {
+            if self.own_place() == Some(place) {
+                State::Up
+            } else {
+                origin.state(self.patience(), now)
+            }
+        })
+    }
+
+    fn list_servers(&mut self, terms: &Terms, now: Instant) {
+        let origins = Vec::from_iter(terms.origins.iter().map(|it| it.address.clone()));
+        self.servers.set_lists(&origins, &terms.mirrors, now);
     }
 
     fn count(&mut self, census: &Census, now: Instant) {
@@ -144,5 +199,18 @@ impl Board {
         if self.manifest.terms().open && self.expulsions.len() >= OPEN_EXPULSIONS_MAX {
             self.expulsions.retain(|_, it| it.proof.exists());
         }
+    }
+}
+
+#[cfg(test)]
+impl Board {
+    pub(crate) fn example(role: Role, now: Instant) -> Self {
+        use patchswarm_trust::{Identity, Layout};
+
+        let key = Identity::from_bytes(&[1; 32]);
+        let (layout, terms) = (Layout::new(1, 64).unwrap(), Terms::example(key.id()));
+        let manifest = Manifest::publish(&[0][..], layout, terms, &key).unwrap();
+        let part = patchswarm_runtime::Part::Seeder { path: "game".into(), repair: true };
+        Self { role, ..Self::new(&Options::new(manifest, part, "state".into()), now) }
     }
 }

@@ -17,6 +17,10 @@ pub(crate) struct Estimate {
     pub(crate) seeders: Count,
     pub(crate) refused: Count,
     pub(crate) keyless: Count,
+    pub(crate) stalled: Count,
+    /// `None` if no player is unfinished.
+    pub(crate) time_left: Option<TimeLeft>,
+    pub(crate) sources: Sources,
     /// Unfinished players, by the tenths of the patch that they hold.
     pub(crate) tenths: [u64; 10],
     pub(crate) bytes_per_s: u64,
@@ -29,6 +33,22 @@ pub(crate) struct Audience {
     players: Count,
     finished: Count,
     bytes_per_s: u64,
+}
+
+/// Until half of the unfinished players are done at their present rates, and nine in ten. `None` if
+/// that includes one who stands still.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub(crate) struct TimeLeft {
+    pub(crate) median_s: Option<u64>,
+    nine_in_ten_s: Option<u64>,
+}
+
+/// The bytes a second that players receive from each kind of source. Relays count as servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Sources {
+    pub(crate) players: u64,
+    pub(crate) servers: u64,
+    pub(crate) mirrors: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -56,7 +76,11 @@ impl Estimate {
                 bytes_per_s: sum_of_rates(&its).saturating_mul(one_in.into()),
             }
         };
+        let players = Vec::from_iter(answers.iter().copied().filter(|it| !it.seeder));
         Self {
+            stalled: count(&|it| !it.seeder && it.stalled),
+            time_left: TimeLeft::of(&players),
+            sources: Sources::of(&players, one_in.into()),
             payloads: (1..=payloads).map(audience).collect(),
             answers: answers.len(),
             one_in,
@@ -72,6 +96,33 @@ impl Estimate {
     }
 }
 
+impl TimeLeft {
+    fn of(players: &[Standing]) -> Option<Self> {
+        let left = |it: &Standing| match it.kib_left {
+            0 => Some(0),
+            kib => (u64::from(kib) << 10).checked_div(it.bytes_per_s.into()),
+        };
+        let mut times = Vec::from_iter(players.iter().filter(|it| !it.finished).map(left));
+        times.sort_by_key(|it| it.unwrap_or(u64::MAX));
+        let at = |tenths: usize| Some(times[(times.len() * tenths).div_ceil(10).checked_sub(1)?]);
+        Some(Self { median_s: at(5)?, nine_in_ten_s: at(9)? })
+    }
+}
+
+impl Sources {
+    fn of(players: &[Standing], one_in: u64) -> Self {
+        let mut sums = [0; 3];
+        for (player, rate) in players.iter().zip(capped_rates(players)) {
+            let mirrors = u64::from(player.from_mirrors).min(100);
+            let servers = u64::from(player.from_servers).min(100 - mirrors);
+            let percents = [100 - servers - mirrors, servers, mirrors];
+            sums.iter_mut().zip(percents).for_each(|(sum, percent)| *sum += rate * percent / 100);
+        }
+        let [players, servers, mirrors] = sums.map(|sum: u64| sum.saturating_mul(one_in));
+        Self { players, servers, mirrors }
+    }
+}
+
 impl Count {
     fn of(answers: u64, one_in: u64) -> Self {
         // Two standard deviations of a binomial draw. That none was drawn leaves room for three.
@@ -81,14 +132,18 @@ impl Count {
     }
 }
 
+fn sum_of_rates(answers: &[Standing]) -> u64 {
+    capped_rates(answers).sum()
+}
+
 /// A liar can add only one to a count, but any amount to a sum. So no rate counts for more than
 /// four times the ninth decile of those who download.
-fn sum_of_rates(answers: &[Standing]) -> u64 {
-    let rates = answers.iter().map(|answer| u64::from(answer.bytes_per_s));
-    let mut rates: Vec<u64> = rates.filter(|&rate| rate > 0).collect();
+fn capped_rates(answers: &[Standing]) -> impl Iterator<Item = u64> {
+    let all = answers.iter().map(|answer| u64::from(answer.bytes_per_s));
+    let mut rates: Vec<u64> = all.clone().filter(|&rate| rate > 0).collect();
     rates.sort_unstable();
     let cap = rates.get(rates.len() * 9 / 10).map_or(0, |decile| 4 * decile);
-    rates.iter().map(|&rate| rate.min(cap)).sum()
+    all.map(move |rate| rate.min(cap))
 }
 
 #[cfg(test)]
@@ -118,6 +173,19 @@ mod tests {
         );
         let counts = found.payloads.iter().map(|it| (it.players.value, it.finished.value));
         assert!(counts.eq([(3, 0), (9, 4)]));
+    }
+
+    #[test]
+    fn the_time_left_and_the_sources_are_the_players_and_withstand_a_liar() {
+        let half = Standing { bytes_per_s: 1000, from_servers: 50, ..Standing::default() };
+        let slow = Standing { kib_left: 1000, from_mirrors: 10, ..half };
+        let liar = Standing { kib_left: u32::MAX, from_servers: 255, from_mirrors: 255, ..half };
+        let seeder = Standing { seeder: true, ..liar };
+        let found = estimate(1, &[(10, half), (9, slow), (1, liar), (30, seeder)]);
+        assert_eq!(found.sources, Sources { players: 8600, servers: 9500, mirrors: 1900 });
+        let expected = TimeLeft { median_s: Some(0), nine_in_ten_s: Some(1024) };
+        assert_eq!(found.time_left, Some(expected));
+        assert_eq!(estimate(1, &[(1, seeder)]).time_left, None);
     }
 
     #[test]

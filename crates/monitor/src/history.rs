@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use patchswarm_protocol::FAILURE_LIFE;
 use serde::Serialize;
 
-use crate::estimate::Estimate;
+use crate::estimate::{Estimate, Sources};
 
 /// About one for each pixel of a chart. When they are used up, every second one goes.
 const POINTS_MAX: usize = 720;
@@ -14,6 +15,8 @@ pub(crate) struct History {
     pub(crate) points: Vec<Point>,
     /// The swarm's estimated rate, summed over time.
     pub(crate) delivered_bytes: f64,
+    /// Likewise, what players had from each other, from the studio's servers and from its mirrors.
+    sources: [f64; 3],
     /// How often the points have been thinned, and so how far apart new ones are kept.
     halvings: u32,
     surveys: u64,
@@ -31,10 +34,34 @@ pub(crate) struct Point {
 }
 
 impl History {
+    /// The part of the players' bytes that the studio has paid for.
+    pub(crate) fn studio_share(&self) -> Option<f64> {
+        self.share_of(self.sources[1] + self.sources[2])
+    }
+
+    pub(crate) fn mirror_share(&self) -> Option<f64> {
+        self.share_of(self.sources[2])
+    }
+
+    fn share_of(&self, bytes: f64) -> Option<f64> {
+        Some(bytes / self.sources.iter().sum::<f64>()).filter(|it| it.is_finite())
+    }
+
+    /// The most players that were online within the time for which failures are counted.
+    pub(crate) fn recent_peak(&self, uptime: Duration) -> u64 {
+        let since_s = uptime.saturating_sub(FAILURE_LIFE).as_secs_f64();
+        let recent = self.points.iter().filter(|it| it.uptime_s >= since_s);
+        recent.map(|it| it.players).max().unwrap_or(0)
+    }
+
     pub(crate) fn add(&mut self, uptime: Duration, swarm: &Estimate, sent_bytes: u64) {
         let (then, sent_then) = std::mem::replace(&mut self.last, (uptime, sent_bytes));
         let elapsed_s = (uptime - then).as_secs_f64();
         self.delivered_bytes += swarm.bytes_per_s as f64 * elapsed_s;
+        let Sources { players, servers, mirrors } = swarm.sources;
+        for (sum, rate) in self.sources.iter_mut().zip([players, servers, mirrors]) {
+            *sum += rate as f64 * elapsed_s;
+        }
 
         // The newest point is always shown, but stays only if it falls on the stride.
         if !self.surveys.saturating_sub(1).is_multiple_of(1 << self.halvings) {

@@ -1,68 +1,110 @@
 //! A peer's metrics and health check, and an origin's launch dashboard, over HTTP.
 //!
-//! It only reads the peer's [`Report`]s, on a thread of its own, so no request can hold the peer
+//! It only reads the peers' [`Report`]s, on a thread of its own, so no request can hold a peer
 //! up or change what it does. docs/operations.md lists the endpoints.
 
+mod api;
 mod board;
 mod estimate;
 mod health;
 mod history;
+mod launch;
 mod metrics;
+mod probe;
+mod problems;
 mod routes;
 mod server;
+mod servers;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use patchswarm_runtime::{Options, Report};
+use patchswarm_protocol::Role;
+use patchswarm_runtime::{Options, Report, without_password};
+use patchswarm_trust::{Channel, PatchId};
 
 use board::Board;
+use launch::{Followed, Shared};
 use server::Server;
 
-/// Serves what it is shown, until it is dropped.
-pub struct Monitor {
-    board: Shared,
+/// What is known of a process's peers, one for each release. Clones share it.
+#[derive(Clone)]
+pub struct Monitor(Shared);
+
+/// Serves a [`Monitor`] until it is dropped.
+pub struct Site {
     address: SocketAddr,
     _server: Server,
 }
 
-#[derive(Clone)]
-struct Shared(Arc<Mutex<Board>>);
-
 impl Monitor {
-    /// Starts serving for a peer with these options. An origin's dashboard has figures for the
-    /// whole swarm only if [`Options::surveys`] is set.
-    pub fn start(listener: TcpListener, options: &Options) -> io::Result<Self> {
-        let board = Shared(Arc::new(Mutex::new(Board::new(options, Instant::now()))));
+    /// For peers of this role.
+    pub fn new(role: Role) -> Self {
+        Self(Shared::new(role))
+    }
+
+    /// The role that it was made for.
+    pub fn role(&self) -> Role {
+        self.0.lock().role
+    }
+
+    /// Starts serving. A request that names no release is about `patch`, or else about the first
+    /// channel's live release.
+    pub fn serve(&self, listener: TcpListener, patch: Option<PatchId>) -> io::Result<Site> {
         let address = listener.local_addr()?;
-        Ok(Self { _server: Server::start(listener, board.clone())?, board, address })
+        Ok(Site { _server: Server::start(listener, self.0.clone(), patch)?, address })
     }
 
-    /// Where it listens.
-    pub fn address(&self) -> SocketAddr {
-        self.address
+    /// A peer with these options is starting, and counts from nothing. An origin's dashboard has
+    /// figures for the whole swarm only if [`Options::surveys`] is set.
+    pub fn watch(&self, options: &Options) {
+        let board = Board::new(options, Instant::now());
+        self.0.lock().add(board);
     }
 
-    /// Takes one of the peer's reports.
-    pub fn observe(&self, report: &Report) {
-        self.board.lock().observe(report, Instant::now());
+    /// Takes one of that peer's reports.
+    pub fn observe(&self, patch: PatchId, report: &Report) {
+        let mut launch = self.0.lock();
+        if let Report::Started { .. } = report {
+            launch.ended.remove(&patch);
+        }
+        launch.boards.entry(patch).and_modify(|it| it.observe(report, Instant::now()));
     }
 
     /// An update is checking or changing the game's files, for which it needs no peer.
-    pub fn note_other_work(&self) {
-        self.board.lock().is_at_other_work = true;
+    pub fn note_other_work(&self, patch: PatchId) {
+        self.0.lock().boards.entry(patch).and_modify(|it| it.is_at_other_work = true);
     }
 
-    /// Another release that this process served has ended with an error.
-    pub fn note_that_a_release_has_ended(&self) {
-        self.board.lock().has_lost_a_release = true;
+    /// This release should be served, and is not.
+    pub fn note_failure(&self, patch: PatchId, message: &str) {
+        let mut launch = self.0.lock();
+        launch.boards.remove(&patch);
+        launch.ended.insert(patch, without_password(message));
+    }
+
+    /// This release is no longer to be served.
+    pub fn forget(&self, patch: PatchId) {
+        let mut launch = self.0.lock();
+        launch.boards.remove(&patch);
+        launch.ended.remove(&patch);
+    }
+
+    /// The latest that is known of the channel at this place on the command line, and any trouble with it.
+    pub fn note_channel(
+        &self,
+        (place, location): (usize, &str),
+        channel: Option<Channel>,
+        trouble: Option<String>,
+    ) {
+        self.0.lock().follow(place, Followed { location: location.into(), channel, trouble });
     }
 }
 
-impl Shared {
-    fn lock(&self) -> MutexGuard<'_, Board> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+impl Site {
+    /// Where it listens.
+    pub fn address(&self) -> SocketAddr {
+        self.address
     }
 }

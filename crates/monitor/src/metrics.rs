@@ -4,24 +4,36 @@ use std::time::Instant;
 
 use patchswarm_protocol::Role;
 use patchswarm_runtime::Status;
-use prometheus::{Counter, Gauge, Opts, Registry, Result, TextEncoder};
+use prometheus::{Counter, Gauge, GaugeVec, Opts, Registry, Result, TextEncoder};
+use serde_json::json;
 
 use crate::board::Board;
 use crate::estimate::Estimate;
 use crate::health::Health;
+use crate::launch::Launch;
+use crate::problems;
 
 /// Filled anew for each scrape, so that the peer keeps no metrics that nobody reads.
 struct Sheet(Registry);
 
-pub(crate) fn render(board: &Board, now: Instant) -> Result<String> {
+/// The figures of one release, if any has begun, and at an origin the problems of them all.
+pub(crate) fn render(launch: &Launch, board: Option<&Board>, now: Instant) -> Result<String> {
     let sheet = Sheet(Registry::new_custom(Some("patchswarm".into()), None)?);
-    sheet.peer(board, now)?;
-    if let Some((status, _)) = &board.status {
+    let health = Health::of_process(launch, board, now);
+    sheet.flag("healthy", "Whether /health passes.", health.healthy)?;
+    if let Some(board) = board {
+        sheet.peer(board, now)?;
+    }
+    if let Some((status, _)) = board.and_then(|it| it.status.as_ref()) {
         sheet.holdings(status)?;
         sheet.totals(status)?;
     }
-    if let Some(swarm) = &board.swarm {
+    if let Some(swarm) = board.and_then(|it| it.swarm.as_ref()) {
         sheet.swarm(swarm)?;
+    }
+    if launch.role == Role::Origin {
+        sheet.problems(launch, now)?;
+        board.map(|it| sheet.players(it)).transpose()?;
     }
     TextEncoder::new().encode_to_string(&sheet.0.gather())
 }
@@ -38,7 +50,6 @@ impl Sheet {
             .const_label("patch", board.manifest.id().to_string())
             .const_label("version", env!("CARGO_PKG_VERSION"));
         self.add_gauge(info, 1.0)?;
-        self.flag("healthy", "Whether /health passes.", Health::of(board, now).healthy)?;
         let uptime = now - board.started_at;
         self.gauge("uptime_seconds", "Time since the start.", uptime.as_secs_f64())?;
         let interval = board.manifest.terms().key_interval;
@@ -100,13 +111,41 @@ impl Sheet {
             ("seeders", "Seeders online", swarm.seeders.value),
             ("refused_peers", "Peers whose clocks are refused", swarm.refused.value),
             ("keyless_peers", "Peers whose keys are overdue", swarm.keyless.value),
+            ("stalled_players", "Players that receive nothing", swarm.stalled.value),
             ("download_bytes_per_second", "The rate of all downloads", swarm.bytes_per_s),
         ] {
             let help = format!("{what}: an estimate, from what a sample says of itself.");
             self.gauge(&format!("swarm_{name}"), &help, value as f64)?;
         }
+        if let Some(left_s) = swarm.time_left.and_then(|it| it.median_s) {
+            let help = "Until half of the unfinished players are done, by their own word.";
+            self.gauge("swarm_time_left_seconds", help, left_s as f64)?;
+        }
         self.gauge("survey_answers", "Answers to the last survey.", swarm.answers as f64)?;
         self.gauge("survey_one_in", "Peers that each answer stands for.", swarm.one_in.into())
+    }
+
+    fn problems(&self, launch: &Launch, now: Instant) -> Result<()> {
+        let help = "What the dashboard lists as wrong, in any release.";
+        let gauges = GaugeVec::new(Opts::new("launch_problems", help), &["kind"])?;
+        for problem in problems::find(launch, now) {
+            gauges.with_label_values(&[json!(problem.kind).as_str().unwrap_or_default()]).inc();
+        }
+        self.0.register(Box::new(gauges))
+    }
+
+    fn players(&self, board: &Board) -> Result<()> {
+        if let Some(share) = board.history.studio_share() {
+            let help =
+                "The part of the players' bytes that came from the studio, by their own word.";
+            self.gauge("swarm_studio_share", help, share)?;
+        }
+        let help = "Players that have lately said that they gave up.";
+        let gauges = GaugeVec::new(Opts::new("swarm_failed_players", help), &["cause"])?;
+        for cause in problems::causes(board) {
+            gauges.with_label_values(&[cause.name]).set(cause.players as f64);
+        }
+        self.0.register(Box::new(gauges))
     }
 
     fn flag(&self, name: &str, help: &str, value: bool) -> Result<()> {

@@ -1,6 +1,5 @@
 //! The answer to each request.
 
-use std::cmp::Reverse;
 use std::net::IpAddr;
 use std::time::Instant;
 
@@ -10,37 +9,46 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode};
+use patchswarm_mirror::LazyClient;
 use patchswarm_protocol::Role;
 use patchswarm_runtime::files::read_own;
-use patchswarm_trust::{PeerId, Proof};
-use patchswarm_update::Release;
+use patchswarm_trust::{PatchId, Proof};
 use serde_json::{Value, json};
 
 use crate::board::Board;
 use crate::health::Health;
-use crate::{Shared, metrics};
+use crate::launch::Shared;
+use crate::{api, metrics, probe};
 
 type Response = hyper::Response<Full<Bytes>>;
 
-/// A full launch expels thousands, who are listed this many at a time.
-const EXPULSIONS_PER_PAGE: usize = 25;
+/// What one port serves.
+pub(crate) struct Routes {
+    pub(crate) launch: Shared,
+    /// The release of a request that names none, unless that is the main one.
+    pub(crate) patch: Option<PatchId>,
+    /// Whether only this machine can call.
+    pub(crate) is_private: bool,
+    pub(crate) client: LazyClient,
+}
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, type and content.
-const ASSETS: [(&str, &str, &str); 6] = [
+const ASSETS: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/dashboard.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("../assets/dashboard.css")),
     ("/dashboard.js", SCRIPT, include_str!("../assets/dashboard.js")),
     ("/charts.js", SCRIPT, include_str!("../assets/charts.js")),
     ("/format.js", SCRIPT, include_str!("../assets/format.js")),
+    ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
+    ("/page.js", SCRIPT, include_str!("../assets/page.js")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
 ];
 
-/// `is_private` if only this machine can call.
-pub(crate) fn respond(request: &Request<Incoming>, board: &Shared, is_private: bool) -> Response {
-    if is_private && request.uri().path() != "/health" && names_another_host(request) {
+pub(crate) fn respond(request: &Request<Incoming>, routes: &Routes) -> Response {
+    if routes.is_private && request.uri().path() != "/health" && names_another_host(request) {
         let advice =
             "ask for localhost or an IP address; a proxy must put one in the Host header\n";
         return reply(StatusCode::MISDIRECTED_REQUEST, TEXT, advice);
@@ -48,19 +56,34 @@ pub(crate) fn respond(request: &Request<Incoming>, board: &Shared, is_private: b
     if !matches!(*request.method(), Method::GET | Method::HEAD) {
         return reply(StatusCode::METHOD_NOT_ALLOWED, TEXT, "nothing here can be changed\n");
     }
-    let (board, now) = (board.lock(), Instant::now());
-    let found = match request.uri().path() {
-        "/health" => Some(health(&board, now)),
-        "/metrics" => Some(match metrics::render(&board, now) {
+    let (path, query) = (request.uri().path(), request.uri().query().unwrap_or(""));
+    let field = |name: &str| query.split('&').find_map(|pair| pair.strip_prefix(name));
+    let patch = field("release=").map_or(routes.patch, |it| it.parse().ok());
+    if ["/metrics", "/api/launch", "/api/overview"].contains(&path) {
+        probe::look_at_mirrors(&routes.launch, patch, &routes.client);
+    }
+    let (launch, now) = (routes.launch.lock(), Instant::now());
+    let board = launch.board(patch);
+    let is_missing =
+        field("release=").is_some() && board.is_none_or(|it| Some(it.manifest.id()) != patch);
+    if is_missing && !["/", "/api/overview"].contains(&path) {
+        return reply(StatusCode::NOT_FOUND, TEXT, "no release with that id is served here\n");
+    }
+    let found = match path {
+        "/health" => Some(health(Health::of_process(&launch, board, now))),
+        "/metrics" => Some(match metrics::render(&launch, board, now) {
             Ok(text) => reply(StatusCode::OK, prometheus::TEXT_FORMAT, text),
             Err(error) => reply(StatusCode::INTERNAL_SERVER_ERROR, TEXT, error.to_string()),
         }),
-        _ if board.role != Role::Origin => None,
-        "/api/launch" => Some(as_json(StatusCode::OK, &launch(&board, now))),
+        _ if launch.role != Role::Origin => None,
+        "/api/overview" => Some(as_json(StatusCode::OK, &api::overview(&launch, now))),
+        "/api/launch" => board.map(|it| as_json(StatusCode::OK, &api::launch(&launch, it, now))),
         "/api/expulsions" => {
-            Some(as_json(StatusCode::OK, &expulsions(&board, request.uri().query().unwrap_or(""))))
+            let page = field("page=").and_then(|page| page.parse().ok()).unwrap_or(0);
+            let digits = field("key=").unwrap_or("");
+            board.map(|it| as_json(StatusCode::OK, &api::expulsions(it, page, digits)))
         }
-        path => asset(path).or_else(|| proof(&board, path)),
+        _ => asset(path).or_else(|| proof(board?, path)),
     };
     let advice =
         "not found; every peer has /health and /metrics, and an origin has a dashboard at /\n";
@@ -75,61 +98,9 @@ fn names_another_host(request: &Request<Incoming>) -> bool {
     !name.eq_ignore_ascii_case("localhost") && name.parse::<IpAddr>().is_err()
 }
 
-fn health(board: &Board, now: Instant) -> Response {
-    let health = Health::of(board, now);
+fn health(health: Health) -> Response {
     let code = if health.healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     as_json(code, &json!(health))
-}
-
-fn launch(board: &Board, now: Instant) -> Value {
-    let (manifest, terms) = (&board.manifest, board.manifest.terms());
-    json!({
-        "patch": manifest.id(),
-        "patch_bytes": manifest.layout().size(),
-        "release": board.release.as_ref().map(release),
-        "open": terms.open,
-        "origins": board.origins,
-        "origin": board.peer.and_then(|peer| manifest.origin_index(&peer)),
-        "key_interval_s": terms.key_interval.as_secs_f64(),
-        "max_skew_s": terms.max_skew.as_secs_f64(),
-        "uptime_s": (now - board.started_at).as_secs_f64(),
-        "health": Health::of(board, now),
-        "status": board.status.map(|(status, _)| status),
-        "key_age_s": board.key_age_s(now),
-        "doubted_ms": board.doubted_ms,
-        "swarm": board.swarm,
-        "delivered_bytes": board.history.delivered_bytes as u64,
-        "history": board.history.points,
-    })
-}
-
-/// The whole build comes first among the payloads, and is from nothing.
-fn release(release: &Release) -> Value {
-    let index = release.index();
-    let payloads = (0..)
-        .zip(&index.payloads)
-        .map(|(place, it)| json!({ "from": it.name, "bytes": release.chain_size(place) }));
-    json!({ "version": index.version, "payloads": Vec::from_iter(payloads) })
-}
-
-/// The newest first. The query may give a `page`, and the first digits of a `key`.
-fn expulsions(board: &Board, query: &str) -> Value {
-    let field = |name: &str| query.split('&').find_map(|pair| pair.strip_prefix(name));
-    let page: usize = field("page=").and_then(|page| page.parse().ok()).unwrap_or(0);
-    let digits = field("key=").unwrap_or("");
-    let wanted =
-        |(culprit, _): &(&PeerId, _)| digits.is_empty() || culprit.to_string().starts_with(digits);
-    let mut found: Vec<_> = board.expulsions.iter().filter(wanted).collect();
-    found.sort_by_key(|(_, expulsion)| Reverse(expulsion.at_ms));
-    let rows = found.chunks(EXPULSIONS_PER_PAGE).nth(page).unwrap_or_default().iter();
-    let rows = rows.map(|(culprit, expulsion)| {
-        json!({ "culprit": culprit, "at_ms": expulsion.at_ms, "proof": format!("proofs/{culprit}.proof") })
-    });
-    json!({
-        "total": found.len(),
-        "pages": found.len().div_ceil(EXPULSIONS_PER_PAGE),
-        "expulsions": Vec::from_iter(rows),
-    })
 }
 
 fn asset(path: &str) -> Option<Response> {

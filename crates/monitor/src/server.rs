@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{future, io, net};
@@ -9,11 +10,14 @@ use std::{future, io, net};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use patchswarm_mirror::LazyClient;
+use patchswarm_trust::PatchId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{Shared, routes};
+use crate::launch::Shared;
+use crate::routes::{self, Routes};
 
 /// Plenty for a room of people and their scrapers. Further callers wait in the system's queue.
 const CONNECTIONS_MAX: usize = 64;
@@ -33,16 +37,27 @@ const REST: Duration = Duration::from_millis(100);
 pub(crate) struct Server(Option<(oneshot::Sender<()>, JoinHandle<()>)>);
 
 impl Server {
-    pub(crate) fn start(listener: net::TcpListener, board: Shared) -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    pub(crate) fn start(
+        listener: net::TcpListener,
+        launch: Shared,
+        patch: Option<PatchId>,
+    ) -> io::Result<Self> {
+        let runtime =
+            patchswarm_net::build_runtime(&mut tokio::runtime::Builder::new_current_thread())?;
+        let is_private = listener.local_addr()?.ip().is_loopback();
+        let routes = Routes { launch, patch, is_private, client: LazyClient::default() };
         listener.set_nonblocking(true)?;
         let listener = {
             let _inside = runtime.enter();
             TcpListener::from_std(listener)?
         };
         let (stop, stopped) = oneshot::channel();
-        runtime.spawn(accept(listener, board));
-        let serve = move || drop(runtime.block_on(stopped));
+        runtime.spawn(accept(listener, Arc::new(routes)));
+        let serve = move || {
+            runtime.block_on(stopped).ok();
+            // A mirror's name may still be being looked up.
+            runtime.shutdown_background();
+        };
         Ok(Self(Some((stop, thread::Builder::new().name("http".into()).spawn(serve)?))))
     }
 }
@@ -56,8 +71,7 @@ impl Drop for Server {
     }
 }
 
-async fn accept(listener: TcpListener, board: Shared) {
-    let is_private = listener.local_addr().is_ok_and(|address| address.ip().is_loopback());
+async fn accept(listener: TcpListener, routes: Arc<Routes>) {
     let mut open = VecDeque::<(Instant, tokio::task::JoinHandle<_>)>::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -71,14 +85,13 @@ async fn accept(listener: TcpListener, board: Shared) {
             timeout_at(since + CROWDED_LIFE, &mut oldest).await.ok();
             oldest.abort();
         }
-        let conversation = timeout(CONNECTION_LIFE, converse(stream, board.clone(), is_private));
+        let conversation = timeout(CONNECTION_LIFE, converse(stream, routes.clone()));
         open.push_back((Instant::now(), tokio::spawn(conversation)));
     }
 }
 
-async fn converse(stream: TcpStream, board: Shared, is_private: bool) {
-    let respond =
-        |request| future::ready(Ok::<_, Infallible>(routes::respond(&request, &board, is_private)));
+async fn converse(stream: TcpStream, routes: Arc<Routes>) {
+    let respond = |request| future::ready(Ok::<_, Infallible>(routes::respond(&request, &routes)));
     let connection = http1::Builder::new()
         .keep_alive(false)
         .max_buf_size(REQUEST_BYTES_MAX)

@@ -6,16 +6,17 @@
 //! An origin that restarts with an earlier clock numbers its surveys too low. Peers then send the
 //! later one that they hold back up the routes, and the origin goes on from there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use patchswarm_trust::{Answer, PeerId, Standing, Survey, Ticket};
 use serde::Serialize;
 
 use crate::context::Context;
+use crate::failures::Failures;
 use crate::freshness::Routes;
-use crate::wire::Message;
-use crate::{Fault, LinkId, Role, Time};
+use crate::wire::{Failure, Message};
+use crate::{Fault, LinkId, Role, Settings, Time};
 
 /// An origin aims for this many answers, which count the swarm to within a tenth, 19 times in 20.
 const ANSWERS_WANTED: u32 = 400;
@@ -25,6 +26,9 @@ const ASKERS_MAX: usize = 2;
 
 /// A survey is not repeated faster than this, however short the key interval.
 const ROUND_MIN: Duration = Duration::from_secs(2);
+
+/// A download is stalled once nothing has come for so many rounds.
+const STALL_ROUNDS: u32 = 3;
 
 /// What one survey found.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -39,12 +43,32 @@ pub struct Census {
     pub answers: Vec<Standing>,
 }
 
+/// What an origin knows of the launch without asking.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Surroundings {
+    /// The other origins that it hears from, by their places in the manifest.
+    pub origins: BTreeSet<u8>,
+    /// How many players have [lately](crate::FAILURE_LIFE) failed with each exit code, and not called since.
+    pub failures: BTreeMap<u8, u32>,
+}
+
+/// The bytes that a peer has ever received.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Intake {
+    all: u64,
+    from_servers: u64,
+    from_mirrors: u64,
+    latest_at: Time,
+}
+
 #[derive(Default)]
 pub(crate) struct Surveys {
     /// The latest from each origin.
     rounds: BTreeMap<u8, Round>,
-    /// Ever, for the rate in our answers.
-    pub(crate) blocks_received: u64,
+    /// The size of all the generations that we want.
+    pub(crate) wanted_bytes: u64,
+    pub(crate) intake: Intake,
+    pub(crate) failures: Failures,
     /// Whether we are an origin that has been told to survey.
     pub(crate) asking: bool,
     /// When it first had anyone to ask.
@@ -57,7 +81,7 @@ pub(crate) struct Surveys {
 struct Round {
     survey: Survey,
     heard_at: Time,
-    blocks_received: u64,
+    intake: Intake,
     /// Those who brought us the survey.
     askers: Vec<LinkId>,
     answers: BTreeMap<PeerId, Answer>,
@@ -66,6 +90,14 @@ struct Round {
 }
 
 impl Surveys {
+    pub(crate) fn new(settings: &Settings) -> Self {
+        let layout = settings.manifest.layout();
+        let wanted_bytes = settings.selection.as_ref().map_or(layout.size(), |selection| {
+            selection.generations.iter().map(|&it| layout.file_len(it) as u64).sum()
+        });
+        Self { wanted_bytes, ..Self::default() }
+    }
+
     /// At an origin, counts the answers halfway through a round, and asks again at its end.
     pub(crate) fn tick(
         &mut self,
@@ -76,6 +108,7 @@ impl Surveys {
         let Some(origin) = self.asking.then(|| cx.manifest.origin_index(&cx.id)).flatten() else {
             return;
         };
+        self.failures.expire(cx.now);
         if let Some(round) = self.rounds.get(&origin) {
             let age = cx.now - round.heard_at;
             let counted = self.census.as_ref().is_some_and(|it| it.at_ms == round.survey.at_ms);
@@ -99,21 +132,21 @@ impl Surveys {
         self.begin(cx, routes, survey, routes.origins());
     }
 
-    /// Passes a new survey on. If it picks us, returns our rate of download for the answer.
+    /// Passes a new survey on. If it picks us, returns the part of our answer that is about traffic.
     pub(crate) fn asked(
         &mut self,
         cx: &mut Context,
         routes: &Routes,
         link: LinkId,
         survey: Survey,
-    ) -> Option<u32> {
+    ) -> Option<Standing> {
         // Otherwise any neighbour that was quick could have our answers sent to it, and drop them.
         let from_above = routes.is_origin(link) || routes.suppliers(cx, None).contains(&link);
         if !from_above || cx.manifest.origin_index(&cx.id) == Some(survey.origin) {
             self.reminded(cx, link, survey);
             return None;
         }
-        let mut since = (Time::ZERO, 0);
+        let mut since = (Time::ZERO, Intake::default());
         if let Some(round) = self.rounds.get_mut(&survey.origin) {
             if round.survey == survey {
                 round.asked_by(cx, link);
@@ -127,7 +160,7 @@ impl Surveys {
             if !newer || cx.now - round.heard_at < round_time(cx) / 2 {
                 return None;
             }
-            since = (round.heard_at, round.blocks_received);
+            since = (round.heard_at, round.intake);
         }
         if survey.verify(&cx.manifest).is_err() {
             cx.blame(link, Fault::Forgery);
@@ -135,8 +168,14 @@ impl Surveys {
         }
         let picked = survey.picks(&cx.id);
         self.begin(cx, routes, survey, Vec::new()).asked_by(cx, link);
-        let bytes = (self.blocks_received - since.1) * cx.block_cost as u64;
-        picked.then(|| (bytes as f64 / (cx.now - since.0).max(round_time(cx)).as_secs_f64()) as u32)
+        picked.then(|| self.intake.since(cx, since))
+    }
+
+    /// Only an origin can vouch that it has had this from the player itself.
+    pub(crate) fn failed(&mut self, cx: &Context, voucher: Role, failure: &Failure) {
+        if self.asking && voucher == Role::Origin {
+            self.failures.add(cx.now, failure.peer, failure.code);
+        }
     }
 
     /// Answers the latest survey from `origin`.
@@ -214,11 +253,39 @@ impl Surveys {
         self.rounds.entry(survey.origin).or_insert(Round {
             survey,
             heard_at: cx.now,
-            blocks_received: self.blocks_received,
+            intake: self.intake,
             askers: Vec::new(),
             answers: BTreeMap::new(),
             is_outdated: false,
         })
+    }
+}
+
+impl Intake {
+    pub(crate) fn count_block(&mut self, cx: &Context, generation: u32, is_from_a_server: bool) {
+        let bytes = cx.manifest.layout().block_len_of(generation) as u64;
+        self.all += bytes;
+        self.from_servers += if is_from_a_server { bytes } else { 0 };
+        self.latest_at = cx.now;
+    }
+
+    pub(crate) fn count_import(&mut self, cx: &Context, generation: u32) {
+        let bytes = cx.manifest.layout().file_len(generation) as u64;
+        self.all += bytes;
+        self.from_mirrors += bytes;
+        self.latest_at = cx.now;
+    }
+
+    fn since(&self, cx: &Context, (then, before): (Time, Self)) -> Standing {
+        let bytes = self.all - before.all;
+        let percent = |part: u64| ((part * 100 + bytes / 2) / bytes.max(1)) as u8;
+        Standing {
+            bytes_per_s: (bytes as f64 / (cx.now - then).max(round_time(cx)).as_secs_f64()) as u32,
+            from_servers: percent(self.from_servers - before.from_servers),
+            from_mirrors: percent(self.from_mirrors - before.from_mirrors),
+            stalled: cx.now - self.latest_at > round_time(cx) * STALL_ROUNDS,
+            ..Standing::default()
+        }
     }
 }
 

@@ -7,6 +7,7 @@ mod census;
 mod conduct;
 mod context;
 mod event;
+mod failures;
 mod freshness;
 mod io;
 mod justice;
@@ -20,8 +21,9 @@ mod transfer;
 mod watchdog;
 pub mod wire;
 
-pub use census::Census;
+pub use census::{Census, Surroundings};
 pub use event::{Arrival, BlockId, Event, Fault, Gate, Kept, Line, Progress, Unjudged, Verdict};
+pub use failures::FAILURE_LIFE;
 pub use io::{Input, LinkId, Machine, Output};
 pub use justice::Memo;
 pub use node::{Node, Supply};

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use crate::opened::Build;
 use crate::report::Reports;
 use crate::start;
-use crate::{Controls, Ending, Error, Options, Part, Report, host};
+use crate::{Code, Controls, Ending, Error, Options, Part, Report, host, report_failure};
 
 /// How long the end waits for a name lookup, or a whole program's end for a sync. Nothing rests on
 /// their finishing, since a peer may be killed at any instant anyway.
@@ -48,6 +48,9 @@ impl Peer {
         let run = move || {
             let _timers = crate::platform::FineTimers::start();
             let ((watcher, let_go), is_exiting) = (channel(), options.stop_on_signals);
+            // An owner with questions of its own knows better whether the player has failed.
+            let is_alone = matches!(options.part, Part::Player { .. }) && options.asker.is_none();
+            let player = is_alone.then(|| options.clone());
             let run = |options| start::run(options, build, own_controls, sender, watcher);
             let ending = match options.host.clone() {
                 Some(host) => host.runtime().block_on(run(options)),
@@ -58,6 +61,12 @@ impl Peer {
                     ending
                 }
             };
+            // A refused manifest may be a stranger's, and a folder in use has a peer that works.
+            if let (Some(player), Err(error)) = (&player, &ending)
+                && !matches!(error.code(), Code::Manifest | Code::InUse)
+            {
+                report_failure(player, error.code());
+            }
             // A straggling sync holds the locks, which the owner's next peer will want.
             if !is_exiting {
                 let_go.recv().ok();

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use patchswarm_protocol::statements::Why;
-use patchswarm_protocol::{Census, Progress, Role, Time};
+use patchswarm_protocol::{Census, Progress, Role, Surroundings, Time};
 use patchswarm_trust::{Channel, PatchId, PeerId};
 use serde::Serialize;
 use tokio::sync::mpsc;
@@ -63,6 +63,8 @@ pub enum Report {
     BudgetSpent { sent_bytes: u64 },
     /// What an origin's latest survey found.
     Census(Census),
+    /// What an origin that surveys knows besides, whenever that has changed.
+    Surroundings(Surroundings),
     /// One of [`Options::selected`](crate::Options::selected) is decoded, and may be read.
     Decoded { generation: u32 },
     /// The output is verified and synced. The counts are of all that came in this run.
@@ -158,6 +160,7 @@ impl Reports {
             Report::Progress(_) | Report::Checking { .. } | Report::Census(_) => BACKLOG_MAX,
             // These come in thousands, and the save says as much as any that are left out.
             Report::Decoded { .. } => REPORTS_MAX / 2,
+            Report::Surroundings(_) => REPORTS_MAX - RESERVED,
             Report::Expelled { .. } | Report::Suspended { .. } => REPORTS_MAX - RESERVED,
             _ => REPORTS_MAX,
         };

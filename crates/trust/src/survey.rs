@@ -50,8 +50,16 @@ pub struct Standing {
     pub payload: u8,
     /// How much it holds of what it wants.
     pub percent: u8,
-    /// The blocks that it has received since the survey before.
+    /// What it has received since the survey before, from the swarm and from mirrors.
     pub bytes_per_s: u32,
+    /// The percentage of that which came from origins and seeders, or through their relays.
+    pub from_servers: u8,
+    /// The percentage which came from mirrors.
+    pub from_mirrors: u8,
+    /// How much it has yet to fetch.
+    pub kib_left: u32,
+    /// Whether it wants more, and has had nothing for a while.
+    pub stalled: bool,
 }
 
 impl Survey {
@@ -102,12 +110,27 @@ impl Survey {
     }
 
     fn reply(&self, manifest: &Manifest, standing: Standing) -> Message {
-        let Standing { seeder, finished, refused, keyed, payload, percent, bytes_per_s } = standing;
+        let Standing {
+            seeder,
+            finished,
+            refused,
+            keyed,
+            payload,
+            percent,
+            bytes_per_s,
+            from_servers,
+            from_mirrors,
+            kib_left,
+            stalled,
+        } = standing;
         Message::new(Kind::Answer, manifest.id())
             .field(self.signature.0)
             .field([seeder, finished, refused, keyed].map(u8::from))
             .field([payload, percent])
             .field(bytes_per_s.to_le_bytes())
+            .field([from_servers, from_mirrors])
+            .field(kib_left.to_le_bytes())
+            .field([u8::from(stalled)])
     }
 }
 

@@ -206,6 +206,16 @@ impl Error {
         }
     }
 
+    /// Whether the release's origins are told. A manifest that is refused may be a stranger's, whose
+    /// addresses must not be called. And an update that finds another at work has not failed the player.
+    pub(crate) fn is_for_the_studio(&self) -> bool {
+        match self {
+            Self::NeverMatches | Self::OtherGame { .. } | Self::EmptyRelease { .. } => true,
+            Self::FileInUse { .. } => true,
+            _ => !matches!(self.code(), Code::Manifest | Code::InUse),
+        }
+    }
+
     pub(crate) fn is_disk_full(&self) -> bool {
         matches!(self, Self::Runtime(patchswarm_runtime::Error::DiskFull { .. }))
     }

@@ -188,7 +188,12 @@ fn run(mut options: Options, pace: &Pace) -> Result<(), Error> {
             _ if error.code() == runtime::Code::Withdrawn => {
                 switching::successor(manifest, pace).ok_or(error)
             }
-            _ => return Err(error),
+            _ => {
+                if error.is_for_the_studio() {
+                    runtime::report_failure(&options.peer, error.code());
+                }
+                return Err(error);
+            }
         };
         match next.and_then(|it| switching::options_for(it, &options.peer, options.ask_for, pace)) {
             Err(Error::Stopped) if pace.controls.is_cancelled() => {

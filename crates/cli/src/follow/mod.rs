@@ -28,7 +28,7 @@ use crate::args::{OriginArgs, SeedArgs};
 use crate::failure::Failure;
 use crate::orders::Steering;
 use crate::outlet::EVENTS;
-use crate::screen::Voice;
+use crate::screen::{Screen, Voice};
 
 /// How soon an order or a changed channel is acted on.
 const TICK: Duration = Duration::from_millis(50);
@@ -52,8 +52,7 @@ struct Follower<'a> {
     /// may still be given an earlier channel, which says yes until it expires.
     withdrawn: Mutex<BTreeSet<PatchId>>,
     port: Mutex<Port>,
-    /// Shows the first channel's live release, so that its address never changes.
-    monitor: Mutex<Option<(PatchId, Option<Monitor>)>>,
+    monitor: Monitor,
     /// What no release can be served without.
     failure: Mutex<Option<Failure>>,
 }
@@ -64,7 +63,8 @@ pub(crate) fn run(
     voice: Voice,
 ) -> Result<(), Failure> {
     args.peer.log.install();
-    crate::serve::tune_process(if origin.is_some() { Role::Origin } else { Role::Seeder });
+    let role = if origin.is_some() { Role::Origin } else { Role::Seeder };
+    crate::serve::tune_process(role);
     args.peer.ticket.as_deref().map(files::read_ticket).transpose()?;
     let origin = origin.map(OriginArgs::key_and_relay_limit).transpose()?;
     let store = Store::open(args.store.as_deref().expect("--follow needs it"))?;
@@ -77,9 +77,11 @@ pub(crate) fn run(
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
         port: Mutex::default(),
-        monitor: Mutex::default(),
+        monitor: Monitor::new(role),
         failure: Mutex::default(),
     };
+    let site = args.peer.http.serve(&follower.monitor, None, 0)?;
+    site.iter().for_each(|site| Screen::of_process(voice).show_http(site.address()));
     thread::scope(|scope| {
         let follower = &follower;
         for (place, location) in args.follow.iter().enumerate() {
@@ -105,6 +107,7 @@ impl Follower<'_> {
             found_at: None,
         });
         lock(&self.channels).extend(kept.map(|it| (place, it)));
+        self.monitor.note_channel((place, &shown), held.clone(), None);
         while !self.controls.is_stopped() {
             let trouble = match load_channel(location, pinned, &self.controls) {
                 Err(Error::Stopped) => return,
@@ -124,6 +127,7 @@ impl Follower<'_> {
                     expired.or(kept.err().map(|it| it.to_string()))
                 }
             };
+            self.monitor.note_channel((place, &shown), held.clone(), trouble.clone());
             if let Some(message) = trouble.as_ref().filter(|_| trouble != told) {
                 tracing::warn!(channel = shown, reason = message, "cannot follow the channel");
                 self.tell(

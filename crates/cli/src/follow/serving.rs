@@ -1,7 +1,6 @@
 //! One release of a server that follows channels: it is fetched and served, and after any failure that
 //! begins again.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -69,13 +68,13 @@ impl Serving {
             self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
             match served {
                 Ok(()) | Err(Failure::Runtime(Error::Stopped)) => pause = PAUSES.0,
-                Err(failure @ Failure::Http { .. }) => return follower.fail(failure),
                 Err(failure @ Failure::Runtime(Error::Network(_))) if !self.give_way(follower) => {
                     return follower.fail(failure);
                 }
                 Err(failure) => {
                     let (patch, message) = (self.patch, failure.to_string());
                     tracing::error!(%patch, reason = message, "not served; trying again");
+                    follower.monitor.note_failure(patch, &message);
                     follower.tell(
                         serde_json::json!({ "event": "ended", "message": message, "patch": patch }),
                     );
@@ -85,6 +84,7 @@ impl Serving {
             }
             sleep(pause, &self.controls);
         }
+        follower.monitor.forget(self.patch);
     }
 
     fn give_way(&self, follower: &Follower) -> bool {
@@ -125,12 +125,12 @@ impl Serving {
         self.is_on_its_first_fetch.fetch_and(repair, Ordering::Relaxed);
         let options =
             args.peer.options_for(&location, Loaded { manifest, found_at: None }, part, top)?;
-        let surveys = follower.origin.is_some() && !args.peer.http.no_http;
+        let surveys = args.peer.http.wants_surveys(follower.monitor.role());
         let options =
             Options { state, relay_limit, surveys, host: Some((*host).clone()), ..options };
         let peer = Peer::start(options.clone())?;
         *lock(&self.peer) = Some((peer.controls().clone(), location));
-        self.watch(peer, options, follower)
+        self.watch(peer, &options, follower)
     }
 
     /// With the path or URL of its channel, or else its own. A kept manifest needs no web server, and the
@@ -204,17 +204,11 @@ impl Serving {
     }
 
     /// Shows the peer's reports until it ends, and ends it if its copy is stuck short of whole.
-    fn watch(
-        &self,
-        mut peer: Peer,
-        mut options: Options,
-        follower: &Follower,
-    ) -> Result<(), Failure> {
-        // A new peer counts from nothing, and a monitor's counts only rise.
-        lock(&follower.monitor).take_if(|(patch, _)| *patch == self.patch);
-        let mut screen = Screen::new(&options, follower.voice).naming(Some(self.patch));
+    fn watch(&self, mut peer: Peer, options: &Options, follower: &Follower) -> Result<(), Failure> {
+        follower.monitor.watch(options);
+        let mut screen = Screen::new(options, follower.voice).naming(Some(self.patch));
         let stall_max = options.manifest.terms().key_interval * STALL_INTERVALS;
-        let (mut done_bytes, mut moved_at, mut milestones) = (0, Instant::now(), Vec::new());
+        let (mut done_bytes, mut moved_at, mut is_withdrawn) = (0, Instant::now(), false);
         while let Some(report) = peer.next_report() {
             match &report {
                 Report::Progress(at) => {
@@ -222,7 +216,7 @@ impl Serving {
                         == at.done_bytes
                         && at.done_bytes < at.total_bytes
                         && !self.controls.is_paused()
-                        && !milestones.iter().any(|it| matches!(it, Report::Withdrawn { .. }));
+                        && !is_withdrawn;
                     if !is_stuck {
                         moved_at = Instant::now();
                     } else if moved_at.elapsed() > stall_max {
@@ -236,6 +230,7 @@ impl Serving {
                     self.is_on_its_first_fetch.store(false, Ordering::Relaxed);
                 }
                 Report::Withdrawn { .. } => {
+                    is_withdrawn = true;
                     if follower.origin.is_some() {
                         follower.remember_withdrawal(self.patch);
                     }
@@ -243,39 +238,9 @@ impl Serving {
                 }
                 _ => {}
             }
+            follower.monitor.observe(self.patch, &report);
             screen.show(&report);
-            if let Some(address) = self.monitor(&report, &milestones, &mut options, follower)? {
-                screen.show_http(address);
-            }
-            if matches!(report, Report::Started { .. } | Report::Matched | Report::Withdrawn { .. })
-            {
-                milestones.push(report);
-            }
         }
         Ok(peer.wait().map(drop)?)
-    }
-
-    /// Gives the monitor the report, if it shows this release. Returns its address when it begins to.
-    fn monitor(
-        &self,
-        report: &Report,
-        milestones: &[Report],
-        options: &mut Options,
-        follower: &Follower,
-    ) -> Result<Option<SocketAddr>, Failure> {
-        let live = lock(&follower.channels).values().next().map(|it| it.channel.live().patch);
-        let mut shown = lock(&follower.monitor);
-        let is_new = shown.as_ref().is_none_or(|(patch, _)| *patch != self.patch);
-        if is_new && live == Some(self.patch) {
-            // The last one must let go of the port first.
-            *shown = None;
-            *shown = Some((self.patch, follower.args.peer.http.start(options)?));
-        }
-        let Some((_, Some(monitor))) = shown.as_ref().filter(|(patch, _)| *patch == self.patch)
-        else {
-            return Ok(None);
-        };
-        milestones.iter().filter(|_| is_new).chain([report]).for_each(|it| monitor.observe(it));
-        Ok(is_new.then(|| monitor.address()))
     }
 }

@@ -118,28 +118,32 @@ fn a_busy_port_stops_an_origin_only_if_it_was_asked_for() {
     launch.fail(&format!("{second} --http {}", site.address), 7, "another address with --http");
 }
 
-#[test]
-fn a_browser_shows_it() {
+/// Checks that the page has all these once its scripts have run.
+pub(crate) fn assert_a_browser_shows(launch: &Launch, site: &Site, path: &str, all: &[&str]) {
     if Command::new("chromium").arg("--version").output().is_err() {
         return crate::skip("chromium is not installed");
     }
-    let (launch, culprit, site, _peers) = small_launch();
     let output = Command::new("chromium")
         .args(["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"])
         .args(["--virtual-time-budget=2000", "--enable-logging=stderr"])
         .arg("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
         .arg(format!("--user-data-dir={}", launch.path("browser").display()))
-        .arg(format!("http://{}/", site.address))
+        .arg(format!("http://{}{path}", site.address))
         .output()
         .unwrap();
     let (page, log) =
         (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
-    // None of these is in the page until its scripts have run.
-    for wanted in [&format!("href=\"proofs/{culprit}.proof\""), "<polyline", "Each ticket answers"]
-    {
+    for wanted in all {
         assert!(page.contains(wanted), "no {wanted} in:\n{page}\n{log}");
     }
     assert!(!log.contains(":CONSOLE"), "the browser complained:\n{log}");
+}
+
+#[test]
+fn a_browser_shows_it() {
+    let (launch, culprit, site, _peers) = small_launch();
+    let proof = format!("href=\"proofs/{culprit}.proof\"");
+    assert_a_browser_shows(&launch, &site, "/", &[&proof, "<polyline", "Each ticket answers"]);
 }
 
 #[test]

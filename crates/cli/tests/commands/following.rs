@@ -13,12 +13,13 @@ use crate::channels::{
     withdraw,
 };
 use crate::harness::{Launch, MIB, Process, free_port};
+use crate::http::Site;
 use crate::only_a_yes::waits;
 use crate::update_faults::copy;
 use crate::updates::assert_holds;
 use crate::uploads::site;
 
-fn origin(launch: &Launch, channels: &str, options: &str) -> Process {
+pub(crate) fn origin(launch: &Launch, channels: &str, options: &str) -> Process {
     let line = format!(
         "origin --follow {channels} --store store --key r1/origin-0.key --json {}",
         pin(launch)
@@ -28,7 +29,7 @@ fn origin(launch: &Launch, channels: &str, options: &str) -> Process {
 }
 
 /// A test may have moved the manifest aside.
-fn id(launch: &Launch, number: u8) -> String {
+pub(crate) fn id(launch: &Launch, number: u8) -> String {
     let read = |kind| read_manifest(&launch.path(&format!("r{number}/public/release.{kind}")));
     read("manifest").or_else(|_| read("manifest.aside")).unwrap().id().to_string()
 }
@@ -211,16 +212,19 @@ fn a_beta_that_goes_live_brings_its_bases_along() {
 }
 
 #[test]
-fn a_release_that_begins_again_after_a_stall_gets_a_new_monitor() {
+fn a_release_that_begins_again_after_a_stall_is_counted_from_nothing_at_the_same_address() {
     let launch = studio("--open");
     promote(&launch, 1, "");
     fs::remove_dir_all(launch.path("r1/public/objects")).unwrap();
     let mut origin = origin(&launch, LIVE, "");
+    let site = Site::of(&mut origin);
+    let last = std::cell::Cell::new(0.0);
+    site.wait_until(|it| it.metric("uptime_seconds").is_some_and(|now| now < last.replace(now)));
     for _ in 0..2 {
         origin.expect("started");
         origin.expect("progress");
     }
-    assert_eq!(origin.count("http"), 2);
+    origin.terminate().expect_success();
 }
 
 /// As on a disk that the old ones have filled.

@@ -131,6 +131,11 @@ impl Mesh {
         })
     }
 
+    /// Also of a link that has had no hello.
+    pub(crate) fn peer_of(&self, link: LinkId) -> Option<PeerId> {
+        self.links.get(&link).map(|link| link.peer)
+    }
+
     /// The neighbour, if it has spoken as lately as a running one does.
     pub(crate) fn live_peer(&self, cx: &Context, link: LinkId) -> Option<PeerId> {
         self.links.get(&link).filter(|link| link.is_live(cx)).map(|link| link.peer)

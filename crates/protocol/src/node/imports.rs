@@ -1,5 +1,7 @@
 //! What a driver needs to know in order to fetch generations from elsewhere.
 
+use patchswarm_trust::Generation;
+
 use super::Node;
 use crate::Time;
 
@@ -33,6 +35,13 @@ impl Node {
         all.filter(move |&index| !is_here(index))
             .filter(move |&index| !self.inventory.is_untouched(index) || room.next().is_some())
             .filter_map(|index| Some((index, self.inventory.held_if_lacking(index)?)))
+    }
+
+    pub(super) fn on_import(&mut self, generation: Generation) {
+        if !self.saved {
+            self.surveys.intake.count_import(&self.cx, generation.index());
+            self.gate.imports.push(generation);
+        }
     }
 
     /// Imports that are not on disk yet.

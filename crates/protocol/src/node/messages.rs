@@ -28,6 +28,7 @@ impl Node {
                 Message::Hello(hello) => self.on_hello(link, &hello),
                 Message::Goodbye(why) => self.mesh.goodbye(cx, link, why),
                 Message::Seal(seal) => self.on_strangers_seal(link, seal),
+                Message::Failed(failure) => self.on_strangers_failure(link, &failure),
                 _ => self.keep_early(link, message),
             }
             return;
@@ -133,10 +134,12 @@ impl Node {
             Message::Statement(_) | Message::Receipt => {}
             Message::Survey(survey) => self.on_survey(link, survey),
             Message::Answer(answer) => self.surveys.answered(cx, link, *answer),
+            Message::Failed(failure) => self.surveys.failed(cx, neighbour.role, &failure),
         }
     }
 
     fn on_hello(&mut self, link: LinkId, hello: &Hello) {
+        self.on_caller(link);
         let Some(neighbour) = self.mesh.hello(&mut self.cx, link, hello) else { return };
         self.download.linked(&self.cx, link, neighbour);
         self.upload.linked(&mut self.cx, link, neighbour.peer, neighbour.rank);
@@ -215,7 +218,8 @@ impl Node {
             peer: neighbour.peer,
             ticket: self.mesh.ticket_of(link),
         };
-        self.surveys.blocks_received += 1;
+        let is_from_a_server = neighbour.role != Role::Player || neighbour.relayed;
+        self.surveys.intake.count_block(cx, block.generation, is_from_a_server);
         let asked = self.download.delivered(cx, link, block.generation, &mut self.inventory);
         let useless = self.gate.arrive(cx, sender, block, asked.is_some(), &mut self.inventory);
         match (asked, useless) {

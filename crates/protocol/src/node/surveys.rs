@@ -1,9 +1,10 @@
-//! A node's part in a survey.
+//! A node's part in what the dashboard shows: surveys, and players' word that they have failed.
 
 use patchswarm_trust::{Standing, Survey, Ticket};
 
 use super::Node;
-use crate::{Census, LinkId, Role};
+use crate::wire::{CloseReason, Failure, Message};
+use crate::{Census, Fault, LinkId, Role, Surroundings};
 
 impl Node {
     /// What the last survey found, at an origin that has had [`crate::Input::StartSurveys`].
@@ -11,17 +12,52 @@ impl Node {
         self.surveys.census.as_ref()
     }
 
+    /// At such an origin, what it knows besides.
+    pub fn surroundings(&self) -> Option<Surroundings> {
+        let is_heard = |&link: &LinkId| self.mesh.silence(&self.cx, link) < self.cx.interval * 2;
+        let place = |link| self.cx.manifest.origin_index(&self.mesh.peer_of(link)?);
+        self.surveys.asking.then(|| Surroundings {
+            origins: self.routes.origins().into_iter().filter(is_heard).filter_map(place).collect(),
+            failures: self.surveys.failures.counts(),
+        })
+    }
+
+    /// The link ends either way, so this costs us no more than a hello would.
+    pub(super) fn on_strangers_failure(&mut self, link: LinkId, failure: &Failure) {
+        let cx = &mut self.cx;
+        if cx.role != Role::Origin
+            || self.mesh.peer_of(link) != Some(failure.peer)
+            || failure.ticket.verify(&cx.manifest, &failure.peer).is_err()
+        {
+            return self.mesh.cut(cx, link, Fault::NoTicket);
+        }
+        self.surveys.failed(cx, cx.role, failure);
+        for origin in self.routes.origins() {
+            cx.send(origin, Message::Failed(Box::new(failure.clone())));
+        }
+        self.mesh.close(cx, link, CloseReason::Rewiring);
+    }
+
+    /// A player that says hello is trying again.
+    pub(super) fn on_caller(&mut self, link: LinkId) {
+        if self.surveys.asking
+            && let Some(peer) = self.mesh.peer_of(link)
+        {
+            self.surveys.failures.remove(&peer);
+        }
+    }
+
     pub(super) fn on_survey(&mut self, link: LinkId, survey: Survey) {
         let origin = survey.origin;
         let picked = self.surveys.asked(&mut self.cx, &self.routes, link, survey);
-        if let Some((bytes_per_s, ticket)) = picked.zip(self.mesh.own_ticket()) {
-            let (ticket, standing) = (ticket.clone(), self.standing(ticket, bytes_per_s));
+        if let Some((traffic, ticket)) = picked.zip(self.mesh.own_ticket()) {
+            let (ticket, standing) = (ticket.clone(), self.standing(ticket, traffic));
             self.surveys.answer(&mut self.cx, origin, ticket, standing);
         }
     }
 
-    fn standing(&self, ticket: &Ticket, bytes_per_s: u32) -> Standing {
-        let (cx, at, layout) = (&self.cx, self.progress(), self.cx.manifest.layout());
+    fn standing(&self, ticket: &Ticket, traffic: Standing) -> Standing {
+        let (cx, at, wanted) = (&self.cx, self.progress(), self.surveys.wanted_bytes);
         let held = at.verified_bytes + at.checked_bytes + at.unchecked_bytes;
         Standing {
             // As its neighbours take it, so that a ticket that was made wrongly shows.
@@ -30,9 +66,10 @@ impl Node {
             refused: at.refused,
             keyed: self.keyring.key_age(cx).is_some_and(|age| age < cx.interval * 2),
             payload: cx.payload,
-            percent: (held * 100 / layout.offset(cx.wanted).min(layout.size()).max(1)).min(100)
-                as u8,
-            bytes_per_s,
+            percent: (held * 100 / wanted.max(1)).min(100) as u8,
+            kib_left: (wanted.saturating_sub(held) >> 10).try_into().unwrap_or(u32::MAX),
+            stalled: traffic.stalled && !self.saved && self.is_downloading(),
+            ..traffic
         }
     }
 }

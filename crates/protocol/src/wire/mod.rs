@@ -170,6 +170,19 @@ pub enum Message {
     ShortPage(ShortPage),
     /// [`Message::GetProofs`] for those that somebody waits for, from a source that lacks many others.
     HurryProofs(Vec<CulpritId>),
+    /// To an origin, in place of a hello: the sender has given up. That origin tells the others.
+    Failed(Box<Failure>),
+}
+
+/// See [`Message::Failed`]. It has no text, so a player can put none before an operator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    /// Who has failed.
+    pub peer: PeerId,
+    /// So that every failure costs an account.
+    pub ticket: Ticket,
+    /// The player's exit code.
+    pub code: u8,
 }
 
 /// See [`Message::Hello`].

@@ -1,6 +1,6 @@
 //! Surveys are for display only, so they must cost little and give an attacker nothing.
 
-use patchswarm_protocol::wire::Message;
+use patchswarm_protocol::wire::{Failure, Message};
 use patchswarm_protocol::{Fault, Input, Role};
 use patchswarm_trust::{Answer, Standing, Survey};
 
@@ -154,4 +154,53 @@ fn a_later_survey_from_below_goes_up_once_a_round_and_a_false_one_never() {
     (100..103).for_each(|at_ms| rig.say(HONEST, Message::Survey(rig.survey(at_ms, 1))));
     assert_eq!(rig.surveys_to(ORIGIN), [rig.survey(100, 1)]);
     assert_eq!(rig.fault_of(ATTACKER), Some(Fault::Forgery));
+}
+
+/// Has `caller` say that `name` has failed, with the ticket of `holder`.
+fn fail(rig: &mut Rig, [caller, name, holder]: [Name; 3], code: u8) {
+    let failure = Failure { peer: identity(name).id(), ticket: rig.launch.ticket(holder), code };
+    if rig.link_to(caller).is_none() {
+        rig.connect(caller, false);
+    }
+    rig.say(caller, Message::Failed(Box::new(failure)));
+}
+
+#[test]
+fn an_origin_counts_one_failure_for_each_ticket_until_it_tries_again_and_tells_the_others() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    let failures = |rig: &Rig| Vec::from_iter(rig.node.surroundings().unwrap().failures);
+    rig.give(Input::StartSurveys);
+    rig.link(ORIGIN);
+    for (name, code) in [(100, 6), (100, 8), (101, 8)] {
+        fail(&mut rig, [name; 3], code);
+        assert_eq!((rig.link_to(name), rig.fault_of(name)), (None, None));
+    }
+    fail(&mut rig, [ORIGIN, 102, 102], 1);
+    assert_eq!(failures(&rig), [(1, 1), (8, 2)]);
+    assert_eq!(rig.take(ORIGIN, |it| matches!(it, Message::Failed(_)).then_some(())).len(), 3);
+
+    rig.link(100);
+    assert_eq!(failures(&rig), [(1, 1), (8, 1)]);
+}
+
+#[test]
+fn nobody_reports_a_failure_for_another_or_without_a_ticket() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.give(Input::StartSurveys);
+    fail(&mut rig, [100, HONEST, HONEST], 8);
+    fail(&mut rig, [101, 101, HONEST], 8);
+    rig.link(ATTACKER);
+    fail(&mut rig, [ATTACKER, HONEST, HONEST], 8);
+    assert!(rig.node.surroundings().unwrap().failures.is_empty());
+    assert_eq!([100, 101].map(|name| rig.link_to(name)), [None; 2]);
+}
+
+#[test]
+fn an_origin_that_has_gone_is_not_among_the_surroundings() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Origin);
+    rig.give(Input::StartSurveys);
+    rig.link(ORIGIN);
+    assert_eq!(rig.node.surroundings().unwrap().origins, [0].into());
+    rig.hang_up(ORIGIN);
+    assert!(rig.node.surroundings().unwrap().origins.is_empty());
 }

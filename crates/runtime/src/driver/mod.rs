@@ -8,6 +8,7 @@ pub(crate) mod backlog;
 mod budget;
 mod caller;
 mod chore;
+mod farewell;
 mod keeper;
 mod kept_statements;
 mod links;
@@ -26,7 +27,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::store::{Job, Outcome};
-use patchswarm_protocol::{BUSY_LINKS, Event, Input, Machine, Role, Stored, Time};
+use patchswarm_protocol::{BUSY_LINKS, Event, Input, Machine, Role, Stored, Surroundings, Time};
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
 
@@ -41,6 +42,7 @@ use crate::workers::{Workers, joined};
 use crate::{Controls, Ending, Error, Options, Report, Status, Totals};
 use budget::Budget;
 pub use caller::{ask_without_a_peer, exchange_statements};
+pub use farewell::report_failure;
 use keeper::Keeper;
 use links::Links;
 use mirrors::Mirrors;
@@ -81,6 +83,8 @@ pub(crate) struct Driver {
     ready_links: usize,
     /// Names the last census that was reported.
     census_at_ms: u64,
+    /// The last that were reported.
+    surroundings: Option<Surroundings>,
     linger: Duration,
     /// The present turn's time.
     at: Reading,
@@ -143,6 +147,7 @@ impl Driver {
             is_recounting: is_resumed,
             ready_links: 0,
             census_at_ms: 0,
+            surroundings: None,
             linger: if options.asker.is_some() { Duration::MAX } else { options.part.linger() },
             at,
             next_tick: at.now.monotonic + TICK,
@@ -344,6 +349,11 @@ impl Driver {
             && std::mem::replace(&mut self.census_at_ms, census.at_ms) != census.at_ms
         {
             self.news.push(Report::Census(census.clone()));
+        }
+        let surroundings = self.machine.node().surroundings();
+        if surroundings != self.surroundings {
+            self.surroundings = surroundings.clone();
+            self.news.extend(surroundings.map(Report::Surroundings));
         }
     }
 

@@ -52,6 +52,11 @@ pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
     Ok(identity::read_or_make(&state)?.id())
 }
 
+/// The identity in a state folder, if it has one that can be read. It writes nothing.
+pub(crate) fn kept_identity(state: &Place) -> Option<Identity> {
+    identity::read(state).ok().flatten()
+}
+
 /// Gives the state folder `to` the identity of `from`, as peers that share a [`Host`](crate::Host)
 /// must have. `from` is for that `manifest`, on which it depends whether a lost identity can be replaced.
 pub fn share_identity(from: &Path, to: &Path, manifest: &Manifest) -> Result<(), Error> {
