@@ -10,6 +10,7 @@ use crate::args::{GetArgs, OriginArgs, PeerArgs, SeedArgs};
 use crate::channels::{PromoteArgs, RenewArgs};
 use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
+use crate::seeder_list::ListSeedersArgs;
 use crate::statements::{AmendArgs, WithdrawArgs};
 use crate::update::{InstalledArgs, UpdateArgs, VerifyArgs};
 
@@ -43,6 +44,8 @@ pub(crate) enum Command {
     Origin(OriginArgs),
     /// Serve a patch that you already have
     Seed(SeedArgs),
+    /// Sign a list of seeders, which players then call in place of the origins
+    ListSeeders(ListSeedersArgs),
     /// Download a patch; exits 0 only once it is verified and synced
     Get(GetArgs),
     /// Add or move origins and mirrors during a launch

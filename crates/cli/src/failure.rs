@@ -115,6 +115,12 @@ pub(crate) enum Failure {
     NoPathFromChannel(PathBuf),
     #[error("a channel cannot be written to a URL; give its file, and then upload that")]
     ChannelOnTheWeb,
+    #[error(
+        "a list cannot be written to a URL; give the manifest's or channel's file, and then upload the list"
+    )]
+    ListOnTheWeb,
+    #[error("{path}: {reason}")]
+    Seeders { path: PathBuf, reason: String },
     #[error("another patchswarm is writing to {0}; wait for it, and run this again")]
     ChannelInUse(PathBuf),
     #[error(
@@ -167,6 +173,7 @@ impl Failure {
             } => Code::Credentials,
             Self::Channel { .. } | Self::OtherChannel { .. } => Code::Usage,
             Self::NoPathFromChannel(_) | Self::ChannelOnTheWeb => Code::Usage,
+            Self::ListOnTheWeb | Self::Seeders { .. } => Code::Usage,
             Self::NotAStore(_) => Code::Conflict,
             Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,
             Self::LiveIsWithdrawn(_) => Code::Withdrawn,

@@ -19,6 +19,7 @@ mod payloads;
 mod publish;
 mod release;
 mod screen;
+mod seeder_list;
 mod serve;
 mod statement_files;
 mod statements;
@@ -113,6 +114,7 @@ impl Cli {
             }
             Command::Release(args) => release::release(&args),
             Command::Promote(args) => channels::promote(&args),
+            Command::ListSeeders(args) => seeder_list::list_seeders(&args),
             Command::Renew(args) => channels::renew(&args),
             Command::Update(args) => update::update(&args, voice),
             Command::Status(args) => update::status(&args),

@@ -114,6 +114,17 @@ impl Context {
         self.role != Role::Player
     }
 
+    /// Whether the publisher's list has this seeder.
+    pub(crate) fn is_listed(&self, peer: &PeerId) -> bool {
+        self.manifest.seeders().is_some_and(|list| list.find(peer).is_some())
+    }
+
+    /// Whether newcomers call us to be introduced.
+    pub(crate) fn keeps_directory(&self) -> bool {
+        self.role == Role::Origin
+            || (self.role == Role::Seeder && self.manifest.seeders().is_some())
+    }
+
     pub(crate) fn generations(&self) -> u32 {
         self.manifest.layout().generations()
     }

@@ -11,8 +11,8 @@ use patchswarm_mirror::{Client, Mirror, Throttle, without_password};
 use patchswarm_trust::Manifest;
 
 use crate::files::{self, FileContext, Readers};
-use crate::location::on_the_web;
 use crate::paths::as_url;
+use crate::web::on_the_web;
 use crate::{Controls, Error, workers};
 
 /// So many generations are on their way at once.

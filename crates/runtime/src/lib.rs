@@ -60,11 +60,13 @@ pub mod places;
 mod platform;
 mod record;
 mod report;
+mod seeder_list;
 mod stall;
 mod start;
 mod state;
 mod statements;
 mod totals;
+mod web;
 mod workers;
 
 pub use code::Code;
@@ -87,6 +89,7 @@ pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use paths::is_url;
 pub use peer::Peer;
 pub use report::{Ending, Report, Status, Tell, serialize_path};
+pub use seeder_list::seeder_list_location;
 pub use stall::Stall;
 pub use state::{
     amended_manifest, move_records, peer_key, proofs, remember_withdrawal, share_identity,

@@ -1,20 +1,18 @@
 //! Reading a manifest, or a channel and the manifests that it names, from a file or from the web.
 
-use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use patchswarm_mirror::{Client, FetchError, Throttle, Wanted, without_password};
+use patchswarm_mirror::{Wanted, without_password};
 use patchswarm_protocol::statements::{Meaning, Reading};
 use patchswarm_trust::{Channel, ChannelError, Listed, Manifest, PeerId, Via, WebUrl};
 
 use crate::files::{self, FileContext, SMALL_FILE_MAX};
 use crate::paths::{as_url, is_url};
+use crate::seeder_list::with_list;
 use crate::statements::{FIRST_TRIES, damage_at, fetch, place_of, read_beside};
-use crate::{Controls, Error, Report, Tell, workers};
-
-/// How long a fetch that is stopped waits for a name lookup, which cannot be interrupted.
-const LOOKUP_WAIT: Duration = Duration::from_secs(1);
+use crate::web::{failure_at, on_the_web};
+use crate::{Controls, Error, Tell};
 
 /// Eight tries span about 5 s, so a player that is offline soon hears so. A server that asks for
 /// more time gets up to a minute and a half.
@@ -27,12 +25,10 @@ const MANIFEST_OR_CHANNEL: Wanted = Wanted {
     within: Duration::from_secs(90),
 };
 
-const FETCHING_EVERY: Duration = Duration::from_secs(1);
-
 /// A manifest, and what was seen on the way to it.
 #[derive(Clone, Debug)]
 pub struct Loaded {
-    /// Under the statements that lay beside it.
+    /// Under the statements that lay beside it, and with the list of seeders.
     pub manifest: Manifest,
     /// Where a redirect or a link led, for [`Options::found_at`](crate::Options::found_at).
     pub found_at: Option<PathBuf>,
@@ -73,11 +69,22 @@ pub fn load_manifest_unless_stopped(
 }
 
 fn with_statements(
-    Loaded { mut manifest, found_at }: Loaded,
+    loaded: Loaded,
     location: &Path,
     controls: &Controls,
     tell: Tell,
 ) -> Result<Loaded, Error> {
+    let manifest =
+        with_list(location, controls, || amended(loaded.clone(), location, controls, tell))?;
+    Ok(Loaded { manifest, ..loaded })
+}
+
+fn amended(
+    Loaded { mut manifest, found_at }: Loaded,
+    location: &Path,
+    controls: &Controls,
+    tell: Tell,
+) -> Result<Manifest, Error> {
     let given = manifest.via().map_or_else(|| vec![location.into()], |via| via.manifest_at.clone());
     // A name such as `latest.manifest` often leads to the release's own folder.
     for beside in given.iter().chain(&found_at) {
@@ -98,7 +105,7 @@ fn with_statements(
         }
         manifest = manifest.amended_by_any(&statements);
     }
-    Ok(Loaded { manifest, found_at })
+    Ok(manifest)
 }
 
 /// The manifest as it was published, whatever lies beside it. That is not enough to fetch or serve it.
@@ -224,10 +231,6 @@ fn behind_link(path: &Path) -> Result<Option<PathBuf>, Error> {
     }
 }
 
-fn failure_at(url: &str) -> impl FnOnce(FetchError) -> Error {
-    move |reason| Error::Fetch { url: without_password(url), reason }
-}
-
 /// Also returns the path or URL at which the file lay, if that is another.
 fn read(
     location: &Path,
@@ -245,49 +248,4 @@ fn read(
         client.get_fresh(url, &MANIFEST_OR_CHANNEL, throttle).await.map_err(failure_at(url))
     })?;
     Ok((file.bytes, file.moved_to.map(PathBuf::from)))
-}
-
-/// On a thread of its own, since the caller may be inside an asynchronous runtime.
-pub(crate) fn on_the_web<T: Send>(
-    url: &str,
-    controls: &Controls,
-    tell: Tell,
-    fetch: impl AsyncFnOnce(&Client, &Throttle) -> Result<T, Error> + Send,
-) -> Result<T, Error> {
-    let get = || {
-        let runtime =
-            patchswarm_net::build_runtime(&mut tokio::runtime::Builder::new_current_thread());
-        let runtime = runtime.map_err(Error::System)?;
-        let throttle = Throttle::default();
-        let fetch = async { fetch(&Client::new().map_err(failure_at(url))?, &throttle).await };
-        let fetched = runtime.block_on(async {
-            tokio::select! {
-                biased;
-                () = limit_until_stopped(&throttle, controls) => Err(Error::Stopped),
-                never = report_fetching(&throttle, tell) => match never {},
-                fetched = fetch => fetched,
-            }
-        });
-        runtime.shutdown_timeout(LOOKUP_WAIT);
-        fetched
-    };
-    std::thread::scope(|scope| {
-        workers::join(std::thread::Builder::new().spawn_scoped(scope, get).map_err(Error::System)?)
-    })
-}
-
-async fn report_fetching(throttle: &Throttle, tell: Tell<'_>) -> Infallible {
-    loop {
-        tokio::time::sleep(FETCHING_EVERY).await;
-        tell(Report::Fetching { done_bytes: throttle.mirror_bytes() });
-    }
-}
-
-async fn limit_until_stopped(throttle: &Throttle, controls: &Controls) {
-    let mut wishes = controls.watch();
-    while wishes.changed().await.is_ok() && !controls.is_stopped() {
-        let limits = controls.wishes().limits;
-        throttle.set_limit(limits.down);
-        throttle.uplink.set_limit(limits.up);
-    }
 }

@@ -32,6 +32,9 @@ pub(crate) const MANIFEST_LABEL: &[u8] = b"patchswarm manifest\n";
 /// The label of a ticket for all of a studio's patches. The admission key stands in for the patch id.
 const STUDIO_TICKET_LABEL: &[u8] = b"patchswarm studio ticket\n";
 
+/// The label of a list of seeders, and the first bytes of its file. It belongs to no one patch.
+pub(crate) const SEEDER_LIST_LABEL: &[u8] = b"patchswarm seeders 1\n";
+
 impl Kind {
     /// The only newline ends the label, so no label starts another. None starts as a TLS
     /// handshake signature does, which the transport makes with the same key.
@@ -74,6 +77,10 @@ impl Message {
             ChannelPart::Renewal => b"patchswarm channel renewal\n",
         };
         Self(postcard::to_extend(fields, label.to_vec()).expect("a channel is plain data"))
+    }
+
+    pub(crate) fn seeder_list(fields: &impl serde::Serialize) -> Self {
+        Self(postcard::to_extend(fields, SEEDER_LIST_LABEL.to_vec()).expect("a list is plain data"))
     }
 
     /// Appends a field whose length the message's type fixes.

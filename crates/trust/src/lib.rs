@@ -39,6 +39,7 @@ mod object;
 mod page;
 mod proof;
 mod register;
+mod seeder_list;
 mod short_id;
 mod stamp;
 #[cfg(feature = "stand-in-signatures")]
@@ -74,6 +75,7 @@ pub use object::{OBJECT_LEN_MAX, Object};
 pub use page::{Page, PageId, PageKey, PageTagger, TagPage};
 pub use proof::{Conviction, Proof, ProofError, Quote};
 pub use register::{PeerSet, Register, ShortSet};
+pub use seeder_list::{ListedSeeder, SeederList, SeederListError};
 pub use short_id::{CulpritId, SHORT_IDS_MAX, ShortIds};
 pub use stamp::{Fresh, Stamp};
 #[cfg(feature = "stand-in-signatures")]

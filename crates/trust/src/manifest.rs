@@ -20,7 +20,12 @@ use crate::{
 /// It carries its publisher's key, so it shows only that it is whole. Players must get it, or
 /// its [`id`](Self::id), from the studio.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Manifest(Arc<Checked>, Option<Arc<Amendment>>, Option<Arc<crate::Via>>);
+pub struct Manifest(
+    Arc<Checked>,
+    Option<Arc<Amendment>>,
+    Option<Arc<crate::Via>>,
+    Option<Arc<crate::SeederList>>,
+);
 
 /// The best statement of each kind, checked, and the terms as they leave them.
 #[derive(Clone, PartialEq, Eq)]
@@ -195,7 +200,7 @@ impl Manifest {
         let head = head.to_vec();
         let checked =
             Checked { id, layout, body, is_of_first_release, listing, index, head, values };
-        Ok(Self(Arc::new(checked), None, None))
+        Ok(Self(Arc::new(checked), None, None, None))
     }
 
     /// The manifest as a file.

@@ -31,6 +31,7 @@ impl Plan {
             links: scenario.links.clone(),
             cuts: Vec::new(),
             starvations: Vec::new(),
+            seeder_list: scenario.seeder_list,
             withdrawals: scenario.withdrawals.clone(),
             steps: Vec::new(),
         };

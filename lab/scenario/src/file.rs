@@ -27,6 +27,9 @@ pub struct Scenario {
     /// How much traffic a link queues before it drops, in time at its rate.
     #[serde(default = "default_buffer_ms")]
     pub buffer_ms: f64,
+    /// Whether the publisher lists all seeders, with their sites as regions.
+    #[serde(default)]
+    pub seeder_list: bool,
     /// Who takes part.
     #[serde(rename = "group")]
     pub groups: Vec<Group>,

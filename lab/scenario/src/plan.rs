@@ -24,6 +24,9 @@ pub struct Plan {
     pub warm_up_us: Option<u64>,
     /// How much traffic a link queues before it drops, in time at its rate.
     pub buffer_us: u64,
+    /// As the scenario has it; see [`Plan::listed_seeders`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub seeder_list: bool,
     /// Group after group, in the scenario's order.
     pub peers: Vec<Peer>,
     /// Web servers, which run throughout. They take no part in the bound.
@@ -136,6 +139,17 @@ impl Plan {
     /// The patch's bytes.
     pub fn patch(&self) -> Patch {
         Patch::new(self.seed, self.patch_bytes)
+    }
+
+    /// The seeders on the publisher's list, site by site. It cannot tell which are hostile.
+    pub fn listed_seeders<T>(&self, entry: impl Fn(PeerIndex) -> T) -> Vec<Vec<T>> {
+        let mut sites = std::collections::BTreeMap::<_, Vec<_>>::new();
+        for (index, peer) in self.peers.iter().enumerate() {
+            if self.seeder_list && peer.role == Role::Seeder && peer.nat == Nat::None {
+                sites.entry(&peer.site).or_default().push(entry(index));
+            }
+        }
+        sites.into_values().collect()
     }
 
     /// The origins, in the order in which the manifest lists them.

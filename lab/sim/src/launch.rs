@@ -8,7 +8,9 @@ use anyhow::Result;
 use patchswarm_attack::MemoryCoven;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_scenario::{Nat, Patch, PeerIndex, Plan, Role};
-use patchswarm_trust::{Identity, Manifest, Origin, PeerId, Proof, Register, Terms};
+use patchswarm_trust::{
+    Identity, ListedSeeder, Manifest, Origin, PeerId, Proof, Register, SeederList, Terms,
+};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -84,8 +86,13 @@ impl Launch {
             key_interval: Duration::from_micros(plan.key_interval_us),
             max_skew: Duration::from_micros(plan.max_skew_us),
         };
-        let manifest =
-            Arc::new(Manifest::publish(&patch[..], scale.small.clone(), terms, &publisher)?);
+        let listed = |host: PeerIndex| ListedSeeder {
+            key: identities[host].id(),
+            address: map.address(host),
+        };
+        let list = SeederList::sign(plan.listed_seeders(listed), &publisher)?;
+        let manifest = Manifest::publish(&patch[..], scale.small.clone(), terms, &publisher)?;
+        let manifest = Arc::new(manifest.with_seeders(list)?);
 
         for (host, identity) in identities.iter().enumerate() {
             map.register(identity.id(), host);

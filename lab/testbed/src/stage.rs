@@ -12,7 +12,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use patchswarm_scenario::timeline::Bytes32;
 use patchswarm_scenario::{Action, Peer, PeerIndex, Plan, Role, RunFolder, Stop};
-use patchswarm_trust::{Identity, Layout, Manifest, Origin, PeerId, Terms, Ticket};
+use patchswarm_trust::{
+    Identity, Layout, ListedSeeder, Manifest, Origin, PeerId, SeederList, Terms, Ticket,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -83,6 +85,7 @@ impl<'a> Stage<'a> {
     pub(crate) fn set(&self) -> Result<()> {
         let manifest = self.publish(&self.publisher, self.admission.id())?;
         fs::write(self.folder.manifest(), manifest.to_bytes())?;
+        self.list_seeders()?;
         fs::write(self.admission_key(), self.admission.to_text())?;
         fs::create_dir(self.coven())?;
         for peer in self.peers_here() {
@@ -129,6 +132,20 @@ impl<'a> Stage<'a> {
     /// Where `peer`'s standard error goes.
     pub(crate) fn log(&self, peer: PeerIndex) -> PathBuf {
         self.file(peer, "log")
+    }
+
+    fn list_seeders(&self) -> Result<()> {
+        let listed = |peer: PeerIndex| ListedSeeder {
+            key: self.ids[peer],
+            address: self.network.public_address(peer).into(),
+        };
+        let list = SeederList::sign(self.plan.listed_seeders(listed), &self.publisher)?;
+        if list.count() > 0 {
+            let mut path = self.folder.manifest().into_os_string();
+            path.push(SeederList::SUFFIX);
+            fs::write(path, list.to_bytes())?;
+        }
+        Ok(())
     }
 
     fn publish(&self, publisher: &Identity, admission: PeerId) -> Result<Manifest> {

@@ -55,6 +55,9 @@ impl Mesh {
             home: self.home,
         };
         cx.send(id, Message::Hello(hello));
+        if dialled {
+            self.reached_listed(cx, id, &peer);
+        }
     }
 
     fn reason_to_refuse(

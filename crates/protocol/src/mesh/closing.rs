@@ -28,6 +28,7 @@ impl Mesh {
         };
         self.book.record(cx.now, &link.peer, outcome);
         self.origins.record(cx.now, &link.peer, outcome);
+        self.listed.record(cx, &link.peer, outcome);
         // Or any stranger could spend our allowance of dials, by calling only to say so.
         if why == CloseReason::Full && link.dialled {
             self.dialler.found_full(cx, link.role);

@@ -16,17 +16,17 @@ use super::{LINKS_MIN, Link, Mesh};
 use crate::conduct::TAKERS;
 use crate::context::Context;
 use crate::time::Allowance;
-use crate::wire::Message;
+use crate::wire::{Address, Message};
 use crate::{Output, Role, Time};
 
 /// Seeders hold about half of a launch's uplink, so every player wants a few, and they are the
 /// best parents.
-const SEEDERS_WANTED: usize = 4;
+pub(super) const SEEDERS_WANTED: usize = 4;
 
 /// While seeders have fewer takers than this, chance leaves some of them idle. A player whose
 /// downlink has room then dials more, up to the limit. With more takers it would only crowd others.
 const FEW_TAKERS: u8 = 6;
-const SEEDERS_MAX: usize = 28;
+pub(super) const SEEDERS_MAX: usize = 28;
 
 /// Players that a downloading peer dials, usually and while it is starved. As many again dial it,
 /// unless it is among the last to come, so it dials more until it has [`Needs::takers`] in all.
@@ -72,6 +72,8 @@ pub(crate) struct Needs {
     pub(crate) relays: bool,
     /// Its neighbours bring it no stamps, or no proofs.
     pub(crate) route: bool,
+    /// It has had no stamp since it started.
+    pub(crate) first_stamp: bool,
     /// It has no route, and only an origin can say whether its clock is wrong or its neighbours'.
     pub(crate) time: bool,
     /// The latest key should have come by now.
@@ -104,7 +106,7 @@ pub(super) struct Dialler {
     /// The swarm is small, we lack players, and we know of none to dial. A peer that is far from the
     /// origins cannot call one behind a NAT, so we may be its only way in, and keep calling it.
     is_lonely: bool,
-    full_seeders: FullSeeders,
+    pub(super) full_seeders: FullSeeders,
     ask_at: Time,
     ask_pause: Duration,
 }
@@ -125,6 +127,22 @@ impl Dialler {
 
     pub(super) fn is_hopeful(&self, cx: &Context, peer: &PeerId) -> bool {
         self.pending.get(peer).is_some_and(|&(_, at)| cx.now - at < self.patience)
+    }
+
+    /// Dials, if the pace allows.
+    pub(super) fn call(
+        &mut self,
+        cx: &mut Context,
+        peer: PeerId,
+        address: Address,
+        want: Want,
+    ) -> bool {
+        let may_call = self.pace.take(cx.now, DIALS, period(cx));
+        if may_call {
+            self.pending.insert(peer, (Some(want), cx.now));
+            cx.outputs.push_back(Output::Dial(peer, address));
+        }
+        may_call
     }
 
     /// Patience rises at once, and falls by a quarter of the difference.
@@ -197,6 +215,7 @@ impl Mesh {
             return;
         }
 
+        self.dial_listed(cx, needs, &expelled);
         let (seeders, takers) = (self.seeders_wanted(needs), needs.takers);
         let extra = (seeders - SEEDERS_WANTED).max(takers.saturating_sub(TAKERS.0));
         self.extra_links = self.extra_links.max(extra);
@@ -279,7 +298,7 @@ impl Mesh {
     }
 
     /// Twice as many as have few takers, so the number doubles while nearly all of them do.
-    fn seeders_wanted(&self, needs: Needs) -> usize {
+    pub(super) fn seeders_wanted(&self, needs: Needs) -> usize {
         let is_spare = |link: &&Link| link.role == Some(Role::Seeder) && link.takers < FEW_TAKERS;
         let spare = if needs.speed { self.links.values().filter(is_spare).count() } else { 0 };
         (spare * 2).clamp(SEEDERS_WANTED, SEEDERS_MAX)
@@ -357,6 +376,8 @@ impl Mesh {
         // Only an origin knows who has left, and a peer surrounded by attackers hears only of them.
         let origin =
             self.admitted().find(|(_, link)| needs.blocks && link.role == Some(Role::Origin));
+        let listed = self.admitted().filter(|(_, it)| needs.blocks && self.is_own_seeder(&it.peer));
+        let origin = origin.or_else(|| listed.choose(&mut cx.rng));
         let any = self.admitted().choose(&mut cx.rng);
         let asked: BTreeSet<_> = origin.into_iter().chain(any).map(|(id, _)| id).collect();
         if asked.is_empty() {

@@ -1,4 +1,4 @@
-//! Everyone that has shown an origin a ticket, in the order of their first calls.
+//! Everyone that has shown an origin or a listed seeder a ticket, in the order of their first calls.
 //!
 //! Calling again changes a peer's address and nothing else. Players are drawn evenly from the newer
 //! half, so however attackers time their calls, they are named at most twice as often as their share
@@ -13,13 +13,16 @@ use rand::seq::{IndexedRandom, index};
 
 use super::nearness;
 use super::places::Priority;
-use crate::Time;
 use crate::context::Context;
 use crate::wire::Contact;
+use crate::{Role, Time};
 
 /// Twice a full launch's, in about 70 MB. Only an open patch, whose tickets are free, gets so far.
 const PLAYERS_MAX: usize = 1 << 19;
 const SEEDERS_MAX: usize = 1 << 14;
+
+/// At a seeder, twice as many as it can have places for.
+const SEEDERS_PLAYERS_MAX: usize = 4096;
 
 /// A player that called so long ago has probably left. If it has not, it may be listed anew.
 const PLAYER_LIFE: Duration = Duration::from_secs(4 * 3600);
@@ -59,7 +62,8 @@ impl Directory {
     pub(super) fn called(&mut self, cx: &Context, contact: Contact, payload: u8) {
         let (list, max) = match contact.seeder {
             true => (&mut self.seeders, SEEDERS_MAX),
-            false => (&mut self.players, PLAYERS_MAX),
+            false if cx.role == Role::Origin => (&mut self.players, PLAYERS_MAX),
+            false => (&mut self.players, SEEDERS_PLAYERS_MAX),
         };
         if let Some(entry) = list.get_mut(&contact.peer) {
             let direct = contact.address.direct.or(entry.contact.address.direct);

@@ -36,7 +36,7 @@ pub(super) enum Outcome {
 #[derive(Clone, Copy, Default)]
 pub(super) struct History {
     pub(super) outcome: Outcome,
-    at: Time,
+    pub(super) at: Time,
     /// Dials in a row that it has not answered.
     pub(super) failures: u32,
     /// A dial has got through to it, or the launcher says that one would.

@@ -47,9 +47,15 @@ impl Mesh {
         }
         let scope = link.scope(cx);
         let mut is_near = false;
+        let is_listed = cx.is_listed(&link.peer);
         for mut contact in contacts.into_iter().take(SEEDERS_NAMED + PLAYERS_NAMED + NEAR_NAMED + 1)
         {
-            is_near |= contact.peer == cx.id && link.role == Some(Role::Origin);
+            is_near |= contact.peer == cx.id && (link.role == Some(Role::Origin) || is_listed);
+            if let Some(address) =
+                contact.address.direct.filter(|_| is_listed && contact.peer == cx.id)
+            {
+                self.listed.seen_at(address.ip());
+            }
             let is_out_of_scope =
                 contact.address.direct.take_if(|it| Scope::of(*it) < scope).is_some();
             if !is_out_of_scope || contact.address.home.is_some() {
@@ -65,17 +71,16 @@ impl Mesh {
     /// newcomers do not all crowd around the few that it stays linked to.
     pub(super) fn introduce(&mut self, cx: &mut Context, to: LinkId) {
         let asker = &self.links[&to];
+        let is_cut_off = asker.isolated || self.is_isolated(cx);
         let mut known: Vec<_> = match &asker.ticket {
-            Some(ticket) if cx.role == Role::Origin => {
+            Some(ticket) if cx.role == Role::Origin || (cx.keeps_directory() && !is_cut_off) => {
                 let seeders = self.directory.seeders_for(cx, ticket, SEEDERS_NAMED + 1);
                 let mut players = self.directory.players(cx, 8 * PLAYERS_NAMED);
                 let hoards = self.hoarders(cx);
                 players.sort_by_cached_key(|(contact, _)| hoards(&contact.peer));
                 seeders.into_iter().map(|seeder| (seeder, 0)).chain(players).collect()
             }
-            _ if asker.isolated || self.is_isolated(cx) => {
-                [self.neighbours_worth_naming(cx), self.acquaintances(cx)].concat()
-            }
+            _ if is_cut_off => [self.neighbours_worth_naming(cx), self.acquaintances(cx)].concat(),
             _ => self.neighbours_worth_naming(cx),
         };
         known.sort_by_key(|(contact, _)| !contact.address.can_meet(asker.address.home));
@@ -117,7 +122,7 @@ impl Mesh {
         };
         let near = self.directory.players_near(address).into_iter().filter(suits);
         let mut near: Vec<Contact> = near.map(|(contact, _)| contact).take(NEAR_NAMED).collect();
-        if !near.is_empty() {
+        if !near.is_empty() || cx.is_listed(&cx.id) {
             near.insert(0, Contact { peer: asker.peer, address: asker.address, seeder: false });
         }
         near

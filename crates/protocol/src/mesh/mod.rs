@@ -11,6 +11,7 @@ mod history;
 mod introductions;
 mod line;
 mod link;
+mod listed;
 mod nearness;
 mod origins;
 mod places;
@@ -29,6 +30,7 @@ use self::directory::Directory;
 pub(crate) use self::full_seeders::Shortage;
 use self::line::Line;
 use self::link::Link;
+use self::listed::Listed;
 use self::origins::Origins;
 use self::places::GuestQueue;
 use self::stranded::Stranded;
@@ -48,10 +50,11 @@ pub(crate) struct Mesh {
     strangers: BTreeSet<LinkId>,
     guests: BTreeSet<LinkId>,
     book: Book,
-    /// Empty but at an origin.
+    /// Empty but at an origin, or at a seeder that has a list.
     directory: Directory,
     dialler: Dialler,
     origins: Origins,
+    listed: Listed,
     queue: GuestQueue,
     line: Line,
     stranded: Stranded,
@@ -95,6 +98,7 @@ impl Mesh {
                 directory.called(cx, contact, 0);
             }
         }
+        let spares_origins = listed::spares_origins(cx, settings.ticket.as_ref());
         Self {
             links: BTreeMap::new(),
             by_peer: BTreeSet::new(),
@@ -103,7 +107,8 @@ impl Mesh {
             book,
             directory,
             dialler: Dialler::new(),
-            origins: Origins::new(cx.now),
+            origins: Origins::new(cx, spares_origins),
+            listed: Listed::default(),
             queue: GuestQueue::default(),
             line: Line::new(),
             stranded: Stranded::default(),
@@ -154,6 +159,9 @@ impl Mesh {
     }
 
     pub(crate) fn set_round_trip(&mut self, link: LinkId, time: Duration) {
+        if let Some(link) = self.links.get(&link) {
+            self.listed.set_round_trip(&link.peer, time);
+        }
         self.links.entry(link).and_modify(|link| link.round_trip = time);
     }
 
@@ -250,7 +258,7 @@ impl Mesh {
 
     fn met(&mut self, cx: &mut Context, id: LinkId, contact: Contact, dialled: bool) {
         self.book.met(cx, contact, dialled);
-        if cx.role == Role::Origin {
+        if cx.keeps_directory() {
             self.directory.called(cx, contact, self.links[&id].payload);
         }
     }

@@ -1,5 +1,7 @@
 //! Which origins to dial, and what their answers say about where we stand.
 
+use std::time::Duration;
+
 use patchswarm_trust::PeerId;
 use rand::RngExt;
 
@@ -18,11 +20,17 @@ const CROWD_MAX: usize = 4;
 /// it may be the only one of them that can reach an origin, and so few will not swamp it.
 const CROWD_KNOWN: usize = 64;
 
+/// A newcomer that spares the origins calls them if no stamp has come within a quarter to a half of
+/// an interval, or of this time if that is shorter. Drawn at random, so that a crowd does not call together.
+const FALLBACK_SPAN_MAX: Duration = Duration::from_secs(5);
+
 pub(super) struct Origins {
     /// In an order of our own, so that the swarm spreads over them.
     all: Vec<Origin>,
     started_at: Time,
     first_answer_at: Option<Time>,
+    /// We have a list of seeders, and take the origins to be full without asking. Without a stamp by this time, we call them.
+    spared_until: Option<Time>,
 }
 
 struct Origin {
@@ -34,8 +42,12 @@ struct Origin {
 }
 
 impl Origins {
-    pub(super) fn new(now: Time) -> Self {
-        Self { all: Vec::new(), started_at: now, first_answer_at: None }
+    pub(super) fn new(cx: &mut Context, are_spared: bool) -> Self {
+        let span = cx.interval.min(FALLBACK_SPAN_MAX);
+        let spared_until =
+            are_spared.then(|| cx.now + span.mul_f64(cx.rng.random_range(0.25..0.5)));
+        let first_answer_at = are_spared.then_some(cx.now);
+        Self { all: Vec::new(), started_at: cx.now, first_answer_at, spared_until }
     }
 
     /// Whether the swarm is larger than the origins have places for.
@@ -73,7 +85,12 @@ impl Origins {
             if listed.key != cx.id && self.all.iter().all(|known| known.index != index) {
                 let mut history = History::default();
                 history.reachable = true;
-                let origin = Origin { index, peer: listed.key, history, is_full: false };
+                let origin = Origin {
+                    index,
+                    peer: listed.key,
+                    history,
+                    is_full: self.spared_until.is_some(),
+                };
                 self.all.insert(cx.rng.random_range(0..=self.all.len()), origin);
             }
         }
@@ -113,7 +130,15 @@ impl Mesh {
     pub(super) fn next_origin(&mut self, cx: &mut Context, needs: Needs) -> Option<(PeerId, u8)> {
         self.origins.keep_up(cx);
         let is_alone = self.count() == 0;
-        let urgent = cx.role == Role::Origin || needs.route || is_alone || self.is_isolated(cx);
+        let is_let_down = self.origins.spared_until.is_some() && needs.first_stamp;
+        if is_let_down && Some(cx.now) < self.origins.spared_until {
+            return None;
+        }
+        let urgent = cx.role == Role::Origin
+            || needs.route
+            || is_alone
+            || is_let_down
+            || self.is_isolated(cx);
         let is_linked = |origin: &Origin| {
             // If we paused in the handshake, the origin has given the link up and will never greet us.
             let silence_max = |link: &Link| match link.role {
@@ -128,7 +153,8 @@ impl Mesh {
             is_linked(origin)
                 || self.dialler.is_hopeful(cx, &origin.peer)
                 || (origin.is_full
-                    && origin.history.outcome == Outcome::Full
+                    && (origin.history.outcome == Outcome::Full
+                        || self.origins.spared_until.is_some())
                     && !urgent
                     && !needs.starved)
         };

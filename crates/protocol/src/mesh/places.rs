@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use patchswarm_trust::{PeerId, Ticket};
@@ -61,8 +62,19 @@ impl Priority {
 
     /// An origin works this out for thousands of seeders at each call, so it is only SplitMix64.
     pub(super) fn of(ticket: &Ticket, source: &PeerId) -> Self {
-        let first = |bytes: &[u8]| u64::from_le_bytes(std::array::from_fn(|at| bytes[at]));
-        let mut mixed = first(&ticket.signature.0) ^ first(&source.0);
+        Self::mix(first_word(&ticket.signature.0), source)
+    }
+
+    /// The same for all who share an IPv4 address, or an IPv6 network.
+    pub(super) fn of_address(address: IpAddr, source: &PeerId) -> Self {
+        match address.to_canonical() {
+            IpAddr::V4(ip) => Self::mix(ip.to_bits().into(), source),
+            IpAddr::V6(ip) => Self::mix((ip.to_bits() >> 64) as u64, source),
+        }
+    }
+
+    fn mix(word: u64, source: &PeerId) -> Self {
+        let mut mixed = word ^ first_word(&source.0);
         for multiplier in [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb] {
             mixed = (mixed ^ (mixed >> 30)).wrapping_mul(multiplier);
         }
@@ -73,6 +85,10 @@ impl Priority {
     pub(super) fn rank(self) -> f64 {
         self.0 as f64 / u64::MAX as f64
     }
+}
+
+fn first_word(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|at| bytes[at]))
 }
 
 impl Role {

@@ -310,6 +310,13 @@ impl Address {
     }
 }
 
+impl From<SocketAddr> for Address {
+    /// Of a peer that anyone can call.
+    fn from(address: SocketAddr) -> Self {
+        Self { direct: Some(address), home: None }
+    }
+}
+
 /// How a peer behind a NAT is reached, in its own words.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {

@@ -139,7 +139,7 @@ pub(crate) fn damage_at(place: &Place) -> Error {
 }
 
 /// A URL that cannot be parsed is left as it is, and fails when it is fetched.
-fn with_suffix(location: &Path, suffix: &str) -> PathBuf {
+pub(crate) fn with_suffix(location: &Path, suffix: &str) -> PathBuf {
     match as_url(location).map(WebUrl::parse) {
         Some(Ok(url)) => url.with_suffix(suffix).to_string().into(),
         Some(Err(_)) => location.into(),

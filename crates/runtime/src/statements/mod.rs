@@ -12,7 +12,9 @@ use patchswarm_trust::Channel;
 
 pub use asker::Asker;
 pub(crate) use asker::Question;
-pub(crate) use fetch::{FIRST_TRIES, damage_at, fetch, fetch_channel, read, read_beside};
+pub(crate) use fetch::{
+    FIRST_TRIES, damage_at, fetch, fetch_channel, read, read_beside, with_suffix,
+};
 pub use fetch::{read_statements, read_with_servers, servers_location, statement_location};
 pub(crate) use lookups::Lookups;
 

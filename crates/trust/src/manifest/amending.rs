@@ -10,8 +10,8 @@ use std::sync::Arc;
 use super::{Amendment, Manifest};
 use crate::domain::Derive;
 use crate::{
-    Change, Channel, Digest, Identity, Notice, Origin, PeerId, Statement, StatementError,
-    TermsError, Via,
+    Change, Channel, Digest, Identity, Notice, Origin, PeerId, SeederList, SeederListError,
+    Statement, StatementError, TermsError, Via,
 };
 
 impl Manifest {
@@ -39,12 +39,26 @@ impl Manifest {
             amendment.terms.mirrors.clone_from(mirrors);
             amendment.terms.check()?;
         }
-        Ok(Self(self.0.clone(), Some(Arc::new(amendment)), self.2.clone()))
+        Ok(Self(self.0.clone(), Some(Arc::new(amendment)), self.2.clone(), self.3.clone()))
     }
 
     /// The same patch, as one that came by this channel.
     pub fn found_via(&self, via: Via) -> Self {
-        Self(self.0.clone(), self.1.clone(), Some(Arc::new(via)))
+        Self(self.0.clone(), self.1.clone(), Some(Arc::new(via)), self.3.clone())
+    }
+
+    /// The same patch with this list of seeders, if the [`signer`](Self::signer) has made it.
+    pub fn with_seeders(&self, list: SeederList) -> Result<Self, SeederListError> {
+        if list.signer() != self.signer() {
+            return Err(SeederListError::Signer);
+        }
+        let list = (list.count() > 0).then(|| Arc::new(list));
+        Ok(Self(self.0.clone(), self.1.clone(), self.2.clone(), list))
+    }
+
+    /// That list, unless it is empty.
+    pub fn seeders(&self) -> Option<&SeederList> {
+        self.3.as_deref()
     }
 
     /// How it was found, if that was by a channel.

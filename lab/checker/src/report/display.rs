@@ -113,6 +113,15 @@ impl Report {
                 charged.behind_max_s
             )?;
         }
+        if let Some(it) = self.origin_traffic {
+            let [sent, received] =
+                [it.sent_bytes, it.received_bytes].map(|bytes| bytes as f64 / 1e6);
+            writeln!(
+                f,
+                "  origins    {} handshakes, {} calls through NATs; {sent:.1} MB sent and {received:.1} received, besides blocks",
+                it.handshakes, it.nat_calls
+            )?;
+        }
         if self.mirror_share > 0.0 {
             writeln!(f, "  mirrors    {:.2}% of what players received", 100.0 * self.mirror_share)?;
         }

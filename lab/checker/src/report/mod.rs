@@ -21,7 +21,7 @@ pub use crate::figures::{
 pub use excused::Excused;
 pub use moments::Moments;
 pub(crate) use moments::Theme;
-pub use origins::{Charged, OriginLoad, Received};
+pub use origins::{Charged, OriginLoad, OriginTraffic, Received};
 pub use tally::Latecomers;
 pub use waits::{Group, Quantiles, Waits};
 
@@ -128,6 +128,9 @@ pub struct Report {
     pub attack_deeds: BTreeMap<AttackKind, BTreeMap<String, u64>>,
     /// What the launch cost each origin.
     pub origins: Vec<OriginLoad>,
+    /// In a simulation, what the origins did together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origin_traffic: Option<OriginTraffic>,
     /// In a simulation, what each group was charged.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub charged: BTreeMap<String, Charged>,

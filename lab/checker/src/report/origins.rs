@@ -41,6 +41,19 @@ pub struct Received {
     pub bytes: u64,
 }
 
+/// What all simulated origins did besides sending blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct OriginTraffic {
+    /// Handshakes that they completed, whether or not the caller was let in.
+    pub handshakes: u64,
+    /// The frames that they sent.
+    pub sent_bytes: u64,
+    /// The frames that they received.
+    pub received_bytes: u64,
+    /// Calls to peers behind NATs that they put through.
+    pub nat_calls: u64,
+}
+
 pub(super) fn loads(swarm: &Swarm) -> Vec<OriginLoad> {
     let load = |origin| {
         let peer = swarm.peers.get(&origin)?;

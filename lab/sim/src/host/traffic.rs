@@ -3,24 +3,39 @@
 use std::collections::{BTreeMap, HashMap};
 use std::mem::{Discriminant, discriminant};
 
-use patchswarm_checker::report::Received;
+use patchswarm_checker::report::{OriginTraffic, Received};
 use patchswarm_protocol::wire::Message;
 
 #[derive(Default)]
-pub(crate) struct Traffic(HashMap<Discriminant<Message>, (String, Received)>);
+pub(crate) struct Traffic {
+    kinds: HashMap<Discriminant<Message>, (String, Received)>,
+    /// An origin's own, and the calls that an origin has put through to this peer.
+    pub(super) origin: OriginTraffic,
+}
 
 impl Traffic {
     pub(super) fn count(&mut self, message: &Message, bytes: usize) {
         let name = || format!("{message:?}").chars().take_while(|it| it.is_alphabetic()).collect();
-        let (_, received) =
-            self.0.entry(discriminant(message)).or_insert_with(|| (name(), Received::default()));
+        let (_, received) = self
+            .kinds
+            .entry(discriminant(message))
+            .or_insert_with(|| (name(), Received::default()));
         received.messages += 1;
         received.bytes += bytes as u64;
     }
 
+    pub(crate) fn of_origins<'a>(peers: impl Iterator<Item = &'a Self>) -> OriginTraffic {
+        peers.fold(OriginTraffic::default(), |sum, Self { origin, .. }| OriginTraffic {
+            handshakes: sum.handshakes + origin.handshakes,
+            sent_bytes: sum.sent_bytes + origin.sent_bytes,
+            received_bytes: sum.received_bytes + origin.received_bytes,
+            nat_calls: sum.nat_calls + origin.nat_calls,
+        })
+    }
+
     pub(crate) fn sum<'a>(peers: impl Iterator<Item = &'a Self>) -> BTreeMap<String, Received> {
         let mut sums = BTreeMap::<_, Received>::new();
-        for (name, received) in peers.flat_map(|peer| peer.0.values()) {
+        for (name, received) in peers.flat_map(|peer| peer.kinds.values()) {
             let sum = sums.entry(name.clone()).or_default();
             sum.messages += received.messages;
             sum.bytes += received.bytes;

@@ -49,7 +49,9 @@ const DIRECT_LINKS_ENOUGH: usize = 3;
 /// Round trips to the origin that it takes to connect to its relay.
 const RELAY_ROUND_TRIPS: Nanos = 3;
 
-pub(super) struct Meetings {
+pub(crate) struct Meetings {
+    /// The calls to us that an origin has put through.
+    pub(crate) calls_by_origins: u64,
     /// Our calls that wait for a reply or a path.
     calls: BTreeMap<LinkId, Meeting>,
     /// When each scan began, the mappings that it opened, and our end of its call.
@@ -105,6 +107,7 @@ impl Net {
             Signal::Offer { number, callee, home: asked, may_scan, .. } => {
                 let home = self.home_relay.filter(|_| self.holds_key(&callee))?;
                 let detour = self.map.detour(from, home, self.host, now)?;
+                self.meetings.calls_by_origins += 1;
                 let way = if self.shuns(from, now) {
                     Way::Busy
                 } else {
@@ -242,7 +245,7 @@ impl Net {
 impl Meetings {
     pub(super) fn new(up_mbit: f64) -> Self {
         let probing = Line::new(PROBING_MAX.0.min(up_mbit * PROBING_MAX.1));
-        Self { calls: BTreeMap::new(), scans: VecDeque::new(), probing }
+        Self { calls: BTreeMap::new(), scans: VecDeque::new(), probing, calls_by_origins: 0 }
     }
 
     pub(super) fn forget(&mut self, peer: PeerId) {

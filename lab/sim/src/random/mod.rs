@@ -74,6 +74,11 @@ pub struct Variant {
     /// With --random, add withdrawals, true and forged, and players who change their games
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     withdrawals: bool,
+    // Gains players who call no origin, which takes a long list. Turn it on after changing
+    // `protocol::mesh`. See journal/a-list-of-seeders.md.
+    /// With --random, have sixteen times as many seeders, up to 48 in a group, and list them
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    long_list: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -96,6 +101,11 @@ pub fn scenario_with_withdrawals(seed: u64) -> Scenario {
     Variant { withdrawals: true, ..Variant::default() }.scenario(seed)
 }
 
+/// The scenario that belongs to `seed` with `--long-list`.
+pub fn scenario_with_long_list(seed: u64) -> Scenario {
+    Variant { long_list: true, ..Variant::default() }.scenario(seed)
+}
+
 /// The scenario that belongs to `seed` with every attack and `--rotting-carriers`.
 pub fn scenario_with_every_attack(seed: u64) -> Scenario {
     let attacks = AttackKind::ALL.into();
@@ -113,6 +123,11 @@ impl Variant {
         let mut dice = Dice(crate::launch::rng(seed, "scenario"));
         loop {
             let (mut scenario, busy_s) = swarm::draw(&mut dice, seed, attacks);
+            scenario.seeder_list = self.long_list || has_seeder_list(seed);
+            if self.long_list {
+                let seeders = scenario.groups.iter_mut().filter(|it| it.role == Role::Seeder);
+                seeders.for_each(|group| group.count = (group.count * 16).min(48));
+            }
             faults::add(&mut dice, &mut scenario, busy_s);
             let plan = Plan::draw(&scenario);
             if fair::promises_apply(&plan, self.rotting_carriers, self.wrong_origins) {
@@ -157,9 +172,15 @@ impl Variant {
         line.extend(self.mirrors.then_some(" --mirrors"));
         line.extend(self.rotting_carriers.then_some(" --rotting-carriers"));
         line.extend(self.wrong_origins.then_some(" --wrong-origins"));
+        line.extend(self.long_list.then_some(" --long-list"));
         line.extend(self.withdrawals.then_some(" --withdrawals"));
         line
     }
+}
+
+/// From a stream of its own, which leaves the rest of each seed's launch as it was.
+fn has_seeder_list(seed: u64) -> bool {
+    Dice(crate::launch::rng(seed, "seeder list")).chance(0.25)
 }
 
 fn share_address(dice: &mut Dice, scenario: &mut Scenario) {

@@ -1,0 +1,202 @@
+//! The publisher's list of its seeders, which newcomers call in place of the origins.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::domain::{Message, SEEDER_LIST_LABEL};
+use crate::{Identity, PeerId, Signature};
+
+/// A list whose signature and limits have been checked.
+///
+/// It names no patch, so one list serves all of a publisher's releases. It admits nobody, and an old
+/// one costs only time.
+#[derive(Debug, PartialEq, Eq)]
+pub struct SeederList {
+    signer: PeerId,
+    regions: Vec<Vec<ListedSeeder>>,
+    signature: Signature,
+}
+
+/// One entry of a [`SeederList`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListedSeeder {
+    /// Its peer id.
+    pub key: PeerId,
+    /// Where it takes calls.
+    pub address: SocketAddr,
+}
+
+/// Why a list cannot be signed or read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SeederListError {
+    /// The bytes are cut short, altered or something else altogether.
+    #[error("this is not a whole, signed list of seeders")]
+    Malformed,
+    /// Another key has signed it.
+    #[error("the list is not signed by this patch's publisher")]
+    Signer,
+    /// There are too many regions, or one is empty.
+    #[error(
+        "a list has at most {} regions, each with a seeder; join those that are near each other",
+        SeederList::REGIONS_MAX
+    )]
+    Regions,
+    /// There are too many seeders.
+    #[error("a list has at most {} seeders", SeederList::SEEDERS_MAX)]
+    TooLong,
+    /// Two entries have this key or this address.
+    #[error("{0} is listed twice; give each seeder its own key and address")]
+    Twice(String),
+    /// The address is no one host's, or has no port.
+    #[error("nobody can call {0}; give the address at which players reach the seeder")]
+    Address(SocketAddr),
+}
+
+impl SeederList {
+    /// A newcomer calls one seeder in each region to find the nearest, and makes so many calls at once.
+    pub const REGIONS_MAX: usize = 12;
+
+    /// Twice what a million players need.
+    pub const SEEDERS_MAX: usize = 1 << 16;
+
+    /// The most bytes that a valid list's file can have.
+    pub const LEN_MAX: usize = 52 * Self::SEEDERS_MAX + 256;
+
+    /// Follows the name of the manifest or channel that a list lies beside.
+    pub const SUFFIX: &str = ".seeders";
+
+    /// Signs the seeders of each region. Their order makes no difference.
+    pub fn sign(
+        mut regions: Vec<Vec<ListedSeeder>>,
+        publisher: &Identity,
+    ) -> Result<Self, SeederListError> {
+        regions.iter_mut().for_each(|region| region.sort_unstable());
+        check(&regions)?;
+        let signature = publisher.sign(&Message::seeder_list(&(publisher.id(), &regions)));
+        Ok(Self { signer: publisher.id(), regions, signature })
+    }
+
+    /// Reads a list's file. Anyone can sign one, so see whose it is.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, SeederListError> {
+        let read = || {
+            let body = bytes.strip_prefix(SEEDER_LIST_LABEL)?;
+            let ((_, count), _) = postcard::take_from_bytes::<(PeerId, usize)>(body).ok()?;
+            (count <= Self::REGIONS_MAX && bytes.len() <= Self::LEN_MAX).then_some(())?;
+            let ((signer, regions, signature), rest) = postcard::take_from_bytes(body).ok()?;
+            let list = Self { signer, regions, signature };
+            list.signer.verify(&list.message(), &list.signature).ok()?;
+            rest.is_empty().then_some(list)
+        };
+        let list = read().ok_or(SeederListError::Malformed)?;
+        check(&list.regions).map(|()| list)
+    }
+
+    /// Whether these bytes begin as a list's file does, and so are not a web server's own page.
+    pub fn looks_like_file(bytes: &[u8]) -> bool {
+        bytes.starts_with(SEEDER_LIST_LABEL)
+    }
+
+    /// The list as a file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [self.message().as_bytes(), &self.signature.0].concat()
+    }
+
+    /// The key that signed it.
+    pub fn signer(&self) -> PeerId {
+        self.signer
+    }
+
+    /// The seeders of each region, in the order of their keys. No region is empty.
+    pub fn regions(&self) -> &[Vec<ListedSeeder>] {
+        &self.regions
+    }
+
+    /// How many seeders there are in all.
+    pub fn count(&self) -> usize {
+        self.regions.iter().map(Vec::len).sum()
+    }
+
+    /// The region of this seeder and its index there, if it is listed.
+    pub fn find(&self, key: &PeerId) -> Option<(usize, usize)> {
+        self.regions.iter().enumerate().find_map(|(region, seeders)| {
+            Some((region, seeders.binary_search_by_key(key, |it| it.key).ok()?))
+        })
+    }
+
+    fn message(&self) -> Message {
+        Message::seeder_list(&(self.signer, &self.regions))
+    }
+}
+
+fn check(regions: &[Vec<ListedSeeder>]) -> Result<(), SeederListError> {
+    if regions.len() > SeederList::REGIONS_MAX || regions.iter().any(Vec::is_empty) {
+        return Err(SeederListError::Regions);
+    } else if regions.iter().map(Vec::len).sum::<usize>() > SeederList::SEEDERS_MAX {
+        return Err(SeederListError::TooLong);
+    } else if !regions.iter().all(|region| region.is_sorted()) {
+        return Err(SeederListError::Malformed);
+    }
+    let (mut keys, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for &ListedSeeder { key, address } in regions.iter().flatten() {
+        if address.port() == 0 || address.ip().is_unspecified() || address.ip().is_multicast() {
+            return Err(SeederListError::Address(address));
+        } else if !keys.insert(key) {
+            return Err(SeederListError::Twice(key.to_string()));
+        } else if !addresses.insert(address) {
+            return Err(SeederListError::Twice(address.to_string()));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv6Addr;
+
+    use super::*;
+    use crate::Digest;
+    use crate::fixture::{PUBLISHER, identity};
+
+    fn seeder(number: usize) -> ListedSeeder {
+        let address = (Ipv6Addr::from_bits(1 + number as u128), u16::MAX).into();
+        ListedSeeder { key: PeerId(Digest::of(&number.to_le_bytes()).0), address }
+    }
+
+    fn sign(regions: Vec<Vec<ListedSeeder>>) -> Result<SeederList, SeederListError> {
+        SeederList::sign(regions, &identity(PUBLISHER))
+    }
+
+    #[test]
+    fn the_longest_list_is_read_back_and_a_longer_one_is_not_signed() {
+        let of = |count| sign(vec![vec![seeder(0)], (1..count).map(seeder).collect()]);
+        let list = of(SeederList::SEEDERS_MAX).unwrap();
+        let (region, index) = list.find(&seeder(7).key).unwrap();
+        assert_eq!(list.regions()[region][index], seeder(7));
+        assert_eq!(SeederList::from_bytes(&list.to_bytes()), Ok(list));
+        assert_eq!(of(SeederList::SEEDERS_MAX + 1), Err(SeederListError::TooLong));
+    }
+
+    #[test]
+    fn no_byte_can_be_changed_dropped_or_added() {
+        let file = sign(vec![vec![seeder(0), seeder(1)], vec![seeder(2)]]).unwrap().to_bytes();
+        for at in 0..file.len() {
+            let mut changed = file.clone();
+            changed[at] ^= 1;
+            assert!(SeederList::from_bytes(&changed).is_err(), "{at}");
+            assert!(SeederList::from_bytes(&file[..at]).is_err(), "{at}");
+        }
+        assert!(SeederList::from_bytes(&[&file[..], &[0]].concat()).is_err());
+    }
+
+    #[test]
+    fn mistakes_are_not_signed() {
+        let at = |address| ListedSeeder { address, ..seeder(1) };
+        for second in [seeder(0), at(seeder(0).address), at(([0; 4], 1).into())] {
+            assert!(sign(vec![vec![seeder(0)], vec![second]]).is_err(), "{second:?}");
+        }
+        let regions = (0..=SeederList::REGIONS_MAX).map(|it| vec![seeder(it)]).collect();
+        assert_eq!(sign(regions), Err(SeederListError::Regions));
+    }
+}
