@@ -56,6 +56,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [The slowest player on uneven lines](uneven-lines.md)
 - [One loop that dials](one-dial-loop.md)
 - [Waits and news of culprits, with too few places at the sources](places-at-sources.md)
+- [A list of seeders](a-list-of-seeders.md)
 - [Equal waits, leeches and fast uplinks](equal-waits.md)
 - [Idle uplinks, restarts and far sources](the-last-tenth.md)
 - [Where the wait goes](where-the-wait-goes.md)

@@ -23,6 +23,8 @@ pub struct Stamp {
     /// A bit for each origin, by its index, of which the signer says that it knows of no withdrawal.
     /// Zero from one that cannot say so of itself.
     pub speaks_for: u16,
+    /// How many entries the origin has of all logs of culprits together.
+    pub logged: u32,
     /// By the chain's origin.
     pub signature: Signature,
 }
@@ -48,7 +50,7 @@ impl Stamp {
     ) -> Self {
         let speaks_for = 1_u16.checked_shl(chain.origin.into()).unwrap_or(0);
         let signature = Signature([0; 64]);
-        Self { chain, index, root, earliest_ms, latest_ms, speaks_for, signature }
+        Self { chain, index, root, earliest_ms, latest_ms, speaks_for, logged: 0, signature }
             .signed(manifest, origin)
     }
 
@@ -84,6 +86,7 @@ impl Stamp {
             .field(self.earliest_ms.to_le_bytes())
             .field(self.latest_ms.to_le_bytes())
             .field(self.speaks_for.to_le_bytes())
+            .field(self.logged.to_le_bytes())
     }
 }
 

@@ -230,10 +230,21 @@ fn stamp_and_nonce_path() {
 
     let times = [10u64, 20].map(u64::to_le_bytes);
     let (patch, anchor, times) = (manifest.id().0, chain.anchor, times.as_flattened());
-    let signature =
-        sign(&[b"patchswarm stamp\n", &patch, &[0], &anchor, &[2, 0, 0, 0], &root, times, &[1, 0]]);
+    let signature = sign(&[
+        b"patchswarm stamp\n",
+        &patch,
+        &[0],
+        &anchor,
+        &[2, 0, 0, 0],
+        &root,
+        times,
+        &[1, 0, 0, 0, 0, 0],
+    ]);
     let stamp = Stamp::issue(&manifest, &identity(), chain, 2, batch.root(), 10, 20);
-    assert_eq!(wire(&stamp), [&[0][..], &anchor, &[2], &root, &[10, 20, 1], &signature].concat());
+    assert_eq!(
+        wire(&stamp),
+        [&[0][..], &anchor, &[2], &root, &[10, 20, 1, 0], &signature].concat()
+    );
 }
 
 #[test]

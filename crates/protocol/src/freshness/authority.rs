@@ -55,12 +55,12 @@ impl Authority {
         cx: &Context,
         root: Digest,
         span: (u64, u64),
-        speaks_for: u16,
+        (speaks_for, logged): (u16, u32),
     ) -> Stamp {
         let ((earliest_ms, latest_ms), signature) = (span, Signature([0; 64]));
         let key = self.key(self.next);
         let (chain, index) = (key.chain(), key.index());
-        Stamp { chain, index, root, earliest_ms, latest_ms, speaks_for, signature }
+        Stamp { chain, index, root, earliest_ms, latest_ms, speaks_for, logged, signature }
             .signed(&cx.manifest, &cx.identity)
     }
 

@@ -199,11 +199,11 @@ impl Seals {
         routes: &mut Routes,
         authority: &Authority,
         clock: &mut Clock,
-        speaks_for: u16,
+        word: (u16, u32),
     ) {
         let batch = self.close_batch(cx);
         if !batch.members.is_empty() {
-            let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx), speaks_for);
+            let stamp = authority.stamp(cx, batch.tree.root(), clock.time_span(cx), word);
             batch.pass_down(cx, routes, &stamp, &NoncePath::default(), authority.newest());
         }
     }

@@ -44,6 +44,8 @@ pub(crate) struct Logs {
     /// For each kind of neighbour in [`NEWS_PER_INTERVAL`]: whether there is news, and its pace.
     news: [(bool, Allowance); 2],
     pub(crate) grew_at: Option<Time>,
+    /// A total that a stamp has named and we had not reached, and when that was.
+    owed: Option<(u32, Time)>,
 }
 
 /// How long a neighbour says that its copy of a log is, and how long it knows ours to be.
@@ -60,7 +62,8 @@ impl Logs {
     pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Listed) {
         let (short_pages, lengths, links, fetcher, news, grew_at) = Default::default();
         let pages = LogPages::new(&cx.register);
-        let mut logs = Self { pages, short_pages, lengths, links, fetcher, news, grew_at };
+        let mut logs =
+            Self { pages, short_pages, lengths, links, fetcher, news, grew_at, owed: None };
         for memo in memos {
             match memo {
                 Memo::Log(part) => _ = logs.add(cx, part),
@@ -85,6 +88,27 @@ impl Logs {
     pub(crate) fn unlinked(&mut self, cx: &Context, link: LinkId) {
         self.links.remove(&link);
         self.fetcher.unlinked(cx, link);
+    }
+
+    /// How many entries we have of all logs together, each up to its first gap.
+    pub(crate) fn total(&self) -> u32 {
+        self.lengths.values().fold(0, |sum, &len| sum.saturating_add(len))
+    }
+
+    /// An origin has signed that it has this `total`.
+    pub(crate) fn stamped(&mut self, cx: &Context, total: u32) {
+        let since = self.owed_since().unwrap_or(cx.now);
+        self.owed = (total > self.total()).then_some((total, since));
+    }
+
+    /// Whether our neighbours seem to pass on an origin's stamps, and to keep back its log.
+    pub(crate) fn are_withheld(&self, cx: &Context) -> bool {
+        let is_long_ago = |at: Time| cx.now - at > cx.interval / 3;
+        self.owed_since().is_some_and(is_long_ago) && self.grew_at.is_none_or(is_long_ago)
+    }
+
+    fn owed_since(&self) -> Option<Time> {
+        self.owed.filter(|&(total, _)| total > self.total()).map(|(_, since)| since)
     }
 
     /// Whether we have a log's entries up to `end`, in the page where they end.

@@ -36,7 +36,7 @@ pub(super) enum Outcome {
 #[derive(Clone, Copy, Default)]
 pub(super) struct History {
     pub(super) outcome: Outcome,
-    pub(super) at: Time,
+    at: Time,
     /// Dials in a row that it has not answered.
     pub(super) failures: u32,
     /// A dial has got through to it, or the launcher says that one would.
@@ -47,6 +47,11 @@ impl History {
     pub(super) fn record(&mut self, now: Time, outcome: Outcome) {
         self.failures = if outcome == Outcome::Silent { self.failures + 1 } else { 0 };
         (self.outcome, self.at) = (outcome, now);
+    }
+
+    /// When the dial began that has had no answer yet.
+    pub(super) fn dialled_at(&self) -> Option<Time> {
+        (self.outcome == Outcome::Silent).then_some(self.at)
     }
 
     /// When to dial again. `crowd` stretches the wait, for a peer whose neighbours are trying too.

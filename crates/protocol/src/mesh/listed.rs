@@ -134,9 +134,9 @@ impl Mesh {
     /// A dial has got through. A seeder of our region is asked at once whom it knows.
     pub(super) fn reached_listed(&mut self, cx: &mut Context, id: LinkId, peer: &PeerId) {
         let Some(&(region, history)) = self.listed.called.get(peer) else { return };
-        if history.outcome == Outcome::Silent {
+        if let Some(at) = history.dialled_at() {
             // One that is full may hang up before the transport has measured anything.
-            self.listed.set_round_trip(peer, cx.now - history.at);
+            self.listed.set_round_trip(peer, cx.now - at);
         }
         self.listed.record(cx, peer, Outcome::Linked);
         self.choose_region(cx);
@@ -167,7 +167,9 @@ impl Mesh {
             history.reachable = true;
             history.record(cx.now, Outcome::Silent);
         }
-        self.leave_spare_seeder(cx);
+        if !needs.first_stamp && !needs.route && !needs.starved {
+            self.leave_spare_seeder(cx);
+        }
     }
 
     fn choose_region(&mut self, cx: &Context) {
@@ -283,10 +285,10 @@ impl Mesh {
                 && (link.has_introduced || cx.now - link.opened_at > self.dialler.patience)
         };
         let spare = self.admitted().find(|(_, link)| is_spare(link)).map(|(id, _)| id);
-        let has_served = |link: &&Link| link.gave_at > link.opened_at;
+        // The spare one may be our only parent until these have shown their routes.
+        let is_settled = |link: &&Link| cx.now - link.opened_at > link.round_trip * 2;
         if let Some(id) = spare
-            && self.own_seeders().count() >= SEEDERS_WANTED
-            && self.own_seeders().filter(has_served).count() >= SEEDERS_WANTED / 2
+            && self.own_seeders().filter(is_settled).count() >= SEEDERS_WANTED
         {
             self.close(cx, id, CloseReason::Rewiring);
         }

@@ -98,6 +98,10 @@ impl Origins {
 }
 
 impl Mesh {
+    pub(crate) fn spares_origins(&self) -> bool {
+        self.origins.spared_until.is_some()
+    }
+
     /// Whether no origin answers us, not even to say that it is full.
     ///
     /// Such a peer cannot tell whether it has an honest way to one: colluders forward stamps, and only

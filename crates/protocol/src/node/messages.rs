@@ -246,6 +246,7 @@ impl Node {
         };
         self.statements.stamped(&reply.stamp, drawn_at);
         self.mesh.stamped(cx, link);
+        self.evidence.logs.stamped(cx, reply.stamp.logged);
         self.gate.stirred = true;
         (self.timers.stamped, self.timers.pages) = (cx.now, cx.now);
         self.judge_clock();

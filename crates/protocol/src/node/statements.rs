@@ -35,7 +35,12 @@ impl Node {
         }
         let Some(authority) = &self.authority else { return self.seals.forward(link, seal, false) };
         let span = self.clock.time_span(&self.cx);
-        let stamp = authority.stamp(&self.cx, seal, span, self.statements.speaks_for());
+        let stamp = authority.stamp(
+            &self.cx,
+            seal,
+            span,
+            (self.statements.speaks_for(), self.evidence.logs.total()),
+        );
         let reply = StampReply { seal, path: NoncePath::default(), stamp };
         self.cx.send(link, Message::Stamp(Box::new(reply)));
     }

@@ -25,6 +25,7 @@ impl Rig {
         let (manifest, origin) = (&self.launch.manifest, &identity(ORIGIN));
         let (chain, index) = (self.chain.id(), self.next_key);
         let stamp = Stamp::issue(manifest, origin, chain, index, seal, earliest_ms, latest_ms);
+        let stamp = Stamp { logged: self.log.len() as u32, ..stamp }.signed(manifest, origin);
         Message::Stamp(Box::new(StampReply { seal, path: NoncePath::default(), stamp }))
     }
 

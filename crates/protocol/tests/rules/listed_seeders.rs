@@ -1,0 +1,176 @@
+//! A launch whose publisher has listed its seeders.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use patchswarm_protocol::wire::{Contact, Message, Status};
+use patchswarm_protocol::{Input, Role};
+use patchswarm_trust::{ListedSeeder, SeederList};
+
+use crate::ATTACKER;
+use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, PUBLISHER, Rig, id, identity};
+
+/// The round trip to each is its first name in hundredths of a millisecond, so the last is the nearest.
+const REGIONS: [Range<Name>; 3] = [2000..2300, 1000..1300, 300..600];
+const NEAR: Range<Name> = 300..600;
+const NEXT: Range<Name> = 1000..1300;
+
+pub(crate) fn listing(launch: Launch, regions: &[Vec<Name>]) -> Launch {
+    let listed = |&name| ListedSeeder { key: id(name), address: ([127, 0, 0, 1], name).into() };
+    let regions = regions.iter().map(|names| names.iter().map(listed).collect()).collect();
+    let list = SeederList::sign(regions, &identity(PUBLISHER)).unwrap();
+    Launch { manifest: Arc::new(launch.manifest.with_seeders(list).unwrap()), ..launch }
+}
+
+fn launch() -> Launch {
+    listing(Launch::of_generations(1), &REGIONS.map(Vec::from_iter))
+}
+
+/// The node starts again as this peer.
+fn become_peer(rig: &mut Rig, name: Name) {
+    (rig.settings.identity, rig.settings.ticket) = (identity(name), Some(rig.launch.ticket(name)));
+    rig.dials.clear();
+    rig.dialled_addresses.clear();
+    rig.restart();
+}
+
+/// One of the many that are not drawn to call the origins.
+fn player(launch: &Launch, name: Name) -> Rig {
+    let mut rig = Rig::new(launch, Role::Player);
+    let spares_origins = |_| {
+        become_peer(&mut rig, name);
+        !has_called_an_origin(&rig)
+    };
+    assert!((0..4).any(spares_origins));
+    rig
+}
+
+fn has_called_an_origin(rig: &Rig) -> bool {
+    [ORIGIN, OWN_ORIGIN].iter().any(|&it| rig.dials.contains_key(&id(it)))
+}
+
+fn seeders(rig: &Rig) -> Vec<Name> {
+    REGIONS.into_iter().flatten().filter(|&name| rig.link_to(name).is_some()).collect()
+}
+
+/// For so many tenths of an interval, the seeders that are up take calls and pass on stamps and keys.
+fn run(rig: &mut Rig, tenths: u32, is_up: impl Fn(&Name) -> bool) {
+    for _ in 0..tenths {
+        rig.wait(INTERVAL / 10);
+        for name in std::mem::take(&mut rig.dialled_addresses).iter().map(SocketAddr::port) {
+            let Some(region) = REGIONS.into_iter().find(|it| it.contains(&name) && is_up(&name))
+            else {
+                continue;
+            };
+            rig.connect(name, true);
+            let Some(link) = rig.link_to(name) else { continue };
+            rig.give(Input::RoundTrip(link, Duration::from_micros(10) * region.start.into()));
+            rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
+            rig.say(name, Message::Status(Status { distance: Some(1), ..rig.plain_status() }));
+        }
+        let key = (rig.now.wall_ms % 1000 == 200).then(|| rig.disclose());
+        for name in seeders(rig) {
+            let stamps = rig.stamp_seals(name);
+            stamps.into_iter().chain(key.clone()).for_each(|message| rig.say(name, message));
+        }
+    }
+}
+
+#[test]
+fn a_player_ends_up_at_four_seeders_of_the_nearest_region_and_calls_no_origin() {
+    let mut rig = player(&launch(), 10);
+    run(&mut rig, 16, |_| true);
+    let seeders = seeders(&rig);
+    assert!(seeders.len() == 4 && seeders.iter().all(|it| NEAR.contains(it)), "{seeders:?}");
+    assert!(seeders.iter().any(|&it| rig.sent.contains(&(it, Message::GetPeers))));
+    assert!(!has_called_an_origin(&rig));
+}
+
+#[test]
+fn a_player_whose_region_is_down_takes_the_next() {
+    let mut rig = player(&launch(), 10);
+    run(&mut rig, 16, |name| !NEAR.contains(name));
+    let seeders = seeders(&rig);
+    assert!(seeders.len() == 4 && seeders.iter().all(|it| NEXT.contains(it)), "{seeders:?}");
+}
+
+#[test]
+fn players_whose_seeders_are_all_down_call_the_origins_at_different_times_in_half_an_interval() {
+    let mut rig = Rig::new(&launch(), Role::Player);
+    let waits = BTreeSet::from_iter((10..40).filter_map(|name| {
+        become_peer(&mut rig, name);
+        (!has_called_an_origin(&rig)).then(|| {
+            (1..=11).find(|_| {
+                rig.wait(INTERVAL / 20);
+                has_called_an_origin(&rig)
+            })
+        })
+    }));
+    assert!(waits.len() >= 4 && waits.first() >= Some(&Some(5)), "{waits:?}");
+}
+
+#[test]
+fn a_player_whose_seeders_pass_on_stamps_but_no_log_calls_the_origins() {
+    for is_withheld in [false, true] {
+        let mut rig = player(&launch(), 10);
+        run(&mut rig, 2, |_| true);
+        let (parts, via) = (rig.sign_log([ATTACKER]), seeders(&rig)[0]);
+        parts.into_iter().filter(|_| !is_withheld).for_each(|it| rig.say(via, Message::Log(it)));
+        rig.give(Input::Allow { download: false, upload: true });
+        run(&mut rig, 16, |_| true);
+        assert_eq!(has_called_an_origin(&rig), is_withheld);
+    }
+}
+
+#[test]
+fn with_a_short_list_every_player_calls_the_origins_at_once() {
+    let launch = listing(Launch::of_generations(1), &[(300..316).collect()]);
+    let mut rig = Rig::new(&launch, Role::Player);
+    for name in 10..40 {
+        become_peer(&mut rig, name);
+        assert!(has_called_an_origin(&rig) && rig.dialled_addresses.len() == 4);
+    }
+}
+
+#[test]
+fn only_the_top_of_the_seeders_tree_calls_the_origins_and_every_seeder_is_near_it() {
+    let mut rig = Rig::new(&launch(), Role::Seeder);
+    let (mut reached, mut calls) = (BTreeSet::new(), Vec::new());
+    for name in REGIONS.into_iter().flatten() {
+        become_peer(&mut rig, name);
+        reached.extend(has_called_an_origin(&rig).then_some(name));
+        calls.extend(rig.dialled_addresses.iter().map(|it| (name, it.port())));
+    }
+    assert_eq!(reached.len(), 129);
+    let below = Vec::from_iter(calls.iter().filter(|it| reached.contains(&it.1)).map(|it| it.0));
+    reached.extend(below);
+    assert_eq!(reached.len(), 900);
+}
+
+#[test]
+fn players_at_one_address_call_one_seeder_which_names_them_to_each_other() {
+    let (launch, router) = (launch(), |name| SocketAddr::from(([203, 0, 113, 9], name)));
+    let contact = |name| Contact { peer: id(name), address: router(name).into(), seeder: false };
+    let [first, second] = [10, 11].map(|name| {
+        let mut rig = player(&launch, name);
+        run(&mut rig, 3, |_| true);
+        rig.dialled_addresses.clear();
+        rig.say(seeders(&rig)[0], Message::Peers(vec![contact(name)]));
+        rig.dialled_addresses
+    });
+    assert!(first.len() == 1 && first == second, "{first:?} and {second:?}");
+
+    let mut seeder = Rig::new(&launch, Role::Seeder);
+    become_peer(&mut seeder, first[0].port());
+    for name in [10, 11] {
+        seeder.connect_from(name, Some(router(name)), false);
+        seeder.greet(name);
+    }
+    seeder.say(11, Message::GetPeers);
+    let named =
+        seeder.take(11, |it| if let Message::Peers(it) = it { Some(it.clone()) } else { None });
+    assert!(named[0].windows(2).any(|it| it == [contact(11), contact(10)]), "{named:?}");
+}
