@@ -1,5 +1,7 @@
 //! Fixed-size values: raw bytes on the wire, hexadecimal wherever a person may read them.
 
+use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::{fmt, str::FromStr};
 
 use rand::CryptoRng;
@@ -8,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use crate::ParseError;
 
 /// A peer's Ed25519 public key, which is also its endpoint id in the transport.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, )]
 pub struct PeerId(pub [u8; 32]);
 
 /// The hash of a manifest's signed body. Every other signed message names it.
@@ -27,6 +29,34 @@ impl PeerId {
     /// The first eight digits, for logs. Anyone can make a key that shares them.
     pub fn short(&self) -> String {
         hex::encode(&self.0[..4])
+    }
+
+    #[inline]
+    fn halves(&self) -> (u128, u128) {
+        let halves = self.0.as_chunks().0;
+        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    }
+}
+
+/// The order of the bytes. Keys are looked up all the time, and this spares each step a call of `memcmp`.
+impl Ord for PeerId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.halves().cmp(&other.halves())
+    }
+}
+
+impl PartialOrd for PeerId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for PeerId {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.halves().hash(state);
     }
 }
 

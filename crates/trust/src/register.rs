@@ -10,10 +10,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Weak};
 
 use fixedbitset::FixedBitSet;
-use papaya::HashMap;
 
 pub use self::short_set::ShortSet;
 use crate::{CulpritId, PeerId, Signature};
+
+/// Only proven or listed names are entered, and nobody sees the order, so a quick seeded hash will do.
+type HashMap<K, V> = papaya::HashMap<K, V, foldhash::quality::RandomState>;
 
 /// Names and pages of logs, each kept once. Clones share them.
 #[derive(Clone, Default)]

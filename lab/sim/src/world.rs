@@ -1,19 +1,20 @@
 //! Runs all hosts, a slice of time after another.
 //!
 //! A slice is as long as the quickest path in the launch, so within it no host can affect
-//! another. They run side by side, and packets change hands between slices, in the hosts' order.
+//! another. They run side by side, and each takes the packets of earlier slices in their senders' order.
 //! The outcome is thus the same on any number of threads.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use patchswarm_scenario::{ORPHAN_INTERVALS, PeerIndex, Plan, Timeline};
+use patchswarm_scenario::{ORPHAN_INTERVALS, PeerIndex, Plan, Role, Timeline};
 use patchswarm_trust::PeerSet;
 use rayon::prelude::*;
 
 use crate::host::{Host, Remains};
+use crate::inbox::Inbox;
 use crate::launch::Launch;
-use crate::net::Packets;
+use crate::net::Packet;
 use crate::progress::Progress;
 use crate::time::{MICROSECOND, NEVER, Nanos, SECOND, nanos};
 
@@ -27,32 +28,33 @@ const SHOW_EVERY: Nanos = SECOND / 4;
 
 struct World {
     seats: Vec<Seat>,
-    /// For each host, a time before which it has nothing to do.
-    next_at: Vec<Nanos>,
-    /// For each host, whether the launch must go on for its sake.
-    waiting: Vec<bool>,
-    /// Packets that are changing hands.
-    sent: Packets,
+    inboxes: Vec<Inbox<Box<Packet>>>,
+    /// The hosts for whose sake the launch must go on.
+    waiting: usize,
     launch: Arc<Launch>,
 }
 
 /// A host, and all that passes between it and the world. Only one thread works between slices, and
-/// it touches nothing but these few bytes of each host.
+/// it touches nothing but these few bytes of each honest host.
 struct Seat {
     host: Box<Host>,
     index: PeerIndex,
     honest: bool,
-    /// Those for it until it runs, and then those from it.
-    packets: Packets,
+    is_origin: bool,
+    /// A time before which it has nothing to do.
     next_at: Nanos,
+    /// Whether the launch must go on for its sake: now, and before the last slice.
     waiting: bool,
+    was_waiting: bool,
 }
 
 impl Seat {
-    fn run_until(&mut self, end: Nanos) {
-        self.packets.drain(..).for_each(|packet| self.host.expect(packet));
+    fn run_until(&mut self, end: Nanos, inboxes: &[Inbox<Box<Packet>>]) {
+        inboxes[self.index].collect(end, |packet| self.host.expect(packet));
         self.next_at = self.host.run_until(end);
-        self.packets.append(&mut self.host.outbox);
+        for packet in self.host.outbox.drain(..) {
+            inboxes[packet.to].post((end, self.index), packet.arrives, packet);
+        }
         self.waiting = self.host.is_waiting();
     }
 }
@@ -68,7 +70,7 @@ pub(crate) fn run(launch: &Arc<Launch>) -> (Timeline, Vec<Remains>) {
     let progress = launch.options.show_progress.then(Progress::new);
     let (mut shown_at, mut orphans_end) = (0, 0);
     loop {
-        let start = world.next_at.iter().copied().min().unwrap_or(NEVER);
+        let start = world.next_at();
         if start >= end {
             if !world.ask_for_orphans(end) {
                 return world.finish(end);
@@ -83,7 +85,7 @@ pub(crate) fn run(launch: &Arc<Launch>) -> (Timeline, Vec<Remains>) {
         }
         let slice_end = end.min(start + slice);
         if world.run_slice(slice_end) {
-            let all_saved = !world.waiting.contains(&true);
+            let all_saved = world.waiting == 0;
             end = if all_saved { deadline.min(slice_end + aftermath) } else { deadline };
             end = end.max(orphans_end).max(earliest_end);
         }
@@ -108,54 +110,60 @@ impl World {
         let seat = |(index, steps)| {
             let host = Box::new(Host::new(launch.clone(), index, steps));
             let (honest, waiting) = (host.peer().honest(), host.is_waiting());
-            Seat { host, index, honest, packets: Vec::new(), next_at: 0, waiting }
+            let is_origin = host.peer().role == Role::Origin;
+            Seat { host, index, honest, is_origin, next_at: 0, waiting, was_waiting: waiting }
         };
         let seats: Vec<_> = steps.into_iter().enumerate().map(seat).collect();
         Self {
-            next_at: vec![0; seats.len()],
-            waiting: seats.iter().map(|seat| seat.waiting).collect(),
-            sent: Vec::new(),
+            inboxes: seats.iter().map(|_| Inbox::new()).collect(),
+            waiting: seats.iter().filter(|seat| seat.waiting).count(),
             launch: launch.clone(),
             seats,
         }
     }
 
+    /// When any host next has something to do, counting the packets that are on their way to it.
+    fn next_at(&mut self) -> Nanos {
+        let update = |(seat, inbox): (&mut Seat, &mut Inbox<_>)| {
+            seat.next_at = seat.next_at.min(inbox.next_at());
+            seat.next_at
+        };
+        self.seats.iter_mut().zip(&mut self.inboxes).map(update).min().unwrap_or(NEVER)
+    }
+
     /// Says whether a scored player has saved, or lost what it had saved.
     fn run_slice(&mut self, end: Nanos) -> bool {
-        let due = self.seats.iter_mut().zip(&self.next_at).filter(|(_, at)| **at < end);
-        let mut work: Vec<_> = due.map(|(seat, _)| seat).collect();
+        let mut work: Vec<_> = self.seats.iter_mut().filter(|seat| seat.next_at < end).collect();
+        let run = |seat: &mut &mut Seat| seat.run_until(end, &self.inboxes);
         if self.launch.options.parallel && work.len() >= PARALLEL_HOSTS_MIN {
             let attackers_take_turns = self.launch.attackers_take_turns();
-            let (mut in_turn, mut others): (Vec<_>, Vec<_>) =
-                work.iter_mut().partition(|seat| attackers_take_turns && !seat.honest);
-            rayon::join(
-                || in_turn.iter_mut().for_each(|seat| seat.run_until(end)),
-                || {
-                    others
-                        .par_iter_mut()
-                        .with_max_len(HOSTS_PER_TASK)
-                        .for_each(|seat| seat.run_until(end))
-                },
-            );
+            let (mut origins, mut in_turn, mut others) = (Vec::new(), Vec::new(), Vec::new());
+            for seat in &mut work {
+                match seat.is_origin {
+                    _ if attackers_take_turns && !seat.honest => in_turn.push(seat),
+                    true => origins.push(seat),
+                    false => others.push(seat),
+                }
+            }
+            // An origin can have as much work as thousands of others, so each starts first, and alone.
+            rayon::scope_fifo(|scope| {
+                origins.into_iter().for_each(|seat| scope.spawn_fifo(|_| run(seat)));
+                scope.spawn_fifo(|_| in_turn.into_iter().for_each(run));
+                scope.spawn_fifo(|_| others.into_par_iter().with_max_len(HOSTS_PER_TASK).for_each(run));
+            });
         } else {
-            work.iter_mut().for_each(|seat| seat.run_until(end));
+            work.iter_mut().for_each(run);
         }
 
-        let (mut changed, mut sent) = (false, std::mem::take(&mut self.sent));
+        let mut changed = false;
         for seat in work {
-            self.next_at[seat.index] = seat.next_at;
-            changed |=
-                std::mem::replace(&mut self.waiting[seat.index], seat.waiting) != seat.waiting;
-            sent.append(&mut seat.packets);
+            let was_waiting = std::mem::replace(&mut seat.was_waiting, seat.waiting);
+            self.waiting = self.waiting + usize::from(seat.waiting) - usize::from(was_waiting);
+            changed |= was_waiting != seat.waiting;
             if !seat.honest {
                 seat.host.coven.tell();
             }
         }
-        for packet in sent.drain(..) {
-            self.next_at[packet.to] = self.next_at[packet.to].min(packet.arrives);
-            self.seats[packet.to].packets.push(packet);
-        }
-        self.sent = sent;
         changed
     }
 
@@ -167,7 +175,7 @@ impl World {
         let mut asked = false;
         for seat in &mut self.seats {
             if seat.host.ask_for_orphans(now, &on_disk) {
-                (self.next_at[seat.index], asked) = (now, true);
+                (seat.next_at, asked) = (now, true);
             }
         }
         asked

@@ -3,9 +3,8 @@
 use std::sync::{Mutex, PoisonError};
 
 use fixedbitset::FixedBitSet;
-use papaya::HashMap;
 
-use super::Register;
+use super::{HashMap, Register};
 use crate::short_id::Prefix;
 use crate::{CulpritId, PeerId, ShortIds};
 
