@@ -22,6 +22,7 @@ mod handshakes;
 #[cfg(test)]
 mod rival;
 mod scheduler;
+mod slim_map;
 mod uplink;
 mod window;
 
@@ -30,6 +31,7 @@ pub use bucket::Bucket;
 pub use downlink::{Cap, Downlink};
 pub use handshakes::{HandshakePrice, Reading};
 pub use scheduler::{Lane, Scheduler, Sent};
+pub use slim_map::SlimMap;
 pub use uplink::{Loss, QUEUE_TARGET, Sample, Uplink};
 pub use window::Window;
 

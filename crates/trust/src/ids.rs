@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use crate::ParseError;
 
 /// A peer's Ed25519 public key, which is also its endpoint id in the transport.
-#[derive(Clone, Copy, PartialEq, Eq, )]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct PeerId(pub [u8; 32]);
 
 /// The hash of a manifest's signed body. Every other signed message names it.

@@ -7,22 +7,21 @@ mod short_set;
 
 use std::fmt;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use fixedbitset::FixedBitSet;
 
 pub use self::short_set::ShortSet;
-use crate::{CulpritId, PeerId, Signature};
+use crate::{CulpritId, Key, MacKey, Manifest, PatchId, PeerId, Signature};
 
 /// Only proven or listed names are entered, and nobody sees the order, so a quick seeded hash will do.
 type HashMap<K, V> = papaya::HashMap<K, V, foldhash::quality::RandomState>;
 
-/// Names and pages of logs, each kept once. Clones share them.
+/// Names, pages of logs and expanded keys, each kept once. Clones share them.
 #[derive(Clone, Default)]
 pub struct Register(Arc<Tables>);
 
 /// A simulation's threads read these far more often than they write, so reading takes no lock.
-#[derive(Default)]
 struct Tables {
     numbers: HashMap<CulpritId, u32>,
     names: HashMap<u32, CulpritId>,
@@ -31,6 +30,20 @@ struct Tables {
     short: short_set::Index,
     /// Of the short ids whose keys somebody has found.
     keys: HashMap<u32, u32>,
+    expanded: Mutex<Vec<(PatchId, Weak<MacKey>)>>,
+}
+
+impl Default for Tables {
+    fn default() -> Self {
+        /// A table that grows bit by bit is searched twice until later writes have moved all of it.
+        fn growing_at_once<K, V>() -> HashMap<K, V> {
+            let builder = papaya::HashMap::builder().hasher(Default::default());
+            builder.resize_mode(papaya::ResizeMode::Blocking).build()
+        }
+        let (numbers, names) = (growing_at_once(), growing_at_once());
+        let (issued, pages, short, keys, expanded) = Default::default();
+        Self { numbers, names, issued, pages, short, keys, expanded }
+    }
 }
 
 /// A page of a log as far as it had been filled, and the signature that covers that much.
@@ -45,10 +58,30 @@ impl Register {
     pub fn number(&self, name: impl Into<CulpritId>) -> u32 {
         let name = name.into();
         let Tables { numbers, names, issued, .. } = &*self.0;
-        *numbers.pin().get_or_insert_with(name, || {
+        let (numbers, mut is_new) = (numbers.pin(), false);
+        let number = *numbers.get_or_insert_with(name, || {
             let number = issued.fetch_add(1, Ordering::Relaxed);
-            names.pin().insert(number, name);
+            is_new = names.pin().insert(number, name).is_none();
             number
+        });
+        // Left to itself a table grows only when it is nearly full, and is then slow to search.
+        if is_new && number.is_power_of_two() {
+            numbers.reserve(2 * number as usize);
+            names.pin().reserve(2 * number as usize);
+        }
+        number
+    }
+
+    /// As [`Key::expand`] does, unless somebody holds the result already.
+    pub fn expand(&self, key: &Key, manifest: &Manifest) -> Arc<MacKey> {
+        let mut expanded = self.0.expanded.lock().unwrap_or_else(PoisonError::into_inner);
+        let of_patch = expanded.iter().rev().filter(|(patch, _)| *patch == manifest.id());
+        let mut held = of_patch.filter_map(|(_, mac)| mac.upgrade());
+        held.find(|mac| mac.release == key.release()).unwrap_or_else(|| {
+            let mac = Arc::new(key.expand(manifest));
+            expanded.retain(|(_, mac)| mac.strong_count() > 0);
+            expanded.push((manifest.id(), Arc::downgrade(&mac)));
+            mac
         })
     }
 

@@ -4,10 +4,10 @@
 //! whose frame would end first goes next, and sends that frame whole: a block is of no use until its
 //! last byte has come, and packets that arrive together share an acknowledgement.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::Sent;
-use crate::Cap;
+use crate::{Cap, SlimMap};
 
 /// Steps of virtual time in a frame at the usual share.
 const FRAME: f64 = 65_536.0;
@@ -19,7 +19,7 @@ const LATENESS: f64 = 0.012;
 
 #[derive(Debug, Default)]
 pub(super) struct FairQueue {
-    links: BTreeMap<u64, Link>,
+    links: SlimMap<u64, Link>,
     /// Those with something to send, by the virtual time at which their frames end.
     waiting: BTreeSet<(u64, u64)>,
     /// Those that their caps hold back meanwhile, by [`Link::rests_until`]. A seeder may have

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 use rand::RngExt;
 
+use patchswarm_pacing::SlimMap;
+
 use self::bulk::Bulk;
 use super::pool::Pool;
 use crate::context::Context;
@@ -30,7 +32,7 @@ pub(super) const QUEUE_MAX: usize = 16_384;
 const SILENCE_INTERVALS: u32 = 6;
 
 pub(super) struct Fetcher<K> {
-    links: BTreeMap<LinkId, Supplier<K>>,
+    links: SlimMap<LinkId, Supplier<K>>,
     /// Links that may have room and something to ask for.
     ready: BTreeSet<LinkId>,
     flights: BTreeMap<K, Flight>,

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{LOG_PAGE_LEN, LogId, LogPages, LogPart, PeerId, ShortIds, ShortPage};
 
 use super::Memo;
@@ -38,7 +39,7 @@ pub(crate) struct Logs {
     short_pages: BTreeMap<(LogId, u32), ShortPage>,
     /// How many entries of each log we have, up to the first gap.
     lengths: BTreeMap<LogId, u32>,
-    links: BTreeMap<LinkId, BTreeMap<LogId, Position>>,
+    links: SlimMap<LinkId, SlimMap<LogId, Position>>,
     /// A log, and the position up to which a neighbour has one of its pages.
     fetcher: Fetcher<(LogId, u32)>,
     /// For each kind of neighbour in [`NEWS_PER_INTERVAL`]: whether there is news, and its pace.

@@ -17,6 +17,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{CulpritId, PeerId};
 
 use self::collecting::Collection;
@@ -89,7 +90,7 @@ impl Urgency {
 
 #[derive(Default)]
 pub(crate) struct Proofs {
-    links: BTreeMap<LinkId, Neighbour>,
+    links: SlimMap<LinkId, Neighbour>,
     fetcher: Fetcher<CulpritId>,
     wanted: BTreeMap<CulpritId, Urgency>,
     errands: Errands,

@@ -3,10 +3,10 @@
 mod draws;
 mod eviction;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::PeerId;
 
 use super::gossip::Introducers;
@@ -36,7 +36,7 @@ fn keys(peer: &PeerId) -> RangeInclusive<Key> {
 
 #[derive(Default)]
 pub(super) struct Book {
-    entries: BTreeMap<Key, Entry>,
+    entries: SlimMap<Key, Entry>,
     pub(super) introducers: Introducers,
 }
 

@@ -17,10 +17,11 @@ mod origins;
 mod places;
 mod stranded;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{PeerId, Ticket};
 
 use self::book::Book;
@@ -43,7 +44,7 @@ use crate::{LinkId, Output, Role, Settings, Time};
 const LINKS_MIN: usize = 6;
 
 pub(crate) struct Mesh {
-    links: BTreeMap<LinkId, Link>,
+    links: SlimMap<LinkId, Link>,
     /// The same links by peer, those that have shown no ticket yet, and those of guests. A seeder
     /// has too many to search at each call, or for each culprit.
     by_peer: BTreeSet<(PeerId, LinkId)>,
@@ -100,7 +101,7 @@ impl Mesh {
         }
         let spares_origins = listed::spares_origins(cx, settings.ticket.as_ref());
         Self {
-            links: BTreeMap::new(),
+            links: SlimMap::new(),
             by_peer: BTreeSet::new(),
             strangers: BTreeSet::new(),
             guests: BTreeSet::new(),

@@ -4,9 +4,10 @@
 //! it has checked it. They are public, so no ticket is asked for. Whoever has sent us one gets a
 //! receipt, but only once no power cut can make us forget it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::{Change, PeerId, Statement};
 
 use super::{Shared, Statements};
@@ -22,7 +23,7 @@ const FORGERS_MAX: usize = 1024;
 /// The open links, strangers' too.
 #[derive(Default)]
 pub(super) struct Links {
-    all: BTreeMap<LinkId, Link>,
+    all: SlimMap<LinkId, Link>,
     /// Those to origins. A source has too many others to search.
     origins: BTreeSet<LinkId>,
     owed_receipts: BTreeSet<LinkId>,

@@ -1,8 +1,8 @@
 //! Which generation to ask a neighbour for.
 
-use std::collections::BTreeMap;
-
 use rand::RngExt;
+
+use patchswarm_pacing::SlimMap;
 
 use super::household::Household;
 use super::partial::Partial;
@@ -20,7 +20,7 @@ const UNFINISHED_MAX: usize = 16;
 #[derive(Clone, Copy)]
 pub(super) struct Picker<'a> {
     pub(super) inventory: &'a Inventory,
-    pub(super) suppliers: &'a BTreeMap<LinkId, Supplier>,
+    pub(super) suppliers: &'a SlimMap<LinkId, Supplier>,
     /// For each generation, the sum of the ranks of neighbours that hold part of the patch.
     pub(super) supply: &'a [u32],
     /// A generation that the hash gate wants from one sender only.

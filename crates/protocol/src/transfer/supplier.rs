@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::PeerId;
 
 use super::FULL;
@@ -239,7 +240,7 @@ impl Supplier {
 }
 
 /// Whether players with idle uplinks have nothing new for us.
-pub(super) fn are_sources_scarce(suppliers: &BTreeMap<LinkId, Supplier>) -> bool {
+pub(super) fn are_sources_scarce(suppliers: &SlimMap<LinkId, Supplier>) -> bool {
     let is_spent = |s: &&Supplier| {
         s.role == Role::Player && (s.whole || !s.ranks.is_empty()) && (s.dry || s.misses > 0)
     };

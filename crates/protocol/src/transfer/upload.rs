@@ -4,10 +4,11 @@
 mod outlet;
 mod queue;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use patchswarm_coding::{Coefficients, Span};
+use patchswarm_pacing::SlimMap;
 use patchswarm_trust::PeerId;
 
 use self::outlet::Outlet;
@@ -41,7 +42,7 @@ const ROUND: Duration = Duration::from_secs(2);
 
 pub(crate) struct Upload {
     pub(crate) shares: Shares,
-    outlets: BTreeMap<LinkId, Outlet>,
+    outlets: SlimMap<LinkId, Outlet>,
     /// The sum of their [`Outlet::loaded`].
     loaded: u32,
     /// Those that may need a mix. A seeder has too many links to look at all after each input.

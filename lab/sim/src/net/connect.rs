@@ -144,7 +144,7 @@ impl Net {
 
     /// Tells every neighbour that the process is stopping.
     pub(crate) fn reset_all(&mut self, now: Nanos) {
-        while let Some((&id, _)) = self.links.first_key_value() {
+        while let Some((&id, _)) = self.links.range(..).next() {
             self.reset(id, now);
         }
     }

@@ -70,7 +70,7 @@ impl Net {
         self.set_home_of(host, relay);
         let link =
             Link { relayed: relay.is_some(), own, ..Link::new(State::Calling, peer, host, now) };
-        self.links.insert(id, Box::new(link));
+        self.links.insert(id, link);
         let (caller, step) = (own.unwrap_or(self.identity), (Step::UnprovedCall, 0));
         let call = Call { step, caller, callee: peer, callers_link: id, relay };
         self.opening.ours.insert(id, Box::new(Caller::Calling(call, calls)));
@@ -142,7 +142,7 @@ impl Net {
             ..Link::new(State::Answering, call.caller, from, now)
         };
         let id = self.new_link_id();
-        self.links.insert(id, Box::new(link));
+        self.links.insert(id, link);
         let answered = Answered { link: id, answers: 0 };
         self.opening.theirs.insert((from, call.callers_link), Some(answered));
         self.agenda.add(nanos(time(now) + HANDSHAKE_MAX), Due::ForgetCall(from, call.callers_link));

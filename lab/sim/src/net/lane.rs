@@ -90,8 +90,8 @@ impl Outgoing {
 /// Chunks on their way in. One that is late holds up its own stream and no other.
 #[derive(Default)]
 pub(super) struct Incoming {
-    /// The place of the next chunk in each stream that has begun.
-    next: BTreeMap<u64, u64>,
+    /// Each stream that has begun, with the place of its next chunk. There is seldom more than one.
+    next: Vec<(u64, u64)>,
     early: BTreeMap<(u64, u64), Vec<Frame>>,
 }
 
@@ -99,7 +99,12 @@ impl Incoming {
     /// The frames that are now whole, and in order within their stream.
     pub(super) fn take(&mut self, chunk: Chunk) -> Vec<Frame> {
         let (stream, place) = chunk.number;
-        let next = self.next.entry(stream).or_default();
+        let at = self.next.iter().position(|&(it, _)| it == stream).unwrap_or_else(|| {
+            self.next.reserve_exact(1);
+            self.next.push((stream, 0));
+            self.next.len() - 1
+        });
+        let next = &mut self.next[at].1;
         if place != *next {
             self.early.insert(chunk.number, chunk.frames);
             return Vec::new();
@@ -111,7 +116,7 @@ impl Incoming {
             *next += 1;
         }
         if chunk.lane == Lane::Bulk && !frames.is_empty() {
-            self.next.remove(&stream);
+            self.next.swap_remove(at);
         }
         frames
     }

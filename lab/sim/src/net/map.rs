@@ -34,7 +34,7 @@ pub(crate) struct Map {
     running: Vec<Vec<(Nanos, bool)>>,
     /// Whom the relays know. A key is entered before any packet can name it, so what a host finds
     /// here does not depend on the order in which hosts run.
-    directory: papaya::HashMap<PeerId, PeerIndex>,
+    directory: papaya::HashMap<PeerId, PeerIndex, foldhash::quality::RandomState>,
 }
 
 impl Map {
@@ -58,7 +58,9 @@ impl Map {
         let paths = residents.iter().map(paths_from).collect();
         let origins = plan.origins().collect();
         let (running, addresses) = (running_times(&plan), addresses(&plan));
-        Self { plan, addresses, sites, paths, origins, running, directory: Default::default() }
+        let directory =
+            papaya::HashMap::with_capacity_and_hasher(2 * plan.peers.len(), Default::default());
+        Self { plan, addresses, sites, paths, origins, running, directory }
     }
 
     pub(crate) fn address(&self, host: PeerIndex) -> SocketAddr {

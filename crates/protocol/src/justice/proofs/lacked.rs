@@ -7,23 +7,28 @@ use patchswarm_trust::CulpritId;
 use crate::Time;
 use crate::context::Context;
 
-/// A queue that takes little more than four bytes for a culprit, since they come in batches.
+/// Stands before the two halves of a number that is no less than itself.
+const LONG: u16 = u16::MAX;
+
+/// A queue that takes little more than two bytes for a culprit, since they come in batches.
 #[derive(Default)]
 pub(super) struct Lacked {
-    /// As the register has them.
-    numbers: VecDeque<u32>,
+    /// As the register has them, each as [`digits`] gives it.
+    numbers: VecDeque<u16>,
+    len: usize,
     /// In the same order: when so many in a row are due.
     batches: VecDeque<(Time, usize)>,
 }
 
 impl Lacked {
     pub(super) fn len(&self) -> usize {
-        self.numbers.len()
+        self.len
     }
 
     /// It is due at once.
     pub(super) fn push_front(&mut self, cx: &Context, name: CulpritId) {
-        self.numbers.push_front(cx.register.number(name));
+        digits(cx.register.number(name)).rev().for_each(|it| self.numbers.push_front(it));
+        self.len += 1;
         match self.batches.front_mut() {
             Some((due, count)) if *due == cx.now => *count += 1,
             _ => self.batches.push_front((cx.now, 1)),
@@ -31,7 +36,8 @@ impl Lacked {
     }
 
     pub(super) fn push_back(&mut self, cx: &Context, name: CulpritId, due_at: Time) {
-        self.numbers.push_back(cx.register.number(name));
+        self.numbers.extend(digits(cx.register.number(name)));
+        self.len += 1;
         match self.batches.back_mut() {
             Some((due, count)) if *due == due_at => *count += 1,
             _ => self.batches.push_back((due_at, 1)),
@@ -45,6 +51,31 @@ impl Lacked {
         if *count == 0 {
             self.batches.pop_front();
         }
-        self.numbers.pop_front().map(|number| cx.register.name(number))
+        self.len -= 1;
+        take_number(&mut self.numbers).map(|number| cx.register.name(number))
+    }
+}
+
+fn digits(number: u32) -> impl DoubleEndedIterator<Item = u16> {
+    let skipped = if number < LONG.into() { 2 } else { 0 };
+    [LONG, (number >> 16) as u16, number as u16].into_iter().skip(skipped)
+}
+
+fn take_number(digits: &mut VecDeque<u16>) -> Option<u32> {
+    let mut next = || digits.pop_front().map(u32::from);
+    let first = next()?;
+    Some(if first < LONG.into() { first } else { next()? << 16 | next()? })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_on_both_sides_of_two_bytes_come_back() {
+        let numbers = [0, 65_534, 65_535, 65_536, 7, u32::MAX];
+        let mut queue: VecDeque<_> = numbers.into_iter().flat_map(digits).collect();
+        assert_eq!(queue.len(), 12);
+        assert!(std::iter::from_fn(|| take_number(&mut queue)).eq(numbers));
     }
 }

@@ -13,8 +13,9 @@ mod requests;
 mod reserve;
 mod turns;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
+
+use patchswarm_pacing::SlimMap;
 
 use super::supplier::{Pending, Supplier};
 use super::warm::Hint;
@@ -37,7 +38,7 @@ const USELESS: u32 = 12;
 const DEMERITS_MAX: u32 = 48;
 
 pub(crate) struct Download {
-    suppliers: BTreeMap<LinkId, Supplier>,
+    suppliers: SlimMap<LinkId, Supplier>,
     /// See [`super::picker::Picker::supply`].
     supply: Vec<u32>,
     outlook: Outlook,
@@ -60,7 +61,7 @@ impl Download {
     pub(crate) fn new(cx: &Context) -> Self {
         let supply = vec![0; cx.generations() as usize];
         Self {
-            suppliers: BTreeMap::new(),
+            suppliers: SlimMap::new(),
             supply,
             outlook: Outlook::new(),
             narrows: Default::default(),
