@@ -55,6 +55,8 @@ pub enum Note {
 #[derive(Default)]
 pub struct Lore {
     pub(crate) members: BTreeSet<PeerId>,
+    /// Of those members whose addresses are known, in the members' order.
+    pub(crate) member_contacts: Vec<Contact>,
     /// In the order in which they became known.
     pub(crate) contacts: Vec<Contact>,
     places: BTreeMap<PeerId, usize>,
@@ -111,14 +113,20 @@ impl Lore {
             return;
         }
         match note {
-            Note::Member(peer) => _ = self.members.insert(peer),
-            Note::Contact(contact) => match self.places.get(&contact.peer) {
-                Some(&place) => self.contacts[place] = contact,
-                None => {
-                    self.places.insert(contact.peer, self.contacts.len());
-                    self.contacts.push(contact);
+            Note::Member(peer) => {
+                self.members.insert(peer);
+                self.list_if_member(&peer);
+            }
+            Note::Contact(contact) => {
+                match self.places.get(&contact.peer) {
+                    Some(&place) => self.contacts[place] = contact,
+                    None => {
+                        self.places.insert(contact.peer, self.contacts.len());
+                        self.contacts.push(contact);
+                    }
                 }
-            },
+                self.list_if_member(&contact.peer);
+            }
             Note::Ticket(peer, ticket) => _ = self.tickets.insert(peer, ticket),
             Note::Key(key) => {
                 self.newest.insert(key.chain, key.index);
@@ -129,6 +137,14 @@ impl Lore {
             Note::Page(page) => _ = self.pages.insert(page.id.generation, *page),
             Note::Proof(proof) => self.proofs.push(*proof),
             Note::Log(part) => self.log = Some(part),
+        }
+    }
+
+    fn list_if_member(&mut self, peer: &PeerId) {
+        let Some(contact) = self.members.get(peer).and_then(|it| self.contact(it)) else { return };
+        match self.member_contacts.binary_search_by_key(peer, |it| it.peer) {
+            Ok(place) => self.member_contacts[place] = contact,
+            Err(place) => self.member_contacts.insert(place, contact),
         }
     }
 

@@ -79,7 +79,7 @@ impl Tactic for Eclipse {
 /// Up to half a list of colluders, all said to be seeders.
 fn colluders(stage: &mut Stage) -> Vec<Contact> {
     let lore = stage.coven.lore();
-    let known: Vec<Contact> = lore.members.iter().filter_map(|peer| lore.contact(peer)).collect();
+    let known = &lore.member_contacts;
     known.sample(&mut stage.rng, LIST_MAX / 2).map(|&it| Contact { seeder: true, ..it }).collect()
 }
 
