@@ -25,7 +25,7 @@ pub fn check_folder(folder: &RunFolder) -> Result<Report, CheckError> {
     let manifest = read_manifest(folder)?;
     let (summary, bound) =
         rayon::join(|| summarise_folder(folder, &plan, &timeline, &manifest), || Bound::of(&plan));
-    let mut report = Report::merge(&plan, &bound, &manifest, &[summary?]);
+    let mut report = Report::merge(&plan, &bound, &manifest, vec![summary?]);
     read_deeds(folder, &plan).iter().for_each(|(attack, deeds)| report.add_deeds(*attack, deeds));
     Ok(report)
 }

@@ -89,5 +89,5 @@ pub fn check(run: &Run, patch: &[u8], records: &[impl Recorded]) -> Result<Repor
     let Run { plan, bound, timeline, manifest, byte_scale } = *run;
     let source = records::InMemory { patch, records };
     let summary = local::summarise(plan, timeline, manifest, byte_scale, &source)?;
-    Ok(Report::merge(plan, bound, manifest, &[summary]))
+    Ok(Report::merge(plan, bound, manifest, vec![summary]))
 }

@@ -4,9 +4,12 @@ use rayon::prelude::*;
 
 /// Keeps the order of `items`. Launches that are judged side by side in a pool each keep to their
 /// own thread.
-pub(crate) fn map<T: Sync, U: Send>(items: &[T], work: impl Fn(&T) -> U + Sync + Send) -> Vec<U> {
+pub(crate) fn map<I, T, U: Send>(items: I, work: impl Fn(T) -> U + Sync + Send) -> Vec<U>
+where
+    I: IntoIterator<Item = T> + IntoParallelIterator<Item = T>,
+{
     match rayon::current_thread_index() {
-        Some(_) => items.iter().map(work).collect(),
-        None => items.par_iter().map(work).collect(),
+        Some(_) => items.into_iter().map(work).collect(),
+        None => items.into_par_iter().map(work).collect(),
     }
 }

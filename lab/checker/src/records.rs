@@ -72,7 +72,7 @@ pub(crate) struct InMemory<'a, R> {
 }
 
 impl<R: Recorded> Source for InMemory<'_, R> {
-    const PEERS_AT_ONCE: usize = 128;
+    const PEERS_AT_ONCE: usize = 1;
 
     fn replay(&self, peer: PeerIndex, visit: impl FnMut(&Line)) -> Result<(), String> {
         self.records.get(peer).ok_or("there is no record")?.replay(visit);

@@ -109,7 +109,7 @@ pub fn check_shares(
         let peers: BTreeSet<_> = summary.peers.keys().copied().collect();
         summary.machine.iter().for_each(|machine| suffered.suffer(&peers, machine));
     }
-    let mut report = Report::merge(&plan, &Bound::of(&suffered), &manifest, &summaries);
+    let mut report = Report::merge(&plan, &Bound::of(&suffered), &manifest, summaries);
     deeds.iter().flatten().for_each(|(attack, deeds)| report.add_deeds(*attack, deeds));
     Ok(report)
 }

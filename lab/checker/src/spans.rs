@@ -64,7 +64,11 @@ impl Spans {
     }
 
     pub(crate) fn or(&self, other: &Self) -> Self {
-        self.iter().chain(other.iter()).collect()
+        match (self.0.is_empty(), other.0.is_empty()) {
+            (true, _) => Self(SmallVec::from_slice(&other.0)),
+            (_, true) => Self(SmallVec::from_slice(&self.0)),
+            _ => self.iter().chain(other.iter()).collect(),
+        }
     }
 
     pub(crate) fn minus(&self, other: &Self) -> Self {

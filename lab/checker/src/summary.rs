@@ -3,8 +3,9 @@
 //! Nothing here grows with the number of blocks: only with generations, neighbours, expulsions and
 //! keys.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use patchswarm_protocol::Fault;
 use patchswarm_scenario::PeerIndex;
 use patchswarm_scenario::timeline::Machine;
@@ -181,7 +182,7 @@ impl Injection {
 
 impl Expulsions {
     pub(crate) fn new(all: BTreeMap<Name, Expulsion>) -> Self {
-        let (mut places, mut distinct) = (HashMap::new(), Vec::new());
+        let (mut places, mut distinct) = (HashMap::default(), Vec::new());
         let mut place = |expulsion| {
             *places.entry(expulsion).or_insert_with_key(|new: &Expulsion| {
                 distinct.push(new.clone());
@@ -206,7 +207,7 @@ impl Expulsions {
             self.names.extend(names.iter().map(|&name| (name, place)));
         }
         self.names.sort_unstable();
-        let (distinct, mut unions) = (&mut self.distinct, HashMap::new());
+        let (distinct, mut unions) = (&mut self.distinct, HashMap::default());
         self.names.dedup_by(|&mut (name, later), (earlier_name, earlier)| {
             if name == *earlier_name && *earlier >= named {
                 *earlier = *unions.entry((*earlier, later)).or_insert_with(|| {

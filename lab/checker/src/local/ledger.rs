@@ -22,6 +22,7 @@ const TASK_BLOCKS: usize = 1024;
 type Block = (u32, Coefficients, Digest);
 
 /// Which blocks are bad, and which the honest peers of this machine say that they sent.
+#[derive(Default)]
 pub(super) struct Ledger {
     bad: BTreeSet<Block>,
     /// For each sender: the fingerprint and time of each transfer, in the fingerprints' order.
@@ -34,24 +35,36 @@ impl Ledger {
         honest: &[(PeerIndex, Name)],
         source: &S,
     ) -> Result<Self, CheckError> {
-        let (mut bad, mut sends) = (BTreeSet::new(), HashMap::new());
-        for peers in honest.chunks(S::PEERS_AT_ONCE) {
-            let mut blocks = Vec::new();
-            let gathered = source.map(peers, |&(peer, name)| gather(source, peer, name));
-            for (&(_, name), (seen, sent)) in peers.iter().zip(gathered) {
-                blocks.extend(seen);
-                sends.insert(name, sent);
-            }
-            blocks.sort_unstable();
-            blocks.dedup();
-
-            let generations = blocks.chunk_by(|a, b| a.0 == b.0);
-            let tasks: Vec<_> = generations.flat_map(|blocks| blocks.chunks(TASK_BLOCKS)).collect();
-            for found in source.map(&tasks, |blocks| bad_among(manifest, source, blocks)) {
-                bad.extend(found?);
-            }
+        let groups = Vec::from_iter(honest.chunks(S::PEERS_AT_ONCE));
+        let mut all = Self::default();
+        for group in source.map(&groups, |peers| Self::of_group(manifest, peers, source)) {
+            let Self { bad, sends } = group?;
+            all.bad.extend(bad);
+            all.sends.extend(sends);
         }
-        Ok(Self { bad, sends })
+        Ok(all)
+    }
+
+    fn of_group(
+        manifest: &Manifest,
+        peers: &[(PeerIndex, Name)],
+        source: &impl Source,
+    ) -> Result<Self, CheckError> {
+        let (mut ledger, mut blocks) = (Self::default(), Vec::new());
+        let gathered = source.map(peers, |&(peer, name)| gather(source, peer, name));
+        for (&(_, name), (seen, sent)) in peers.iter().zip(gathered) {
+            blocks.extend(seen);
+            ledger.sends.insert(name, sent);
+        }
+        blocks.sort_unstable();
+        blocks.dedup();
+
+        let generations = blocks.chunk_by(|a, b| a.0 == b.0);
+        let tasks: Vec<_> = generations.flat_map(|blocks| blocks.chunks(TASK_BLOCKS)).collect();
+        for found in source.map(&tasks, |blocks| bad_among(manifest, source, blocks)) {
+            ledger.bad.extend(found?);
+        }
+        Ok(ledger)
     }
 
     /// Whether the block's payload is the stated combination of the real patch.

@@ -152,13 +152,19 @@ pub struct Report {
 
 impl Report {
     /// Judges the promises that span peers, and adds the breaches that each machine found.
-    pub fn merge(plan: &Plan, bound: &Bound, manifest: &Manifest, summaries: &[Summary]) -> Self {
+    pub fn merge(
+        plan: &Plan,
+        bound: &Bound,
+        manifest: &Manifest,
+        mut summaries: Vec<Summary>,
+    ) -> Self {
         let (mut breaches, mut all_keys) = (Breaches::default(), Keys::default());
-        for summary in summaries {
+        for summary in &summaries {
             breaches.merge(&summary.breaches);
             all_keys.merge(&summary.keys);
         }
-        let summaries = &*short_ids::spell_out(summaries, &mut breaches);
+        short_ids::spell_out(&mut summaries, &mut breaches);
+        let summaries = &summaries[..];
         let (swarm, out) = (&Swarm::new(plan, summaries), &mut breaches);
         let time_error = Summary::time_error(summaries);
         swarm.judge_finishing(out);

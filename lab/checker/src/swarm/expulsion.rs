@@ -12,7 +12,7 @@ use patchswarm_scenario::timeline::Ending;
 use patchswarm_scenario::{PeerIndex, Role};
 
 use super::islands::{Company, Islands};
-use super::{Swarm, judge_each};
+use super::{CULPRITS_PER_TASK, Swarm, judge_each};
 use crate::Promise;
 use crate::figures::{Excuses, Injector, LatePair};
 use crate::spans::{DAWN, NEVER, Span, Spans, Time, seconds};
@@ -30,8 +30,7 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
         excuses.dropped_unchecked += peer.conduct.blocks.dropped_bad;
         excuses.block_rotted += peer.conduct.blocks.rotted_bad;
     }
-    let judged = judge_each(&Vec::from_iter(gather(swarm)), out, |&(name, ref seen), out| {
-        let case = &Case { expulsions: swarm.expulsions_of(name), ..seen.clone() };
+    let judge_one = |name: Name, case: &Case, out: &mut Breaches| {
         let mut excuses = Excuses::default();
         let waits = judge.waits(case);
         judge.count_excuses(case, || &but_for_rot, &mut excuses);
@@ -49,8 +48,15 @@ pub(crate) fn judge(swarm: &Swarm, out: &mut Breaches) -> (Vec<Injector>, Excuse
             }
         }
         (injector, excuses)
+    };
+    let cases = Vec::from_iter(gather(swarm));
+    let judged = judge_each(&Vec::from_iter(cases.chunks(CULPRITS_PER_TASK)), out, |cases, out| {
+        let expulsions = swarm.expulsions_of(&Vec::from_iter(cases.iter().map(|&(name, _)| name)));
+        Vec::from_iter(cases.iter().zip(expulsions).map(|((name, seen), expulsions)| {
+            judge_one(*name, &Case { expulsions, ..seen.clone() }, out)
+        }))
     });
-    let (mut injectors, excused): (Vec<_>, Vec<_>) = judged.into_iter().unzip();
+    let (mut injectors, excused): (Vec<_>, Vec<_>) = judged.into_iter().flatten().unzip();
     excused.into_iter().for_each(|more| excuses.add(more));
     injectors.sort_by(|a, b| b.worst_intervals.total_cmp(&a.worst_intervals));
     (injectors, excuses)

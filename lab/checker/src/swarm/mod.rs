@@ -14,8 +14,9 @@ mod reach;
 pub(crate) mod short_ids;
 pub(crate) mod withdrawal;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use patchswarm_scenario::{Attack, Peer, PeerIndex, Plan, Role};
 
 use crate::spans::{NEVER, Spans, Time, seconds};
@@ -24,6 +25,12 @@ use crate::violation::Breaches;
 use crate::{Promise, Summary, parallel};
 use islands::Islands;
 use reach::Reach;
+
+/// Culprits that one thread judges together. Their entries lie side by side in each peer's summary.
+const CULPRITS_PER_TASK: usize = 8;
+
+/// Items whose breaches are held apart at one time. Each culprit can have one for every peer.
+const ITEMS_AT_ONCE: usize = 128;
 
 /// All machines' summaries, side by side.
 pub(crate) struct Swarm<'a> {
@@ -51,12 +58,16 @@ fn judge_each<T: Sync, U: Send>(
     out: &mut Breaches,
     judge: impl Fn(&T, &mut Breaches) -> U + Sync + Send,
 ) -> Vec<U> {
-    let judged = parallel::map(items, |item| {
-        let mut breaches = Breaches::default();
-        (judge(item, &mut breaches), breaches)
-    });
-    judged.iter().for_each(|(_, breaches)| out.merge(breaches));
-    judged.into_iter().map(|(result, _)| result).collect()
+    let mut results = Vec::new();
+    for items in items.chunks(ITEMS_AT_ONCE) {
+        let judged = parallel::map(items, |item| {
+            let mut breaches = Breaches::default();
+            (judge(item, &mut breaches), breaches)
+        });
+        judged.iter().for_each(|(_, breaches)| out.merge(breaches));
+        results.extend(judged.into_iter().map(|(result, _)| result));
+    }
+    results
 }
 
 impl<'a> Swarm<'a> {
@@ -65,7 +76,7 @@ impl<'a> Swarm<'a> {
         let peers: BTreeMap<_, _> = (summaries.iter().flat_map(|summary| &summary.peers))
             .map(|(&index, peer)| (index, peer))
             .collect();
-        let (mut honest, mut owners) = (Vec::new(), HashMap::new());
+        let (mut honest, mut owners) = (Vec::new(), HashMap::default());
         let mut present = vec![Spans::default(); plan.peers.len()];
         for (&index, &peer) in &peers {
             honest.extend(plan.peers[index].honest().then_some((index, peer)));
@@ -99,11 +110,15 @@ impl<'a> Swarm<'a> {
         self.honest.iter().copied()
     }
 
-    /// How each honest peer shut out this key. All such pairs together would be too many to keep.
-    fn expulsions_of(&self, name: Name) -> Vec<(PeerIndex, &'a Expulsion)> {
-        let of =
-            |(index, peer): (_, &'a PeerSummary)| Some((index, peer.conduct.expulsions.get(name)?));
-        self.honest().filter_map(of).collect()
+    /// How each honest peer shut out each of these keys. All such pairs would be too many to keep.
+    fn expulsions_of(&self, names: &[Name]) -> Vec<Vec<(PeerIndex, &'a Expulsion)>> {
+        let mut all = vec![Vec::new(); names.len()];
+        for (index, peer) in self.honest() {
+            for (&name, of_name) in names.iter().zip(&mut all) {
+                of_name.extend(peer.conduct.expulsions.get(name).map(|it| (index, it)));
+            }
+        }
+        all
     }
 
     pub(crate) fn conduct(&self, peer: PeerIndex) -> Option<&'a Conduct> {

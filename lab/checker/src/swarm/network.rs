@@ -154,6 +154,13 @@ pub(super) fn widest_path(
     })
 }
 
+/// Whether one of these two can call the other with no help from anybody.
+pub(super) fn meet_directly(plan: &Plan, time: Time, peers: [PeerIndex; 2]) -> bool {
+    let in_force = || plan.cuts.iter().filter(|cut| cut_span(cut).contains(time));
+    let [a, b] = peers.map(|peer| Position::of(plan, peer, in_force()));
+    a.can_call(&b, &[]) || b.can_call(&a, &[])
+}
+
 pub(super) fn nobody(plan: &Plan) -> Peers {
     Peers::with_capacity(plan.peers.len())
 }

@@ -7,8 +7,8 @@ use patchswarm_scenario::{PeerIndex, Role};
 
 use super::challenges::Challenges;
 use super::islands::Company;
-use super::network::{nobody, widest_path};
-use super::{Swarm, judge_each};
+use super::network::{meet_directly, nobody, widest_path};
+use super::{CULPRITS_PER_TASK, Swarm, judge_each};
 use crate::figures::Proofs;
 use crate::life::Life;
 use crate::spans::{NEVER, Span, Spans, Time, seconds};
@@ -54,6 +54,8 @@ type Extension = (Time, Name, Time);
 struct Judge<'a> {
     swarm: &'a Swarm<'a>,
     challenges: &'a Challenges,
+    /// The honest peers, those with the fastest uplinks first.
+    by_uplink: &'a [PeerIndex],
     time_error: Time,
     /// Once it has needed any.
     extensions: Option<Vec<Extension>>,
@@ -64,9 +66,13 @@ struct Judge<'a> {
 pub(crate) fn judge(swarm: &Swarm, time_error: Time, out: &mut Breaches) -> Proofs {
     let (culprits, mut report) = (suspended(swarm), Proofs::default());
     let challenges = &Challenges::gather(swarm, &mut report, out);
+    let mut by_uplink = Vec::from_iter(swarm.honest().map(|(peer, _)| peer));
+    by_uplink.sort_by(|&a, &b| swarm.plan.peers[b].up_mbit.total_cmp(&swarm.plan.peers[a].up_mbit));
+    let by_uplink = &by_uplink;
     let reports = judge_each(&swarm.honest, out, |&(peer, summary), out| {
         let (report, never) = (Proofs::default(), Expulsion::default());
-        let mut judge = Judge { swarm, challenges, time_error, extensions: None, report, out };
+        let mut judge =
+            Judge { swarm, challenges, by_uplink, time_error, extensions: None, report, out };
         for &(name, ref culprit) in &culprits {
             let expulsion = summary.conduct.expulsions.get(name).unwrap_or(&never);
             let pair = Pair { peer, life: &summary.life, name, culprit, expulsion };
@@ -88,9 +94,8 @@ fn suspended<'a>(swarm: &'a Swarm<'a>) -> Vec<(Name, Culprit<'a>)> {
         names.extend(all.filter(|(_, it)| it.suspended.start() != NEVER).map(|(name, _)| name));
         names
     });
-    let names = BTreeSet::from_iter(names.into_iter().flatten());
-    parallel::map(&Vec::from_iter(names), |&name| {
-        let expulsions = swarm.expulsions_of(name);
+    let names = Vec::from_iter(BTreeSet::from_iter(names.into_iter().flatten()));
+    let culprit = |(&name, expulsions): (&Name, Vec<(PeerIndex, &Expulsion)>)| {
         let each = || expulsions.iter();
         let by_origins = each().filter(|&&(peer, _)| swarm.plan.peers[peer].role == Role::Origin);
         let culprit = Culprit {
@@ -100,7 +105,11 @@ fn suspended<'a>(swarm: &'a Swarm<'a>) -> Vec<(Name, Culprit<'a>)> {
             first_suspended: each().map(|(_, it)| it.suspended.start()).min().unwrap_or(NEVER),
         };
         (name, culprit)
-    })
+    };
+    let culprits = parallel::map(Vec::from_iter(names.chunks(CULPRITS_PER_TASK)), |names| {
+        Vec::from_iter(names.iter().zip(swarm.expulsions_of(names)).map(culprit))
+    });
+    culprits.into_iter().flatten().collect()
 }
 
 impl Judge<'_> {
@@ -246,17 +255,35 @@ impl Judge<'_> {
                 if !is_owed {
                     continue;
                 }
-                let (mut present, mut holders) = (nobody(plan), nobody(plan));
-                present
-                    .extend((0..plan.peers.len()).filter(|&it| swarm.present[it].contains(time)));
-                let others = swarm.expulsions_of(name).into_iter().filter(|&(it, _)| it != peer);
-                holders.extend(others.filter(|(_, it)| it.held.contains(time)).map(|(it, _)| it));
-                let mbit = widest_path(plan, time, &present, &holders, peer);
+                let mbit = self.widest_path_to_holder(peer, name, time);
                 all.extend(mbit.map(|mbit| (time, name, (2.0 * PROOF_BITS / mbit) as Time)));
             }
         }
         all.sort_unstable();
         all
+    }
+
+    /// In Mbit/s. No path is wider than a direct one from the holder with the fastest uplink.
+    fn widest_path_to_holder(&self, peer: PeerIndex, name: Name, time: Time) -> Option<f64> {
+        let (swarm, plan) = (self.swarm, self.swarm.plan);
+        let is_present = |&it: &PeerIndex| swarm.present[it].contains(time);
+        let holders = self.by_uplink.iter().copied().filter(is_present).filter(|&other| {
+            let expulsion = swarm.peers[&other].conduct.expulsions.get(name);
+            other != peer && expulsion.is_some_and(|it| it.held.contains(time))
+        });
+        let search = || {
+            let (mut present, mut senders) = (nobody(plan), nobody(plan));
+            present.extend((0..plan.peers.len()).filter(is_present));
+            senders.extend(holders.clone());
+            widest_path(plan, time, &present, &senders, peer)
+        };
+        let fastest = holders.clone().next()?;
+        if !meet_directly(plan, time, [fastest, peer]) {
+            return search();
+        }
+        let mbit = Some(plan.peers[fastest].up_mbit.min(plan.peers[peer].down_mbit));
+        debug_assert_eq!(mbit, search());
+        mbit
     }
 
     fn breach(&mut self, pair: &Pair, time: Time, how: &str) {

@@ -35,7 +35,7 @@ fn merged(launch: &Launch, machines: &[&[PeerIndex]]) -> Report {
         postcard::from_bytes(&postcard::to_stdvec(&summary.unwrap()).unwrap()).unwrap()
     };
     let summaries: Vec<Summary> = machines.iter().map(summarise).collect();
-    Report::merge(&launch.plan, &launch.bound(), &launch.manifest, &summaries)
+    Report::merge(&launch.plan, &launch.bound(), &launch.manifest, summaries)
 }
 
 #[test]
