@@ -39,6 +39,7 @@ impl<T> Inbox<T> {
         let earlier = items.partition_point(|((slice, _), ..)| *slice < slice_end);
         items[..earlier].sort_by_key(|(postmark, ..)| *postmark);
         items.drain(..earlier).for_each(|(.., item)| take(item));
+        items.shrink_to(2 * earlier);
         *next_at = items.iter().map(|&(_, arrives, _)| arrives).min().unwrap_or(NEVER);
     }
 

@@ -1,16 +1,13 @@
 //! What all hosts of one launch share: the plan, the patch, the keys and the map.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use patchswarm_attack::MemoryCoven;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_scenario::{Nat, Patch, PeerIndex, Plan, Role};
-use patchswarm_trust::{
-    Identity, ListedSeeder, Manifest, Origin, PeerId, Proof, Register, SeederList, Terms,
-};
+use patchswarm_trust::{Identity, ListedSeeder, Manifest, Origin, Register, SeederList, Terms};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -18,8 +15,11 @@ use rand_chacha::ChaCha8Rng;
 use crate::file::File;
 use crate::listed::Listed;
 use crate::net::Map;
+use crate::proofs::AllProofs;
 use crate::publisher::Publisher;
+use crate::record::Record;
 use crate::scale::Scale;
+use crate::spill::Spill;
 use crate::{Options, keys};
 
 /// First contacts from each group, for a peer that cannot always ask an origin.
@@ -31,23 +31,23 @@ pub(crate) struct Launch {
     pub(crate) scale: Scale,
     pub(crate) map: Arc<Map>,
     /// The small patch that stands for the plan's.
-    pub(crate) patch: Vec<u8>,
+    pub(crate) patch: Arc<[u8]>,
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) admission: Identity,
     pub(crate) publisher: Publisher,
     /// Each peer's first identity.
     pub(crate) identities: Vec<Identity>,
-    /// The patch as a file, for colluders and for those who have left with it.
+    /// The patch as a file, for colluders.
     pub(crate) whole_file: Arc<File>,
     /// What colluders have told each other.
     pub(crate) coven: Arc<MemoryCoven>,
-    /// Every name in a record.
+    /// Every neighbour's name in a record.
     pub(crate) names: Register,
     /// Those that are shut out. They are few, which keeps each set of them small.
     pub(crate) culprits: Register,
     pub(crate) listed: Listed,
-    /// One copy of each proof that a peer has kept.
-    proofs: Mutex<BTreeMap<PeerId, Vec<Arc<Proof>>>>,
+    pub(crate) proofs: AllProofs,
+    pub(crate) spill: Option<Arc<Spill>>,
     /// Whether there is a cut, or a moment at which no origin runs.
     may_lose_origins: bool,
 }
@@ -68,6 +68,7 @@ impl Launch {
         let scale = Scale::new(plan.patch_bytes, options.block_len)?;
         let mut patch = vec![0; scale.small.size() as usize];
         Patch::new(plan.seed, scale.small.size()).fill(0, &mut patch);
+        let patch: Arc<[u8]> = patch.into();
 
         let mut rng = rng(plan.seed, "keys");
         let mut key = || keys::generate(&options, &mut rng);
@@ -101,13 +102,14 @@ impl Launch {
         let may_lose_origins =
             !plan.cuts.is_empty() || first.is_some_and(|host| plan.loses_all_origins(host));
         Ok(Self {
-            whole_file: Arc::new(File::new(patch.clone())),
+            whole_file: Arc::new(File::new(&patch, &patch)),
             publisher: Publisher::new(&manifest, &publisher),
             coven: Arc::default(),
             names: Register::default(),
             culprits: Register::default(),
             listed: Listed::default(),
-            proofs: Mutex::default(),
+            proofs: AllProofs::default(),
+            spill: options.spill.as_deref().map(Spill::new).transpose()?.map(Arc::new),
             may_lose_origins,
             plan,
             options,
@@ -124,14 +126,8 @@ impl Launch {
         self.plan.peers.len() < self.options.large_from
     }
 
-    pub(crate) fn share(&self, proof: &Proof) -> Arc<Proof> {
-        let mut proofs = self.proofs.lock().expect("a panic ends the simulation");
-        let known = proofs.entry(proof.accused()).or_default();
-        let place = known.iter().position(|copy| **copy == *proof).unwrap_or_else(|| {
-            known.push(Arc::new(proof.clone()));
-            known.len() - 1
-        });
-        known[place].clone()
+    pub(crate) fn new_record(&self) -> Record {
+        Record::new(&self.names, &self.culprits, self.spill.clone())
     }
 
     /// As the plan says, which takes it a pass through all steps.

@@ -3,17 +3,25 @@
 use std::sync::Arc;
 
 use patchswarm_checker::Recorded;
-use patchswarm_protocol::{Arrival, BlockId, Event, Gate, Kept, Line, Progress, Verdict};
-use patchswarm_trust::{PeerId, Proof, Register};
+use patchswarm_protocol::{
+    Arrival, BlockId, Event, Fault, Gate, Kept, Line, Progress, Unjudged, Verdict,
+};
+use patchswarm_trust::{ChainId, Digest, PeerId, Proof, Register};
 use serde::{Deserialize, Serialize};
 
-/// Lines are put away in pieces of about this size, so that little room stands empty.
-const PIECE_LEN: usize = 4096;
+use crate::spill::{Spill, Spilled};
+
+/// Lines are put away once there are so many bytes. With the last line, those mostly just fit 4 KiB.
+const PIECE_LEN: usize = 3900;
 
 pub(crate) struct Record {
     names: Register,
-    /// Each line's time and [`Packed`] event. The last piece is still being filled.
-    pieces: Vec<Vec<u8>>,
+    /// Culprits are few, so their numbers are shorter and quicker to find.
+    culprits: Register,
+    spill: Option<Arc<Spill>>,
+    /// Each line's time and [`Packed`] event: those that are put away, and the latest.
+    pieces: Vec<Piece>,
+    latest: Vec<u8>,
     /// The events that are [`Packed::Rare`].
     rare: Vec<Event>,
     pub(crate) proofs: Vec<Arc<Proof>>,
@@ -21,11 +29,19 @@ pub(crate) struct Record {
     pub(crate) erased_proofs: Vec<Arc<Proof>>,
 }
 
+enum Piece {
+    Held(Box<[u8]>),
+    Spilled(Spilled),
+}
+
 /// The events of which a record has many, with numbers for names. Postcard cannot read an [`Event`],
 /// whose kind is one of its fields.
 #[derive(Serialize, Deserialize)]
 enum Packed {
     Linked(u32),
+    Unlinked(u32, Option<Fault>, u64),
+    Drop(Arrival, Unjudged),
+    AcceptKey(ChainId, u32, Digest),
     Asked(u32, u32, u8),
     Recv(u32, Arrival, u64, BlockId, Kept),
     Check(Vec<Arrival>, Gate, Verdict),
@@ -39,24 +55,31 @@ enum Packed {
 }
 
 impl Record {
-    pub(crate) fn new(names: &Register) -> Self {
-        let (pieces, rare, proofs, erased_proofs) = Default::default();
-        Self { names: names.clone(), pieces, rare, proofs, erased_proofs }
+    pub(crate) fn new(names: &Register, culprits: &Register, spill: Option<Arc<Spill>>) -> Self {
+        let (names, culprits) = (names.clone(), culprits.clone());
+        let (pieces, latest, rare, proofs, erased_proofs) = Default::default();
+        Self { names, culprits, spill, pieces, latest, rare, proofs, erased_proofs }
     }
 
     pub(crate) fn push(&mut self, line: Line) {
         let packed = (line.t_us, self.pack(line.event));
-        let mut piece = self.pieces.pop_if(|last| last.len() < PIECE_LEN).unwrap_or_default();
-        piece = postcard::to_extend(&packed, piece).expect("a line is plain data");
-        if piece.len() >= PIECE_LEN {
-            piece = piece.to_vec();
+        postcard::to_io(&packed, &mut self.latest).expect("a line is plain data");
+        if self.latest.len() >= PIECE_LEN {
+            let full = std::mem::take(&mut self.latest);
+            let spilled = self.spill.as_ref().and_then(|spill| spill.write(&full));
+            self.pieces.push(spilled.map_or_else(|| Piece::Held(full[..].into()), Piece::Spilled));
         }
-        self.pieces.push(piece);
     }
 
     fn pack(&mut self, event: Event) -> Packed {
         let number = |name: PeerId| self.names.number(name);
+        let of_culprit = |name: PeerId| self.culprits.number(name);
         match event {
+            Event::Unlinked { peer, fault, banned_ms } => {
+                Packed::Unlinked(number(peer), fault, banned_ms)
+            }
+            Event::Drop { arrival, why } => Packed::Drop(arrival, why),
+            Event::AcceptKey { chain, index, secret } => Packed::AcceptKey(chain, index, secret),
             Event::Linked { peer } => Packed::Linked(number(peer)),
             Event::Asked { peer, generation, blocks } => {
                 Packed::Asked(number(peer), generation, blocks)
@@ -67,10 +90,10 @@ impl Record {
             Event::Check { arrivals, gate, verdict } => Packed::Check(arrivals, gate, verdict),
             Event::Send { to, inputs, blocks } => Packed::Send(number(to), inputs, blocks),
             Event::Whole { generation } => Packed::Whole(generation),
-            Event::Expelled { culprit } => Packed::Expelled(number(culprit)),
-            Event::Verified { culprit } => Packed::Verified(number(culprit)),
+            Event::Expelled { culprit } => Packed::Expelled(of_culprit(culprit)),
+            Event::Verified { culprit } => Packed::Verified(of_culprit(culprit)),
             Event::Suspended { culprits } => {
-                Packed::Suspended(culprits.into_iter().map(number).collect())
+                Packed::Suspended(culprits.into_iter().map(of_culprit).collect())
             }
             Event::Sample { received_bytes, progress } => Packed::Sample(received_bytes, progress),
             rare => {
@@ -83,7 +106,13 @@ impl Record {
     /// `None` for a rare one.
     fn unpack(&self, packed: Packed) -> Option<Event> {
         let name = |number| self.names.key(number).expect("a record names only keys");
+        let culprit = |number| self.culprits.key(number).expect("a record names only keys");
         Some(match packed {
+            Packed::Unlinked(peer, fault, banned_ms) => {
+                Event::Unlinked { peer: name(peer), fault, banned_ms }
+            }
+            Packed::Drop(arrival, why) => Event::Drop { arrival, why },
+            Packed::AcceptKey(chain, index, secret) => Event::AcceptKey { chain, index, secret },
             Packed::Linked(peer) => Event::Linked { peer: name(peer) },
             Packed::Asked(peer, generation, blocks) => {
                 Event::Asked { peer: name(peer), generation, blocks }
@@ -94,10 +123,10 @@ impl Record {
             Packed::Check(arrivals, gate, verdict) => Event::Check { arrivals, gate, verdict },
             Packed::Send(to, inputs, blocks) => Event::Send { to: name(to), inputs, blocks },
             Packed::Whole(generation) => Event::Whole { generation },
-            Packed::Expelled(culprit) => Event::Expelled { culprit: name(culprit) },
-            Packed::Verified(culprit) => Event::Verified { culprit: name(culprit) },
+            Packed::Expelled(number) => Event::Expelled { culprit: culprit(number) },
+            Packed::Verified(number) => Event::Verified { culprit: culprit(number) },
             Packed::Suspended(culprits) => {
-                Event::Suspended { culprits: culprits.into_iter().map(name).collect() }
+                Event::Suspended { culprits: culprits.into_iter().map(culprit).collect() }
             }
             Packed::Sample(received_bytes, progress) => Event::Sample { received_bytes, progress },
             Packed::Rare => return None,
@@ -108,14 +137,23 @@ impl Record {
 impl Recorded for Record {
     fn replay(&self, mut visit: impl FnMut(&Line)) {
         let mut rare = self.rare.iter().cloned();
-        for mut rest in self.pieces.iter().map(Vec::as_slice) {
+        let mut read = |mut rest: &[u8]| {
             while !rest.is_empty() {
                 let (t_us, packed);
                 ((t_us, packed), rest) = postcard::take_from_bytes(rest).expect("we wrote it");
                 let event = self.unpack(packed).or_else(|| rare.next()).expect("we kept it");
                 visit(&Line { t_us, event });
             }
+        };
+        for piece in &self.pieces {
+            match piece {
+                Piece::Held(bytes) => read(bytes),
+                Piece::Spilled(place) => {
+                    read(&self.spill.as_ref().expect("it is there").read(place))
+                }
+            }
         }
+        read(&self.latest);
     }
 
     fn proofs(&self) -> Vec<Proof> {
@@ -130,7 +168,6 @@ impl Recorded for Record {
 #[cfg(test)]
 mod tests {
     use patchswarm_coding::Coefficients;
-    use patchswarm_trust::Digest;
 
     use super::*;
 
@@ -144,6 +181,13 @@ mod tests {
             Event::Linked { peer },
             Event::Asked { peer: other, generation: 7, blocks: 8 },
             Event::Admitted,
+            Event::Unlinked { peer, fault: Some(Fault::Flood), banned_ms: 17 },
+            Event::Drop { arrival: 18, why: Unjudged::Rotted },
+            Event::AcceptKey {
+                chain: ChainId { origin: 1, anchor: [2; _] },
+                index: 3,
+                secret: hash,
+            },
             Event::Send { to: other, inputs: vec![9, 10], blocks: vec![block.clone()] },
             Event::Recv { from: peer, arrival: 11, age_us: 12, block, kept: Kept::Memory },
             Event::Check { arrivals: vec![13], gate: Gate::Hash, verdict: Verdict::Fail },
@@ -156,10 +200,14 @@ mod tests {
         ];
         let line = |(t_us, event)| Line { t_us, event };
         let lines: Vec<_> = (0..2000).zip(events.into_iter().cycle()).map(line).collect();
-        let (mut record, mut read) = (Record::new(&Register::default()), Vec::new());
-        lines.iter().for_each(|line| record.push(line.clone()));
-        record.replay(|line| read.push(line.clone()));
-        assert!(record.pieces.len() > 2);
-        assert_eq!(read, lines);
+        for spill in [None, Some(Arc::new(Spill::new(&std::env::temp_dir()).unwrap()))] {
+            let (names, culprits, mut read) = <(_, Register, Vec<_>)>::default();
+            culprits.number(other);
+            let mut record = Record::new(&names, &culprits, spill.clone());
+            lines.iter().for_each(|line| record.push(line.clone()));
+            record.replay(|line| read.push(line.clone()));
+            assert_eq!(matches!(record.pieces[2], Piece::Spilled(_)), spill.is_some());
+            assert_eq!(read, lines);
+        }
     }
 }

@@ -149,7 +149,9 @@ impl World {
             rayon::scope_fifo(|scope| {
                 origins.into_iter().for_each(|seat| scope.spawn_fifo(|_| run(seat)));
                 scope.spawn_fifo(|_| in_turn.into_iter().for_each(run));
-                scope.spawn_fifo(|_| others.into_par_iter().with_max_len(HOSTS_PER_TASK).for_each(run));
+                scope.spawn_fifo(|_| {
+                    others.into_par_iter().with_max_len(HOSTS_PER_TASK).for_each(run)
+                });
             });
         } else {
             work.iter_mut().for_each(run);

@@ -1,8 +1,7 @@
 //! Which generation to ask a neighbour for.
 
-use rand::RngExt;
-
 use patchswarm_pacing::SlimMap;
+use rand::RngExt;
 
 use super::household::Household;
 use super::partial::Partial;

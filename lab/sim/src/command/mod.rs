@@ -84,6 +84,11 @@ pub struct SimArgs {
     /// Leave the plan, the timeline and each peer's record in this folder
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    // Gains about 170 bytes of memory for each block delivered. Off because it takes as much disk.
+    // Turn it on for a launch that does not fit otherwise. See journal/simulating-the-whole-launch.md.
+    /// Hold the records in a temporary file in this folder, and not in memory
+    #[arg(long, value_name = "DIR")]
+    spill: Option<PathBuf>,
     /// Print the inputs and outputs of this peer, group or `all` on standard error; may be repeated
     #[arg(long, value_name = "PEER")]
     trace: Vec<String>,
@@ -154,8 +159,8 @@ impl SimArgs {
     }
 
     fn watched(&self, options: Options) -> Options {
-        let (trace, keep) = (self.trace.clone(), self.keep.clone());
-        Options { trace, keep, real_signatures: self.real_signatures, ..options }
+        let (trace, keep, spill) = (self.trace.clone(), self.keep.clone(), self.spill.clone());
+        Options { trace, keep, spill, real_signatures: self.real_signatures, ..options }
     }
 
     fn write_report(&self, report: &impl Serialize, page: &Page) -> Result<()> {

@@ -70,7 +70,7 @@ impl Host {
     }
 
     pub(crate) fn honest_proofs(&self) -> impl Iterator<Item = PeerId> + '_ {
-        self.state.proofs.keys().filter(|_| self.peer().honest()).copied()
+        self.state.proofs.iter().filter(|_| self.peer().honest()).map(|proof| proof.accused())
     }
 
     /// Asks for each proof that the peer awaits and no honest disk has. Says whether there was one.

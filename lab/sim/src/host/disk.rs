@@ -1,12 +1,12 @@
 //! All that a peer keeps across restarts, in memory.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use patchswarm_protocol::Memo;
 use patchswarm_protocol::wire::Contact;
-use patchswarm_trust::{LogPages, Manifest, PeerId, Proof, Register, Ticket};
+use patchswarm_trust::{LogPages, Manifest, Register, Ticket};
 
+use crate::proofs::KeptProofs;
 use crate::time::Nanos;
 
 /// A peer's state folder, and where its copy of the patch stands.
@@ -21,7 +21,7 @@ pub(super) struct State {
     /// With the statements that it has kept, if it has kept any.
     pub(super) manifest: Option<Arc<Manifest>>,
     pub(super) uploaded_bytes: u64,
-    pub(super) proofs: BTreeMap<PeerId, Arc<Proof>>,
+    pub(super) proofs: KeptProofs,
     logs: LogPages,
     /// All but the logs.
     memos: Vec<Memo>,

@@ -40,7 +40,7 @@ impl Host {
         self.look_at_output(Moment::Killed);
         if matches!(how, Stop::Wipe | Stop::Rollback(_)) {
             self.audit.erased(how == Stop::Wipe);
-            self.record.erased_proofs.extend(self.state.proofs.values().cloned());
+            self.record.erased_proofs.extend(self.state.proofs.iter().cloned());
         }
         match how {
             Stop::Leave | Stop::Crash => {}
@@ -55,7 +55,7 @@ impl Host {
             Stop::Rollback(number) => {
                 let (taken, state, bytes) =
                     self.snapshots.remove(&number).expect("a plan takes its snapshots first");
-                (self.state, self.file) = (state, Arc::new(File::new(bytes)));
+                (self.state, self.file) = (state, Arc::new(File::new(&self.launch.patch, &bytes)));
                 self.witness(Event::RolledBack { to_us: taken / MICROSECOND });
             }
         }

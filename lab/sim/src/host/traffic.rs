@@ -1,8 +1,9 @@
 //! What a peer has received, by kind of message. It shows what a launch's overhead is made of.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::mem::{Discriminant, discriminant};
 
+use foldhash::HashMap;
 use patchswarm_checker::report::{OriginTraffic, Received};
 use patchswarm_protocol::wire::Message;
 
