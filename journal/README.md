@@ -115,6 +115,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Changing a launch after it has begun](statements.md)
 - [Only a yes changes a game](only-a-yes.md)
 - [Channels](channels.md)
+- [Sealed releases and parts](sealed-releases-and-parts.md)
 - [Playing mode](playing-mode.md)
 - [Saying why a download stands still](stalls.md)
 - [What the dashboard can know](what-the-dashboard-can-know.md)

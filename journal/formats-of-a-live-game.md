@@ -1,6 +1,6 @@
 # The formats of a live game
 
-This is a design. Parts and the seal are not built. Chunks and deltas [were built otherwise](a-hotfix-costs-what-it-changes.md).
+This is a design. Parts and the seal were built [with some changes](sealed-releases-and-parts.md). Chunks and deltas [were built otherwise](a-hotfix-costs-what-it-changes.md).
 Figures are measured unless they are marked (R), which means only reasoned.
 
 ## The problem

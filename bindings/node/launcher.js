@@ -40,6 +40,8 @@ function show({ kind, phase, done_bytes, total_bytes, bytes_per_s, message }) {
   if (kind === "stalled") console.log(`stalled: ${message}`);
   if (kind === "unconfirmed") console.log(`${message}; type anyway to go on`);
   if (kind === "saved") console.log("ready to play");
+  if (kind === "playable") console.log("playable, while any other parts come");
+  if (kind === "sealed") console.log(`${message} is downloaded; waiting until it is unlocked`);
   if (kind === "fetched") console.log("downloaded; update once the game is closed");
   if (kind === "status") console.log(`the latest is ${message}, with ${total_bytes} bytes to download`);
   if (kind === "needs_ticket") console.log(`type ticket, and then one for ${message}`);
@@ -50,8 +52,9 @@ try {
   const state = "launcher.state";
   console.log(`a ticket must be for ${patchswarm.peerKey(state)}\n${KEYS}`);
   const listen = process.env.LAUNCHER_LISTEN ?? null;
+  const parts = process.env.LAUNCHER_PARTS ?? null; // Such as "windows,french".
   // A real launcher stays for as long as it is open.
-  const options = { manifest, publisher, path, ticket, state, listen, linger_s: 1 };
+  const options = { manifest, publisher, path, ticket, state, listen, parts, linger_s: 1 };
   const job = patchswarm[["update", "fetch", "status"].includes(verb) ? verb : "get"](options);
   obeyTheKeyboard(job);
   for await (const event of job.events()) show(event);

@@ -5,9 +5,9 @@ import { fileURLToPath } from "node:url";
 import { isMainThread } from "node:worker_threads";
 import koffi from "koffi";
 
-const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended", "unconfirmed", "fetched", "status", "needs_ticket"];
+const KINDS = ["other", "progress", "phase", "stalled", "saved", "ended", "unconfirmed", "fetched", "status", "needs_ticket", "playable", "sealed"];
 const PHASES = [null, "checking", "downloading", "applying", "rewriting", "committing"];
-const CONDITIONS = ["absent", "ready", "changed", "half_updated"];
+const CONDITIONS = ["absent", "ready", "changed", "half_updated", "playable"];
 const POLL_MS = 50;
 
 // Where the archive has it, unless PATCHSWARM_LIBRARY says otherwise.
@@ -25,6 +25,7 @@ const OPTIONS = {
   // All are off by default. Beside each in bindings/c/src/options.rs is what it gains, why it is
   // off, when to turn it on, and its journal entry.
   ...all("bool", "playing map_port correct_clock repair allow_older replace quick"),
+  parts: "const char *",
 };
 const Options = koffi.struct("Options", OPTIONS);
 koffi.struct("Event", {

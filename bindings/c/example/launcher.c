@@ -55,6 +55,8 @@ static void show(const PatchswarmEvent *event) {
     case PATCHSWARM_KIND_UNCONFIRMED: printf("%s; type anyway to go on\n", event->message); break;
     case PATCHSWARM_KIND_STALLED: printf("stalled: %s\n", event->message); break;
     case PATCHSWARM_KIND_SAVED: puts("ready to play"); break;
+    case PATCHSWARM_KIND_PLAYABLE: puts("playable, while any other parts come"); break;
+    case PATCHSWARM_KIND_SEALED: printf("%s is downloaded; waiting until it is unlocked\n", event->message); break;
     case PATCHSWARM_KIND_FETCHED: puts("downloaded; update once the game is closed"); break;
     case PATCHSWARM_KIND_STATUS:
         printf("the latest is %s, with %" PRIu64 " bytes to download\n", event->message, event->total_bytes);
@@ -81,6 +83,7 @@ int main(int argc, char **argv) {
         .ticket = argv[5],
         .state = "launcher.state",
         .listen = getenv("LAUNCHER_LISTEN"),
+        .parts = getenv("LAUNCHER_PARTS"), // Such as "windows,french".
         .linger_s = 1, // A real launcher stays for as long as it is open.
     };
 

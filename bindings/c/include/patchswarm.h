@@ -61,11 +61,17 @@ typedef enum PatchswarmKind {
   // `patchswarm_fetch` has all that the update needs. The job may linger.
   PATCHSWARM_KIND_FETCHED = 7,
   // The answer to `patchswarm_status`. `message` is the latest version, and `total_bytes` is what an
-  // update has yet to fetch. The JSON also has `installed`, `up_to_date` and `disk_bytes`.
+  // update has yet to fetch. The JSON also has `installed`, `up_to_date`, `sealed`, `parts` and `disk_bytes`.
   PATCHSWARM_KIND_STATUS = 8,
   // The channel has gone on to the release whose id is in `message`. The update waits for
   // `patchswarm_set_ticket`.
   PATCHSWARM_KIND_NEEDS_TICKET = 9,
+  // The first parts of the version in `message` are verified and synced, so offer to play. Any others
+  // follow, and then `SAVED`.
+  PATCHSWARM_KIND_PLAYABLE = 10,
+  // The version in `message` is downloaded, but sealed. The update leaves the game as it is, and installs
+  // it as soon as the publisher unlocks it.
+  PATCHSWARM_KIND_SEALED = 11,
 } PatchswarmKind;
 
 // What a job is doing. Only an update has the last three.
@@ -95,6 +101,8 @@ typedef enum PatchswarmCondition {
   PATCHSWARM_CONDITION_CHANGED = 2,
   // An update was cut short. The game must not be started until one has ended.
   PATCHSWARM_CONDITION_HALF_UPDATED = 3,
+  // As verified, but some of the chosen parts are still to come. The game may be started.
+  PATCHSWARM_CONDITION_PLAYABLE = 4,
 } PatchswarmCondition;
 
 // A running download or update. Any thread may use it.
@@ -149,6 +157,9 @@ typedef struct PatchswarmOptions {
   bool replace;
   // For an update: whether to read only what changes, and trust files that have their recorded length and time.
   bool quick;
+  // For an update: the parts to have, with commas between them, or "all", or "," for none. By default
+  // they are those that were last chosen for the game, or else all.
+  const char *parts;
 } PatchswarmOptions;
 
 // Something that has happened. A field that its kind does not name is zero or empty, never NULL.

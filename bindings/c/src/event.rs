@@ -58,11 +58,17 @@ pub enum Kind {
     /// `patchswarm_fetch` has all that the update needs. The job may linger.
     Fetched = 7,
     /// The answer to `patchswarm_status`. `message` is the latest version, and `total_bytes` is what an
-    /// update has yet to fetch. The JSON also has `installed`, `up_to_date` and `disk_bytes`.
+    /// update has yet to fetch. The JSON also has `installed`, `up_to_date`, `sealed`, `parts` and `disk_bytes`.
     Status = 8,
     /// The channel has gone on to the release whose id is in `message`. The update waits for
     /// `patchswarm_set_ticket`.
     NeedsTicket = 9,
+    /// The first parts of the version in `message` are verified and synced, so offer to play. Any others
+    /// follow, and then `SAVED`.
+    Playable = 10,
+    /// The version in `message` is downloaded, but sealed. The update leaves the game as it is, and installs
+    /// it as soon as the publisher unlocks it.
+    Sealed = 11,
 }
 
 /// What a job is doing. Only an update has the last three.
@@ -151,6 +157,12 @@ impl Told {
             }
             update::Report::Saved { .. } => Event { kind: Kind::Saved, ..OTHER },
             update::Report::Fetched { .. } => Event { kind: Kind::Fetched, ..OTHER },
+            update::Report::Playable { version, .. } => {
+                return Self::new(Event { kind: Kind::Playable, ..OTHER }, version, report);
+            }
+            update::Report::Sealed { version } => {
+                return Self::new(Event { kind: Kind::Sealed, ..OTHER }, version, report);
+            }
             update::Report::NeedsTicket { release, .. } => {
                 let event = Event { kind: Kind::NeedsTicket, ..OTHER };
                 return Self::new(event, &release.to_string(), report);

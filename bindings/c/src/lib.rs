@@ -37,6 +37,8 @@ pub enum Condition {
     Changed = 2,
     /// An update was cut short. The game must not be started until one has ended.
     HalfUpdated = 3,
+    /// As verified, but some of the chosen parts are still to come. The game may be started.
+    Playable = 4,
 }
 
 /// What a game's folder holds.
@@ -213,6 +215,7 @@ pub unsafe extern "C" fn patchswarm_inspect(
         let record = patchswarm_update::installed(path.as_ref())?;
         let found = record.as_ref().map_or(Condition::Absent, |it| match it.condition {
             patchswarm_update::Condition::Ready => Condition::Ready,
+            patchswarm_update::Condition::Playable => Condition::Playable,
             patchswarm_update::Condition::Changed => Condition::Changed,
             patchswarm_update::Condition::HalfUpdated => Condition::HalfUpdated,
         });

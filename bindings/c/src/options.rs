@@ -8,6 +8,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use patchswarm_runtime::{self as runtime, Code, Controls, Goal, Limits, Manners, PeerId, Ticket};
+use patchswarm_update::Parts;
 
 use crate::failure::Failure;
 use crate::text;
@@ -85,6 +86,9 @@ pub struct Options {
     // leave it off for a repair. See journal/installing-at-the-speed-of-the-disk.md.
     /// For an update: whether to read only what changes, and trust files that have their recorded length and time.
     pub quick: bool,
+    /// For an update: the parts to have, with commas between them, or "all", or "," for none. By default
+    /// they are those that were last chosen for the game, or else all.
+    pub parts: *const c_char,
 }
 
 /// [`Options`], checked and copied.
@@ -101,6 +105,7 @@ pub(crate) struct Request {
     pub(crate) allow_older: bool,
     pub(crate) replace: bool,
     pub(crate) quick: bool,
+    pub(crate) parts: Option<Parts>,
     pub(crate) state: Option<PathBuf>,
     ticket: Option<Ticket>,
     listen: Option<SocketAddr>,
@@ -140,6 +145,7 @@ impl Request {
                 allow_older: options.allow_older,
                 replace: options.replace,
                 quick: options.quick,
+                parts: text::optional("parts", options.parts)?.as_deref().map(Parts::from),
                 state: text::optional("state", options.state)?.map(anchored).transpose()?,
                 ticket: parsed("ticket", options.ticket, Code::Credentials)?,
                 listen: parsed("listen", options.listen, Code::Usage)?,

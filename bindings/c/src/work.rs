@@ -49,7 +49,8 @@ pub(crate) fn status(request: Request, owner: &Owner) -> Result<(), Failure> {
     let controls = owner.controls();
     let manifest = update::load_manifest_for_status(manifest, *publisher, path, &controls)?;
     let defaults = update::Options::new(manifest, path.clone());
-    let options = update::Options { peer: request.over(defaults.peer), ..defaults };
+    let options =
+        update::Options { peer: request.over(defaults.peer), parts: request.parts, ..defaults };
     owner.tell(Told::of_status(&update::status(&options, &controls)?));
     Ok(())
 }
@@ -67,7 +68,16 @@ fn update_options(mut request: Request, owner: &Owner) -> Result<update::Options
     let defaults = update::Options::new(loaded.manifest, request.path.clone());
     let Request { linger, allow_older, replace, quick, disk_max, .. } = request;
     let peer = runtime::Options { found_at: loaded.found_at, ..request.over(defaults.peer) };
-    Ok(update::Options { linger, allow_older, replace, quick, disk_max, peer, ..defaults })
+    Ok(update::Options {
+        linger,
+        allow_older,
+        replace,
+        quick,
+        disk_max,
+        peer,
+        parts: request.parts,
+        ..defaults
+    })
 }
 
 fn run_updater(options: update::Options, owner: &Owner) -> Result<(), Failure> {

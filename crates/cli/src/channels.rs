@@ -85,7 +85,7 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
     if let Some(reason) = withdrawal(&manifest, &keys) {
         return Err(Error::Withdrawn(reason).into());
     }
-    let release = Release::new(manifest.clone())?;
+    let release = Release::maybe_sealed(manifest.clone(), None)?;
     let (product, number) = (&release.index().product, release.index().number);
 
     files::create_folder(&folder_of(&args.channel)?)?;
@@ -260,7 +260,7 @@ fn still_needed(
                 tracing::warn!(%error, "an earlier release has been overwritten, and is no longer listed");
                 continue;
             }
-            loaded => loaded.ok().and_then(|it| Release::new(it).ok()),
+            loaded => loaded.ok().and_then(|it| Release::maybe_sealed(it, None).ok()),
         };
         let is_withdrawn =
             release.as_ref().is_some_and(|it| withdrawal(it.manifest(), keys).is_some());

@@ -12,7 +12,8 @@ use crate::publish::PublishArgs;
 use crate::release::ReleaseArgs;
 use crate::seeder_list::ListSeedersArgs;
 use crate::statements::{AmendArgs, WithdrawArgs};
-use crate::update::{InstalledArgs, UpdateArgs, VerifyArgs};
+use crate::unlock::UnlockArgs;
+use crate::update::{InstalledArgs, StatusArgs, UpdateArgs, VerifyArgs};
 
 /// Delivers game updates, or any file or folder, through a swarm that checks every block and expels those who forge them.
 #[derive(Debug, Parser)]
@@ -28,12 +29,14 @@ pub(crate) enum Command {
     Release(ReleaseArgs),
     /// Make a release the live one of a channel, which players and servers follow
     Promote(PromoteArgs),
+    /// Give out the key of a sealed release, so that the players who have fetched it install it
+    Unlock(UnlockArgs),
     /// Put off a channel's expiry, with a key that can sign no release
     Renew(RenewArgs),
     /// Install, update or repair a game; exits 0 only once it is verified and synced
     Update(UpdateArgs),
     /// Say which release is installed, which is the latest, and what an update would take
-    Status(VerifyArgs),
+    Status(StatusArgs),
     /// Name each file of an installed game that is wrong or missing, and change nothing
     Verify(VerifyArgs),
     /// Say at once which version of a game a folder holds, and whether it is ready to play

@@ -111,6 +111,12 @@ pub(crate) enum Failure {
          --previous-key"
     )]
     NotTheChannelsKey { path: PathBuf, key: PeerId },
+    #[error("this release is not sealed, so there is nothing to unlock")]
+    NotSealed,
+    #[error(
+        "{0} does not open this release, and was told to nobody; give the unlock.key from its --out"
+    )]
+    NotTheUnlockKey(PathBuf),
     #[error("no path leads from the channel's folder to {0}; give the manifest's URL with --url")]
     NoPathFromChannel(PathBuf),
     #[error("a channel cannot be written to a URL; give its file, and then upload that")]
@@ -152,9 +158,10 @@ impl Failure {
             }
             | Self::PatchChanged(_) => Code::System,
             Self::Publish { .. } | Self::NotAFile(_) | Self::OutInsidePatch(_) => Code::Usage,
-            Self::OutBehindLinks(_) => Code::Usage,
+            Self::OutBehindLinks(_) | Self::NotSealed => Code::Usage,
             Self::OutInUse(_) => Code::InUse,
             Self::NotAnIssuer(_) | Self::NotThePublisher(_) => Code::Credentials,
+            Self::NotTheUnlockKey(_) => Code::Credentials,
             Self::WouldOverwrite(_) => Code::Conflict,
             Self::Http { .. } => Code::Network,
             Self::Statement(_) | Self::NoSuchServer(_) => Code::Usage,

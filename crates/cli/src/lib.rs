@@ -23,6 +23,7 @@ mod seeder_list;
 mod serve;
 mod statement_files;
 mod statements;
+mod unlock;
 mod update;
 
 use std::process::ExitCode;
@@ -86,7 +87,8 @@ impl Cli {
             }
             Command::Get(args) => Voice::of_player(&args.peer),
             Command::Update(args) => Voice::of_player(&args.peer),
-            Command::Verify(args) | Command::Status(args) => Voice::with_json(args.json),
+            Command::Verify(args) => Voice::with_json(args.json),
+            Command::Status(args) => Voice::with_json(args.common.json),
             Command::Release(args) => Voice::with_json(args.json),
             Command::Installed(args) => Voice::with_json(args.json),
             _ => Voice::default(),
@@ -115,6 +117,7 @@ impl Cli {
             Command::Release(args) => release::release(&args),
             Command::Promote(args) => channels::promote(&args),
             Command::ListSeeders(args) => seeder_list::list_seeders(&args),
+            Command::Unlock(args) => unlock::unlock(args),
             Command::Renew(args) => channels::renew(&args),
             Command::Update(args) => update::update(&args, voice),
             Command::Status(args) => update::status(&args),

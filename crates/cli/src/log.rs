@@ -71,6 +71,7 @@ pub(crate) fn report(report: &Report) {
         Report::Amended { serial, origins, mirrors } => {
             info!(serial, ?origins, ?mirrors, "the publisher has changed the servers");
         }
+        Report::Unlocked { .. } => info!("the publisher has unlocked the release"),
         Report::Superseded { release, .. } => info!(%release, "the channel names another release"),
         Report::Withdrawn { reason } => warn!(reason, "the publisher has withdrawn the patch"),
         Report::Unconfirmed { reason, message } => warn!(?reason, advice = message, "unconfirmed"),

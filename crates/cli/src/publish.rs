@@ -146,11 +146,14 @@ impl Launch {
         }
         let out = Out::claim(&args.out)?;
         for path in secrets.iter().map(|(path, _)| path).chain([&manifest_path]) {
-            if files::if_present(path.symlink_metadata()).to("read", path)?.is_some() {
-                return Err(Failure::WouldOverwrite(path.clone()));
-            }
+            ensure_absent(path)?;
         }
         Ok(Self { terms, publisher, secrets, manifest_path, _out: out })
+    }
+
+    /// Has one more secret written with the others.
+    pub(crate) fn add_secret(&mut self, path: PathBuf, text: String) -> Result<(), Failure> {
+        ensure_absent(&path).map(|()| self.secrets.push((path, text)))
     }
 
     /// The manifest comes last, so that there is never one whose keys are lost.
@@ -186,6 +189,13 @@ impl Drop for Out {
     fn drop(&mut self) {
         self.lock.take();
         self.made.iter().for_each(|folder| drop(fs::remove_dir(folder)));
+    }
+}
+
+pub(crate) fn ensure_absent(path: &Path) -> Result<(), Failure> {
+    match files::if_present(path.symlink_metadata()).to("read", path)? {
+        Some(_) => Err(Failure::WouldOverwrite(path.into())),
+        None => Ok(()),
     }
 }
 

@@ -11,10 +11,11 @@ use std::sync::{Mutex, PoisonError};
 use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext};
+use patchswarm_trust::UnlockKey;
 use patchswarm_update::{Recipe, Release};
 
 use crate::failure::Failure;
-use crate::publish::{Launch, LaunchArgs};
+use crate::publish::{Launch, LaunchArgs, ensure_absent};
 use crate::screen::bar_style;
 use summary::Summary;
 
@@ -48,6 +49,14 @@ pub(crate) struct ReleaseArgs {
     /// Write the files that match, such as settings, only where they are absent; may be repeated [default: as in the last release]
     #[arg(long, value_name = "GLOB")]
     keep: Vec<String>,
+    /// Put the files that match in a part, which players may leave out; may be repeated [default: as in the last release]
+    #[arg(long = "part", value_name = "NAME=GLOB", value_parser = parse_part)]
+    parts: Vec<(String, String)>,
+    // Gains a launch at which players have the release already. Off because nobody can install it until
+    // `unlock` is run. Turn it on for a pre-load. See journal/sealed-releases-and-parts.md.
+    /// Let players fetch the release, but see none of its files until `unlock`; writes unlock.key
+    #[arg(long)]
+    sealed: bool,
     // `Recipe::force` says why this is off.
     /// Release even what looks like a mistake, such as an empty build or another game
     #[arg(long)]
@@ -68,8 +77,10 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     let mut launch = Launch::prepare(&args.launch, public.join(Release::MANIFEST), &builds)?;
     // A server or a mirror may still be reading an earlier release's.
     let objects = public.join(Release::OBJECTS);
-    if files::if_present(objects.symlink_metadata()).to("read", &objects)?.is_some() {
-        return Err(Failure::WouldOverwrite(objects));
+    ensure_absent(&objects)?;
+    let seal = args.sealed.then(|| UnlockKey(rand::random()));
+    if let Some(key) = seal {
+        launch.add_secret(args.launch.out.join(bases::UNLOCK_KEY), key.to_text())?;
     }
     launch
         .terms
@@ -88,6 +99,8 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
         exclude: args.exclude.clone(),
         executable: args.executable.clone(),
         keep: args.keep.clone(),
+        parts: args.parts.clone(),
+        seal,
         force: args.force,
         product: args.product.clone(),
         version: args.name.clone().unwrap_or(defaults.version),
@@ -124,11 +137,18 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     }
 }
 
-/// The release that was written to `out`. A damaged one only takes away some checks.
+/// The release that was written to `out`. A damaged or sealed one only takes away some checks.
 fn release_in(out: &Path) -> Option<Release> {
     let path = Some(out.join("public").join(Release::MANIFEST)).filter(|path| path.exists())?;
-    let release = files::read_manifest(&path).map_err(Into::into).and_then(Release::new);
+    let release =
+        bases::with_its_statements(&path, &[out]).map_err(Into::into).and_then(Release::new);
     release.inspect_err(|error| tracing::warn!("not compared with the last release: {error}")).ok()
+}
+
+fn parse_part(text: &str) -> Result<(String, String), &'static str> {
+    let (name, pattern) =
+        text.split_once('=').ok_or("give the part's name, then =, then a pattern")?;
+    Ok((name.into(), pattern.into()))
 }
 
 /// A progress bar or, without a terminal, a line for each tenth of a task.

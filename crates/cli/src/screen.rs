@@ -181,6 +181,7 @@ impl Screen {
             }
             Report::Fetching { .. } => return None,
             Report::Amended { .. } => "the publisher has changed the origins or mirrors".into(),
+            Report::Unlocked { .. } => "the publisher has unlocked the release".into(),
             Report::Superseded { .. } => "the channel now names another release".into(),
             // The error that follows says it all.
             Report::Withdrawn { .. } => return None,

@@ -47,16 +47,17 @@ pub(crate) fn write_statements(
     write(path, Statement::to_file(manifest.statement().into_iter().chain(&current).chain(rest)))
 }
 
-/// The files beside the `manifest` and in the key's folder that say that it is current, but for `path`.
+/// The files beside the `manifest` and in the keys' folders that say that it is current, but for `path`.
 pub(crate) fn saying_yes(
     manifest: &Path,
-    key: &Path,
+    keys: &[&PathBuf],
     release: &Manifest,
     path: &Path,
 ) -> Vec<PathBuf> {
     let folders = manifest.canonicalize().map(|it| it.with_file_name("")).into_iter();
-    let files =
-        folders.chain([key.with_file_name("public")]).flat_map(|it| in_public(&it, release));
+    let files = folders
+        .chain(keys.iter().map(|key| key.with_file_name("public")))
+        .flat_map(|it| in_public(&it, release));
     let mut files = Vec::from_iter(files.filter_map(|it| it.canonicalize().ok()));
     files.sort();
     files.dedup();

@@ -36,6 +36,9 @@ pub(crate) struct StatementArgs {
     /// A seeder or player to tell besides the origins; may be repeated
     #[arg(long = "peer", value_name = "KEY@ADDR", value_parser = parse_contact)]
     contacts: Vec<Contact>,
+    /// Another of the release's secrets, beside which its public folder may lie.
+    #[arg(skip)]
+    pub(crate) other_key: Option<PathBuf>,
 }
 
 #[derive(Debug, Args)]
@@ -199,7 +202,6 @@ impl AmendArgs {
 
 impl StatementArgs {
     /// Signs the notice that `make` gives for the manifest, writes it beside that, and tells the swarm.
-    #[allow(dead_code, reason = "the commands that sign notices are being added")]
     pub(crate) fn give_notice<N: Notice>(
         mut self,
         make: impl FnOnce(&Manifest) -> Result<N, Failure>,
@@ -335,7 +337,8 @@ impl StatementArgs {
         mut peers: Vec<Origin>,
     ) -> Result<Exchange, Failure> {
         let path = self.statement_path(manifest);
-        let copies = saying_yes(&self.manifest, &self.publisher_key, manifest, &path);
+        let keys = Vec::from_iter(self.other_key.iter().chain([&self.publisher_key]));
+        let copies = saying_yes(&self.manifest, &keys, manifest, &path);
         let write = |manifest: &Manifest| {
             for copy in &copies {
                 if let Err(error) = write_statements(copy, manifest, publisher) {

@@ -9,7 +9,7 @@ use patchswarm_monitor::Monitor;
 use patchswarm_runtime::{self as runtime, Part};
 use patchswarm_trust::PeerId;
 use patchswarm_update::{
-    Condition, Error, Named, Options, Phase, Problem, Release, Report, Updater,
+    Condition, Error, Named, Options, Parts, Phase, Problem, Release, Report, Updater,
     load_manifest_for_status, load_manifest_to_verify, load_manifest_unless_stopped,
 };
 use serde_json::json;
@@ -51,8 +51,8 @@ pub(crate) struct UpdateArgs {
     /// Change the game though nobody in reach can confirm that the release has not been withdrawn
     #[arg(long)]
     unconfirmed: bool,
-    /// How long to keep asking for that word before exiting with 13 [default: 90s, or for ever with
-    /// --commands]
+    /// How long to keep asking for that word, or for a sealed release's key, before exiting with 13
+    /// [default: 90s, but for ever for a key, or with --commands]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     ask_for: Option<Duration>,
     // Gains a way to install a release that keeps little of the game. Off because an empty build, an
@@ -61,6 +61,9 @@ pub(crate) struct UpdateArgs {
     /// Replace the installed game even if the release has little in common with it
     #[arg(long)]
     replace: bool,
+    /// The parts to have, besides the files that are in none, or `all` [default: as last time, or all]
+    #[arg(long, value_name = "NAME,...")]
+    parts: Option<Parts>,
     // `Options::fetch_only` says why this is off.
     /// Only download, and with --linger share, while the game runs; a later update installs it
     #[arg(long)]
@@ -97,6 +100,15 @@ pub(crate) struct VerifyArgs {
     /// Print lines of JSON on standard output
     #[arg(long)]
     pub(crate) json: bool,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct StatusArgs {
+    #[command(flatten)]
+    pub(crate) common: VerifyArgs,
+    /// The parts that the update would be given [default: as last time, or all]
+    #[arg(long, value_name = "NAME,...")]
+    parts: Option<Parts>,
 }
 
 #[derive(Debug, Args)]
@@ -143,6 +155,8 @@ pub(crate) fn update(args: &UpdateArgs, voice: Voice) -> Result<(), Failure> {
         quick,
         unconfirmed,
         ask_for,
+        wait_for_key: args.ask_for.unwrap_or(Duration::MAX),
+        parts: args.parts.clone(),
         fetch_only,
         disk_max,
         peer,
@@ -186,12 +200,13 @@ fn watch_ticket(path: PathBuf, controls: runtime::Controls) -> Result<(), runtim
     std::thread::Builder::new().spawn::<_, ()>(watch).map(drop).map_err(runtime::Error::System)
 }
 
-pub(crate) fn status(args: &VerifyArgs) -> Result<(), Failure> {
+pub(crate) fn status(StatusArgs { common: args, parts }: &StatusArgs) -> Result<(), Failure> {
     let controls = runtime::Controls::default();
     let manifest =
         load_manifest_for_status(&args.manifest, args.publisher, &args.install, &controls)?;
     let mut options = Options::new(manifest, args.install.clone());
     (options.peer.publisher, options.peer.location) = (args.publisher, Some(args.manifest.clone()));
+    options.parts.clone_from(parts);
     let status = patchswarm_update::status(&options, &controls)?;
     if args.json {
         return answer(json!(status));
@@ -202,6 +217,13 @@ pub(crate) fn status(args: &VerifyArgs) -> Result<(), Failure> {
         status.installed.as_ref().map_or("nothing on record".into(), named)
     ))?;
     answer(format_args!("latest     {}", named(&status.latest)))?;
+    if status.sealed {
+        answer("sealed     it can be downloaded now, and installed once it is unlocked")?;
+    }
+    for part in &status.parts {
+        let label = if part.chosen { "with part " } else { "without   " };
+        answer(format_args!("{label} {} ({})", part.name, HumanBytes(part.bytes)))?;
+    }
     let (download, disk) = (HumanBytes(status.download_bytes), HumanBytes(status.disk_bytes));
     match status.withdrawn {
         Some(reason) => answer(format_args!("withdrawn  {reason}")),
@@ -212,7 +234,7 @@ pub(crate) fn status(args: &VerifyArgs) -> Result<(), Failure> {
 
 pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
     let manifest = load_manifest_to_verify(&args.manifest, args.publisher, &args.install)?;
-    let release = Release::new(manifest)?;
+    let release = Release::maybe_sealed(manifest, None)?;
     let faults = patchswarm_update::verify(&release, &args.install)?;
     let (install, version) = (args.install.clone(), release.index().version.clone());
     for fault in &faults {
@@ -251,6 +273,9 @@ pub(crate) fn installed(InstalledArgs { install, json }: &InstalledArgs) -> Resu
                 "{} holds version {version}, and is ready to play",
                 install.display()
             ));
+        }
+        Some(Condition::Playable) => {
+            format!("holds version {version}, which can be played, but lacks some of its parts")
         }
         Some(Condition::Changed) => {
             format!("held version {version}, but its files have changed since")
@@ -295,6 +320,12 @@ fn show(screen: &mut Screen, report: &Report, install: &Path) {
         Report::Fetched { version, .. } => {
             screen.end_bar();
             format!("version {version} is downloaded; update without --fetch-only to install it")
+        }
+        Report::Playable { version, .. } => format!("version {version} can be played now"),
+        Report::Sealed { version } => {
+            format!(
+                "version {version} is downloaded, and will be installed as soon as it is unlocked"
+            )
         }
         Report::NothingToShare => "no download is kept here, so there is nothing to share".into(),
         Report::NeedsTicket { release, peer } => {

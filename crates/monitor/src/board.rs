@@ -58,7 +58,9 @@ impl Board {
         let is_origin = options.part.role() == Role::Origin;
         let mut board = Self {
             manifest: options.manifest.clone(),
-            release: is_origin.then(|| Release::new(options.manifest.clone()).ok()).flatten(),
+            release: is_origin
+                .then(|| Release::maybe_sealed(options.manifest.clone(), None).ok())
+                .flatten(),
             servers: Servers::default(),
             failures: BTreeMap::new(),
             role: options.part.role(),

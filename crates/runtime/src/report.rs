@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::statements::Why;
 use patchswarm_protocol::{Census, Progress, Role, Surroundings, Time};
-use patchswarm_trust::{Channel, PatchId, PeerId};
+use patchswarm_trust::{Channel, PatchId, PeerId, UnlockKey};
 use serde::Serialize;
 use tokio::sync::mpsc;
 
@@ -50,6 +50,11 @@ pub enum Report {
     /// The publisher has withdrawn the patch. No block moves any more, and nothing is deleted. A
     /// player ends in [`Error::Withdrawn`](crate::Error::Withdrawn) once it has told its neighbours.
     Withdrawn { reason: String },
+    /// The publisher has given out the key of a sealed release.
+    Unlocked {
+        #[serde(skip)]
+        key: UnlockKey,
+    },
     /// The channel now names this other release. An update that has not yet made the game ready goes on to it.
     Superseded {
         release: PatchId,

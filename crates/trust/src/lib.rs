@@ -80,7 +80,7 @@ pub use short_id::{CulpritId, SHORT_IDS_MAX, ShortIds};
 pub use stamp::{Fresh, Stamp};
 #[cfg(feature = "stand-in-signatures")]
 pub use stand_in::{StandIn, take_signature_counts};
-pub use statement::{Change, Notice, Statement, StatementError};
+pub use statement::{Change, Notice, Statement, StatementError, UnlockKey};
 pub use survey::{Answer, Standing, Survey};
 pub use terms::{MIRRORS_MAX, ORIGINS_MAX, Origin, Terms, TermsError};
 pub use ticket::{Grant, Ticket};

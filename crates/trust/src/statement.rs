@@ -1,6 +1,7 @@
 //! What the publisher may say about a patch after publishing it.
 
 mod notice;
+mod unlock;
 
 use std::path::Path;
 
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use self::notice::NOTICE_LEN_MAX;
 pub use self::notice::Notice;
+pub use self::unlock::UnlockKey;
 use crate::domain::{Derive, Kind, Message};
 use crate::{Digest, PatchId, PeerId, Signature, TermsError};
 

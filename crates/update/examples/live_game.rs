@@ -8,7 +8,7 @@ use std::error::Error;
 use std::{env, io};
 
 use patchswarm_runtime::{Controls, Ticket, peer_key};
-use patchswarm_update::{Options, Report, Updater, load_manifest, status};
+use patchswarm_update::{Options, Parts, Report, Updater, load_manifest, status};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = env::args().skip(1).collect();
@@ -21,6 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut options = Options::new(manifest, game.into());
     (options.peer.publisher, options.peer.location) = (publisher, Some(channel.into()));
     options.fetch_only = verb == "fetch";
+    options.parts = env::var("LAUNCHER_PARTS").ok().as_deref().map(Parts::from);
 
     let status = status(&options, &Controls::default())?;
     println!("version {} needs {} more bytes", status.latest.version, status.download_bytes);
@@ -46,6 +47,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                 updater.controls().set_ticket(read_ticket()?);
             }
             Report::Fetched { version, .. } => println!("{version} is downloaded"),
+            Report::Sealed { version } => println!("waiting until {version} is unlocked"),
+            Report::Playable { version, parts } => {
+                println!("{version} is playable, with {parts:?}")
+            }
             Report::Saved { version, .. } => println!("{version} is ready to play"),
             _ => {}
         }

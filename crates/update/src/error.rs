@@ -43,6 +43,15 @@ pub enum Error {
 
     #[error("this manifest is of a plain patch, not of a release; fetch it with `patchswarm get`")]
     NotARelease,
+    #[error("version {0} is sealed; try again once its publisher has unlocked it")]
+    Sealed(String),
+    #[error(
+        "the game is half updated to version {begun}, and version {sealed} is still sealed; finish \
+         that update with its own manifest or channel, or wait until this one is unlocked"
+    )]
+    SealedMidway { begun: String, sealed: String },
+    #[error("version {version} has no part called {name:?}; {}", other_parts(parts))]
+    NoSuchPart { version: String, name: String, parts: Vec<String> },
     #[error("this release cannot be used: {0}; tell its publisher")]
     Format(#[from] FormatError),
     #[error(
@@ -178,6 +187,7 @@ impl Error {
             Self::Mistakes(_)
             | Self::FromARelease(_)
             | Self::UnfitBase(_)
+            | Self::NoSuchPart { .. }
             | Self::Pattern { .. } => Code::Usage,
             Self::Unreleasable { .. } | Self::TooManyDeltas | Self::Manifest(_) => Code::Usage,
             Self::NotARelease
@@ -191,10 +201,11 @@ impl Error {
             | Self::OlderChannel { .. }
             | Self::RetiredKey { .. }
             | Self::Older { .. } => Code::Manifest,
-            Self::ChannelExpired | Self::Superseded(_) => Code::Unconfirmed,
+            Self::ChannelExpired | Self::Superseded(_) | Self::Sealed(_) => Code::Unconfirmed,
             Self::InTheWay(_)
             | Self::BehindLink { .. }
             | Self::HalfUpdated(_)
+            | Self::SealedMidway { .. }
             | Self::NewerInstall(_)
             | Self::OtherOwner(_)
             | Self::OtherDisk(_)
@@ -238,6 +249,13 @@ impl Error {
             }
             (_, other) => other,
         }
+    }
+}
+
+fn other_parts(parts: &[String]) -> String {
+    match parts {
+        [] => "name others, or `all`, with --parts".into(),
+        _ => format!("give --parts some of {}", parts.join(",")),
     }
 }
 

@@ -35,6 +35,8 @@
 //! | learn at once which version a folder holds, and whether it may be started | [`installed`] |
 //! | learn what an update would take | [`status()`] |
 //! | download it while the game runs | [`Options::fetch_only`] |
+//! | install only some platforms, languages or packs | [`Options::parts`] |
+//! | let players fetch a release before they can read it | [`Recipe::seal`] |
 //! | hash an install without changing it | [`verify`] |
 //!
 //! This layer sits above the swarm, which sees a release as one plain patch of which each player
@@ -46,7 +48,9 @@ mod install;
 mod location;
 mod make;
 mod mistake;
+mod parts;
 mod platform;
+mod preload;
 mod release;
 mod status;
 mod swarm;
@@ -60,6 +64,7 @@ pub use location::{
 };
 pub use make::{Base, Recipe, Watcher, name_of};
 pub use mistake::Mistake;
+pub use parts::Parts;
 pub use release::Release;
-pub use status::{Named, Status, status};
+pub use status::{Named, PartStatus, Status, status};
 pub use updater::{Options, Updater};

@@ -29,6 +29,17 @@ pub enum Mistake {
     NumberDoesNotRise { earlier: String, number: u64 },
     #[error("the last release kept files that --keep now leaves out, so players' own would be reset: {}", .0.join(", "))]
     NoLongerKept(Vec<String>),
+    #[error("no file is in the part {0}; check its --part")]
+    EmptyPart(String),
+    #[error(
+        "the last release had the part {0}, which --part now leaves out, so its players would lose their choice"
+    )]
+    PartLeftOut(String),
+    #[error(
+        "the base {0} is still sealed, and this release would show its files; unlock it first, or add \
+         --sealed"
+    )]
+    ShowsASealedBase(String),
 }
 
 /// Names the largest of these files, which are given with their sizes.

@@ -3,16 +3,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use patchswarm_trust::Manifest;
+use patchswarm_trust::{Manifest, UnlockKey};
 
-use crate::Error;
-use crate::format::Index;
+use crate::format::{Build, Index, Outline, Sealed, ensure};
+use crate::{Error, Parts};
 
 /// A release whose signature and index have been checked. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Release {
     manifest: Manifest,
     index: Arc<Index>,
+    /// With every part, whichever of them `index` has.
+    whole: Arc<Index>,
+    /// Only while it is sealed. The index is then a stand-in with no files.
+    outline: Option<Arc<Outline>>,
+    /// What has opened it, if it was sealed.
+    key: Option<UnlockKey>,
 }
 
 impl Release {
@@ -23,11 +29,79 @@ impl Release {
     /// The one file that a release of an earlier patchswarm has instead.
     pub const PAYLOADS: &str = "release.payloads";
 
-    /// Reads the manifest's index.
+    /// Reads the manifest's index. Fails if that is sealed, and no statement of the manifest has the key.
     pub fn new(manifest: Manifest) -> Result<Self, Error> {
-        let bytes = manifest.index().ok_or(Error::NotARelease)?;
-        let index = Arc::new(Index::from_bytes(bytes, manifest.layout())?);
-        Ok(Self { manifest, index })
+        let release = Self::maybe_sealed(manifest, None)?;
+        release.ensure_open().map(|()| release)
+    }
+
+    /// The same, but it also tries this key, and gives a release that [stays sealed](Self::is_sealed) too.
+    pub fn maybe_sealed(manifest: Manifest, key: Option<UnlockKey>) -> Result<Self, Error> {
+        let (bytes, layout) = (manifest.index().ok_or(Error::NotARelease)?, manifest.layout());
+        let mut keys = key.into_iter().chain(manifest.notice());
+        let (index, outline, key) = match Sealed::from_bytes(bytes, layout)? {
+            None => (Index::from_bytes(bytes, layout)?, None, None),
+            Some(sealed) => match keys.find_map(|key| Some((sealed.open(&key)?, key))) {
+                Some((bytes, key)) => (Index::from_bytes(&bytes, layout)?, None, Some(key)),
+                None => (stand_in(&sealed.outline)?, Some(Arc::new(sealed.outline)), None),
+            },
+        };
+        let index = Arc::new(index);
+        Ok(Self { manifest, whole: index.clone(), index, outline, key })
+    }
+
+    /// Whether it waits for its key. Its index then has only the product, the version and the number.
+    pub fn is_sealed(&self) -> bool {
+        self.outline.is_some()
+    }
+
+    pub(crate) fn ensure_open(&self) -> Result<(), Error> {
+        if self.is_sealed() { Err(Error::Sealed(self.index.version.clone())) } else { Ok(()) }
+    }
+
+    /// Whether players cannot read it yet, even if we can.
+    pub(crate) fn is_secret(&self) -> bool {
+        self.is_sealed() || self.key.is_some_and(|key| self.manifest.notice() != Some(key))
+    }
+
+    pub(crate) fn outline(&self) -> Option<&Outline> {
+        self.outline.as_deref()
+    }
+
+    pub(crate) fn key(&self) -> Option<UnlockKey> {
+        self.key
+    }
+
+    pub(crate) fn whole(&self) -> &Index {
+        &self.whole
+    }
+
+    /// The numbers of those of the chosen parts that it has, counted from 1.
+    pub(crate) fn numbers(&self, chosen: &Parts) -> BTreeSet<u8> {
+        let count = self.outline().map_or(self.whole.parts.len(), |it| it.parts.len());
+        match chosen {
+            Parts::All => (1..=count as u8).collect(),
+            Parts::Only(names) => names.iter().filter_map(|name| self.number(name)).collect(),
+        }
+    }
+
+    pub(crate) fn number(&self, part: &str) -> Option<u8> {
+        let place = match self.outline() {
+            Some(Outline { parts, salt, .. }) => {
+                parts.iter().position(|it| *it == Outline::hash_of_part(salt, part))
+            }
+            None => self.whole.parts.iter().position(|it| it == part),
+        };
+        place.map(|place| place as u8 + 1)
+    }
+
+    /// The release as an install of only these parts sees it.
+    pub(crate) fn with_parts(&self, parts: &BTreeSet<u8>) -> Self {
+        let index = match parts.len() < self.whole.parts.len() {
+            true => Arc::new(self.whole.with_parts(parts)),
+            false => self.whole.clone(),
+        };
+        Self { index, ..self.clone() }
     }
 
     /// [`OBJECTS`](Self::OBJECTS) or [`PAYLOADS`](Self::PAYLOADS).
@@ -51,10 +125,8 @@ impl Release {
     /// The bytes that the swarm carries for the payload at this place, and for the deltas that lead on
     /// from it to the new build.
     pub fn chain_size(&self, place: usize) -> u64 {
-        let (payloads, layout) = (&self.index.payloads, self.manifest.layout());
-        let chain =
-            std::iter::successors(payloads.get(place), |it| (it.to > 0).then(|| &payloads[it.to]));
-        let generations = chain.flat_map(|it| &it.segments).flat_map(|it| it.generations(layout));
+        let layout = self.manifest.layout();
+        let generations = self.index.chain(place).flat_map(|it| it.generations(layout));
         BTreeSet::from_iter(generations).into_iter().map(|it| layout.file_len(it) as u64).sum()
     }
 
@@ -67,4 +139,11 @@ impl Release {
     pub fn index(&self) -> &Index {
         &self.index
     }
+}
+
+fn stand_in(Outline { product, version, number, piece_len, .. }: &Outline) -> Result<Index, Error> {
+    let are_names = Index::is_name(product) && Index::is_name(version);
+    ensure(are_names, "a name is too long, or has a control character")?;
+    let (product, version, number) = (product.clone(), version.clone(), *number);
+    Ok(Index { product, version, number, ..Index::of(Build::new(Vec::new(), *piece_len)?) })
 }

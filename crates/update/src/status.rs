@@ -6,8 +6,8 @@ use patchswarm_runtime::{self as runtime, Controls};
 use patchswarm_trust::PatchId;
 use serde::Serialize;
 
-use crate::install::{Disk, Pace, Seen, cost, ensure_unexpired};
-use crate::{Condition, Error, Options, Release, installed};
+use crate::install::{Choice, Disk, Pace, Seen, cost, ensure_unexpired, recorded};
+use crate::{Condition, Error, Options};
 
 /// See [`status`]. As JSON, it is what `patchswarm status --json` prints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -21,12 +21,27 @@ pub struct Status {
     pub latest: Named,
     /// The publisher's reason, if that release is known to be withdrawn.
     pub withdrawn: Option<String>,
-    /// Whether the game is that release, and ready.
+    /// Whether that release is sealed, as far as its files of statements say. It can be fetched, but not installed.
+    pub sealed: bool,
+    /// Its parts, in their order. A sealed one shows none.
+    pub parts: Vec<PartStatus>,
+    /// Whether the game is that release, has just the chosen parts, and is ready.
     pub up_to_date: bool,
     /// What an update has yet to fetch.
     pub download_bytes: u64,
     /// The disk that it needs, besides what is taken now.
     pub disk_bytes: u64,
+}
+
+/// One part of a release, for a launcher to offer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct PartStatus {
+    /// What [`Options::parts`] calls it.
+    pub name: String,
+    /// Its size once it is installed.
+    pub bytes: u64,
+    /// Whether an update with these options would leave the game with it.
+    pub chosen: bool,
 }
 
 /// A release, for a program and for a player.
@@ -42,25 +57,37 @@ pub struct Named {
 /// an update. A channel that has expired, or is older than one that the install has seen, is an error.
 /// `controls` can stop it while it hashes a game.
 pub fn status(
-    Options { install, peer, .. }: &Options,
+    Options { install, peer, parts, .. }: &Options,
     controls: &Controls,
 ) -> Result<Status, Error> {
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
     ensure_unexpired(manifest)?;
+    let mut choice = Choice::default();
     if let Some(disk) = Disk::existing(install)? {
         Seen::read(&disk)?.check(manifest, peer.location.as_deref(), peer.publisher)?;
+        choice = Choice::read(&disk)?;
     }
-    let (release, found) = (Release::new(manifest.clone())?, installed(install)?);
-    let up_to_date = found.as_ref().is_some_and(|it| it.ready && it.release == manifest.id());
+    let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
+    let chosen = choice.parts(&release, parts.as_ref())?;
+    let (release, whole) = (release.with_parts(&chosen), release.whole());
+    let up_to_date = build.as_ref() == Some(&release.index().build)
+        && found.as_ref().is_some_and(|it| it.ready && it.release == manifest.id());
+    let part = |(name, number): (&String, u8)| {
+        let paths = whole.part_of.iter().filter(|(_, it)| **it == number);
+        let bytes = paths.filter_map(|(path, _)| Some(whole.build.find(path)?.size())).sum();
+        PartStatus { name: name.clone(), bytes, chosen: chosen.contains(&number) }
+    };
     let (download_bytes, disk_bytes) = match up_to_date {
         true => (0, 0),
-        false => cost(&release, install, &Pace::new(controls.clone(), Arc::new(drop)))?,
+        false => cost(&release, &chosen, install, &Pace::new(controls.clone(), Arc::new(drop)))?,
     };
     Ok(Status {
         condition: found.as_ref().map(|it| it.condition),
         installed: found.map(|it| Named { release: it.release, version: it.version }),
         latest: Named { release: manifest.id(), version: release.index().version.clone() },
         withdrawn: manifest.withdrawal().map(String::from),
+        sealed: release.is_sealed(),
+        parts: whole.parts.iter().zip(1..=u8::MAX).map(part).collect(),
         up_to_date,
         download_bytes,
         disk_bytes,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use patchswarm_runtime::{
     self as runtime, Act, Asker, Controls, Ending, Part, Peer, Selected, UnconfirmedReason,
 };
-use patchswarm_trust::Channel;
+use patchswarm_trust::{Channel, UnlockKey};
 
 use crate::install::{Cleared, Download, News, POLL, Pace, Supply};
 use crate::{Error, Report};
@@ -20,6 +20,8 @@ pub(crate) struct Swarm {
     options: runtime::Options,
     /// Whether the peer stays once the game is ready.
     lingers: bool,
+    /// Whether the next peer is a pre-load's, which stays for the key.
+    pub(crate) awaits_key: bool,
     /// See [`crate::Options::ask_for`].
     pub(crate) ask_for: Duration,
     pace: Pace,
@@ -38,12 +40,16 @@ struct Heard {
     unconfirmed: Arc<Mutex<Option<UnconfirmedReason>>>,
     /// The channel that names another release.
     superseded: Arc<OnceLock<Channel>>,
+    key: Arc<Mutex<Option<UnlockKey>>>,
 }
 
 impl Heard {
     fn note(&self, report: &runtime::Report) {
         match report {
             runtime::Report::Unconfirmed { reason, .. } => *self.unconfirmed() = Some(*reason),
+            runtime::Report::Unlocked { key } => {
+                *self.key.lock().unwrap_or_else(PoisonError::into_inner) = Some(*key);
+            }
             runtime::Report::Superseded { channel, .. } => {
                 self.superseded.get_or_init(|| channel.clone());
             }
@@ -59,6 +65,8 @@ impl Heard {
 struct Running {
     selected: Selected,
     is_short_of_disk: bool,
+    /// Its generations, if it is a pre-load's.
+    preloads: Vec<u32>,
     asker: Asker,
     controls: Controls,
     /// The peer's reports that are for us and not for our owner.
@@ -70,7 +78,17 @@ impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
         let (received, mirror_reasons, heard) = Default::default();
         let ask_for = Duration::MAX;
-        Self { options, lingers, ask_for, pace, running: None, received, mirror_reasons, heard }
+        Self {
+            options,
+            lingers,
+            awaits_key: false,
+            ask_for,
+            pace,
+            running: None,
+            received,
+            mirror_reasons,
+            heard,
+        }
     }
 
     pub(crate) fn received(&self) -> (u64, u64) {
@@ -86,6 +104,11 @@ impl Swarm {
     /// Fails once the channel is known to name another release.
     pub(crate) fn ensure_live(&self) -> Result<(), Error> {
         self.heard.superseded.get().map_or(Ok(()), |it| Err(Error::Superseded(it.clone())))
+    }
+
+    /// One that the publisher has signed, if it has come since the last call.
+    pub(crate) fn take_key(&self) -> Option<UnlockKey> {
+        self.heard.key.lock().unwrap_or_else(PoisonError::into_inner).take()
     }
 
     /// Stops the peer, and says why if it had failed.
@@ -120,7 +143,7 @@ impl Supply for Swarm {
             selected = selected.holding_at_most(held_max);
         }
         // We stop it ourselves, since lingering counts from the commit and not from the download.
-        let linger = if self.lingers { Duration::MAX } else { Duration::ZERO };
+        let linger = if self.lingers || self.awaits_key { Duration::MAX } else { Duration::ZERO };
         let asker = Asker::default();
         let mut peer = Peer::start(runtime::Options {
             asker: Some(asker.clone()),
@@ -169,9 +192,26 @@ impl Supply for Swarm {
         let thread = thread::Builder::new().name("reports".into()).spawn(pass_on);
         let thread = thread.map_err(runtime::Error::System)?;
         let is_short_of_disk = download.held_max.is_some();
-        self.running =
-            Some(Running { selected, is_short_of_disk, asker, controls, reports, thread });
+        let preloads = if self.awaits_key { download.generations.clone() } else { Vec::new() };
+        self.running = Some(Running {
+            selected,
+            is_short_of_disk,
+            preloads,
+            asker,
+            controls,
+            reports,
+            thread,
+        });
         Ok(())
+    }
+
+    /// The updater ends a pre-load's peer that has not saved by the time that the key comes.
+    fn has_preloaded(&self, download: &Download) -> bool {
+        let has_all = |it: &Running| {
+            !it.preloads.is_empty()
+                && download.generations.iter().all(|one| it.preloads.binary_search(one).is_ok())
+        };
+        self.is_running() && self.running.as_ref().is_some_and(has_all)
     }
 
     fn news(&mut self, is_idle: bool) -> Result<News, Error> {

@@ -12,11 +12,12 @@ use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
 use crate::install::{
-    Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
+    Choice, Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
     kept_manifest,
 };
+use crate::preload::preload;
 use crate::swarm::Swarm;
-use crate::{Error, Release, Report, switching};
+use crate::{Error, Parts, Release, Report, switching};
 
 /// An update never waits for its owner, so beyond this many reports are lost. Progress is left out
 /// much sooner. The save is always told, and so is each file that is set aside: there are only so many.
@@ -43,6 +44,11 @@ pub struct Options {
     pub unconfirmed: bool,
     /// How long to keep asking for a yes, before ending in [`runtime::Error::Unconfirmed`]. By default, for ever.
     pub ask_for: Duration,
+    /// How long to wait for the key of a sealed release once it is fetched, before ending in [`Error::Sealed`].
+    /// By default, for ever.
+    pub wait_for_key: Duration,
+    /// The parts to have. By default they are those that were last chosen for this install, or else all.
+    pub parts: Option<Parts>,
     // Gains a way to install a release that keeps little of the game. Off because an empty build, an
     // add-on or the wrong folder would otherwise delete a game. Turn it on for the one run that is
     // meant to (journal/one-state-for-an-install.md).
@@ -83,6 +89,8 @@ impl Options {
             allow_older: false,
             unconfirmed: false,
             ask_for: Duration::MAX,
+            wait_for_key: Duration::MAX,
+            parts: None,
             replace: false,
             fetch_only: false,
             quick: false,
@@ -162,6 +170,8 @@ fn report_queue() -> (impl Fn(Report), mpsc::Receiver<Report>) {
 fn backlog_max(report: &Report) -> usize {
     match report {
         Report::Saved { .. }
+        | Report::Playable { .. }
+        | Report::Sealed { .. }
         | Report::Fetched { .. }
         | Report::NeedsTicket { .. }
         | Report::Left { .. }
@@ -220,15 +230,36 @@ fn update_or_finish(options: &Options, pace: &Pace) -> Result<Served, Error> {
                 | Error::OlderChannel { .. }
                 | Error::ChannelExpired
                 | Error::RetiredKey { .. }
+                | Error::SealedMidway { .. }
         )
         && let Some(runtime::Loaded { manifest, found_at }) =
             kept_manifest(&options.install, location)?
     {
         tracing::warn!(%error, "the game is half updated, so the same release is used again");
         let peer = runtime::Options { manifest, found_at, ..options.peer.clone() };
-        return update(&Options { peer, ..options.clone() }, pace);
+        let kept = Options { peer, ..options.clone() };
+        return match error {
+            Error::SealedMidway { .. } => {
+                finish_first(kept, pace).and_then(|()| update(options, pace))
+            }
+            _ => update(&kept, pace),
+        };
     }
     updated
+}
+
+/// Makes a half updated game playable, since the wait for a key may take days.
+fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
+    let tell = pace.tell.clone();
+    let all_but_the_save = move |report| match report {
+        Report::Saved { .. } => {}
+        _ => tell(report),
+    };
+    let pace = Pace::new(pace.controls.clone(), Arc::new(all_but_the_save));
+    match update(&Options { linger: Duration::ZERO, parts: None, ..kept }, &pace) {
+        Ok(_) | Err(Error::Superseded(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
@@ -237,7 +268,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     if let Some(pinned) = peer.publisher.filter(|&pinned| !peer.manifest.is_from(pinned)) {
         return Err(runtime::Error::WrongPublisher { signer, pinned }.into());
     }
-    let release = Release::new(peer.manifest.clone())?;
+    let mut release = Release::maybe_sealed(peer.manifest.clone(), None)?;
     let (_lock, disk) = lock(install)?;
     let peer = kept_within(&disk, install, peer);
     runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
@@ -249,15 +280,19 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         allow_older: *allow_older,
         replace: *replace,
         quick: options.quick,
+        parts: options.parts.clone(),
         disk_max,
         fetched_from,
     };
-    let mut job = Job::new(&disk, &release, pace)?;
+    if release.is_sealed() {
+        let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;
+        release = Choice::read(&disk)?.open(&manifest)?;
+    }
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     swarm.ask_for = options.ask_for;
 
-    let work = if options.fetch_only { Job::fetch } else { Job::run };
-    let updated = work(&mut job, &wishes, &mut swarm).map_err(Error::told_as_in_use);
+    let updated = work(&disk, &mut release, (options, &wishes), &mut swarm, pace);
+    let updated = updated.map_err(Error::told_as_in_use);
     // A game that was half updated has been finished without a question.
     let updated = updated.and_then(|()| swarm.ensure_live());
     let mut served = Ok(());
@@ -268,14 +303,15 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
             true => Report::Fetched { version, swarm_bytes, mirror_bytes },
             false => Report::Saved { version, swarm_bytes, mirror_bytes },
         });
-        served = serve(&job, &disk, &mut swarm, *linger, pace);
+        served = serve(release.manifest(), &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
+    let clear_away = || crate::install::clear_away(&disk, Some(release.manifest()));
     if !options.fetch_only && matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.
-        job.clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
+        clear_away().inspect_err(|error| tracing::warn!("{error}")).ok();
     } else if pace.controls.is_cancelled()
-        && !job.clear_away()?
+        && !clear_away()?
         && matches!(updated, Err(Error::Stopped))
     {
         return Err(Error::CancelledMidway);
@@ -295,9 +331,30 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     })
 }
 
+fn work(
+    disk: &Disk,
+    release: &mut Release,
+    (options, wishes): (&Options, &Wishes),
+    swarm: &mut Swarm,
+    pace: &Pace,
+) -> Result<(), Error> {
+    if release.is_sealed() {
+        let patience = (!options.fetch_only).then_some(options.wait_for_key);
+        preload(disk, release, (wishes, patience), swarm, pace)?;
+    }
+    match options.fetch_only {
+        true if release.is_sealed() => Ok(()),
+        true => {
+            let parts = Choice::read(disk)?.parts(release, wishes.parts.as_ref())?;
+            Job::new(disk, &release.with_parts(&parts), pace)?.fetch(wishes, swarm)
+        }
+        false => crate::install::run(disk, release, pace, wishes, swarm),
+    }
+}
+
 /// The download is a file of its own, so the game can run meanwhile.
 fn serve(
-    job: &Job,
+    manifest: &Manifest,
     disk: &Disk,
     swarm: &mut Swarm,
     linger: Duration,
@@ -306,12 +363,12 @@ fn serve(
     let since = Instant::now();
     if !linger.is_zero()
         && !swarm.is_running()
-        && let Some(download) = job.leftover_download()?
+        && let Some(download) = Download::leftover(disk, manifest)?
     {
         swarm.finish()?;
         swarm.start(&download, &Download::folder(disk))?;
     }
-    if !linger.is_zero() && !swarm.is_running() && job.leftover_download()?.is_none() {
+    if !linger.is_zero() && !swarm.is_running() && Download::leftover(disk, manifest)?.is_none() {
         (pace.tell)(Report::NothingToShare);
     }
     while since.elapsed() < linger && swarm.is_running() && !pace.controls.is_stopped() {
@@ -339,7 +396,7 @@ pub(crate) fn cancel(install: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let (_lock, disk) = lock(install)?;
-    crate::install::cancel(&disk)?.then_some(()).ok_or(Error::CancelledMidway)
+    crate::install::clear_away(&disk, None)?.then_some(()).ok_or(Error::CancelledMidway)
 }
 
 /// The peer reaches what it has in the updater's folder as the updater does.

@@ -3,9 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use patchswarm_runtime::files::{self, FileContext, Readers};
+use patchswarm_runtime::{Error, Manifest, read_with_servers, statement_location};
 use patchswarm_update::{Base, Release};
 
 use crate::failure::Failure;
+use crate::statement_files::statements_in;
+
+/// The secret of a sealed release, in its `--out`.
+pub(super) const UNLOCK_KEY: &str = "unlock.key";
 
 /// A file in `--out` with a line for the objects of each release beneath this one, since a hotfix's own
 /// folder has only what was new.
@@ -19,9 +24,10 @@ pub(super) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
         inner if inner.exists() => inner,
         _ => given.join(Release::MANIFEST),
     };
-    let release = Release::new(files::read_manifest(&manifest)?)?;
+    let outs = Vec::from_iter(manifest.ancestors().nth(2).into_iter().chain(earlier_out));
+    let release = open(with_its_statements(&manifest, &outs)?, &outs)?;
     let mut candidates = vec![manifest.with_file_name(Release::OBJECTS)];
-    for out in manifest.ancestors().nth(2).into_iter().chain(earlier_out) {
+    for out in outs {
         let note = files::if_present(std::fs::read(out.join(NOTE))).to("read", &out.join(NOTE))?;
         candidates.push(out.join("public").join(Release::OBJECTS));
         candidates.extend(files::text(&note.unwrap_or_default()).lines().map(PathBuf::from));
@@ -34,6 +40,22 @@ pub(super) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
         }
     }
     Ok(Base { release, folders })
+}
+
+/// They tell whether it has been unlocked. A damaged file of them is no reason not to release.
+pub(super) fn with_its_statements(path: &Path, outs: &[&Path]) -> Result<Manifest, Error> {
+    let manifest = files::read_manifest(path)?;
+    let files =
+        outs.iter().flat_map(|out| statements_in(out, &manifest)).chain([statement_location(path)]);
+    let statements = Vec::from_iter(files.flat_map(|it| read_with_servers(it).unwrap_or_default()));
+    Ok(manifest.amended_by_any(&statements))
+}
+
+/// One that is still sealed is opened with the secret in one of these folders.
+fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
+    let keys = outs.iter().filter_map(|out| files::read_unlock_key(&out.join(UNLOCK_KEY)).ok());
+    let mut tries = keys.filter_map(|key| Release::maybe_sealed(manifest.clone(), Some(key)).ok());
+    Ok(tries.find(|it| !it.is_sealed()).map_or_else(|| Release::new(manifest.clone()), Ok)?)
 }
 
 pub(super) fn note(out: &Path, base: Option<&Base>) -> Result<(), Failure> {

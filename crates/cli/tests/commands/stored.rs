@@ -10,8 +10,8 @@ use crate::harness::{GENERATION, Launch, Process, ROOT};
 use crate::updates::{assert_holds, release};
 use crate::withdrawals::withdrawal_of;
 
-const ALL: [&str; 3] = ["5455195", "892281a", "1607d67b"];
-const WITH_RELEASES: [&str; 2] = ["892281a", "1607d67b"];
+const ALL: [&str; 4] = ["5455195", "892281a", "1607d67b", "f24b8f31"];
+const WITH_RELEASES: [&str; 3] = ["892281a", "1607d67b", "f24b8f31"];
 
 fn unpacked(commit: &str) -> Launch {
     println!("stored by {commit}");
@@ -169,10 +169,10 @@ fn an_install_keeps_its_pin_and_takes_a_release_of_today() {
         update("stranger").expect_failure(3, &line_in(&launch, "publisher.id"));
 
         let printed =
-            release(&launch, "v2", "--open --product game --keys r1 --from game --out r3");
+            release(&launch, "v2", "--open --product game --keys r1 --from game --out today");
         assert!(printed.contains("drops      data/dropped") && !printed.contains("save"));
-        let _origin = origin(&launch, "r3", "public/release.manifest", "r3/public");
-        update("r3").expect_success();
+        let _origin = origin(&launch, "today", "public/release.manifest", "today/public");
+        update("today").expect_success();
         assert_holds(&launch, "game", "v2");
         assert_eq!(launch.read("game/save"), b"mine\n");
     }
@@ -192,4 +192,24 @@ fn a_withdrawal_that_a_seeder_kept_beside_the_payloads_still_stands() {
         let line = "seed r2/public/release.manifest r2/public/release.payloads";
         launch.start(&format!("{line} {options}")).expect("withdrawn");
     }
+}
+
+#[test]
+fn a_channel_goes_on_to_a_stored_hotfix_and_its_install_refuses_an_older_one() {
+    let launch = unpacked("f24b8f31");
+    let renew = "renew live.channel --key r1/renewal.key";
+    let update = || launch.start("update live.channel --install following");
+    let latest = launch.read("live.channel");
+    launch.copy("older-channel", "live.channel");
+    launch.succeed(renew);
+    update().expect_failure(3, "older than the one that this install has seen");
+
+    launch.write("live.channel", latest);
+    launch.succeed(renew);
+    launch.succeed("verify live.channel --install following");
+    launch.copy("r2/public/objects", "r3/public/objects");
+    let _origin = origin(&launch, "r3", "public/release.manifest", "r3/public");
+    launch.succeed("promote r3/public/release.manifest --channel live.channel --publisher-key r1/publisher.key");
+    update().expect_success();
+    assert_holds(&launch, "following", "v3");
 }

@@ -76,6 +76,8 @@ impl Driver {
         {
             self.news.push(Report::Amended { serial, origins, mirrors });
         }
+        let key = manifest.notice().filter(|&key| Some(key) != self.links.manifest().notice());
+        self.news.extend(key.map(|key| Report::Unlocked { key }));
         self.links.set_manifest(manifest);
     }
 }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use patchswarm_trust::{Identity, Manifest, Ticket};
+use patchswarm_trust::{Identity, Manifest, Ticket, UnlockKey};
 
 pub use crate::error::FileContext;
 pub use crate::paths::with_suffix;
@@ -45,6 +45,12 @@ pub fn read_manifest(path: &Path) -> Result<Manifest, Error> {
 /// Reads a secret key.
 pub fn read_key(path: &Path) -> Result<Identity, Error> {
     Identity::from_text(&read_credential(path)?)
+        .map_err(|reason| Error::KeyOrTicketFile { path: path.into(), reason })
+}
+
+/// Reads the key of a sealed release.
+pub fn read_unlock_key(path: &Path) -> Result<UnlockKey, Error> {
+    UnlockKey::from_text(&read_credential(path)?)
         .map_err(|reason| Error::KeyOrTicketFile { path: path.into(), reason })
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use patchswarm_trust::Layout;
 
 use super::segment::{MADE_MAX, READS_MAX};
-use super::{Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, ensure};
+use super::{Build, Chunk, Cuts, Entry, FormatError, Kind, Piece, SegmentKey, ensure};
 
 /// The most older builds in one release.
 pub const DELTAS_MAX: usize = 16;
@@ -26,8 +26,10 @@ pub struct Index {
     pub cuts: Cuts,
     /// The files that are written only if they are absent, since the game changes them.
     pub kept: BTreeSet<String>,
-    /// The names of the build's parts, such as languages. An install has all of them.
+    /// The names of the build's parts, such as languages, in the order in which they are installed.
     pub parts: Vec<String>,
+    /// Each pattern that made a part, after that part's name. The next release takes them over.
+    pub part_patterns: Vec<(String, String)>,
     /// For each entry that is in a part, that part's place in `parts`, counted from 1.
     pub part_of: BTreeMap<String, u8>,
     /// The whole build first, and then the deltas.
@@ -67,6 +69,8 @@ pub struct Segment {
     pub makes: Vec<Chunk>,
     /// What it needs of the old build's files, taken end to end. Rising, and apart.
     pub reads: Vec<Range<u64>>,
+    /// It is encrypted if it was made for a sealed release.
+    pub key: Option<SegmentKey>,
 }
 
 impl Index {
@@ -75,7 +79,7 @@ impl Index {
         let nothing = Build::new(Vec::new(), build.piece_len()).expect("pieces have a length");
         let payloads = vec![Payload::new(String::new(), nothing)];
         let (product, version, number, cuts, kept, parts, part_of) = Default::default();
-        let (dropped, replaced, unproven) = Default::default();
+        let (part_patterns, dropped, replaced, unproven) = Default::default();
         Self {
             product,
             version,
@@ -84,6 +88,7 @@ impl Index {
             cuts,
             kept,
             parts,
+            part_patterns,
             part_of,
             payloads,
             dropped,
@@ -95,6 +100,12 @@ impl Index {
     /// The deltas that lead straight to the new build.
     pub fn direct_deltas(&self) -> impl Iterator<Item = &Payload> {
         self.payloads.iter().skip(1).filter(|delta| delta.to == 0)
+    }
+
+    /// The segments of the payload at this place, and of the deltas that lead on from it to the new build.
+    pub(crate) fn chain(&self, place: usize) -> impl Iterator<Item = &Segment> {
+        let next = |it: &&Payload| (it.to > 0).then(|| &self.payloads[it.to]);
+        std::iter::successors(self.payloads.get(place), next).flat_map(|it| &it.segments)
     }
 
     /// The new build, and then the old ones.

@@ -6,9 +6,12 @@
 
 mod build;
 mod chunks;
+mod cipher;
 mod index;
 mod kinship;
+mod outline;
 mod packed;
+mod parts;
 mod route;
 pub mod segment;
 
@@ -16,8 +19,10 @@ pub use build::{Build, Entry, Kind, Piece};
 pub(crate) use build::{OWN_FOLDER, is_listable, link_objection};
 pub use chunks::{Chunk, Cuts};
 pub(crate) use chunks::{Cutter, with_starts};
+pub use cipher::SegmentKey;
 pub use index::{DELTAS_MAX, Index, Payload, Segment};
-pub(crate) use packed::{DROPPED_MAX, UNPACKED_MAX};
+pub(crate) use outline::{Need, Outline, Preload, Prints, Sealed};
+pub(crate) use packed::{DROPPED_MAX, PATTERNS_MAX, UNPACKED_MAX};
 pub(crate) use route::{Leg, Placed, Route, Start};
 
 /// Why an index or a segment cannot be used.

@@ -1,7 +1,7 @@
 //! An index as bytes. docs/formats.md gives them.
 
 use std::borrow::Borrow;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 use std::marker::PhantomData;
 use std::ops::Range;
@@ -12,7 +12,9 @@ use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::segment::MADE_MAX;
-use super::{Build, Chunk, Cuts, DELTAS_MAX, Entry, FormatError, Index, Payload, Segment, ensure};
+use super::{
+    Build, Chunk, Cuts, DELTAS_MAX, Entry, FormatError, Index, Payload, Segment, SegmentKey, ensure,
+};
 
 /// The most lists of dropped files: one for each release, weekly for twenty years.
 pub(crate) const DROPPED_MAX: usize = 1024;
@@ -26,6 +28,13 @@ pub(crate) const UNPACKED_MAX: usize = 64 << 20;
 /// A chunk that left the game and came back may be made by a second segment of the same payload. On
 /// average none has this many.
 const MAKERS_MAX: usize = 4;
+
+/// The tags of the additions: the encrypted segments' keys by their offsets, and [`PartPatterns`].
+const KEYS: u32 = 1;
+const PATTERNS: u32 = 2;
+
+/// The most patterns that make a release's parts.
+pub(crate) const PATTERNS_MAX: usize = 4096;
 
 const NEWER: &str = "its index is for a newer patchswarm";
 
@@ -102,6 +111,11 @@ struct PackedHistory<'a> {
     additions: Additions<'a>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct PartPatterns(
+    #[serde(deserialize_with = "at_most::<PATTERNS_MAX, _, _>")] Vec<(String, String)>,
+);
+
 /// Numbers each chunk the first time that it occurs: in the new build, and then in each old one.
 #[derive(Default)]
 struct Table {
@@ -115,9 +129,7 @@ type Contents<S, L> = Vec<(L, Vec<S>)>;
 impl Index {
     /// Reads the index of a patch with this layout.
     pub fn from_bytes(bytes: &[u8], layout: &Layout) -> Result<Self, FormatError> {
-        let mut unpacked = Vec::new();
-        let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| GARBLED)?;
-        decoder.take(UNPACKED_MAX as u64).read_to_end(&mut unpacked).map_err(|_| GARBLED)?;
+        let unpacked = decompress(bytes, UNPACKED_MAX)?;
         let index = match unpacked.first() {
             Some(1) => Self::of_format_1(decode(&unpacked)?)?,
             Some(&VERSION) => Self::of_format_2(decode(&unpacked)?)?,
@@ -176,13 +188,23 @@ impl Index {
             marks: self.build.entries().iter().map(|it| mark(it)).collect(),
         };
         let earlier = || self.history().flat_map(Build::entries);
+        let additions = self.additions();
         let history = PackedHistory {
             builds: self.history().map(|it| (it.piece_len(), it.entries().len())).collect(),
             entries: earlier().cloned().collect(),
             are_unproven: earlier().map(|it| self.unproven.contains(&it.path)).collect(),
-            additions: Additions::new(),
+            additions: additions.iter().map(|(tag, bytes)| (*tag, &bytes[..])).collect(),
         };
         postcard::to_stdvec(&(packed, files, history)).expect("an index is plain data")
+    }
+
+    fn additions(&self) -> Vec<(u32, Vec<u8>)> {
+        let segments = self.payloads.iter().flat_map(|it| &it.segments);
+        let keys = BTreeMap::from_iter(segments.filter_map(|it| Some((it.offset, it.key?))));
+        let patterns = PartPatterns(self.part_patterns.clone());
+        let keys = (!keys.is_empty()).then(|| (KEYS, postcard::to_stdvec(&keys)));
+        let patterns = (!patterns.0.is_empty()).then(|| (PATTERNS, postcard::to_stdvec(&patterns)));
+        keys.into_iter().chain(patterns).map(|(tag, it)| (tag, it.expect("plain data"))).collect()
     }
 
     fn of_format_1(packed: Packed<FirstSegment, u64>) -> Result<Self, FormatError> {
@@ -193,7 +215,8 @@ impl Index {
             for FirstSegment { pieces, len, reads } in segments {
                 let own = rest.split_off(..pieces).ok_or(MISCOUNTED)?;
                 let makes = own.iter().map(|it| it.chunk()).collect();
-                index.payloads[place].segments.push(Segment { offset, len, makes, reads });
+                let segment = Segment { offset, len, makes, reads, key: None };
+                index.payloads[place].segments.push(segment);
                 offset = offset.saturating_add(len.into());
             }
         }
@@ -203,8 +226,15 @@ impl Index {
     fn of_format_2(
         (packed, files, history): (Packed<PackedSegment, usize>, PackedFiles, PackedHistory),
     ) -> Result<Self, FormatError> {
-        ensure(history.additions.is_empty(), NEWER)?;
         let (mut index, contents) = packed.into_builds()?;
+        let mut keys = BTreeMap::<u64, SegmentKey>::new();
+        for &(tag, bytes) in &history.additions {
+            match tag {
+                KEYS => keys = decode(bytes)?,
+                PATTERNS => PartPatterns(index.part_patterns) = decode(bytes)?,
+                _ => return Err(FormatError::Malformed(NEWER)),
+            }
+        }
         (index.cuts, index.parts) = (files.cuts.only_of(index.builds()), files.parts);
         ensure(index.builds().all(|it| index.cuts.fit(it)), "a file's chunks do not fit it")?;
         ensure(files.marks.len() == index.build.entries().len(), "its marks are miscounted")?;
@@ -223,7 +253,8 @@ impl Index {
                     left = left.checked_sub(places.len()).ok_or(MISCOUNTED)?;
                     makes.extend(table.get(places).ok_or(MISCOUNTED)?);
                 }
-                payload.segments.push(Segment { offset, len, makes, reads });
+                let key = keys.get(&offset).copied();
+                payload.segments.push(Segment { offset, len, makes, reads, key });
             }
             payload.to = to;
         }
@@ -237,7 +268,14 @@ impl Index {
     }
 }
 
-fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
+pub(super) fn decompress(bytes: &[u8], len_max: usize) -> Result<Vec<u8>, FormatError> {
+    let mut unpacked = Vec::new();
+    let decoder = zstd::Decoder::with_buffer(bytes).map_err(|_| GARBLED)?;
+    decoder.take(len_max as u64).read_to_end(&mut unpacked).map_err(|_| GARBLED)?;
+    Ok(unpacked)
+}
+
+pub(super) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, FormatError> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
         _ => Err(GARBLED),
@@ -319,7 +357,7 @@ fn check_piece_len(piece_len: u32) -> Result<(), FormatError> {
 
 /// Refuses a long list before it is read. An entry takes forty times more room in memory than in an
 /// index, and a few compressed bytes could list millions.
-fn at_most<'de, const MAX: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
+pub(super) fn at_most<'de, const MAX: usize, D: Deserializer<'de>, T: Deserialize<'de>>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {
     struct List<const MAX: usize, T>(PhantomData<T>);

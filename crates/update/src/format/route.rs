@@ -43,8 +43,18 @@ pub(crate) struct Placed(Vec<(u64, Chunk)>);
 impl Index {
     /// Tries the chain of deltas from each old build, and the whole build alone.
     pub(crate) fn route(&self, start: &Start, wanted: &[Chunk], layout: &Layout) -> Route<'_> {
+        self.cheapest(0..self.payloads.len(), start, wanted, layout)
+    }
+
+    fn cheapest(
+        &self,
+        firsts: Range<usize>,
+        start: &Start,
+        wanted: &[Chunk],
+        layout: &Layout,
+    ) -> Route<'_> {
         let len = |&generation: &u32| layout.file_len(generation) as u64;
-        let routes = (0..self.payloads.len()).map(|payload| {
+        let routes = firsts.map(|payload| {
             let legs = self.legs(payload, start, wanted);
             let generations =
                 BTreeSet::from_iter(legs.iter().flat_map(|it| it.segment.generations(layout)));
@@ -59,6 +69,17 @@ impl Index {
     /// The route for a player who has exactly this build, or nothing. If the index does not list the
     /// build, a search of its files may find a cheaper one.
     pub(crate) fn route_from(&self, old: Option<&Build>, layout: &Layout) -> Route<'_> {
+        self.route_between(0..self.payloads.len(), old, &self.build, layout)
+    }
+
+    /// The same for some of the `new` files, beginning with one of these payloads.
+    pub(crate) fn route_between(
+        &self,
+        firsts: Range<usize>,
+        old: Option<&Build>,
+        new: &Build,
+        layout: &Layout,
+    ) -> Route<'_> {
         let pieces = || old.into_iter().flat_map(Build::pieces);
         let hashes: HashSet<_> = pieces().map(|it| it.hash).collect();
         let is_whole = |(file, chunk): &(&super::Entry, super::Piece)| {
@@ -67,7 +88,12 @@ impl Index {
         let chunks = self.chunks_across_pieces().filter(is_whole).map(|(_, chunk)| chunk);
         let had: HashSet<_> = chunks.chain(pieces()).map(|it| it.chunk()).collect();
         let start = Start { has: &|it| had.contains(it), holds: &|_| false, failed: &[].into() };
-        self.route(&start, &Vec::from_iter(self.cuts.of(&self.build).map(|it| it.chunk())), layout)
+        self.cheapest(
+            firsts,
+            &start,
+            &Vec::from_iter(self.cuts.of(new).map(|it| it.chunk())),
+            layout,
+        )
     }
 
     /// What the deltas cannot make, as when their old bytes are damaged, comes from the whole build.

@@ -11,7 +11,7 @@ use crate::Error;
 use crate::format::Build;
 
 impl Job<'_> {
-    /// Refuses the release, or else keeps the pin and the channel.
+    /// Refuses the release, or else keeps the pin, the channel and the choice of parts.
     pub(super) fn admit(&mut self, wishes: &Wishes) -> Result<(), Error> {
         self.read_pin(wishes.is_pinned)?;
         if !self.is_committing() {
@@ -26,7 +26,8 @@ impl Job<'_> {
         if let Some(channel) = self.release.manifest().channel() {
             Seen::note(self.disk, channel)?;
         }
-        self.keep_pin(wishes.is_pinned)
+        self.keep_pin(wishes.is_pinned)?;
+        self.keep_choice(wishes.parts.as_ref())
     }
 
     pub(super) fn check_product(&self) -> Result<(), Error> {
@@ -39,10 +40,12 @@ impl Job<'_> {
         }
     }
 
-    /// Refuses a release that would take away most of the files of these builds that are here.
+    /// Refuses a release that would take away most of the files of these builds that are here. A part that the
+    /// player drops does not count, and a sealed release is judged once it is open.
     pub(super) fn check_kin(&self, builds: &[&Build], wishes: &Wishes) -> Result<(), Error> {
-        let (index, mut is_refused) = (self.release.index(), false);
-        for build in builds.iter().filter(|it| !wishes.replace && it.size() > 0) {
+        let (index, mut is_refused) = (self.release.whole(), false);
+        let is_judged = !wishes.replace && !self.release.is_sealed();
+        for build in builds.iter().filter(|it| is_judged && it.size() > 0) {
             let mut here = Vec::new();
             // Asked first of the whole build, which needs no look at the disk.
             if index.follows(build.entries().iter().map(|entry| &**entry)) {

@@ -1,5 +1,6 @@
 //! What can be done ahead of an update, while the game runs: weighing it, and downloading it.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use patchswarm_runtime::files::{FileContext, Place};
@@ -8,15 +9,29 @@ use super::disk::Disk;
 use super::download::{Download, Supply};
 use super::finding::Finding;
 use super::known::Presume;
-use super::pace::{Pace, Phase};
+use super::pace::{Pace, Phase, Report};
 use super::room::Fitted;
 use super::{Job, Wishes};
-use crate::format::OWN_FOLDER;
+use crate::format::{OWN_FOLDER, Outline};
 use crate::{Error, Release};
+
+/// What a sealed release's outline says of this install.
+struct Preload {
+    download: Download,
+    /// Those that have yet to be fetched.
+    bytes: u64,
+    /// About the size of the files that will change.
+    changed_bytes: u64,
+}
 
 /// The bytes that an update has yet to fetch, and the disk that it needs. This writes nothing, and takes
 /// no lock. Fails if the release is of another game.
-pub(crate) fn cost(release: &Release, install: &Path, pace: &Pace) -> Result<(u64, u64), Error> {
+pub(crate) fn cost(
+    release: &Release,
+    parts: &BTreeSet<u8>,
+    install: &Path,
+    pace: &Pace,
+) -> Result<(u64, u64), Error> {
     let absent = || {
         let root = Place::from(std::path::absolute(install).to("find", install)?);
         Ok::<_, Error>(Disk::of(root.join(OWN_FOLDER), root))
@@ -24,6 +39,10 @@ pub(crate) fn cost(release: &Release, install: &Path, pace: &Pace) -> Result<(u6
     let disk = Disk::existing(install)?.map_or_else(absent, Ok)?;
     let job = Job::new(&disk, release, pace)?;
     job.check_product()?;
+    if let Some(outline) = release.outline() {
+        let Preload { bytes, changed_bytes, .. } = job.plan_preload(outline, parts)?;
+        return Ok((bytes, bytes + changed_bytes));
+    }
     let Fitted { plan, disk_bytes, .. } =
         job.fit_if_possible(&job.survey_after(None, Presume::AllForAPlan)?)?;
     Ok((plan.download_bytes, disk_bytes))
@@ -36,11 +55,7 @@ impl Job<'_> {
         if self.record.state.commit().is_some() {
             return Err(Error::HalfUpdated(self.disk.root().into()));
         }
-        (self.disk_max, self.applies) = (wishes.disk_max, false);
-        self.pace.heed_withdrawals(true);
-        self.disk.check_own_folders()?;
-        self.admit(wishes)?;
-        self.heed_withdrawal(&Finding::Untouched, supply)?;
+        self.admit_to_fetch(wishes, supply)?;
         let presume = if wishes.quick { Presume::All } else { Presume::Nothing };
         let fitted = self.make_room(&mut self.survey_after(None, presume)?)?;
         self.tell_plan(&fitted);
@@ -53,5 +68,56 @@ impl Job<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Begins to fetch these parts, if the release is sealed. The game is not even read.
+    pub(crate) fn start_preload(
+        &mut self,
+        parts: &BTreeSet<u8>,
+        wishes: &Wishes,
+        supply: &mut dyn Supply,
+    ) -> Result<(), Error> {
+        let Some(outline) = self.release.outline() else { return Ok(()) };
+        if let Some(commit) = self.record.state.commit() {
+            let (begun, sealed) = (commit.to.version.name.clone(), outline.version.clone());
+            return Err(Error::SealedMidway { begun, sealed });
+        }
+        self.admit_to_fetch(wishes, supply)?;
+        let Preload { download, bytes, changed_bytes } = self.plan_preload(outline, parts)?;
+        download.reserve(self.disk)?;
+        self.check_room_for(bytes)?;
+        let from = self.record.state.version().filter(|_| download.payload > 0);
+        (self.pace.tell)(Report::Planned {
+            from: from.map(|it| it.name.clone()),
+            download_bytes: bytes,
+            disk_bytes: bytes + changed_bytes,
+            in_place: Vec::new(),
+        });
+        self.pace.start(Phase::Downloading, 0);
+        supply.start(&download, &Download::folder(self.disk))
+    }
+
+    fn admit_to_fetch(&mut self, wishes: &Wishes, supply: &dyn Supply) -> Result<(), Error> {
+        (self.disk_max, self.applies) = (wishes.disk_max, false);
+        self.pace.heed_withdrawals(true);
+        self.disk.check_own_folders()?;
+        self.admit(wishes)?;
+        self.heed_withdrawal(&Finding::Untouched, supply)
+    }
+
+    fn plan_preload(&self, outline: &Outline, parts: &BTreeSet<u8>) -> Result<Preload, Error> {
+        let names = self.names_of_the_build(outline.piece_len)?;
+        let (manifest, (payload, mut need)) =
+            (self.release.manifest(), outline.need(&names, parts));
+        let len = |&generation: &u32| manifest.layout().file_len(generation) as u64;
+        // Only a peer hears of the key, and a peer must want something.
+        if need.generations.is_empty() {
+            need.generations.extend((0..manifest.layout().generations()).min_by_key(len));
+        }
+        let held = Download::generations_held(self.disk, manifest, self.pace)?;
+        let bytes =
+            need.generations.iter().filter(|it| held.binary_search(it).is_err()).map(len).sum();
+        let download = Download::new(manifest, payload, Vec::from_iter(need.generations));
+        Ok(Preload { download, bytes, changed_bytes: u64::from(need.changed_mib) << 20 })
     }
 }

@@ -26,14 +26,7 @@ pub(crate) struct Seen {
 
 impl Seen {
     pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
-        for name in COPIES {
-            if disk.recall::<u8>(name)?.is_some_and(|format| format != FORMAT) {
-                return Err(Error::NewerInstall(disk.root().into()));
-            } else if let Some((FORMAT, seen)) = disk.recall(name)? {
-                return Ok(seen);
-            }
-        }
-        Ok(Self::default())
+        disk.recall_either(COPIES, FORMAT)
     }
 
     /// Refuses what is older than what has been seen. `named` is a key of the caller's own, against
@@ -98,15 +91,7 @@ impl Seen {
         seen.handovers.extend(channel.lineage().keys().zip(channel.lineage().keys().skip(1)));
         seen.handovers.sort();
         seen.handovers.dedup();
-        let note = (FORMAT, seen);
-        for name in COPIES {
-            match disk.recall::<(u8, Self)>(name)? {
-                // Whoever wrote it may have died before it reached the disk.
-                Some(kept) if kept == note => disk.sync(&disk.own(name))?,
-                _ => disk.keep(name, &note)?,
-            }
-        }
-        disk.sync_way_to(&disk.own(""))
+        disk.keep_twice(COPIES, &(FORMAT, seen))
     }
 
     pub(super) fn named(&self, name: &str) -> Option<Channel> {

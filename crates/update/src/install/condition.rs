@@ -5,6 +5,7 @@ use std::path::Path;
 use patchswarm_trust::{PatchId, PeerId};
 use serde::Serialize;
 
+use super::choice::Choice;
 use super::disk::Disk;
 use super::found::{self, Found};
 use super::obstacles::recall_modes;
@@ -41,6 +42,8 @@ pub struct Installed {
 pub enum Condition {
     /// Every file has the length and the time with which it was verified.
     Ready,
+    /// The same, but some of the chosen parts are still to come. The game may be started.
+    Playable,
     /// A file is gone, has been written to or copied, or was found wrong; or a dropped one is in reach.
     /// That may be a mod, and the game may run. An update checks it, and repairs what is wrong.
     Changed,
@@ -62,7 +65,12 @@ pub(crate) fn recorded(install: &Path) -> Result<Option<(Installed, Build)>, Err
         State::Unrecorded(_) => return Ok(None),
         State::Committing(commit) => (commit.to.version, commit.to.build, Condition::HalfUpdated),
         State::Holds(held) if is_as_verified(&disk, &held, &leftovers)? => {
-            (held.version, held.build, Condition::Ready)
+            let is_partial = Choice::read(&disk)?.has_parts_to_come(&held);
+            (
+                held.version,
+                held.build,
+                if is_partial { Condition::Playable } else { Condition::Ready },
+            )
         }
         State::Holds(held) => (held.version, held.build, Condition::Changed),
     };

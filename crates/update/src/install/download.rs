@@ -15,6 +15,7 @@ use super::disk::{Disk, OBJECTS};
 use super::pace::Pace;
 use super::plan::Plan;
 use super::reading::{self, Patience, is_folder};
+use super::reserved::Reserved;
 use super::step::{Body, Step, zeroed};
 use crate::Error;
 
@@ -44,6 +45,11 @@ pub(crate) struct Download {
 pub(crate) trait Supply {
     /// Starts fetching to `output`, or resumes. Any earlier fetch has been ended.
     fn start(&mut self, download: &Download, output: &Path) -> Result<(), Error>;
+
+    /// Whether it has saved all of this for a pre-load, and still serves that.
+    fn has_preloaded(&self, _download: &Download) -> bool {
+        false
+    }
 
     /// What has come since the last call. It may wait a moment first if `is_idle`.
     fn news(&mut self, is_idle: bool) -> Result<News, Error>;
@@ -84,18 +90,30 @@ impl Download {
     }
 
     /// What an earlier run began, if that covers the plan. It is then resumed, though the plan
-    /// has shrunk by the pieces that were staged.
-    pub(super) fn for_plan(disk: &Disk, manifest: &Manifest, plan: &Plan) -> Result<Self, Error> {
+    /// has shrunk by the pieces that were staged. A new one has the `shared` generations too.
+    pub(super) fn for_plan(
+        disk: &Disk,
+        manifest: &Manifest,
+        plan: &Plan,
+        shared: &[u32],
+    ) -> Result<Self, Error> {
         let covers = |earlier: &Self| {
             plan.generations.iter().all(|it| earlier.generations.binary_search(it).is_ok())
         };
-        let new = || Self::new(manifest, plan.payload, plan.generations.iter().copied().collect());
+        let all = BTreeSet::from_iter(plan.generations.iter().chain(shared).copied());
+        let new = || Self::new(manifest, plan.payload, Vec::from_iter(all));
         Ok(Self::begun(disk, manifest)?.filter(covers).unwrap_or_else(new))
     }
 
     pub(super) fn begun(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {
         let noted = disk.recall::<Self>(NOTE)?.filter(|earlier| earlier.is_of(manifest));
         Ok(noted.map(|noted| Self::new(manifest, noted.payload, noted.generations)))
+    }
+
+    /// What an earlier run fetched for this release, and did not clear away.
+    pub(crate) fn leftover(disk: &Disk, manifest: &Manifest) -> Result<Option<Self>, Error> {
+        let Some(begun) = Self::begun(disk, manifest)? else { return Ok(None) };
+        Ok((begun.bytes_here(disk)? > 0).then_some(begun))
     }
 
     /// A note that was planted may name this patch, and generations that it does not have.
@@ -113,7 +131,19 @@ impl Download {
 
     /// The disk that a download has taken. It is used again, or else freed before the next.
     pub(super) fn bytes_held(disk: &Disk) -> Result<u64, Error> {
-        files_held(disk)?.iter().map(|path| reading::bytes_held(path)).sum()
+        unreserved(disk)?.iter().map(|path| reading::bytes_held(path)).sum()
+    }
+
+    /// That, and what a pre-load has brought of this one.
+    pub(super) fn bytes_here(&self, disk: &Disk) -> Result<u64, Error> {
+        let others = &reserved(disk)? - &names(disk, self.objects.iter().copied());
+        files_held(disk)?.difference(&others).map(|path| reading::bytes_held(path)).sum()
+    }
+
+    /// Whether each object lies under its own name.
+    pub(super) fn is_all_here(&self, disk: &Disk) -> Result<bool, Error> {
+        let found = files_held(disk)?;
+        Ok(self.objects.iter().all(|&it| found.contains(&Self::path_of(disk, it))))
     }
 
     /// Those of this release that have come, for it or for another. Partial ones are hashed to tell.
@@ -184,12 +214,28 @@ impl Download {
         if self.held_max.is_some() { disk.forget(NOTE) } else { disk.keep(NOTE, self) }
     }
 
+    /// Makes way for this pre-load, which takes the place of any other. An update's download stays.
+    pub(super) fn reserve(&self, disk: &Disk) -> Result<(), Error> {
+        let earlier =
+            &(&files_held(disk)? & &reserved(disk)?) - &names(disk, self.objects.iter().copied());
+        earlier.iter().try_for_each(|path| disk.remove_own(path))?;
+        disk.make_own_folder(&disk.own(FOLDER))?;
+        Reserved::keep(disk, &self.objects)
+    }
+
+    pub(super) fn delete_all_else(&self, disk: &Disk) -> Result<(), Error> {
+        delete(disk, self.surplus(disk)?)
+    }
+
     fn surplus(&self, disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
-        Ok(&files_held(disk)? - &names(disk, self.objects.iter().copied()))
+        Ok(&unreserved(disk)? - &names(disk, self.objects.iter().copied()))
     }
 
     pub(super) fn discard(disk: &Disk) -> Result<(), Error> {
-        disk.remove_own(&disk.own(FOLDER))
+        match reserved(disk)?.is_empty() || !is_folder(&disk.own(FOLDER))? {
+            true => disk.remove_own(&disk.own(FOLDER)),
+            false => delete(disk, unreserved(disk)?),
+        }
     }
 
     /// Fills `buffer` with the step's segment, if it has one. `read` is given offsets of the patch, and
@@ -231,6 +277,20 @@ impl Download {
                 .insist(|| reading::read_from(&disk.place(&path), start + offset % stride, bytes))
         })
     }
+}
+
+fn delete(disk: &Disk, objects: BTreeSet<PathBuf>) -> Result<(), Error> {
+    disk.forget(NOTE)?;
+    objects.iter().try_for_each(|path| disk.remove_own(path))
+}
+
+/// The paths that a pre-load's objects can have.
+fn reserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+    Ok(names(disk, Reserved::read(disk)?.objects.into_iter()))
+}
+
+fn unreserved(disk: &Disk) -> Result<BTreeSet<PathBuf>, Error> {
+    Ok(&files_held(disk)? - &reserved(disk)?)
 }
 
 /// Whatever lies where objects do.

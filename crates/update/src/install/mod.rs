@@ -2,7 +2,8 @@
 //!
 //! An update goes round one loop: survey the disk, plan for what is missing, and stage it. Once a
 //! survey finds every piece of the new build in place or in the stage, the update commits. A resumed
-//! update, a repair and a new install are that same loop, started from different disks.
+//! update, a repair and a new install are that same loop, started from different disks. A release with
+//! parts takes it once for each of its [`stages`].
 //!
 //! | step | hands on |
 //! | --- | --- |
@@ -17,6 +18,7 @@ mod appliers;
 mod aside;
 mod changes;
 mod channels;
+mod choice;
 mod commit;
 mod condition;
 mod deadline;
@@ -39,15 +41,18 @@ mod pace;
 mod packed;
 mod pin;
 mod plan;
+mod prints;
 mod queue;
 mod reading;
 mod record;
 mod recovery;
+mod reserved;
 mod respelling;
 mod rewrite;
 mod room;
 mod schedule;
 mod search;
+mod stages;
 mod staging;
 mod state;
 mod step;
@@ -66,6 +71,7 @@ use std::collections::BTreeSet;
 
 pub(crate) use ahead::cost;
 pub(crate) use channels::{Seen, ensure_unexpired};
+pub(crate) use choice::Choice;
 pub(crate) use condition::recorded;
 pub use condition::{Condition, Installed, installed};
 pub(crate) use disk::Disk;
@@ -76,11 +82,12 @@ use known::{Known, Presume};
 pub(crate) use pace::{POLL, Pace};
 pub use pace::{Phase, Report};
 use patchswarm_runtime::Code;
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{Manifest, PeerId};
 use pin::Pin;
 pub(crate) use pin::{pin_first, pinned_publisher};
 use record::Record;
 use room::Fitted;
+pub(crate) use stages::run;
 use state::{State, Version};
 use survey::Survey;
 use verified::Verified;
@@ -88,7 +95,7 @@ pub use verify::{Fault, Problem, verify};
 pub(crate) use web_place::WebPlace;
 
 use crate::format::{Build, Kind};
-use crate::{Error, Release};
+use crate::{Error, Parts, Release};
 
 /// One plan is usual. A second mends what a faulty segment or a changed file spoiled, and a third
 /// what rotted meanwhile.
@@ -122,6 +129,8 @@ pub(crate) struct Wishes {
     pub(crate) replace: bool,
     /// See [`crate::Options::quick`].
     pub(crate) quick: bool,
+    /// See [`crate::Options::parts`].
+    pub(crate) parts: Option<Parts>,
     pub(crate) disk_max: u64,
     pub(crate) fetched_from: Option<WebPlace>,
 }
@@ -159,7 +168,8 @@ impl<'a> Job<'a> {
     }
 
     /// Returns once the install is verified and synced. The supply may still be serving.
-    pub(crate) fn run(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
+    fn run(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
+        self.release.ensure_open()?;
         (self.disk_max, self.fetched_from) = (wishes.disk_max, wishes.fetched_from.clone());
         self.pace.heed_withdrawals(!self.is_committing());
         self.disk.check_own_folders()?;
@@ -172,7 +182,7 @@ impl<'a> Job<'a> {
         {
             tracing::warn!(%error, "the game stays on record as half updated");
         }
-        result
+        result.and_then(|()| self.keep_prints())
     }
 
     fn converge(&mut self, wishes: &Wishes, supply: &mut dyn Supply) -> Result<(), Error> {
@@ -229,16 +239,6 @@ impl<'a> Job<'a> {
             }
             (plans, is_first_plan) = (plans + usize::from(counts), false);
         }
-    }
-
-    /// The payload that an earlier run fetched for this release, and did not clear away.
-    pub(crate) fn leftover_download(&self) -> Result<Option<Download>, Error> {
-        let is_there = Download::bytes_held(self.disk)? > 0;
-        Ok(Download::begun(self.disk, self.release.manifest())?.filter(|_| is_there))
-    }
-
-    pub(crate) fn clear_away(&self) -> Result<bool, Error> {
-        clear_away(self.disk, Some(&self.record))
     }
 
     /// Whether it is this release that is on record as committing.
@@ -355,16 +355,12 @@ impl<'a> Job<'a> {
     }
 }
 
-/// [`Job::clear_away`], for whoever has no release.
-pub(crate) fn cancel(disk: &Disk) -> Result<bool, Error> {
-    clear_away(disk, Record::read(disk)?.as_ref())
-}
-
 /// Deletes the download and the stage, unless the game needs them to be whole again. Says
-/// whether it did.
-fn clear_away(disk: &Disk, record: Option<&Record>) -> Result<bool, Error> {
-    let is_playable = record.is_none_or(|record| record.state.commit().is_none());
+/// whether it did. Another release's pre-load stays.
+pub(crate) fn clear_away(disk: &Disk, release: Option<&Manifest>) -> Result<bool, Error> {
+    let is_playable = Record::read(disk)?.is_none_or(|record| record.state.commit().is_none());
     if is_playable {
+        release.map(|it| reserved::Reserved::end_with(disk, it)).transpose()?;
         Download::discard(disk)?;
         disk.remove_own(&disk.stage())?;
         rewrite::Rewrite::clear_away(disk)?;

@@ -42,6 +42,10 @@ pub enum Report {
     Left { path: String },
     /// The install is verified and synced, and the game may be started. The bytes are this run's.
     Saved { version: String, swarm_bytes: u64, mirror_bytes: u64 },
+    /// For a release with parts: these are verified and synced, and the game may be started. Any others follow.
+    Playable { version: String, parts: Vec<String> },
+    /// A sealed release is downloaded. The update shares it, and waits for its key. The game is unchanged.
+    Sealed { version: String },
     /// Ends an update that [only fetches](crate::Options::fetch_only), in place of `Saved`.
     Fetched { version: String, swarm_bytes: u64, mirror_bytes: u64 },
     /// The update was to linger, but holds no download, and so ends.

@@ -59,14 +59,7 @@ impl Pin {
 
     /// Also mends a copy that is damaged.
     fn keep(&self, disk: &Disk) -> Result<(), Error> {
-        for name in COPIES {
-            match disk.recall::<Self>(name)? {
-                // Whoever wrote it may have died before it reached the disk.
-                Some(kept) if kept == *self => disk.sync(&disk.own(name))?,
-                _ => disk.keep(name, self)?,
-            }
-        }
-        disk.sync_way_to(&disk.own(""))
+        disk.keep_twice(COPIES, self)
     }
 }
 

@@ -220,7 +220,7 @@ impl Chunks {
             written < MADE_MAX || std::mem::take(&mut written) == 0
         };
         let bytes = segment.offset..segment.offset + u64::from(segment.len);
-        let body = Some(Body { bytes, made: segment.made() as u32 });
+        let body = Some(Body { bytes, made: segment.made() as u32, key: segment.key });
         let step = |writes: &[Write]| Step {
             round: *round,
             body: body.clone(),

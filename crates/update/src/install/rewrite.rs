@@ -22,12 +22,14 @@ use super::survey::Survey;
 use super::taking::Trusted;
 use super::{mapping, taking};
 use crate::Error;
-use crate::format::{Build, is_listable};
+use crate::format::{Build, SegmentKey, is_listable};
 
 /// Written once, before anything is overwritten.
 const JOURNAL: &str = "rewrite/journal";
 /// The objects that the journal's generations lie in. It is written first.
 const OBJECTS: &str = "rewrite/objects";
+/// The keys of its encrypted segments, by their offsets, if it has any. Likewise.
+const KEYS: &str = "rewrite/keys";
 /// The number of the last batch whose blocks are in the stash. All before it are done.
 const POSITION: &str = "rewrite/position";
 const STASH: &str = "rewrite/stash";
@@ -76,8 +78,13 @@ impl Rewrite {
     /// One that an earlier run began.
     pub(super) fn unfinished(disk: &Disk) -> Result<Option<Self>, Error> {
         let mut rewrite = disk.recall_vital(JOURNAL)?.filter(Self::is_harmless);
-        if let Some(Self { download, .. }) = &mut rewrite {
+        if let Some(Self { download, schedule, .. }) = &mut rewrite {
             download.objects = disk.recall_vital(OBJECTS)?.unwrap_or_default();
+            let keys: BTreeMap<u64, SegmentKey> = disk.recall_vital(KEYS)?.unwrap_or_default();
+            let steps = schedule.batches.iter_mut().flat_map(|it| &mut it.steps);
+            for body in steps.filter_map(|it| it.body.as_mut()) {
+                body.key = keys.get(&body.bytes.start).copied();
+            }
         }
         // That run may have died just after it deleted the journal, which must not come back.
         if rewrite.is_none() && reading::is_folder(&disk.own(FOLDER))? {
@@ -185,6 +192,11 @@ impl Rewrite {
         let staged = self.files.iter().filter(|it| it.is_staged).map(|it| disk.staged(&it.path));
         disk.sync_all(&staged.chain([disk.stage()]).collect())?;
         disk.keep(OBJECTS, &self.download.objects)?;
+        let bodies = self.schedule.steps().flat_map(|it| &it.body);
+        let keys = BTreeMap::from_iter(bodies.filter_map(|it| Some((it.bytes.start, it.key?))));
+        if !keys.is_empty() {
+            disk.keep(KEYS, &keys)?;
+        }
         disk.keep(JOURNAL, self)
     }
 

@@ -188,7 +188,7 @@ impl Job<'_> {
     fn saving_by_freeing(&self, Fitted { plan, download, .. }: &Fitted) -> Result<u64, Error> {
         let least = Readers::of(plan, self.release.manifest().layout()).least_bytes();
         let Some(least) = least.filter(|_| self.applies) else { return Ok(0) };
-        Ok(download.size().saturating_sub(least.max(Download::bytes_held(self.disk)?)))
+        Ok(download.size().saturating_sub(least.max(download.bytes_here(self.disk)?)))
     }
 
     /// Makes a plan take so many bytes less in that way.
@@ -248,6 +248,14 @@ impl Job<'_> {
         if needed <= free { Ok(()) } else { Err(self.no_space(needed, free, false)) }
     }
 
+    pub(super) fn check_room_for(&self, bytes: u64) -> Result<(), Error> {
+        let room = self.room()?;
+        match bytes <= room.min(self.disk_max) {
+            true => Ok(()),
+            false => Err(self.too_little((bytes, 0), room, self.disk_max)),
+        }
+    }
+
     /// Names whichever is short: the disk, or else the player's own limit.
     fn too_little(&self, (bytes, notes): (u64, u64), room: u64, allowed: u64) -> Error {
         match bytes + notes > room {
@@ -300,7 +308,9 @@ impl Job<'_> {
         let (manifest, build) = (self.release.manifest(), &self.release.index().build);
         let plan = Plan::new(self.release, (survey, finds), in_place, &self.failed, held);
         let schedule = Schedule::new(&plan, build.piece_len());
-        let download = Download::for_plan(self.disk, manifest, &plan)?;
+        // An earlier part's objects are still shared, and a later one's are still needed.
+        let shared = if self.release.whole().parts.is_empty() { &[] } else { held };
+        let download = Download::for_plan(self.disk, manifest, &plan, shared)?;
         let growth =
             |path: &&str| Some(build.find(path)?.size().saturating_sub(survey.file(path)?.len));
         let is_new = |path: &String| !survey.staged.contains_key(path);
@@ -311,7 +321,7 @@ impl Job<'_> {
             + in_place.iter().filter_map(growth).sum::<u64>()
             + schedule.stash_len()
             + folders * self.file_overhead();
-        let disk_bytes = download.size().saturating_sub(Download::bytes_held(self.disk)?)
+        let disk_bytes = download.size().saturating_sub(download.bytes_here(self.disk)?)
             + self.growth_by_writes(&plan, survey, true)?
             + files * self.file_overhead()
             + in_place_bytes;

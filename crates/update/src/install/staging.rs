@@ -12,6 +12,7 @@ use super::pace::{POLL, Phase};
 use super::plan::Plan;
 use super::queue::Queue;
 use super::reading;
+use super::reserved::Reserved;
 use super::state::{Held, State};
 use super::step::Step;
 use crate::Error;
@@ -37,6 +38,7 @@ impl Job<'_> {
         let route = index.route_from(Some(old), manifest.layout());
         let download = Download::new(manifest, route.payload, Vec::from_iter(route.generations));
         if download.size() > 0
+            && Reserved::read(disk)?.objects.is_empty()
             && download.size() + staged <= self.free_bytes()?
             && Download::begun(disk, manifest)?.is_none()
             && reading::children(&disk.stage())?.is_empty()
@@ -65,6 +67,13 @@ impl Job<'_> {
         let steps: Vec<&Step> = plan.steps.iter().filter(has_work).collect();
         let mut queue = Queue::new(&steps, layout);
         let mut is_saved = queue.generations_to_come().is_empty();
+        let mut memory = MEMORY_MIN;
+        // Every player gets the key at once, and they must not all call the origins again. If an object
+        // has rotted meanwhile, the next plan starts a peer that finds it.
+        if self.failed.is_empty() && supply.has_preloaded(download) && download.is_all_here(disk)? {
+            queue.generations_to_come().into_iter().for_each(|it| queue.note_arrival(it));
+            (is_saved, memory) = (true, MEMORY_MAX);
+        }
         if !is_saved && self.guess.take().as_ref() != Some(download) {
             supply.end();
             download.prepare(disk, self.release.manifest())?;
@@ -73,7 +82,7 @@ impl Job<'_> {
         let total = steps.iter().map(|step| step.written_bytes()).sum();
         let phase = if is_saved { Phase::Applying } else { Phase::Downloading };
         let (mut meter, mut left) = (self.pace.start(phase, total), total);
-        let (began, mut fetched, mut memory) = (Instant::now(), 0, MEMORY_MIN);
+        let (began, mut fetched) = (Instant::now(), 0);
         let mut failed = BTreeSet::new();
         let mut readers = Readers::of(plan, layout);
         thread::scope(|scope| {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::disk::Disk;
 use super::reading::{self, read_at};
 use crate::Error;
-use crate::format::segment;
+use crate::format::{SegmentKey, segment};
 
 /// Beyond any disk, and so far from overflowing that lengths and offsets can be added.
 pub(super) const FILE_LEN_MAX: u64 = 1 << 56;
@@ -39,6 +39,9 @@ pub(super) struct Body {
     pub(super) bytes: Range<u64>,
     /// The length of what it makes.
     pub(super) made: u32,
+    /// A rewrite keeps these beside its journal.
+    #[serde(skip)]
+    pub(super) key: Option<SegmentKey>,
 }
 
 /// Part of one of the plan's files.
@@ -94,6 +97,9 @@ impl Step {
         for &span in &self.reads {
             read(span, unfilled.split_off_mut(..span.len as usize).expect("sized by the spans"))?;
         }
+        if self.body.as_ref().and_then(|it| it.key).is_some_and(|key| !key.decrypt(body)) {
+            return Ok(None);
+        }
         let made: Option<&[u8]> = match self.body.as_ref().map(|it| it.made as usize) {
             Some(len) if len == body.len() => Some(body),
             Some(len) => segment::decode_into(body, reference, len, made).ok().map(|()| &made[..]),
@@ -111,7 +117,7 @@ impl Step {
 
     /// About what its [`Buffers`] take.
     pub(super) fn memory(&self) -> u64 {
-        let of_body = |Body { bytes, made }: &Body| bytes.end - bytes.start + u64::from(*made);
+        let of_body = |Body { bytes, made, .. }: &Body| bytes.end - bytes.start + u64::from(*made);
         self.read_bytes() + self.body.as_ref().map_or(0, of_body)
     }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::found::Found;
 use super::obstacles::recall_modes;
-use super::{Disk, Job, Pace};
+use super::{Choice, Disk, Job, Pace};
 use crate::{Error, Release};
 
 /// A path that an update would change.
@@ -31,9 +31,13 @@ pub enum Problem {
 }
 
 /// Hashes the install, and returns every difference from the release, in the order of their paths.
-/// Files that no version lists are no concern of it.
+/// Files that no version lists are no concern of it, and nor are parts that the install has not chosen.
 pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let (disk, pace) = (Disk::new(install)?, Pace::unwatched());
+    let choice = Choice::read(&disk)?;
+    let release = if release.is_sealed() { &choice.open(release.manifest())? } else { release };
+    release.ensure_open()?;
+    let release = &release.with_parts(&choice.parts(release, None)?);
     let job = Job::new(&disk, release, &pace)?;
     let survey = job.survey().map_err(Error::told_as_in_use)?;
     let (mut changes, has_modes) = (job.changes(&survey)?, recall_modes(&disk)?);

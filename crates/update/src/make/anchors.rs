@@ -69,8 +69,15 @@ impl<'a> Anchors<'a> {
         Ok(this)
     }
 
-    /// The ranges of the old build in which to look for `made`, which is `pieces` of `new`.
-    pub(super) fn reference(&self, made: &[u8], pieces: &[Piece], new: &Tree) -> Vec<Range<u64>> {
+    /// The ranges of the old build in which to look for `made`, which is `pieces` of `new`. They
+    /// keep out of the `barred` ones, which rise.
+    pub(super) fn reference(
+        &self,
+        made: &[u8],
+        pieces: &[Piece],
+        new: &Tree,
+        barred: &[Range<u64>],
+    ) -> Vec<Range<u64>> {
         let mut votes: BTreeMap<u64, f32> = BTreeMap::new();
         let mut last = 0;
         for (hash, chunk) in self.chunks(made) {
@@ -101,7 +108,11 @@ impl<'a> Anchors<'a> {
             }
         }
         let mut best: Vec<_> = scores.into_iter().collect();
-        best.retain(|(it, _)| self.old.has(it * self.block_len..(it + 1) * self.block_len));
+        best.retain(|(block, _)| {
+            let range = block * self.block_len..(block + 1) * self.block_len;
+            let next = barred.get(barred.partition_point(|it| it.end <= range.start));
+            next.is_none_or(|it| range.end <= it.start) && self.old.has(range)
+        });
         best.sort_by(|a, b| b.1.total_cmp(&a.1));
         best.truncate(READS_MAX / self.block_len as usize);
         self.ranges(best.into_iter().map(|(block, _)| block).collect())

@@ -11,9 +11,11 @@ use patchswarm_trust::Object;
 
 use super::Progress;
 use super::packer::Packer;
+use super::parts::Ownership;
 use super::tree::{Extent, Tree};
 use crate::format::{
-    Build, Chunk, Cuts, DELTAS_MAX, Entry, Index, Payload, Placed, Segment, segment, with_starts,
+    Build, Chunk, Cuts, DELTAS_MAX, Entry, Index, Payload, Placed, Segment, ensure, segment,
+    with_starts,
 };
 use crate::{Error, Release};
 
@@ -79,11 +81,15 @@ impl Base {
             progress.add(layout.file_len(generation) as u64);
             segments.retain(|it| it.makes.iter().any(|chunk| lacking.contains(chunk)));
             let Some(first) = segments.first() else { continue };
-            let Some(object) = self.read(self.object_of(first))? else { continue };
+            let Some(mut object) = self.read(self.object_of(first))? else { continue };
             for segment in segments {
-                let body = &object[(segment.offset % layout.stride()) as usize..];
-                let made =
-                    segment::decode(&body[..segment.len as usize], &[], segment.made() as usize)?;
+                let start = (segment.offset % layout.stride()) as usize;
+                let body = &mut object[start..][..segment.len as usize];
+                ensure(
+                    segment.key.is_none_or(|key| key.decrypt(body)),
+                    "a segment's key is wrong",
+                )?;
+                let made = segment::decode(body, &[], segment.made() as usize)?;
                 for (start, chunk) in with_starts(segment.makes.iter().copied()) {
                     if lacking.remove(&chunk) {
                         let bytes = &made[start as usize..][..chunk.len as usize];
@@ -109,14 +115,21 @@ impl Base {
     }
 
     /// The segments of its whole build that go on making these chunks. The objects that have the least
-    /// of them are left out, until little enough is wasted.
-    pub(super) fn whole(&self, needed: &HashSet<Chunk>, packer: &mut Packer) -> Vec<Segment> {
-        let (layout, mut unclaimed) = (self.release.manifest().layout(), needed.clone());
+    /// of them are left out, until little enough is wasted. So are those that would now mix parts.
+    pub(super) fn whole(&self, needed: &Ownership, packer: &mut Packer) -> Vec<Segment> {
+        let (layout, mut claimed) = (self.release.manifest().layout(), HashSet::new());
         let mut objects = Vec::new();
         for (generation, mut segments) in self.whole_by_generation() {
+            let owners = segments.iter().flat_map(|it| &it.makes).filter_map(|it| needed.of(it));
+            if owners.collect::<HashSet<_>>().len() > 1 {
+                continue;
+            }
             let mut used = 0;
             segments.retain(|segment| {
-                let own = segment.makes.iter().filter(|it| unclaimed.remove(it));
+                let own = segment
+                    .makes
+                    .iter()
+                    .filter(|&it| needed.of(it).is_some() && claimed.insert(*it));
                 let bytes: u64 = own.map(|it| u64::from(it.len)).sum();
                 used += u64::from(segment.len) * bytes / segment.made();
                 bytes > 0

@@ -29,7 +29,12 @@ impl Recipe {
         let base = self.base.as_ref().map(|it| &it.release);
         let is_base =
             move |it: &Release| base.is_some_and(|base| base.manifest().id() == it.manifest().id());
-        self.earlier.iter().filter(move |it| !is_base(it)).chain(base).map(Release::index)
+        // The files of one that is still sealed would be listed as dropped.
+        self.earlier
+            .iter()
+            .filter(move |it| !is_base(it) && !it.is_secret())
+            .chain(base)
+            .map(Release::index)
     }
 
     /// Those that show before anything is hashed.
@@ -38,6 +43,9 @@ impl Recipe {
         mistakes.extend(Some(new.strays()).filter(|it| !it.is_empty()).map(Mistake::Played));
         let empty = old.iter().filter(|it| it.size() == 0);
         mistakes.extend(empty.map(|it| Mistake::EmptyOldBuild(it.root.display().to_string())));
+        let base = self.base.iter().map(|it| &it.release);
+        let shown = base.filter(|it| it.is_secret() && self.seal.is_none());
+        mistakes.extend(shown.map(|it| Mistake::ShowsASealedBase(it.index().version.clone())));
 
         let earlier = self.known_releases();
         let installs = old.iter().filter_map(|it| it.record.as_ref()).map(|(it, _)| it);

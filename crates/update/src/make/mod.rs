@@ -6,24 +6,28 @@ mod history;
 mod listing;
 mod matcher;
 mod packer;
+mod parts;
 mod patterns;
 mod payload;
+mod sealing;
 mod tree;
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use patchswarm_runtime::files::{self, FileContext};
-use patchswarm_trust::{Identity, Layout, Manifest, Salt, Terms};
+use patchswarm_trust::{Identity, Layout, Manifest, Salt, Terms, UnlockKey};
 
 use crate::format::segment::MADE_MAX;
-use crate::format::{Cuts, DELTAS_MAX, Index, Payload, Piece, UNPACKED_MAX};
+use crate::format::{Cuts, DELTAS_MAX, Index, Payload, Piece, Sealed, UNPACKED_MAX};
 use crate::{Error, Release};
 use anchors::Anchors;
 pub use base::Base;
 use listing::{Lister, Unhashed};
 use packer::Packer;
+use parts::{Ownership, Partition};
 use patterns::Patterns;
 use payload::Encoder;
 use tree::Tree;
@@ -52,6 +56,10 @@ pub struct Recipe {
     pub executable: Vec<String>,
     /// The same for [`Index::kept`]. With none, the files are those of the last release.
     pub keep: Vec<String>,
+    /// The same for parts, each after its part's name. With none, they are those of the last release.
+    pub parts: Vec<(String, String)>,
+    /// With a key, the release shows nothing of its files until the publisher has signed that key.
+    pub seal: Option<UnlockKey>,
     // Gains a release that is meant to look like a mistake, such as a game whose files are all new.
     // Off because such a release deletes or strands every install. Turn it on for that one release.
     // See journal/guarding-a-release.md.
@@ -87,6 +95,7 @@ struct Maker<'a> {
     recipe: &'a Recipe,
     new: Tree,
     old: Vec<Tree>,
+    parts: &'a Partition,
     packer: Packer<'a>,
     watcher: Watcher<'a>,
 }
@@ -104,6 +113,8 @@ impl Recipe {
             exclude: Vec::new(),
             executable: Vec::new(),
             keep: Vec::new(),
+            parts: Vec::new(),
+            seal: None,
             force: false,
             product: String::new(),
             version: name_of(&build),
@@ -126,8 +137,10 @@ impl Recipe {
         if self.from.len() > DELTAS_MAX {
             return Err(Error::TooManyDeltas);
         }
+        self.base.iter().try_for_each(|it| it.release.ensure_open())?;
         terms.check().map_err(|reason| Error::Manifest(reason.into()))?;
         let (lister, keep) = (Lister::new(self)?, Patterns::new(&self.keep)?);
+        let parts = &Partition::new(&self.parts, self.predecessor())?;
         let new = lister.list_new(&self.build)?;
         let old: Vec<_> =
             self.from.iter().map(|it| lister.list_old(it)).collect::<Result<_, _>>()?;
@@ -147,11 +160,13 @@ impl Recipe {
         let entries = Vec::from_iter(old.iter().map(|it| it.build.entries()));
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
         let kept = self.kept(&keep, &new.build)?;
+        refuse(&self.build, Vec::from_iter(parts.overlap(&new.build)))?;
+        self.refuse_unless_forced(parts.mistakes(&new.build, self.predecessor()))?;
 
         files::create_folder(output)?;
         let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();
-        let packer = Packer::new(output, stride, on_servers);
-        let mut maker = Maker { recipe: self, new, old, packer, watcher };
+        let packer = Packer::new(output, stride, on_servers, self.seal.is_some());
+        let mut maker = Maker { recipe: self, new, old, parts, packer, watcher };
         let scratch = output.join("base.unpacked");
         let index = maker.pack(&scratch);
         files::if_present(std::fs::remove_file(&scratch)).to("delete", &scratch)?;
@@ -161,10 +176,22 @@ impl Recipe {
 
         index.kept = kept;
         self.add_history(&mut index, &maker.old)?;
-        let index = index.to_bytes();
-        Release::new(Manifest::sign_objects(
-            &objects, &index, self.salt, block_len, terms, publisher,
-        )?)
+        let index = match &self.seal {
+            None => index.to_bytes(),
+            Some(key) => {
+                let layout = Layout::of_objects(&objects, block_len)
+                    .map_err(|it| Error::Manifest(it.into()))?;
+                let base = self.base.as_ref().map(|it| &it.release);
+                Sealed::to_bytes(
+                    sealing::outline(&index, &layout, parts, base),
+                    index.to_bytes(),
+                    key,
+                )
+            }
+        };
+        let manifest =
+            Manifest::sign_objects(&objects, &index, self.salt, block_len, terms, publisher)?;
+        Release::maybe_sealed(manifest, self.seal)
     }
 
     /// Objects and chunks are cut to suit the block length, so only releases of the same share them.
@@ -252,6 +279,9 @@ impl Maker<'_> {
         let (product, version, number) = (product.clone(), version.clone(), *number);
         let (cuts, build) = (self.cut()?, self.new.build.clone());
         let mut index = Index { product, version, number, cuts, ..Index::of(build) };
+        (index.parts, index.part_patterns) =
+            (self.parts.names.clone(), self.parts.patterns.clone());
+        index.part_of = self.parts.marks(&index.build);
 
         let earlier = base.as_ref().filter(|it| it.release.index().product == index.product);
         let is_given =
@@ -265,8 +295,9 @@ impl Maker<'_> {
             let others = self.old.iter().chain([&self.new]);
             self.old.push(base.tree(others, &index.cuts, scratch, &progress)?);
         }
-        self.pack_whole(&mut index)?;
-        self.pack_deltas(&mut index)?;
+        let owners = self.parts.ownership(&index.cuts, &index.build);
+        self.pack_whole(&mut index, &owners)?;
+        self.pack_deltas(&mut index, &owners)?;
         earlier.inspect(|base| base.carry_deltas(&mut index, &mut self.packer));
         Ok(index)
     }
@@ -281,33 +312,48 @@ impl Maker<'_> {
     }
 
     /// A segment makes no more than a piece, so that a repair or a hotfix touches little besides.
-    fn pack_whole(&mut self, index: &mut Index) -> Result<(), Error> {
+    fn pack_whole(&mut self, index: &mut Index, owners: &Ownership) -> Result<(), Error> {
         if let Some(base) = &self.recipe.base {
-            let needed = index.cuts.of(&index.build).map(|it| it.chunk()).collect();
-            index.payloads[0].segments = base.whole(&needed, &mut self.packer);
+            index.payloads[0].segments = base.whole(owners, &mut self.packer);
         }
         let chunks = index.chunks_lacking(&index.payloads[0]);
         let progress =
             Progress::new("compressing the build".into(), size_of_all(&chunks), self.watcher);
         let segment_len = self.new.build.piece_len() as usize;
         let encoder = Encoder { new: &self.new, old: None, segment_len, level: self.recipe.level };
-        index.payloads[0].segments.extend(encoder.write(&chunks, &mut self.packer, &progress)?);
+        for chunks in owners.groups(chunks).values() {
+            index.payloads[0].segments.extend(encoder.write(
+                chunks,
+                &mut self.packer,
+                &progress,
+            )?);
+        }
         Ok(())
     }
 
-    fn pack_deltas(&mut self, index: &mut Index) -> Result<(), Error> {
+    /// A part's delta reads only what the players of that part have.
+    fn pack_deltas(&mut self, index: &mut Index, owners: &Ownership) -> Result<(), Error> {
         for old @ Tree { name, build, .. } in &self.old {
             let mut delta = Payload::new(name.clone(), build.clone());
-            let chunks = index.chunks_lacking(&delta);
-            if !chunks.is_empty() {
+            let (had, mut seen) = (self.parts.ownership(&index.cuts, build), HashSet::new());
+            let mut groups =
+                owners.groups(index.cuts.of(&index.build).filter(|it| seen.insert(it.chunk())));
+            groups.retain(|parts, chunks| {
+                chunks.retain(|it| !had.is_had_by(parts, &it.chunk()));
+                !chunks.is_empty()
+            });
+            if !groups.is_empty() {
                 let progress =
                     Progress::new(format!("indexing {name}"), build.size(), self.watcher);
-                let old = Some((old, Anchors::new(old, &progress)?));
+                let anchors = Anchors::new(old, &progress)?;
                 let segment_len = MADE_MAX.min(16 * build.piece_len() as usize);
-                let encoder = Encoder { new: &self.new, old, segment_len, level: DELTA_LEVEL };
-                let task = format!("delta from {name}");
-                let progress = Progress::new(task, size_of_all(&chunks), self.watcher);
-                delta.segments = encoder.write(&chunks, &mut self.packer, &progress)?;
+                let total = groups.values().map(|it| size_of_all(it)).sum();
+                let progress = Progress::new(format!("delta from {name}"), total, self.watcher);
+                for (parts, chunks) in groups {
+                    let old = Some((old, &anchors, had.lacked_by(parts, &index.cuts, build)));
+                    let encoder = Encoder { new: &self.new, old, segment_len, level: DELTA_LEVEL };
+                    delta.segments.extend(encoder.write(&chunks, &mut self.packer, &progress)?);
+                }
             }
             index.payloads.push(delta);
         }

@@ -9,13 +9,14 @@ use patchswarm_trust::{OBJECT_LEN_MAX, Object};
 use rayon::prelude::*;
 
 use crate::Error;
-use crate::format::Segment;
+use crate::format::{Segment, SegmentKey};
 
 pub(super) struct Packer<'a> {
     folder: &'a Path,
     /// How far apart the objects lie in the patch.
     stride: u64,
     on_servers: HashSet<Object>,
+    encrypts: bool,
     objects: Vec<Object>,
     offsets: HashMap<Object, u64>,
     written: Vec<PathBuf>,
@@ -26,9 +27,14 @@ pub(super) struct Packer<'a> {
 }
 
 impl<'a> Packer<'a> {
-    pub(super) fn new(folder: &'a Path, stride: u64, on_servers: HashSet<Object>) -> Self {
+    pub(super) fn new(
+        folder: &'a Path,
+        stride: u64,
+        on_servers: HashSet<Object>,
+        encrypts: bool,
+    ) -> Self {
         let (objects, offsets, written, open, packed) = Default::default();
-        Self { folder, stride, on_servers, objects, offsets, written, open, packed }
+        Self { folder, stride, on_servers, encrypts, objects, offsets, written, open, packed }
     }
 
     pub(super) fn object_len_max(&self) -> usize {
@@ -40,8 +46,10 @@ impl<'a> Packer<'a> {
             self.end_object()?;
         }
         let (bytes, segments) = &mut self.open;
-        segments.push(Segment { offset: bytes.len() as u64, ..segment });
+        let start = bytes.len();
         bytes.extend_from_slice(body);
+        let key = self.encrypts.then(|| SegmentKey::encrypt(&mut bytes[start..]));
+        segments.push(Segment { offset: start as u64, key, ..segment });
         Ok(())
     }
 

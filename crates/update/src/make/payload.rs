@@ -18,8 +18,8 @@ const SEGMENTS_PER_THREAD: usize = 4;
 
 pub(super) struct Encoder<'a> {
     pub(super) new: &'a Tree,
-    /// Absent for the whole build.
-    pub(super) old: Option<(&'a Tree, Anchors<'a>)>,
+    /// With the ranges of it that may not be read. Absent for the whole build.
+    pub(super) old: Option<(&'a Tree, &'a Anchors<'a>, Vec<Range<u64>>)>,
     /// The most that a segment makes.
     pub(super) segment_len: usize,
     pub(super) level: i32,
@@ -66,8 +66,8 @@ impl Encoder<'_> {
     fn encode(&self, chunks: &[Piece]) -> Result<(Segment, Vec<u8>), Error> {
         let made = self.new.read_pieces(chunks)?;
         let (mut reads, mut reference, mut covers) = Default::default();
-        if let Some((old, anchors)) = &self.old {
-            let searched = anchors.reference(&made, chunks, self.new);
+        if let Some((old, anchors, barred)) = &self.old {
+            let searched = anchors.reference(&made, chunks, self.new, barred);
             covers = matcher::covers(&made, &old.read(&searched)?);
             (reads, covers) = narrow(anchors, &searched, covers);
             reference = old.read(&reads)?;
@@ -79,7 +79,7 @@ impl Encoder<'_> {
             reads.clear();
         }
         let makes = chunks.iter().map(Piece::chunk).collect();
-        Ok((Segment { offset: 0, len: body.len() as u32, makes, reads }, body))
+        Ok((Segment { offset: 0, len: body.len() as u32, makes, reads, key: None }, body))
     }
 }
 

@@ -10,6 +10,15 @@ use crate::format::DELTAS_MAX;
 
 /// `has` tells which of the base's objects are at hand.
 fn on_part_of(base: &Made, new: &Tree, has: impl Fn(u32) -> bool) -> Made {
+    adjusted_on(base, new, has, |_| ())
+}
+
+pub(super) fn adjusted_on(
+    base: &Made,
+    new: &Tree,
+    has: impl Fn(u32) -> bool,
+    adjust: impl FnOnce(&mut Recipe),
+) -> Made {
     let (folder, release) = (scratch(), base.release.clone());
     for (generation, object) in (0..).zip(release.manifest().objects()).filter(|it| has(it.0)) {
         let path = folder.path().join(object.path());
@@ -20,6 +29,7 @@ fn on_part_of(base: &Made, new: &Tree, has: impl Fn(u32) -> bool) -> Made {
         recipe.number = release.index().number + 1;
         recipe.version = recipe.number.to_string();
         recipe.base = Some(Base { release, folders: vec![folder.path().into()] });
+        adjust(recipe);
     })
 }
 

@@ -141,7 +141,7 @@ impl Case {
 }
 
 /// Without the files' times in the record, which differ from one run to the next.
-fn timeless(tree: &Tree) -> Tree {
+pub(super) fn timeless(tree: &Tree) -> Tree {
     let mut tree = tree.clone();
     for (_, node) in tree.iter_mut().filter(|(path, _)| path.starts_with(".patchswarm/installed")) {
         // It follows a hash and a heading.
@@ -323,4 +323,13 @@ fn the_next_release_takes_over_from_every_change() {
             player.assert_holds(&[&newer, &saves()]);
         });
     }
+}
+
+#[test]
+fn an_encrypted_delta_is_rewritten_in_place_from_every_change_without_the_network() {
+    let (old, new) = paks(100, 0);
+    let made = release_as(&new, &[&old], 1, sealed::seal);
+    let case = Case { made, ..Case::new((old, new), 100 * PIECE as u64) };
+    assert_eq!(case.player().update(&case.made).unwrap().plan().1, ["data/pak"]);
+    case.sweep(|player, _| case.finish_in_place(player));
 }

@@ -1,0 +1,188 @@
+//! `release --sealed`, `unlock` and parts, over a real swarm.
+
+use std::fs;
+
+use patchswarm_runtime::files::{read_key, read_manifest, read_unlock_key};
+use patchswarm_trust::{Change, Statement, UnlockKey};
+use serde_json::{Value, json};
+
+use crate::channels::{LIVE, assert_gives, origin, pin, promote, replace, update};
+use crate::harness::{Launch, MIB, Process};
+use crate::release_guards::{install, refused};
+use crate::updates::{assert_holds, release};
+use crate::uploads::site;
+
+const SEALED: &str = "r2/public/release.manifest";
+const UNLOCK: &str = "--key r2/unlock.key --publisher-key r1/publisher.key";
+
+/// `game` holds `v1`, and `r2` is a sealed release of `v2` on the base `r1`.
+fn studio() -> Launch {
+    let launch = Launch::new(2 * MIB, "");
+    for build in ["v1", "v2"] {
+        fs::create_dir(launch.path(build)).unwrap();
+        launch.write(&format!("{build}/pak"), &launch.bytes[..MIB]);
+    }
+    launch.write("v2/dragon", &launch.bytes[MIB..][..100_000]);
+    release(&launch, "v1", "--open --out r1");
+    release(&launch, "v2", "--open --out r2 --keys r1 --base r1/public --sealed");
+    install(&launch, "r1", "game");
+    launch
+}
+
+fn status(launch: &Launch, options: &str) -> Value {
+    serde_json::from_str(&launch.succeed(&format!("status {options} --install game --json")))
+        .unwrap()
+}
+
+/// Puts a statement of this key beside the manifest, and tells nobody.
+fn upload(launch: &Launch, key: UnlockKey, signer: &str, serial: u64) {
+    let (manifest, signer) = (read_manifest(&launch.path(SEALED)), read_key(&launch.path(signer)));
+    let statement =
+        Statement::issue(&manifest.unwrap(), &signer.unwrap(), Change::notice(serial, &key));
+    replace(launch, &format!("{SEALED}.statement"), &Statement::to_file([&statement]));
+}
+
+#[test]
+fn a_follower_carries_a_sealed_release_and_a_waiting_update_installs_it_once_it_is_unlocked() {
+    let launch = studio();
+    promote(&launch, 1, "");
+    promote(&launch, 2, "");
+    let url = format!("{}/{LIVE}", site(&launch));
+    let line =
+        format!("origin --follow {url} --store store --key r1/origin-0.key --json --no-http");
+    let mut follower = Process::spawn(launch.command(&format!(
+        "{line} {} --listen 127.0.0.1:{}",
+        pin(&launch),
+        launch.port
+    )));
+    follower.expect("started");
+    let before = status(&launch, LIVE);
+    assert_eq!((&before["sealed"], &before["download_bytes"]), (&json!(true), &json!(100_000)));
+
+    let mut fetch = update(&launch, &url, "--fetch-only");
+    assert_eq!(fetch.expect("planned")["download_bytes"], 100_000);
+    fetch.expect("fetched");
+    fetch.expect_success();
+    assert_eq!(status(&launch, LIVE)["download_bytes"], 0);
+    launch.fail(&format!("verify {LIVE} --install game"), 13, "v2 is sealed");
+    update(&launch, &url, "--ask-for 0s").expect_failure(13, "v2 is sealed");
+
+    let mut waiting = update(&launch, &url, "");
+    waiting.expect("sealed");
+    assert_holds(&launch, "game", "v1");
+    launch.succeed("installed --install game");
+    launch.succeed(&format!("unlock {LIVE} {UNLOCK}"));
+    assert_eq!(waiting.expect("planned")["download_bytes"], 0);
+    assert!(waiting.expect("saved")["swarm_bytes"].as_u64() < Some(100_000));
+    waiting.expect_success();
+    assert_eq!(waiting.count("started"), 1);
+    assert_holds(&launch, "game", "v2");
+    launch.succeed(&format!("verify {LIVE} --install game"));
+    assert_eq!(status(&launch, LIVE)["up_to_date"], true);
+}
+
+#[test]
+fn only_the_right_key_signed_by_the_publisher_opens_it_and_that_comes_by_the_swarm_alone() {
+    let launch = studio();
+    release(&launch, "v2", "--open --out r3 --keys r1 --sealed");
+    let wrong = format!("unlock {SEALED} --key r3/unlock.key --publisher-key r1/publisher.key");
+    let statement = launch.read(&format!("{SEALED}.statement"));
+    launch.fail(&wrong, 4, "does not open this release");
+    launch.fail(&format!("unlock r1/public/release.manifest {UNLOCK}"), 2, "not sealed");
+    assert_eq!(launch.read(&format!("{SEALED}.statement")), statement);
+
+    launch.copy(SEALED, "copy.manifest");
+    let key = read_unlock_key(&launch.path("r2/unlock.key")).unwrap();
+    upload(&launch, key, "r1/origin-0.key", 9);
+    let _origin = origin(&launch, "r2/public", "--also r1/public");
+    let mut waiting = update(&launch, "copy.manifest", "");
+    waiting.expect("sealed");
+    upload(&launch, UnlockKey([7; 32]), "r1/publisher.key", 1);
+    waiting.expect("unlocked");
+    waiting.expect("progress");
+    assert_holds(&launch, "game", "v1");
+    upload(&launch, key, "r1/publisher.key", 2);
+    waiting.expect_success();
+    assert_holds(&launch, "game", "v2");
+
+    launch.start("update copy.manifest --install newcomer").expect_success();
+    launch.succeed("verify copy.manifest --install newcomer");
+}
+
+#[test]
+fn objects_that_rot_during_the_wait_are_fetched_again() {
+    let launch = studio();
+    let _origin = origin(&launch, "r2/public", "--also r1/public");
+    let mut waiting = launch.start(&format!("update {SEALED} --install new"));
+    waiting.expect("sealed");
+    for object in read_manifest(&launch.path(SEALED)).unwrap().objects() {
+        let name = format!("new/.patchswarm/download/objects/{}", object.path());
+        if launch.has(&name) {
+            launch.write(&name, vec![0; object.len as usize]);
+        }
+    }
+    launch.succeed(&format!("unlock {SEALED} {UNLOCK}"));
+    assert!(waiting.expect("saved")["swarm_bytes"].as_u64() > Some(2 * MIB as u64));
+    waiting.expect_success();
+    assert_holds(&launch, "new", "v2");
+}
+
+#[test]
+fn a_withdrawal_ends_the_wait_and_a_sealed_fix_uses_what_was_fetched() {
+    let launch = studio();
+    let first = origin(&launch, "r2/public", "--also r1/public");
+    let mut waiting = update(&launch, SEALED, "");
+    waiting.expect("sealed");
+    launch.succeed(&format!("withdraw {SEALED} --publisher-key r1/publisher.key --reason broken"));
+    waiting.expect_failure(11, "broken");
+    launch.fail(&format!("unlock {SEALED} {UNLOCK}"), 11, "broken");
+    assert_holds(&launch, "game", "v1");
+    drop(first);
+
+    launch.write("v2/fix", "a line");
+    refused(&launch, "v2 --keys r2 --base r2/public", "would show its files");
+    release(&launch, "v2", "--open --out r3 --keys r2 --base r2/public --sealed");
+    launch.copy("r2/public", "served");
+    launch.copy("r3/public", "served");
+    let (_origin, fix) = (origin(&launch, "served", ""), "served/release.manifest");
+    assert!(status(&launch, fix)["download_bytes"].as_u64() < Some(100));
+    launch.succeed(&format!("unlock {fix} --key r3/unlock.key --publisher-key r1/publisher.key"));
+    assert_gives(&launch, fix, "v2");
+    release(&launch, "v2", "--open --out r4 --keys r3 --base r3/public");
+}
+
+#[test]
+fn parts_come_in_order_from_one_swarm_and_status_heeds_the_choice() {
+    let launch = Launch::new(4 * MIB, "");
+    fs::create_dir(launch.path("v1")).unwrap();
+    for (name, bytes) in
+        ["data", "game.exe", "game.elf", "hd.pak"].iter().zip(launch.bytes.chunks(MIB))
+    {
+        launch.write(&format!("v1/{name}"), bytes);
+    }
+    release(
+        &launch,
+        "v1",
+        "--open --out r1 --part windows=*.exe --part linux=*.elf --part hd=hd.*",
+    );
+    let (_origin, manifest) = (origin(&launch, "r1/public", ""), "r1/public/release.manifest");
+    assert_eq!(status(&launch, &format!("{manifest} --parts linux"))["download_bytes"], 2 * MIB);
+    update(&launch, manifest, "--parts mac").expect_failure(2, "windows,linux,hd");
+
+    let mut first = update(&launch, manifest, "--parts hd,linux");
+    assert_eq!(first.expect("planned")["download_bytes"], 2 * MIB);
+    assert_eq!(first.expect("playable")["parts"], json!(["linux"]));
+    assert!(launch.has("game/game.elf"));
+    assert_eq!(first.expect("planned")["download_bytes"], MIB);
+    first.expect("saved");
+    first.expect_success();
+    assert!(launch.has("game/hd.pak") && !launch.has("game/game.exe"));
+    launch.succeed(&format!("verify {manifest} --install game"));
+    let now = status(&launch, manifest);
+    assert_eq!(now["up_to_date"], true);
+    assert_eq!(now["parts"][0], json!({ "name": "windows", "bytes": MIB, "chosen": false }));
+    let all = status(&launch, &format!("{manifest} --parts all"));
+    assert_eq!((&all["up_to_date"], &all["download_bytes"]), (&json!(false), &json!(MIB)));
+    update(&launch, manifest, "--parts all").expect_success();
+    assert_holds(&launch, "game", "v1");
+}

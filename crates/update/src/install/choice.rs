@@ -1,0 +1,96 @@
+//! What an install remembers beside its record: the player's parts, and a sealed release's key.
+//!
+//! Like the pin, this is kept twice. An install that has met neither has no such note.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use patchswarm_trust::{Manifest, PatchId, UnlockKey};
+use serde::{Deserialize, Serialize};
+
+use super::Job;
+use super::disk::Disk;
+use super::state::{Held, Start, State};
+use crate::{Error, Parts, Release};
+
+const COPIES: [&str; 2] = ["choice", "choice.copy"];
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Choice {
+    parts: Parts,
+    /// For the releases that the record names, and the last to be begun.
+    releases: BTreeMap<PatchId, Noted>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Noted {
+    /// So that a half updated game can be finished with no network.
+    key: Option<UnlockKey>,
+    /// A path in each chosen part. The game is not ready while its record lacks one.
+    wanted: Vec<String>,
+}
+
+impl Choice {
+    pub(crate) fn read(disk: &Disk) -> Result<Self, Error> {
+        disk.recall_either(COPIES, FORMAT)
+    }
+
+    /// Opens the release, if its key is out or has been used here.
+    pub(crate) fn open(&self, manifest: &Manifest) -> Result<Release, Error> {
+        let key = self.releases.get(&manifest.id()).and_then(|it| it.key);
+        Release::maybe_sealed(manifest.clone(), key)
+    }
+
+    /// The parts that are `asked` for, or else the remembered ones. A remembered name may be missing, as
+    /// after a rollback. But if all are, the game would lose every part that it has.
+    pub(crate) fn parts(
+        &self,
+        release: &Release,
+        asked: Option<&Parts>,
+    ) -> Result<BTreeSet<u8>, Error> {
+        let chosen = asked.unwrap_or(&self.parts);
+        let numbers = release.numbers(chosen);
+        let loses_all = numbers.is_empty() && !release.numbers(&Parts::All).is_empty();
+        let mut missing = chosen.names().iter().filter(|name| release.number(name).is_none());
+        let Some(name) = missing.find(|name| loses_all || !self.parts.names().contains(name))
+        else {
+            return Ok(numbers);
+        };
+        let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
+        Err(Error::NoSuchPart { version, name: name.clone(), parts })
+    }
+
+    pub(super) fn has_parts_to_come(&self, held: &Held) -> bool {
+        let noted = self.releases.get(&held.version.release);
+        noted.is_some_and(|it| it.wanted.iter().any(|path| held.build.find(path).is_none()))
+    }
+}
+
+impl Job<'_> {
+    /// For a release that has been admitted.
+    pub(super) fn keep_choice(&self, asked: Option<&Parts>) -> Result<(), Error> {
+        let (before, release) = (Choice::read(self.disk)?, self.release);
+        let mut choice = Choice { parts: asked.unwrap_or(&before.parts).clone(), ..before.clone() };
+        let (state, whole) = (&self.record.state, release.whole());
+        if self.applies && (release.key().is_some() || !whole.parts.is_empty()) {
+            choice.releases.retain(|&id, _| is_on_record(state, id));
+            let paths = BTreeMap::from_iter(whole.part_of.iter().map(|(path, part)| (part, path)));
+            let parts = release.numbers(&choice.parts);
+            let wanted = parts.iter().filter_map(|it| paths.get(it).copied().cloned()).collect();
+            let noted = Noted { key: release.key(), wanted };
+            choice.releases.insert(release.manifest().id(), noted);
+        }
+        match choice == before && before == Choice::default() {
+            true => Ok(()),
+            false => self.disk.keep_twice(COPIES, &(FORMAT, choice)),
+        }
+    }
+}
+
+fn is_on_record(state: &State, id: PatchId) -> bool {
+    state.version().is_some_and(|it| it.release == id)
+        || state.commit().is_some_and(|commit| {
+            matches!(&commit.from, Start::Held(held) if held.version.release == id)
+                || commit.unfinished.iter().any(|it| it.version.release == id)
+        })
+}

@@ -1,0 +1,127 @@
+//! Sorts a build's files and chunks into parts, so that no object holds what its players do not need.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use super::patterns::Patterns;
+use crate::format::{Build, Chunk, Cuts, Index, PATTERNS_MAX, Piece, with_starts};
+use crate::{Error, Mistake, Parts};
+
+pub(super) struct Partition {
+    pub(super) names: Vec<String>,
+    /// As in [`Index::part_patterns`].
+    pub(super) patterns: Vec<(String, String)>,
+    /// One for each name.
+    sets: Vec<Patterns>,
+}
+
+/// The parts that have a chunk, rising, or 0 alone if every install has it.
+pub(super) type Owners = Vec<u8>;
+
+/// The owners of each chunk of one build.
+#[derive(Default)]
+pub(super) struct Ownership(HashMap<Chunk, Owners>);
+
+impl Partition {
+    /// With no patterns of its own it has the `last` release's, or a script that forgets them would send
+    /// every language to every player.
+    pub(super) fn new(patterns: &[(String, String)], last: Option<&Index>) -> Result<Self, Error> {
+        let inherited = last.filter(|_| patterns.is_empty()).map(|it| &it.part_patterns[..]);
+        let (patterns, mut names) = (inherited.unwrap_or(patterns).to_vec(), Vec::new());
+        for (place, (name, pattern)) in patterns.iter().enumerate() {
+            names.extend((!names.contains(name)).then(|| name.clone()));
+            let is_plain = name.chars().all(|it| it.is_alphanumeric() || "-_.".contains(it));
+            let reason = if !is_plain
+                || ["", Parts::ALL].contains(&&**name)
+                || !Index::is_name(name)
+            {
+                "a part's name is a short word of letters, digits, `-`, `_` and `.`, and not `all`"
+                    .into()
+            } else if names.len() > u8::MAX.into() || place == PATTERNS_MAX {
+                format!(
+                    "a release has at most {} parts, and {PATTERNS_MAX} patterns for them",
+                    u8::MAX
+                )
+            } else {
+                continue;
+            };
+            return Err(Error::Pattern { pattern: format!("{name}={pattern}"), reason });
+        }
+        let set = |name: &String| {
+            let own = patterns.iter().filter(|it| it.0 == *name);
+            Patterns::new(&Vec::from_iter(own.map(|it| it.1.clone())))
+        };
+        let sets = names.iter().map(set).collect::<Result<_, _>>()?;
+        Ok(Self { names, patterns, sets })
+    }
+
+    /// The number of the part that has this path, or 0.
+    pub(super) fn part_of(&self, path: &str) -> u8 {
+        self.sets.iter().position(|it| it.cover(path)).map_or(0, |place| place as u8 + 1)
+    }
+
+    /// See [`Index::part_of`].
+    pub(super) fn marks(&self, build: &Build) -> BTreeMap<String, u8> {
+        let marks = build.ends().map(|it| (&it.path, self.part_of(&it.path)));
+        marks.filter(|(_, part)| *part > 0).map(|(path, part)| (path.clone(), part)).collect()
+    }
+
+    /// Names the first path that two parts claim. Either one's players would lack it.
+    pub(super) fn overlap(&self, build: &Build) -> Option<String> {
+        build.ends().find_map(|entry| {
+            let mut claims = self.names.iter().zip(&self.sets).filter(|it| it.1.cover(&entry.path));
+            let (path, (one, _), (other, _)) = (&entry.path, claims.next()?, claims.next()?);
+            Some(format!("{path} is in the parts {one} and {other}; put it in one, or in none"))
+        })
+    }
+
+    pub(super) fn mistakes(&self, build: &Build, last: Option<&Index>) -> Vec<Mistake> {
+        let is_empty = |(_, set): &(_, &Patterns)| !build.ends().any(|it| set.cover(&it.path));
+        let empty = self.names.iter().cloned().zip(&self.sets).filter(is_empty);
+        let lost = last.iter().flat_map(|it| &it.parts).filter(|it| !self.names.contains(it));
+        let empty = empty.map(|(name, _)| Mistake::EmptyPart(name));
+        empty.chain(lost.cloned().map(Mistake::PartLeftOut)).collect()
+    }
+
+    pub(super) fn ownership(&self, cuts: &Cuts, build: &Build) -> Ownership {
+        let mut all = HashMap::<_, Owners>::new();
+        for (place, entry) in build.entries().iter().enumerate() {
+            let part = self.part_of(&entry.path);
+            for chunk in cuts.of_entry(build, place) {
+                let owners = all.entry(chunk.chunk()).or_default();
+                owners.push(part);
+                owners.sort_unstable();
+                owners.dedup_by(|next, first| *first == 0 || next == first);
+            }
+        }
+        Ownership(all)
+    }
+}
+
+impl Ownership {
+    pub(super) fn of(&self, chunk: &Chunk) -> Option<&Owners> {
+        self.0.get(chunk)
+    }
+
+    /// Sorts chunks of its build by their owners.
+    pub(super) fn groups(
+        &self,
+        chunks: impl IntoIterator<Item = Piece>,
+    ) -> BTreeMap<&Owners, Vec<Piece>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        chunks.into_iter().for_each(|it| groups.entry(&self.0[&it.chunk()]).or_default().push(it));
+        groups
+    }
+
+    /// Whether the players of each of these parts have the chunk.
+    pub(super) fn is_had_by(&self, parts: &Owners, chunk: &Chunk) -> bool {
+        self.of(chunk).is_some_and(|it| *it == [0] || parts.iter().all(|part| it.contains(part)))
+    }
+
+    /// The ranges of its build, with the files end to end, that the players of some of these parts lack.
+    pub(super) fn lacked_by(&self, parts: &Owners, cuts: &Cuts, build: &Build) -> Vec<Range<u64>> {
+        let chunks = with_starts(cuts.of(build).map(|it| it.chunk()));
+        let lacked = chunks.filter(|(_, chunk)| !self.is_had_by(parts, chunk));
+        lacked.map(|(start, chunk)| start..start + u64::from(chunk.len)).collect()
+    }
+}

@@ -1,0 +1,46 @@
+//! Works out what each player must fetch of a sealed release, since the player cannot.
+
+use patchswarm_trust::{Digest, Layout};
+
+use super::parts::Partition;
+use crate::Release;
+use crate::format::{Build, Index, Need, Outline, Preload, Prints};
+
+pub(super) fn outline(
+    index: &Index,
+    layout: &Layout,
+    parts: &Partition,
+    base: Option<&Release>,
+) -> Outline {
+    let preload = |old: &Build| {
+        // A player takes one route for all its parts.
+        let first = if old.size() > 0 { index.route_from(Some(old), layout).payload } else { 0 };
+        let need = |part| {
+            let old = old.only(|path| [0, part].contains(&parts.part_of(path)));
+            let new = index.build.only(|path| parts.part_of(path) == part);
+            let changed = new.entries().iter().filter(|it| old.find(&it.path) != Some(it));
+            let changed_mib = changed.map(|it| it.size()).sum::<u64>().div_ceil(1 << 20) as u32;
+            let route = index.route_between(first..first + 1, Some(&old), &new, layout);
+            Need { generations: route.generations, changed_mib }
+        };
+        Preload { from: names(old, base), needs: (0..=index.parts.len() as u8).map(need).collect() }
+    };
+    let salt = rand::random();
+    Outline {
+        product: index.product.clone(),
+        version: index.version.clone(),
+        number: index.number,
+        piece_len: index.build.piece_len(),
+        salt,
+        parts: index.parts.iter().map(|name| Outline::hash_of_part(&salt, name)).collect(),
+        preloads: index.payloads.iter().map(|it| preload(&it.from)).collect(),
+    }
+}
+
+/// A base that is itself still sealed goes only by its id. Its prints would confirm a guess at its files.
+fn names(old: &Build, base: Option<&Release>) -> Vec<Digest> {
+    let base = base.filter(|it| it.index().build == *old);
+    let Prints { contents, shape, .. } = Prints::of(old);
+    let prints = [contents, shape].into_iter().filter(|_| !base.is_some_and(Release::is_secret));
+    prints.chain(base.map(|it| Digest(it.manifest().id().0))).collect()
+}
