@@ -7,6 +7,12 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $labels.instance }} does not answer, or its /health says what is wrong"
+      - alert: LaunchProblem
+        # The kinds that are left out have alerts of their own. Every origin reports the same problem.
+        expr: max by (kind) (patchswarm_launch_problems{kind!~"this_origin|clocks_refused"}) > 0
+        for: 2m
+        annotations:
+          summary: "{{ $labels.kind }}: any origin's dashboard has the details"
       - alert: NoOriginDisclosesKeys
         expr: absent(rate(patchswarm_keys_disclosed_total[1m]) > 0)
         for: 30s

@@ -118,7 +118,8 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Sealed releases and parts](sealed-releases-and-parts.md)
 - [Playing mode](playing-mode.md)
 - [Saying why a download stands still](stalls.md)
-- [What the dashboard can know](what-the-dashboard-can-know.md)
+- [What the dashboard can know](what-the-dashboard-can-know.md), and [Is something wrong?](is-something-wrong.md)
+- [A studio's month](a-studios-month.md)
 
 ## Testing
 

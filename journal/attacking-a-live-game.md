@@ -45,6 +45,8 @@ Launch day gave a wrong path for `renewal.key`. It also withdrew with the key in
 
 ## Limits that stay
 
+[Channels](../docs/channels.md) has the first three, and [Updates](../docs/updates.md#making-a-release) the fifth. The fourth [is mended](a-studios-month.md).
+
 - Only the old key can withdraw a release that it signed.
 - A game that is up to date asks no origin, so only its own clock tells it that the channel has expired.
 - An origin that first hears of a withdrawal after it has dropped the release cannot tell of it. Neither can one with an empty disk.

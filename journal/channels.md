@@ -29,5 +29,5 @@ A shared port used to take its limit on frames from the releases that it began w
 - Until its expiry, an older channel can be replayed to an install that has seen no later one. A thief of the renewal key can prolong that.
 - A player whose clock is behind, and that hears no origin, takes an expired channel. A game that is up to date asks no origin.
 - A first install cannot tell two games' channels of one name and one key apart.
-- A follower shows one release on its dashboard, and keeps the small state folder of each release that it has dropped, for the proofs.
+- A follower keeps the small state folder of each release that it has dropped, for the proofs.
 - The simulator's random launches draw no channels. The rules are tested on the protocol's rig, and on real processes.

@@ -18,6 +18,7 @@ use patchswarm_update::Release;
 
 use crate::failure::Failure;
 use crate::screen::print;
+use crate::site;
 use crate::statement_files::amended_in;
 
 /// Another command holds the channel's folder for as long as it reads the channel's releases.
@@ -44,6 +45,12 @@ pub(crate) struct PromoteArgs {
     /// The manifest's URL [default: its path from the channel's folder]
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     url: Option<String>,
+    // Gains an upload in the right order, with nothing to lay out. Off because a release that lies on the
+    // web server already would take its disk twice. Turn it on when the manifest is still in `release`'s
+    // --out. See journal/a-studios-month.md.
+    /// First copy the release into the channel's folder, where all releases share their objects
+    #[arg(long, conflicts_with = "url")]
+    copy: bool,
     /// How long the channel holds, from now and from each renewal [default: the same as before, or 7d]
     #[arg(long, value_name = "TIME", value_parser = parse_valid)]
     valid: Option<Duration>,
@@ -142,6 +149,8 @@ pub(crate) fn promote(args: &PromoteArgs) -> Result<(), Failure> {
         print(format_args!("{label} {}", without_password(place)));
     }
     print(format_args!("publisher  {}", channel.publisher()));
+    let written = LoadedChannel { channel, location: args.channel.clone(), found_at: None };
+    site::warn_of_missing_objects(&written, &manifest);
     Ok(())
 }
 
@@ -193,7 +202,11 @@ impl PromoteArgs {
         }
     }
 
+    /// Where the channel is to say that the manifest is. With `--copy`, this puts it there.
     fn place(&self, manifest: &Manifest) -> Result<String, Failure> {
+        if self.copy {
+            return self.way_to(&site::copy(&self.manifest, manifest, &self.channel)?);
+        }
         let path = manifest.via().map_or(&self.manifest, |via| &via.manifest_at[0]);
         self.url.clone().map_or_else(|| self.way_to(path), Ok)
     }

@@ -121,6 +121,8 @@ pub(crate) enum Failure {
     NoPathFromChannel(PathBuf),
     #[error("a channel cannot be written to a URL; give its file, and then upload that")]
     ChannelOnTheWeb,
+    #[error("this release is on the web already; leave out --copy, or give its manifest's file")]
+    CopyFromTheWeb,
     #[error(
         "a list cannot be written to a URL; give the manifest's or channel's file, and then upload the list"
     )]
@@ -179,7 +181,9 @@ impl Failure {
                 ..
             } => Code::Credentials,
             Self::Channel { .. } | Self::OtherChannel { .. } => Code::Usage,
-            Self::NoPathFromChannel(_) | Self::ChannelOnTheWeb => Code::Usage,
+            Self::NoPathFromChannel(_) | Self::ChannelOnTheWeb | Self::CopyFromTheWeb => {
+                Code::Usage
+            }
             Self::ListOnTheWeb | Self::Seeders { .. } => Code::Usage,
             Self::NotAStore(_) => Code::Conflict,
             Self::ChannelInUse(_) | Self::StoreInUse(_) => Code::InUse,

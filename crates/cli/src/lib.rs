@@ -21,6 +21,7 @@ mod release;
 mod screen;
 mod seeder_list;
 mod serve;
+mod site;
 mod statement_files;
 mod statements;
 mod unlock;

@@ -110,8 +110,9 @@ impl Launch {
         published: &[&Path],
     ) -> Result<Self, Failure> {
         let mut secrets = Vec::new();
-        let mut secret = |name: &str| -> Result<Identity, Failure> {
-            let key = match &args.keys {
+        let keys = args.keys.as_deref();
+        let mut secret = |name: &str, from: Option<&Path>| -> Result<Identity, Failure> {
+            let key = match from {
                 Some(earlier) => files::read_key(&earlier.join(name))?,
                 None => Identity::generate(&mut rand::rng()),
             };
@@ -120,14 +121,15 @@ impl Launch {
         };
         let publisher = match &args.publisher_key {
             Some(path) => files::read_key(path)?,
-            None => secret("publisher.key")?,
+            None => secret("publisher.key", keys)?,
         };
-        let admission = secret("admission.key")?.id();
+        let admission = secret("admission.key", keys)?.id();
+        let origins_before = keys.and_then(origins_in).unwrap_or(usize::MAX);
         let origin = |(index, address): (usize, &String)| {
-            Ok(Origin {
-                key: secret(&format!("origin-{index}.key"))?.id(),
-                address: address.clone(),
-            })
+            let name = format!("origin-{index}.key");
+            // Only an origin that is new gets a new key. Another's may merely have been moved to its server.
+            let from = keys.filter(|it| index < origins_before || it.join(&name).exists());
+            Ok(Origin { key: secret(&name, from)?.id(), address: address.clone() })
         };
         let origins =
             args.origins.iter().enumerate().map(origin).collect::<Result<_, Failure>>()?;
@@ -197,6 +199,13 @@ pub(crate) fn ensure_absent(path: &Path) -> Result<(), Failure> {
         Some(_) => Err(Failure::WouldOverwrite(path.into())),
         None => Ok(()),
     }
+}
+
+/// How many origins the launch in this `--out` folder has.
+fn origins_in(out: &Path) -> Option<usize> {
+    let load = |name| patchswarm_runtime::load_manifest(&out.join(name), None).ok();
+    let manifest = ["public/release.manifest", "patch.manifest"].into_iter().find_map(load)?;
+    Some(manifest.terms().origins.len())
 }
 
 /// How many links that lead nowhere yet are followed. A loop of them must end.

@@ -1,6 +1,6 @@
 //! `patchswarm release`.
 
-mod bases;
+pub(crate) mod bases;
 mod summary;
 
 use std::fs;

@@ -44,7 +44,7 @@ pub(crate) fn run(
 
     let failure = Mutex::new(None);
     thread::scope(|scope| {
-        for (mut peer, site, mut screen, options) in peers {
+        for (place, (mut peer, site, mut screen, options)) in peers.into_iter().enumerate() {
             let (steering, failure, monitor) = (&steering, &failure, &monitor);
             let shown = thread::Builder::new().spawn_scoped(scope, move || {
                 let mut has_started = false;
@@ -68,7 +68,9 @@ pub(crate) fn run(
                         (is_player && ending == Ending::Stopped).then_some(failure)
                     }
                     // One release that ends, as when it is withdrawn, is no reason to end the others.
-                    Err(error) if has_started && is_shared => {
+                    Err(error)
+                        if is_shared && (has_started || (place > 0 && is_of_its_copy(&error))) =>
+                    {
                         screen.show_ended(&error);
                         monitor.note_failure(options.manifest.id(), &error.to_string());
                         Some(error.into())
@@ -87,6 +89,11 @@ pub(crate) fn run(
     })
     .map_err(Error::System)?;
     failure.into_inner().unwrap_or_else(PoisonError::into_inner).map_or(Ok(()), Err)
+}
+
+/// An old release whose files have been deleted must not keep the live one from starting.
+fn is_of_its_copy(error: &Error) -> bool {
+    matches!(error, Error::NoObject(_) | Error::Mismatch(_) | Error::File { .. })
 }
 
 /// Makes the choices that the library leaves to a program, since they hold for its whole process.

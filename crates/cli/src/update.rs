@@ -248,9 +248,16 @@ pub(crate) fn verify(args: &VerifyArgs) -> Result<(), Failure> {
         };
         answer(line)?;
     }
+    let withdrawn = release.manifest().withdrawal();
     let line = match (faults.len(), args.json) {
-        (0, true) => json!({ "event": "verified", "version": version }).to_string(),
-        (0, false) => format!("{} holds version {version}", install.display()),
+        (0, true) => {
+            json!({ "event": "verified", "version": version, "withdrawn": withdrawn }).to_string()
+        }
+        (0, false) => {
+            let note =
+                withdrawn.map(|reason| format!(", which its publisher has withdrawn: {reason}"));
+            format!("{} holds version {version}{}", install.display(), note.unwrap_or_default())
+        }
         (paths, _) => return Err(Failure::Differs { install, paths }),
     };
     answer(line)

@@ -132,8 +132,9 @@ pub enum Error {
     )]
     OutputHeld(PathBuf),
     #[error(
-        "these patches list different origins, so one process cannot serve them all; make the \
-         later ones with --keys and the same --origin, or give each a process of its own"
+        "these patches list different origins, by their addresses or by their keys, so one process \
+         cannot serve them all; make the later ones with --keys and the same --origin, or give each \
+         a process of its own"
     )]
     CannotShare,
     #[error(transparent)]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use patchswarm_attack::Attacker;
 use patchswarm_protocol::store::Disk;
 use patchswarm_protocol::{Input, Machine, Node, Now, Output, Time};
+use patchswarm_trust::Manifest;
 
 use crate::abuse::Abuser;
 use crate::calls::CallLog;
@@ -85,15 +87,27 @@ impl Drop for Hosted {
     }
 }
 
-/// The file behind `--patch`.
-pub(crate) struct TruePatch(pub(crate) File);
+/// What `--patch` names: a file, or a release's folder of objects.
+pub(crate) struct TruePatch {
+    pub(crate) path: PathBuf,
+    pub(crate) manifest: Manifest,
+    pub(crate) file: File,
+}
 
 impl Disk for TruePatch {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let within = self.0.metadata()?.len().saturating_sub(offset).min(buffer.len() as u64);
+        let layout = self.manifest.layout();
+        let generation = layout.generation_at(offset);
+        let (file, offset) = match self.manifest.object(generation).filter(|_| self.path.is_dir()) {
+            Some(it) => {
+                (&File::open(self.path.join(it.path()))?, offset - layout.offset(generation))
+            }
+            None => (&self.file, offset),
+        };
+        let within = file.metadata()?.len().saturating_sub(offset).min(buffer.len() as u64);
         let (bytes, padding) = buffer.split_at_mut(within as usize);
         padding.fill(0);
-        self.0.read_exact_at(bytes, offset)
+        file.read_exact_at(bytes, offset)
     }
 
     fn write(&self, _: u64, _: &[u8]) -> io::Result<()> {

@@ -43,7 +43,7 @@ pub struct AttackerArgs {
     /// The attack, as a scenario names it
     #[arg(long, value_name = "NAME")]
     attack: AttackKind,
-    /// The true patch
+    /// The true patch: a file, or a release's folder of objects
     #[arg(long, value_name = "FILE")]
     patch: PathBuf,
     /// When to turn, in microseconds of the machine's monotonic clock
@@ -97,7 +97,11 @@ impl AttackerArgs {
         let mut options = Options { stop_on_signals: false, ..self.get.options()? };
         let admission = files::read_key(&self.admission_key)?;
         let mut process = Process {
-            patch: Arc::new(TruePatch(File::open(&self.patch).context("cannot open --patch")?)),
+            patch: Arc::new(TruePatch {
+                file: File::open(&self.patch).context("cannot open --patch")?,
+                path: self.patch.clone(),
+                manifest: options.manifest.clone(),
+            }),
             coven: Arc::new(FolderCoven::join(&self.coven).context("cannot use --coven")?),
             deeds: Deeds::resume(options.record.as_deref()),
             terminate: signal(SignalKind::terminate())?,

@@ -183,10 +183,12 @@ impl Serving {
         Ok(store.is_whole(self.patch))
     }
 
-    /// The release's own folder, those of all the others, which may be its bases, and its mirrors.
+    /// The release's own folder, the channels', those of all the other releases, which may be its bases, and
+    /// its mirrors.
     fn sources(&self, follower: &Follower, manifest: &Manifest) -> Vec<PathBuf> {
         let mut manifests = manifest.via().map_or(Vec::new(), |it| it.manifest_at.clone());
         for by in lock(&follower.channels).values().filter(|_| manifest.layout().has_objects()) {
+            manifests.push(by.found_at.clone().unwrap_or(by.location.clone()));
             let others = by.channel.grant().releases.iter().filter(|it| it.patch != self.patch);
             manifests.extend(others.map(|it| by.place_of(it)));
         }

@@ -17,7 +17,7 @@ pub(super) const UNLOCK_KEY: &str = "unlock.key";
 const NOTE: &str = "bases.txt";
 
 /// `given` is a public folder, the manifest in it, or the `--out` around it.
-pub(super) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Failure> {
+pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Failure> {
     let given = given.canonicalize().to("read", given)?;
     let manifest = match given.join("public").join(Release::MANIFEST) {
         _ if given.is_file() => given,

@@ -56,6 +56,20 @@ fn convict_somebody_in(launch: &Launch, release: &str) {
 }
 
 #[test]
+fn an_old_release_whose_objects_are_gone_does_not_keep_the_live_one_from_starting() {
+    let launch = two_releases();
+    fs::create_dir(launch.path("v0")).unwrap();
+    launch.write("v0/other", "shared with no other release");
+    release(&launch, "v0", "--out pub0 --open --keys pub2 --force");
+    fs::remove_dir_all(launch.path("pub0/public/objects")).unwrap();
+    let mut origin = updates::origin(&launch, "--also pub0/public");
+    if origin.count("ended") == 0 {
+        origin.expect("ended");
+    }
+    update(&launch, "pub2").expect_success();
+}
+
+#[test]
 fn a_withdrawn_release_stays_so_in_any_place() {
     for (before, after) in
         [(["pub1", "pub2"], ["pub2", "pub1"]), (["pub2", "pub1"], ["pub1", "pub2"])]
@@ -188,7 +202,7 @@ fn the_port_stays_open_for_a_release_that_starts_after_another_has_ended() {
 }
 
 #[test]
-fn a_release_is_served_from_files_with_the_names_that_the_units_give() {
+fn a_release_is_served_from_a_folder_of_objects_of_any_name() {
     let launch = two_releases();
     fs::rename(launch.path("pub2/public/objects"), launch.path("patch.bin")).unwrap();
     launch.start("seed pub2/public/release.manifest patch.bin").expect("started");

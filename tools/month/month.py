@@ -1,0 +1,229 @@
+"""A studio's month, on real processes. docs/launch-day.md walks through the same steps, and scripts/test-month runs this.
+
+The studio has only the shipped commands and a static web server. The servers are started once, and players do not wait for them.
+"""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from players import Player, attacker
+from processes import Event, Process, check, run, start, until
+from studio import CHANNELS, MIB, Studio, write
+
+LIVE = Path("www/live.channel")
+
+# Half a minute for the game, so that the script can step in however late it runs. It then lifts the limit.
+SLOWLY = "--down-mbit 4 --commands"
+
+noise = random.Random(1).randbytes
+
+
+def fetched(event: Event) -> int:
+    return event["swarm_bytes"] + event["mirror_bytes"]
+
+
+def wait_for_a_part(update: Process) -> int:
+    return update.expect("progress", lambda it: it["verified_bytes"] >= MIB)["verified_bytes"]
+
+
+class Month:
+    def __init__(self) -> None:
+        self.studio = Studio()
+        self.daily, self.tester, self.absent, self.late = (Player(self.studio, it) for it in ["daily", "tester", "absent", "late"])
+
+    def the_day_before(self) -> None:
+        game: dict[str, bytes | None] = {f"data/maps/{number}.map": noise(20_000) for number in range(40)}
+        game |= {"bin/game": noise(MIB), "paks/world.pak": noise(14 * MIB), "data/rules.txt": b"speed = 1\n", "settings.ini": b"volume = 5\n"}
+        self.studio.release("1.0", None, game)
+        for channel in CHANNELS:
+            self.studio.promote("1.0", channel)
+        self.studio.start_servers()
+        self.wait_until_all_is_well("1.0")
+
+    def an_install_with_a_forger_and_a_crash(self) -> None:
+        forger, key = attacker(self.studio, "corrupt")
+        crashed = self.tester.begin(SLOWLY)
+        for player, update in [(it, it.begin()) for it in [self.daily, self.absent]]:
+            player.finish(update, "1.0")
+        wait_for_a_part(crashed)
+        crashed.kill()
+        self.tester.check_after_a_crash("1.0")
+        self.tester.update_to("1.0")
+
+        guests = itertools.count()
+
+        def expulsion() -> list[Event]:
+            """A forger is caught only once somebody has asked it for a block."""
+            Player(self.studio, f"guest-{next(guests)}").update_to("1.0")
+            return json.loads(self.studio.dashboard(f"api/expulsions?key={key}"))["expulsions"]
+
+        Path("proof").write_bytes(self.studio.dashboard(until(expulsion, "the forger's expulsion")[0]["proof"]))
+        check(key in run(f"evidence verify {LIVE} proof"), "the proof names somebody else")
+        self.attackers = {key}
+        forger.kill()
+        for player in [self.daily, self.tester, self.absent]:
+            player.play()
+
+    def a_weekly_release_while_the_game_runs(self) -> None:
+        pak = self.studio.builds["1.0"]["paks/world.pak"]
+        released = self.studio.release("1.1", "1.0", {"paks/world.pak": noise(MIB) + pak, "data/maps/0.map": None})
+        self.studio.promote("1.1")
+        framer, key = attacker(self.studio, "frame")
+        self.attackers.add(key)
+
+        status = self.daily.status()
+        check((status["installed"]["version"], status["latest"]["version"]) == ("1.0", "1.1"), f"{status}")
+        check(status["download_bytes"] < released["whole_bytes"] / 4, f"a shifted pak is fetched again: {status}")
+        with open(self.daily.folder / "paks/world.pak", "rb"):
+            self.daily.begin("--fetch-only").end()
+            self.daily.check_holds("1.0")
+        check(self.daily.status()["download_bytes"] == 0, "what was fetched ahead does not count")
+        self.daily.update_to("1.1")
+
+        for phase in ["downloading", "committing"]:
+            crashed = self.tester.begin()
+            until(lambda: crashed.said("phase", phase=phase) or crashed.child.poll() is not None, phase)
+            crashed.kill()
+            self.tester.check_after_a_crash("1.0", "1.1")
+        self.tester.update_to("1.1")
+        framer.kill()
+
+    def another_while_a_seeder_dies_and_an_origin_hangs(self) -> None:
+        for channel in CHANNELS:
+            run(f"renew www/{channel}.channel --key 1.0/renewal.key")
+        self.daily.put("data/maps/winter.map")
+        self.studio.release("1.2", "1.1", {"paks/winter.pak": noise(2 * MIB), "data/maps/winter.map": noise(20_000)})
+        self.studio.seeders.pop().kill()
+        self.studio.origins[1].child.send_signal(signal.SIGSTOP)
+        self.studio.promote("1.2")
+        self.daily.displaced.append(self.daily.own.pop("data/maps/winter.map"))
+        self.daily.update_to("1.2")
+        until(lambda: b"origin_down" in self.studio.dashboard("api/overview"), "the dashboard's word of the origin")
+        self.studio.origins[1].child.send_signal(signal.SIGCONT)
+        self.daily.play()
+
+    def a_hotfix_in_mid_download(self) -> None:
+        update = self.late.begin(SLOWLY)
+        had = wait_for_a_part(update)
+        update.order("pause")
+        released = self.studio.release("1.2.1", "1.2", {"data/rules.txt": b"speed = 2\n"})
+        check(released["new_bytes"] < released["build_bytes"] / 100, f"a hotfix costs the servers too much: {released}")
+        self.studio.promote("1.2.1")
+        self.daily.update_to("1.2.1", "--quick")
+
+        update.expect("superseded")
+        update.order("resume")
+        update.expect("needs_ticket", release=self.studio.id("1.2.1"))
+        left = self.late.status()["download_bytes"]
+        check(left <= released["whole_bytes"] - 0.95 * had, f"{left} bytes are left, after {had} had come")
+        update.order("set_limits")
+        self.late.fetch_ticket()
+        self.late.finish(update, "1.2.1")
+
+    def a_beta_that_goes_live(self) -> None:
+        self.studio.release("1.3", "1.2.1", {"bin/game": noise(MIB), "data/maps/1.map": None, "data/new.txt": b"new\n"})
+        self.studio.promote("1.3", "beta")
+        self.daily.update_to("1.2.1")
+        for self.tester.channel, version in [("beta", "1.3"), ("live", "1.2.1"), ("beta", "1.3")]:
+            self.tester.update_to(version)
+            self.tester.play()
+        self.studio.promote("1.3")
+        self.daily.update_to("1.3")
+        self.daily.play()
+
+    def a_rollback(self) -> None:
+        stale = LIVE.read_bytes()
+
+        def withdraw() -> bool:
+            """As the manual says, it is run again until every origin has answered."""
+            command = start(f"withdraw {LIVE} --publisher-key 1.3/publisher.key --reason 'It corrupts saves.'")
+            command.end(0, 7)
+            return command.child.returncode == 0
+
+        until(withdraw, "a withdrawal that every origin has saved")
+        self.late.begin().end(11)
+        self.late.check_holds("1.2.1")
+        for channel in ["live", "beta"]:
+            self.studio.promote("1.2.1", channel)
+        for player in [self.daily, self.tester]:
+            player.update_to("1.2.1")
+        self.check_is_refused(stale, "1.2.1")
+
+    def a_new_publishers_key(self) -> None:
+        run("identity --state new-key")
+        last = list(self.studio.releases)[-1] if "2.0" in self.studio.releases else "1.2.1"
+        self.studio.signing_key = "new-key/identity.key"
+        self.studio.release("2.1", last, {"data/rules.txt": b"speed = 3\n"}, f"--publisher-key {self.studio.signing_key}")
+        self.studio.promote("2.1", "live", "--previous-key 1.0/publisher.key")
+        for channel in ["beta", "next"]:
+            key = f"--publisher-key {self.studio.signing_key} --handovers-from {LIVE}"
+            run(f"promote {LIVE} --channel www/{channel}.channel {key} --earlier 0")
+        for player in [self.daily, self.tester, self.late]:
+            player.update_to("2.1")
+
+        run("promote 1.0/public/release.manifest --copy --channel stolen/live.channel --publisher-key 1.0/publisher.key")
+        self.check_is_refused(Path("stolen/live.channel").read_bytes(), "2.1")
+
+    def the_end_of_the_month(self) -> None:
+        left, whole = self.absent.status()["download_bytes"], self.studio.releases["2.1"]["whole_bytes"]
+        check(left < whole / 2, f"a player who was away needs {left} of {whole} bytes")
+        self.absent.update_to("2.1")
+        self.wait_until_all_is_well("2.1")
+        for server in self.studio.origins + self.studio.seeders:
+            server.expect("dropped", patch=self.studio.id("1.0"))
+            expelled = {it["culprit"] for it in server.said("expelled")}
+            check(expelled <= self.attackers, f"{server} has expelled an honest peer")
+        for server in self.studio.origins + self.studio.seeders:
+            server.stop()
+
+    def check_is_refused(self, channel: bytes, version: str) -> None:
+        """An attacker, or a stale cache, serves this in place of the live channel."""
+        genuine = LIVE.read_bytes()
+        write(LIVE, channel)
+        self.daily.begin().end(3)
+        self.daily.check_holds(version)
+        write(LIVE, genuine)
+
+    def wait_until_all_is_well(self, version: str) -> None:
+        for server in self.studio.origins + self.studio.seeders:
+            server.expect("progress", lambda it: it["verified_bytes"] == it["total_bytes"], patch=self.studio.id(version))
+        until(lambda: json.loads(self.studio.dashboard("api/overview"))["verdict"] == "fine", "a dashboard with no problem")
+
+
+def main() -> None:
+    os.environ["PATH"] = f"{Path(sys.argv[1]).resolve()}:{os.environ['PATH']}"
+    for name in [name for name in os.environ if name.lower().endswith("_proxy") or name.startswith("PATCHSWARM_")]:
+        del os.environ[name]
+    # So that the processes are killed then too.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    folder = tempfile.mkdtemp(prefix="patchswarm-month-")
+    os.chdir(folder)
+    os.mkdir("logs")
+    print(f"A studio's month, in {folder}, which is left there if it fails.")
+    month, began = Month(), time.monotonic()
+    for step in [
+        month.the_day_before,
+        month.an_install_with_a_forger_and_a_crash,
+        month.a_weekly_release_while_the_game_runs,
+        month.another_while_a_seeder_dies_and_an_origin_hangs,
+        month.a_hotfix_in_mid_download,
+        month.a_beta_that_goes_live,
+        month.a_rollback,
+        month.a_new_publishers_key,
+        month.the_end_of_the_month,
+    ]:
+        step()
+        print(f"{time.monotonic() - began:5.0f} s  ok  {step.__name__.replace('_', ' ')}", flush=True)
+    shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
