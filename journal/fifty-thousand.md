@@ -8,5 +8,5 @@ They were written before any run.
    replaced. The simulator expels in 0.8 intervals, but it said that the old code held too: each real failure came from something that it lacks, such as packets without frames, or a busy origin.
 2. **Do 50,000 real peers on three continents keep every promise, when the servers of the largest region fail at the peak?** The scenario is `kestrel-50k`.
 
-One machine cannot answer either. 1,000 real players fill 32 cores, and then the test bed makes expulsions late. At ten peers a core, which earlier runs showed to be just enough at those rates,
-the first needs 128 machines of 8 cores. The second needs all of the 2,048 cores that we can have, and lines at a thirtieth. A rehearsal on four machines is to show whether 25 peers fit on a core.
+One machine cannot answer either. 1,000 real players fill 32 cores, and then the test bed makes expulsions late. At nine peers a core, which earlier runs showed to be just enough at those rates,
+the first needs about 150 machines of 8 cores. The second needs all of the 2,048 cores that we can have, and lines at a thirtieth. A rehearsal on four machines is to show whether 25 peers fit on a core.
