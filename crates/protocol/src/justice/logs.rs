@@ -16,14 +16,18 @@ use crate::context::Context;
 use crate::freshness::Routes;
 use crate::time::Allowance;
 use crate::wire::{LIST_MAX, Message};
-use crate::{Fault, LinkId, Output, Time};
+use crate::{Fault, LinkId, Output, Role, Time};
 
 /// The most entries that are sent unasked.
 const PUSHED_MAX: u32 = 8;
 
-/// How often in an interval news goes to those who rely on us: children, and all neighbours of a
-/// source. And how often to the others, who need it only if their parents hold it back.
+/// How often in an interval news goes to those who rely on us: children, and all neighbours of an
+/// origin. And how often to the others, who need it only if their parents hold it back.
 const NEWS_PER_INTERVAL: (u32, u32) = (64, 4);
+
+/// Those others nearly always have the entries already. So spare copies take one part in so many of the
+/// uplink, saved up for so many intervals. Beyond that they hear only of lengths, even from a seeder.
+const LINE_PER_SPARE_COPIES: (u32, u32) = (256, 16);
 
 /// News takes at most one part in so many of the uplink, at about so many bytes for each message and its
 /// packet, until it goes as seldom as to the others. It goes ahead of proofs and leaves handshakes no
@@ -44,6 +48,7 @@ pub(crate) struct Logs {
     fetcher: Fetcher<(LogId, u32)>,
     /// For each kind of neighbour in [`NEWS_PER_INTERVAL`]: whether there is news, and its pace.
     news: [(bool, Allowance); 2],
+    spare_copies: Allowance,
     pub(crate) grew_at: Option<Time>,
     /// A total that a stamp has named and we had not reached, and when that was.
     owed: Option<(u32, Time)>,
@@ -61,10 +66,20 @@ struct Position {
 impl Logs {
     /// Also returns all that the logs name.
     pub(crate) fn restore(cx: &Context, memos: &[Memo]) -> (Self, Listed) {
-        let (short_pages, lengths, links, fetcher, news, grew_at) = Default::default();
+        let (short_pages, lengths, links, fetcher, news, spare_copies, grew_at) =
+            Default::default();
         let pages = LogPages::new(&cx.register);
-        let mut logs =
-            Self { pages, short_pages, lengths, links, fetcher, news, grew_at, owed: None };
+        let mut logs = Self {
+            pages,
+            short_pages,
+            lengths,
+            links,
+            fetcher,
+            news,
+            spare_copies,
+            grew_at,
+            owed: None,
+        };
         for memo in memos {
             match memo {
                 Memo::Log(part) => _ = logs.add(cx, part),
@@ -247,12 +262,19 @@ impl Logs {
             *is_due && allowance.take(cx.now, burst, period) && std::mem::take(is_due)
         });
         if to_children || to_all {
+            let (parts, intervals) = LINE_PER_SPARE_COPIES;
+            let can_spare = self.spare_copies.debt(cx.now) < cx.interval * intervals;
             let mut messages = 0;
             for link in self.links.keys().copied().collect::<Vec<_>>() {
-                if cx.is_source() || routes.is_child(cx, link) {
-                    messages += self.tell(cx, link);
+                if cx.role == Role::Origin || routes.is_child(cx, link) {
+                    messages += self.tell(cx, link, PUSHED_MAX);
+                } else if can_spare && (to_all || cx.is_source()) {
+                    let copies = self.tell(cx, link, PUSHED_MAX);
+                    let time = cx.upload_time(copies * NEWS_LEN).unwrap_or_default();
+                    self.spare_copies.charge(cx.now, time * parts);
+                    messages += if cx.is_source() { copies } else { 0 };
                 } else if to_all {
-                    self.tell(cx, link);
+                    self.tell(cx, link, 0);
                 }
             }
             let time = cx.upload_time(messages * NEWS_LEN).unwrap_or_default();
@@ -270,14 +292,14 @@ impl Logs {
         cx.send(link, Message::GetLog(log, self.end_of_page(log, page)));
     }
 
-    /// Returns how many messages that took.
-    fn tell(&mut self, cx: &mut Context, link: LinkId) -> usize {
+    /// Sends up to `pushed_max` new entries of each log, or else its length. Returns how many messages that took.
+    fn tell(&mut self, cx: &mut Context, link: LinkId, pushed_max: u32) -> usize {
         let (mut lengths, before) = (Vec::new(), cx.outputs.len());
         for (&log, &len) in &self.lengths {
             let position = self.links.entry(link).or_default().entry(log).or_default();
             let from = position.theirs.max(std::mem::replace(&mut position.told, len));
             let short =
-                (from < len && len - from <= PUSHED_MAX).then(|| self.pages.part(log, from));
+                (from < len && len - from <= pushed_max).then(|| self.pages.part(log, from));
             match short.flatten().filter(|part| part.end() == len) {
                 Some(part) => cx.send(link, Message::Log(part)),
                 None => lengths.extend((from < len).then_some((log, len))),

@@ -112,3 +112,9 @@ fn news_of_a_growing_log_goes_less_often_where_it_would_fill_the_uplink() {
     let [slow, fast] = [1_000_000, 1_000_000_000].map(news_sent);
     assert!((14..24).contains(&slow) && fast > 200, "{slow} and {fast}");
 }
+
+#[test]
+fn a_seeder_spends_little_of_its_line_on_entries_for_those_who_have_other_parents() {
+    let sent = news_sent(50_000_000);
+    assert!((24..64).contains(&sent), "{sent}");
+}
