@@ -3,6 +3,7 @@
 The studio has only the shipped commands and a static web server. The servers are started once, and players do not wait for them.
 """
 
+import contextlib
 import itertools
 import json
 import os
@@ -37,6 +38,7 @@ def wait_for_a_part(update: Process) -> int:
 class Month:
     def __init__(self) -> None:
         self.studio = Studio()
+        self.attackers: set[str] = set()
         self.daily, self.tester, self.absent, self.late = (Player(self.studio, it) for it in ["daily", "tester", "absent", "late"])
 
     def the_day_before(self) -> None:
@@ -67,7 +69,7 @@ class Month:
 
         Path("proof").write_bytes(self.studio.dashboard(until(expulsion, "the forger's expulsion")[0]["proof"]))
         check(key in run(f"evidence verify {LIVE} proof"), "the proof names somebody else")
-        self.attackers = {key}
+        self.attackers.add(key)
         forger.kill()
         for player in [self.daily, self.tester, self.absent]:
             player.play()
@@ -141,14 +143,7 @@ class Month:
 
     def a_rollback(self) -> None:
         stale = LIVE.read_bytes()
-
-        def withdraw() -> bool:
-            """As the manual says, it is run again until every origin has answered."""
-            command = start(f"withdraw {LIVE} --publisher-key 1.3/publisher.key --reason 'It corrupts saves.'")
-            command.end(0, 7)
-            return command.child.returncode == 0
-
-        until(withdraw, "a withdrawal that every origin has saved")
+        self.studio.announce(f"withdraw {LIVE} --publisher-key 1.3/publisher.key --reason 'It corrupts saves.'")
         self.late.begin().end(11)
         self.late.check_holds("1.2.1")
         for channel in ["live", "beta"]:
@@ -157,15 +152,47 @@ class Month:
             player.update_to("1.2.1")
         self.check_is_refused(stale, "1.2.1")
 
+    def a_sealed_pre_load(self) -> None:
+        secret = noise(2 * MIB)
+        self.studio.release("2.0", "1.2.1", {"paks/dragons.pak": secret, "bin/game": noise(MIB)}, "--sealed")
+        Path("2.0/unlock.key").rename("safe.key")
+        self.studio.promote("2.0", "next")
+        self.studio.list_seeders()
+        self.daily.channel = self.tester.channel = "next"
+        self.daily.begin("--fetch-only").end()
+        crashed = self.tester.begin()
+        crashed.expect("sealed")
+        crashed.kill()
+        waiting = self.tester.begin()
+        waiting.expect("sealed")
+        for player in [self.daily, self.tester]:
+            player.play()
+            player.check_holds("1.2.1")
+        self.wait_until_all_is_well("2.0")
+        check(b'"sealed"' in self.studio.dashboard("api/overview"), "the dashboard does not show the seal")
+        folders = ["www", "origin-0/objects", "seeder-0/objects", "daily"]
+        for path in (path for folder in folders for path in Path(folder).rglob("*") if path.is_file()):
+            with contextlib.suppress(FileNotFoundError):  # A server may be deleting an old release.
+                check(all(it not in path.read_bytes() for it in [b"dragons", secret[:32]]), f"{path} gives the release away")
+
+        self.studio.promote("2.0")
+        self.studio.announce(f"unlock {LIVE} --key safe.key --publisher-key 2.0/publisher.key")
+        self.tester.finish(waiting, "2.0")
+        self.daily.channel, self.tester.channel = "live", "beta"
+        check(self.daily.status()["download_bytes"] == 0, "the pre-load is fetched again")
+        self.daily.update_to("2.0")
+        self.late.update_to("2.0")
+        until(lambda: b'"sealed"' not in self.studio.dashboard("api/overview"), "the unlock on the dashboard")
+
     def a_new_publishers_key(self) -> None:
         run("identity --state new-key")
-        last = list(self.studio.releases)[-1] if "2.0" in self.studio.releases else "1.2.1"
         self.studio.signing_key = "new-key/identity.key"
-        self.studio.release("2.1", last, {"data/rules.txt": b"speed = 3\n"}, f"--publisher-key {self.studio.signing_key}")
+        self.studio.release("2.1", "2.0", {"data/rules.txt": b"speed = 3\n"}, f"--publisher-key {self.studio.signing_key}")
         self.studio.promote("2.1", "live", "--previous-key 1.0/publisher.key")
         for channel in ["beta", "next"]:
             key = f"--publisher-key {self.studio.signing_key} --handovers-from {LIVE}"
             run(f"promote {LIVE} --channel www/{channel}.channel {key} --earlier 0")
+        self.studio.list_seeders()
         for player in [self.daily, self.tester, self.late]:
             player.update_to("2.1")
 
@@ -217,6 +244,7 @@ def main() -> None:
         month.a_hotfix_in_mid_download,
         month.a_beta_that_goes_live,
         month.a_rollback,
+        month.a_sealed_pre_load,
         month.a_new_publishers_key,
         month.the_end_of_the_month,
     ]:

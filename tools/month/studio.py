@@ -10,7 +10,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from processes import Event, Process, run, start
+from processes import Event, Process, run, start, until
 
 CHANNELS = ["live", "beta", "next"]
 MIB = 1 << 20
@@ -89,6 +89,21 @@ class Studio:
     def promote(self, version: str, channel: str = "live", options: str = "") -> None:
         manifest = f"{version}/public/release.manifest"
         run(f"promote {manifest} --copy --channel www/{channel}.channel --publisher-key {self.signing_key} {options}")
+
+    def announce(self, line: str) -> None:
+        """As the manual says, a statement's command is run again if an origin has not answered in time."""
+
+        def is_told() -> bool:
+            command = start(line)
+            command.end(0, 7)
+            return command.child.returncode == 0
+
+        until(is_told, f"the success of {line}")
+
+    def list_seeders(self) -> None:
+        started = [it.expect("started") for it in self.seeders]
+        Path("seeders.txt").write_text("".join(f"europe {it['peer']}@{it['listen']}\n" for it in started))
+        run(f"list-seeders www/live.channel seeders.txt --key {self.signing_key}")
 
     def ticket(self, channel: str, state: str, options: str = "") -> str:
         peer = run(f"identity --state {state}")

@@ -26,7 +26,7 @@ pub(crate) fn copy(given: &Path, manifest: &Manifest, channel: &Path) -> Result<
     let (to, name) = (folder.join(Release::MANIFEST), Release::patch_name(manifest));
     let patch = if manifest.layout().has_objects() { channel } else { &to }.with_file_name(name);
     let mut sources = vec![from.with_file_name(name), given.with_file_name(name)];
-    sources.extend(bases::read(from, None)?.folders);
+    sources.extend(bases::folders(from, manifest, &[&from.with_file_name("..")])?);
     let is_there = |at| manifest.object(at).is_some_and(|object| has(&patch, &object));
     copy_patch(manifest, (&sources, &patch), &is_there, &Controls::default())?;
 

@@ -3,7 +3,7 @@
 import { count, percent, timeLeft, whole } from "./format.js";
 import { element, fillTable, show } from "./page.js";
 
-const TONES = { served: "good", up: "good", failed: "bad", down: "bad", withdrawn: "warn", fetching: "warn" };
+const TONES = { served: "good", sealed: "good", up: "good", failed: "bad", down: "bad", withdrawn: "warn", fetching: "warn" };
 
 export function showVerdict({ verdict, problems }) {
   const trouble = `${problems.length} ${problems.length === 1 ? "problem" : "problems"}`;

@@ -42,8 +42,10 @@ fn summary(launch: &Launch, patch: PatchId) -> Value {
     let state = match board {
         _ if launch.ended.contains_key(&patch) => "failed",
         Some(board) if board.withdrawn => "withdrawn",
-        Some(board) if board.is_whole() => "served",
-        _ => "fetching",
+        Some(board) if !board.is_whole() => "fetching",
+        Some(board) if board.release.as_ref().is_some_and(Release::is_sealed) => "sealed",
+        Some(_) => "served",
+        None => "fetching",
     };
     json!({
         "patch": patch,

@@ -26,7 +26,16 @@ pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
     };
     let outs = Vec::from_iter(manifest.ancestors().nth(2).into_iter().chain(earlier_out));
     let release = open(with_its_statements(&manifest, &outs)?, &outs)?;
-    let mut candidates = vec![manifest.with_file_name(Release::OBJECTS)];
+    Ok(Base { folders: folders(&manifest, release.manifest(), &outs)?, release })
+}
+
+/// Those that have any of the objects of the manifest at `path`, by the notes in these `--out` folders.
+pub(crate) fn folders(
+    path: &Path,
+    manifest: &Manifest,
+    outs: &[&Path],
+) -> Result<Vec<PathBuf>, Error> {
+    let mut candidates = vec![path.with_file_name(Release::OBJECTS)];
     for out in outs {
         let note = files::if_present(std::fs::read(out.join(NOTE))).to("read", &out.join(NOTE))?;
         candidates.push(out.join("public").join(Release::OBJECTS));
@@ -34,12 +43,12 @@ pub(crate) fn read(given: &Path, earlier_out: Option<&Path>) -> Result<Base, Fai
     }
     let mut folders = Vec::new();
     for folder in candidates.iter().filter_map(|it| it.canonicalize().ok()) {
-        let has_any = || release.manifest().objects().any(|it| folder.join(it.path()).exists());
+        let has_any = || manifest.objects().any(|it| folder.join(it.path()).exists());
         if !folders.contains(&folder) && has_any() {
             folders.push(folder);
         }
     }
-    Ok(Base { release, folders })
+    Ok(folders)
 }
 
 /// They tell whether it has been unlocked. A damaged file of them is no reason not to release.
