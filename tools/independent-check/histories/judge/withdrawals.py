@@ -39,10 +39,19 @@ def was_there(h: History, node: Node, run: Run) -> bool:
     return bool(before) and before[-1]["output"] == h.world["truth"]
 
 
+def completions(run: Run) -> list[float]:
+    """When generations became whole. A peer that starts after `saved` only shares, so what it finds on its disk is no download."""
+    names = [event["event"] for _, event in run.said("started", "saved")]
+    sharers = run.recorded("up")[names.index("saved") :] if "saved" in names else []
+    shares_from = min([it["t"] for it in sharers], default=inf)
+    fetches_from = min([it["t"] for it in run.recorded("recv", "imported") if it["t"] >= shares_from], default=inf)
+    return [it["t"] for it in run.recorded("whole") if not shares_from <= it["t"] < fetches_from]
+
+
 def downloaded(run: Run, t: float) -> float:
     """A time no later than the end of the download, and so no later than the question."""
     lacking = [at - READ_LATE_S for at, event in run.said("progress") if at < t and event["verified_bytes"] < event["total_bytes"]]
-    return max([run.start, *lacking, *(it["t"] for it in run.recorded("whole") if it["t"] < t)])
+    return max([run.start, *lacking, *(at for at in completions(run) if at < t)])
 
 
 def heard(node: Node) -> list[float]:
