@@ -6,7 +6,7 @@ use patchswarm_net::Network;
 use patchswarm_protocol::{Machine, Now, Settings};
 
 use crate::clock::Clock;
-use crate::patch::{Custody, Verified};
+use crate::patch::{Custody, Found};
 use crate::record::Record;
 use crate::state::{Kept, State};
 
@@ -19,8 +19,7 @@ pub(crate) struct Opened {
     pub(crate) state: Arc<State>,
     pub(crate) kept: Kept,
     pub(crate) custody: Custody,
-    /// Present if the output is already saved.
-    pub(crate) verified: Option<Verified>,
+    pub(crate) found: Found,
     pub(crate) clock: Clock,
     pub(crate) record: Record,
 }

@@ -13,7 +13,7 @@ use crate::clock::Clock;
 use crate::driver::Driver;
 use crate::opened::{Build, Opened};
 use crate::patch::{
-    Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source, Verified,
+    Attempt, Clear, Custody, Download, Found, GiveUp, ObjectDownload, Selected, Source,
 };
 use crate::record::Record;
 use crate::report::Reports;
@@ -58,7 +58,7 @@ pub(crate) async fn run(
     let is_empty = options.manifest.layout().size() == 0;
     match options.part {
         Part::Player { linger, .. }
-            if opened.verified.is_some() && (linger.is_zero() || is_empty) =>
+            if matches!(opened.found, Found::Output(_)) && (linger.is_zero() || is_empty) =>
         {
             end_offline(opened, &reports)
         }
@@ -117,7 +117,7 @@ fn open(
         ensure_not_withdrawn(&manifest, &state).map(|()| cleared)
     };
     let opened = open_patch(options, &identity, &state, stopped, &clear)?;
-    let Some((custody, stored, verified)) = opened else { return Ok(None) };
+    let Some((custody, stored, found)) = opened else { return Ok(None) };
 
     let resume = state.resume();
     let waited = match stored {
@@ -145,7 +145,7 @@ fn open(
         seed: rand::random(),
     };
     let kept = Kept { evidence, floods, memos: journal };
-    Ok(Some(Opened { settings, state, kept, custody, verified, clock, record }))
+    Ok(Some(Opened { settings, state, kept, custody, found, clock, record }))
 }
 
 /// A withdrawal is kept, since it may have come from where the next run does not find it.
@@ -200,14 +200,14 @@ fn open_patch(
     state: &Arc<State>,
     stopped: GiveUp,
     clear: Clear,
-) -> Result<Option<(Custody, Stored, Option<Verified>)>, Error> {
+) -> Result<Option<(Custody, Stored, Found)>, Error> {
     let manifest = &options.manifest;
     let (output, repair) = match &options.part {
         Part::Player { output, repair, .. } => (output, *repair),
         Part::Origin { path, repair, .. } | Part::Seeder { path, repair } => {
             let source = Source::open(path, *repair, manifest, identity, state, stopped)?;
             return Ok(
-                source.map(|(source, stored)| (Custody::Source(source.into()), stored, None))
+                source.map(|(source, stored)| (Custody::Source(source.into()), stored, Found::Leftovers))
             );
         }
     };
@@ -216,11 +216,11 @@ fn open_patch(
         let (download, found) = ObjectDownload::open(output, selected, manifest, identity, state)?;
         let stored =
             if matches!(found, Found::Nothing) { Stored::Nothing } else { Stored::Unknown };
-        return Ok(Some((Custody::Objects(download.into()), stored, None)));
+        return Ok(Some((Custody::Objects(download.into()), stored, found)));
     }
     let Some((download, found)) = Download::open(
         options.place(output),
-        repair.then_some(clear),
+        repair,
         manifest,
         identity,
         state,
@@ -229,22 +229,27 @@ fn open_patch(
     else {
         return Ok(None);
     };
-    let (stored, verified) = match found {
-        Found::Output(verified) => (Stored::Everything, Some(verified)),
-        _ if manifest.layout().size() == 0 => match download.save(stopped, clear)? {
-            Attempt::Saved(verified) => (Stored::Everything, Some(verified)),
-            _ => return Ok(None),
-        },
-        Found::Nothing => (Stored::Nothing, None),
-        Found::Leftovers => (Stored::Unknown, None),
+    let (stored, found) = match found {
+        Found::Output(_) => (Stored::Everything, found),
+        // An empty patch never needs a peer.
+        _ if manifest.layout().size() == 0 => {
+            if matches!(found, Found::ToOverwrite) {
+                let Some(cleared) = clear()? else { return Ok(None) };
+                download.begin_overwriting(cleared)?;
+            }
+            let Attempt::Saved(verified) = download.save(stopped, clear)? else { return Ok(None) };
+            (Stored::Everything, Found::Output(verified))
+        }
+        Found::Nothing => (Stored::Nothing, found),
+        Found::Leftovers | Found::ToOverwrite => (Stored::Unknown, found),
     };
-    Ok(Some((Custody::Download(download.into()), stored, verified)))
+    Ok(Some((Custody::Download(download.into()), stored, found)))
 }
 
 /// For a player that has nothing to fetch and will serve nobody.
 fn end_offline(opened: Opened, reports: &Reports) -> Result<Ending, Error> {
-    let Opened { settings, custody, verified, mut clock, mut record, .. } = opened;
-    if let (Custody::Download(download), Some(verified)) = (&custody, verified)
+    let Opened { settings, custody, found, mut clock, mut record, .. } = opened;
+    if let (Custody::Download(download), Found::Output(verified)) = (&custody, found)
         && !download.hand_over(verified)?
     {
         return Err(Error::OutputChanged(download.output().into()));

@@ -44,6 +44,7 @@
 
 mod error;
 pub mod format;
+mod heartbeat;
 mod install;
 mod location;
 mod make;

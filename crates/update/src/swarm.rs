@@ -22,6 +22,7 @@ pub(crate) struct Swarm {
     lingers: bool,
     /// Whether the next peer is a pre-load's, which stays for the key.
     pub(crate) awaits_key: bool,
+    is_ready: bool,
     /// See [`crate::Options::ask_for`].
     pub(crate) ask_for: Duration,
     pace: Pace,
@@ -76,12 +77,13 @@ struct Running {
 
 impl Swarm {
     pub(crate) fn new(options: runtime::Options, lingers: bool, pace: Pace) -> Self {
-        let (received, mirror_reasons, heard) = Default::default();
+        let (is_ready, received, mirror_reasons, heard) = Default::default();
         let ask_for = Duration::MAX;
         Self {
             options,
             lingers,
             awaits_key: false,
+            is_ready,
             ask_for,
             pace,
             running: None,
@@ -99,6 +101,12 @@ impl Swarm {
 
     pub(crate) fn is_running(&self) -> bool {
         self.running.as_ref().is_some_and(|running| !running.thread.is_finished())
+    }
+
+    /// Nothing more will be asked, so a peer that may upload no more need not stay.
+    pub(crate) fn note_ready(&mut self) {
+        self.is_ready = true;
+        self.running.iter().for_each(|running| running.asker.keep_the_peer(false));
     }
 
     /// Fails once the channel is known to name another release.
@@ -145,6 +153,7 @@ impl Supply for Swarm {
         // We stop it ourselves, since lingering counts from the commit and not from the download.
         let linger = if self.lingers || self.awaits_key { Duration::MAX } else { Duration::ZERO };
         let asker = Asker::default();
+        asker.keep_the_peer(!self.is_ready);
         let mut peer = Peer::start(runtime::Options {
             asker: Some(asker.clone()),
             part: Part::Player { output: output.into(), linger, repair: true },
@@ -158,7 +167,7 @@ impl Supply for Swarm {
         let (reasons, heard) = (self.mirror_reasons.clone(), self.heard.clone());
         let pass_on = move || {
             let (controls, (alive, ended)) = (peer.controls().clone(), mpsc::channel::<()>());
-            let owner = &pace.controls;
+            let (owner, _reporting) = (&pace.controls, pace.reporter.lock());
             let steer = move || {
                 while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
                     owner.copy_all_but_a_cancel_to(&controls);

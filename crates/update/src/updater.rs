@@ -11,6 +11,7 @@ use patchswarm_runtime::{self as runtime, Controls, Manifest, Part};
 use tokio::sync::mpsc;
 
 use crate::format::OWN_FOLDER;
+use crate::heartbeat::Heartbeat;
 use crate::install::{
     Choice, Disk, Download, Job, POLL, Pace, Seen, Supply, WebPlace, Wishes, ensure_unexpired,
     kept_manifest,
@@ -288,6 +289,7 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         let manifest = runtime::amended_manifest(&peer.state, &peer.manifest)?;
         release = Choice::read(&disk)?.open(&manifest)?;
     }
+    let (_heartbeat, pace) = &Heartbeat::start(pace)?;
     let mut swarm = Swarm::new(peer, !linger.is_zero(), pace.clone());
     swarm.ask_for = options.ask_for;
 
@@ -361,6 +363,7 @@ fn serve(
     pace: &Pace,
 ) -> Result<(), Error> {
     let since = Instant::now();
+    swarm.note_ready();
     if !linger.is_zero()
         && !swarm.is_running()
         && let Some(download) = Download::leftover(disk, manifest)?

@@ -275,6 +275,38 @@ fn a_withdrawal_that_is_put_beside_the_manifests_file_meanwhile_is_heeded() {
     assert_holds(&launch, "game", "v1");
 }
 
+#[test]
+fn an_update_that_has_no_peer_repeats_its_phase_while_it_waits() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    fetch_everything(&launch, "");
+    let mut player = Process::spawn(update(&launch, "--json"));
+    player.expect("unconfirmed");
+    (0..2).for_each(|_| assert_eq!(player.expect("phase")["phase"], "committing"));
+}
+
+/// Or nobody would fetch the proofs that it owes, or hear of new culprits.
+#[test]
+fn the_peer_of_an_update_stays_until_the_commit_though_its_budget_is_spent() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = released("--open");
+    let _origin = updates::origin(&launch, "");
+    let mut player = held_before_the_commit(&launch, "--json --upload-budget 0 --linger 1h");
+    for _ in 0..4 {
+        let is_linked_and_done = |it: &serde_json::Value| {
+            it["links"].as_u64() > Some(0) && it["verified_bytes"] == it["total_bytes"]
+        };
+        player.wait_until(is_linked_and_done).unwrap();
+    }
+    player.kill().expect("saved");
+    player.end();
+    assert_holds(&launch, "game", "v2");
+}
+
 /// See journal/bugs/no-progress-between-an-updates-downloads.md.
 #[test]
 #[should_panic(expected = "known issue: no progress while an update has no peer")]

@@ -180,7 +180,11 @@ fn a_repair_that_is_resumed_under_another_spelling_keeps_the_saves() {
     drop(origin);
     launch.write("Out/saves/mine", "level 9");
     launch.write("Out/bin/game", "a mod");
-    get(&launch, "Out", "--repair").expect("started");
+    let mut first = get(&launch, "Out", "--repair");
+    while !launch.has("Out.partial") {
+        first.wait_until(|_| true).unwrap();
+    }
+    drop(first);
     let _origin = launch.origin();
     get(&launch, "out", "--state other").expect_success();
     assert_eq!(launch.read("out/saves/mine"), b"level 9");

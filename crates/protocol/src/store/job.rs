@@ -180,6 +180,11 @@ impl Job {
         }
     }
 
+    /// Whether it may read or write the patch. Verifying a proof takes only the manifest.
+    pub fn uses_the_patch(&self) -> bool {
+        !matches!(*self.0, Task::Verify { .. })
+    }
+
     /// Whether it may have to wait for the disk to take a write.
     pub fn writes(&self) -> bool {
         matches!(

@@ -111,7 +111,7 @@ impl Driver {
         controls: &Controls,
         reports: Reports,
     ) -> Result<Self, Error> {
-        let Opened { settings, state, kept, custody, verified, mut clock, record } = opened;
+        let Opened { settings, state, kept, custody, found, mut clock, record } = opened;
         let links = Links::bind(options, &settings).await?;
         let workers = Workers::start(&custody.patch().store, settings.role);
         let at = clock.read();
@@ -128,7 +128,7 @@ impl Driver {
             workers: workers.map_err(Error::System)?,
             lookups: Lookups::new(mirrors.client.clone()),
             mirrors,
-            saving: Saving::new(custody, settings.stored, verified, asker.clone()),
+            saving: Saving::new(custody, settings.stored, found, asker.clone()),
             asker,
             machine: build(settings, at.now, links.network()),
             links,
@@ -259,7 +259,10 @@ impl Driver {
             self.keeper.tick(now, || self.machine.node().contacts_to_keep());
             self.inputs.extend(self.keeper.proofs.scrub().await.map(Input::ProofLost));
         }
+        let must_wait = |job: &mut Job| self.saving.awaits_clearance && job.uses_the_patch();
+        let waiting = Vec::from_iter(self.jobs.extract_if(.., must_wait));
         self.workers.submit(&mut self.jobs);
+        self.jobs.extend(waiting);
         Ok(())
     }
 
@@ -340,7 +343,7 @@ impl Driver {
         self.budget.best_rate = self.budget.best_rate.max(status.bytes_per_s * 8);
         let unread = if self.is_recounting { self.machine.node().unread_bytes() } else { 0 };
         self.is_recounting = unread > 0;
-        self.news.push(if self.is_recounting {
+        self.news.push(if self.is_recounting && !self.saving.awaits_clearance {
             Report::Checking { done_bytes: size.saturating_sub(unread), total_bytes: size }
         } else {
             Report::Progress(Status { stalled: self.stalls.current(), ..status })
@@ -358,7 +361,10 @@ impl Driver {
     }
 
     fn linger(&self) -> Duration {
-        self.budget.stay(self.linger, self.machine.node().stay_as_witness())
+        match self.asker.keeps_the_peer() {
+            true => Duration::MAX,
+            false => self.budget.stay(self.linger, self.machine.node().stay_as_witness()),
+        }
     }
 
     fn lingered(&self) -> Option<Duration> {
@@ -372,7 +378,13 @@ impl Turns for Driver {
         let now = self.at.now.monotonic;
         if self.machine.node().is_withdrawn() {
             self.keeper.statements.tick(now);
-            self.next_tick = now + TICK;
+            if self.next_tick <= now {
+                self.next_tick = now + TICK;
+                // A player stays for some seconds, to tell its neighbours.
+                if self.role == Role::Player {
+                    self.sample();
+                }
+            }
         } else {
             self.work().await?;
         }

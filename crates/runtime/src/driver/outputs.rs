@@ -87,6 +87,7 @@ impl Driver {
                 self.news.push(Report::Saved { swarm_bytes, mirror_bytes });
                 Vec::new()
             }
+            Finished::MayOverwrite(cleared) => return self.saving.begin_overwriting(cleared).await,
             Finished::Repaired => {
                 self.news.push(Report::Matched);
                 Vec::new()

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use patchswarm_protocol::statements::Act;
+use patchswarm_protocol::statements::{Act, Cleared};
 use patchswarm_protocol::{Node, Stored};
 use patchswarm_trust::Generation;
 use tokio::task::JoinHandle;
@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use super::chore::off_thread;
 use super::joined;
 use crate::Error;
-use crate::patch::{Attempt, Custody, GiveUp, Patch, Verified};
+use crate::patch::{Attempt, Custody, Found, GiveUp, Patch, Verified};
 use crate::statements::Asker;
 
 /// So many of the generations that a source lacks are read again each second, in turn. The node
@@ -24,6 +24,9 @@ pub(super) struct Saving {
     asker: Asker,
     /// An output that was found at the start, and is yet to be announced.
     found: Option<Verified>,
+    /// A repair on request has not been cleared yet, and nothing may touch the patch.
+    pub(super) awaits_clearance: bool,
+    clearance: Option<Background<Option<Cleared>>>,
     save: Option<Background<Attempt>>,
     first_check: Option<Background<bool>>,
     source_tick: Option<Background<Vec<Generation>>>,
@@ -38,6 +41,8 @@ pub(super) struct Saving {
 
 pub(super) enum Finished {
     Saved(Verified),
+    /// A repair on request may begin.
+    MayOverwrite(Cleared),
     /// An origin's or a seeder's file is whole again.
     Repaired,
     /// Its first check has passed.
@@ -61,7 +66,7 @@ impl Saving {
     pub(super) fn new(
         custody: Custody,
         stored: Stored,
-        found: Option<Verified>,
+        found: Found,
         asker: Asker,
     ) -> Self {
         let first_check = match custody.clone() {
@@ -71,10 +76,16 @@ impl Saving {
             _ => None,
         };
         let repairing = matches!(custody, Custody::Source(_)) && stored != Stored::Everything;
+        let clearance = matches!(found, Found::ToOverwrite).then(|| {
+            let asker = asker.clone();
+            Background::start(move |give_up| Ok(asker.ask(Act::Save, give_up)))
+        });
         Self {
             custody,
             asker,
-            found,
+            found: if let Found::Output(verified) = found { Some(verified) } else { None },
+            awaits_clearance: clearance.is_some(),
+            clearance,
             save: None,
             first_check,
             source_tick: None,
@@ -139,6 +150,7 @@ impl Saving {
             Some(generations) = async { Some(selected?.to_free().await) } => Some(Finished::ToFree(generations)),
             readable = Background::result(&mut self.source_tick) => Some(Finished::Readable(readable?)),
             checked = Background::result(&mut self.place_check) => Some(checked.map(|()| Finished::InPlace)?),
+            cleared = Background::result(&mut self.clearance) => cleared?.map(Finished::MayOverwrite),
             attempt = Background::result(&mut self.save) => match attempt? {
                 Attempt::Saved(verified) => Some(Finished::Saved(verified)),
                 Attempt::Matched => Some(Finished::Repaired),
@@ -165,6 +177,15 @@ impl Saving {
             self.start();
         }
         Ok(stands)
+    }
+
+    /// The loop waits for this, so that a stop finds it either done or not begun.
+    pub(super) async fn begin_overwriting(&mut self, cleared: Cleared) -> Result<(), Error> {
+        if let Custody::Download(download) = self.custody.clone() {
+            off_thread(move || download.begin_overwriting(cleared)).await?;
+        }
+        self.awaits_clearance = false;
+        Ok(())
     }
 
     /// The loop waits, folder sync included: it is rare, and no repair may be written before it.
@@ -209,7 +230,7 @@ impl Saving {
     }
 
     pub(super) fn give_up(&mut self) {
-        (self.save, self.first_check, self.source_tick) = (None, None, None);
+        (self.save, self.first_check, self.source_tick, self.clearance) = (None, None, None, None);
     }
 
     /// To be called once no job runs any more.

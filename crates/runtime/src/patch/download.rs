@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
+use patchswarm_protocol::statements::Cleared;
 use patchswarm_trust::{Identity, Manifest, PatchId};
 
 use super::aside::Aside;
@@ -53,13 +54,13 @@ impl Download {
     /// `None` if it gave up.
     pub(crate) fn open(
         output: impl Into<Place>,
-        repair: Option<Clear>,
+        repair: bool,
         manifest: &Manifest,
         identity: &Identity,
         state: &Arc<State>,
         give_up: GiveUp,
     ) -> Result<Option<(Self, Found)>, Error> {
-        let (output, may_overwrite, repair) = (output.into(), repair, repair.is_some());
+        let output = output.into();
         files::create_folder_for(&output)?;
         let names = Names::new(output.pinned().to("find the folder of", &output)?);
         let (aside, layout) = (Arc::new(Aside::beside(&names.output, None)), manifest.layout());
@@ -76,11 +77,9 @@ impl Download {
             true => open::output(&names, is_linked, manifest, &aside)?,
             false => open::partial(&names, manifest, past, &aside)?,
         };
-        if !in_place && !past.is_ours() && !is_cleared(may_overwrite)? {
-            return Ok(None);
-        }
+        let overwrites = repair && (in_place || !past.is_ours());
         let was_output = in_place || (!repair && names.is_unwritten(manifest.id())?);
-        if !was_output {
+        if !was_output && !overwrites {
             names.drop_note()?;
         }
         let labels = super::file::labels(&state.labels());
@@ -101,25 +100,46 @@ impl Download {
         };
 
         let found = match in_place {
-            true => download.examine_output(is_linked, may_overwrite, give_up)?,
+            true => download.examine_output(is_linked, give_up)?,
             false => Some(download.examine_partial(past)?),
         };
         let Some(found) = found else { return Ok(None) };
-        if in_place || download.lent.holds_only_our_bytes() {
-            download.lent.spool.clear();
-        } else {
-            download.lent.spool.resume();
+        if overwrites && !matches!(found, Found::Output(_)) {
+            return Ok(Some((download, Found::ToOverwrite)));
         }
-        if !matches!(found, Found::Output(_)) && (in_place || !download.was_reshaped()?) {
-            download.lent.keep_tails()?;
-            if let Err(error) = download.patch.file.reserve(working_len(layout)) {
+        download.make_ready(in_place, &found)?;
+        Ok(Some((download, found)))
+    }
+
+    /// Follows [`Found::ToOverwrite`]. The store may be used once this returns.
+    pub(crate) fn begin_overwriting(&self, _: Cleared) -> Result<(), Error> {
+        let in_place = self.is_handed_over();
+        if in_place {
+            self.ensure_room_to_overwrite()?;
+            self.patch.file.mend_modes(&|| Ok(()))?;
+            self.take_back(&mut self.stage())?;
+        } else {
+            self.names.drop_note()?;
+        }
+        self.make_ready(in_place, &Found::Leftovers)
+    }
+
+    fn make_ready(&self, in_place: bool, found: &Found) -> Result<(), Error> {
+        if in_place || self.lent.holds_only_our_bytes() {
+            self.lent.spool.clear();
+        } else {
+            self.lent.spool.resume();
+        }
+        if !matches!(found, Found::Output(_)) && (in_place || !self.was_reshaped()?) {
+            self.lent.keep_tails()?;
+            if let Err(error) = self.patch.file.reserve(working_len(&self.patch.layout)) {
                 if matches!(found, Found::Nothing) {
-                    download.discard()?;
+                    self.discard()?;
                 }
                 return Err(error);
             }
         }
-        Ok(Some((download, found)))
+        Ok(())
     }
 
     /// Verifies and syncs the file, and makes it the output. Whoever makes `give_up` true and then
@@ -255,10 +275,6 @@ impl Download {
     fn stage(&self) -> MutexGuard<'_, Stage> {
         self.stage.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn is_cleared(clear: Option<Clear>) -> Result<bool, Error> {
-    clear.map_or(Ok(true), |clear| Ok(clear()?.is_some()))
 }
 
 #[cfg(test)]

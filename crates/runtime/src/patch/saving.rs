@@ -10,8 +10,7 @@ use crate::Error;
 /// step of the one before. Setting the time back further than that makes every write show.
 pub(super) const BACKDATING: Duration = Duration::from_secs(3);
 
-/// Asked just before a save, and before a repair on request takes an output apart, of which nothing
-/// is kept. `None` gives the work up.
+/// Asked just before a save. `None` gives the work up.
 pub(crate) type Clear<'a> = &'a dyn Fn() -> Result<Option<Cleared>, Error>;
 
 /// What was on disk at the start.
@@ -20,6 +19,9 @@ pub(crate) enum Found {
     Nothing,
     /// Something that an earlier run left.
     Leftovers,
+    /// Somebody's work, of which a repair on request keeps nothing. It stays as it is until nobody in
+    /// reach knows of a withdrawal.
+    ToOverwrite,
     Output(Verified),
 }
 

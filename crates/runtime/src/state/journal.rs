@@ -30,6 +30,17 @@ struct Tail {
     /// Where the last whole entry ends. What a failed write has left beyond it is written over.
     len: u64,
     synced_len: u64,
+    /// So many bytes past the last entry are taken on the disk beforehand. Their zeros are no entry.
+    spare: u64,
+}
+
+impl Tail {
+    /// A disk that is full already leaves only the room that was taken before.
+    fn take_spare_room(&self) {
+        if self.spare > 0 {
+            platform::allocate(&self.file, self.len + self.spare).ok();
+        }
+    }
 }
 
 impl<T: Serialize + DeserializeOwned> Journal<T> {
@@ -57,10 +68,17 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
         if file.metadata().to("read", &path)?.len() > len {
             file.set_len(len).to("write", &path)?;
         }
-        let file = Arc::new(Mutex::new(Tail { file, len, synced_len: len }));
+        let file = Arc::new(Mutex::new(Tail { file, len, synced_len: len, spare: 0 }));
         let earlier = unread.values().filter_map(|kept| files::read_own(kept).ok()?);
         let entries = earlier.flat_map(|bytes| entries_in(&bytes).0).chain(entries).collect();
         Ok((Self { path, file, entries: PhantomData }, entries))
+    }
+
+    /// From now on, so many bytes of entries can still be appended once the disk has filled.
+    pub(super) fn keep_spare_room(&self, bytes: u64) {
+        let mut tail = self.tail();
+        tail.spare = bytes;
+        tail.take_spare_room();
     }
 
     /// From here on the entries survive a kill, and after [`sync`](Self::sync) a power cut. After an
@@ -79,6 +97,7 @@ impl<T: Serialize + DeserializeOwned> Journal<T> {
         let mut tail = self.tail();
         platform::write_all_at(&tail.file, &bytes, tail.len).to("write", &self.path)?;
         tail.len += bytes.len() as u64;
+        tail.take_spare_room();
         Ok(())
     }
 

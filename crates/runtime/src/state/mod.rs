@@ -150,7 +150,10 @@ impl State {
 
     /// The origins' logs of culprits, and what has come of each suspension.
     pub(crate) fn memos(&self) -> Result<(Journal<Memo>, Vec<Memo>), Error> {
-        Journal::open(self.folder.join(format!("culprits.{:.16}", self.manifest.id())))
+        /// The short ids of a whole launch's 12,500 culprits.
+        const SPARE_ROOM: u64 = 128 << 10;
+        let name = format!("culprits.{:.16}", self.manifest.id());
+        Journal::open(self.folder.join(name)).inspect(|(it, _)| it.keep_spare_room(SPARE_ROOM))
     }
 
     pub(crate) fn evidence(&self) -> Result<Evidence, Error> {

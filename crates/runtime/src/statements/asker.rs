@@ -1,5 +1,6 @@
 //! How another thread puts a question to a running peer.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
@@ -13,7 +14,14 @@ const POLL: Duration = Duration::from_millis(10);
 /// Asks the peer that has a clone of it in [`Options::asker`](crate::Options::asker) whether the patch is
 /// withdrawn. The peer answers from its own links, and within its own limits.
 #[derive(Clone, Debug, Default)]
-pub struct Asker(Arc<(Mutex<Option<Question>>, Notify)>);
+pub struct Asker(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    question: Mutex<Option<Question>>,
+    is_put: Notify,
+    keeps_the_peer: AtomicBool,
+}
 
 pub(crate) type Question = (Act, Sender<Cleared>);
 
@@ -36,20 +44,29 @@ impl Asker {
         None
     }
 
+    /// Whether the peer must stay though its budget for uploads is spent, since a question is yet to come.
+    pub fn keep_the_peer(&self, keeps: bool) {
+        self.0.keeps_the_peer.store(keeps, Ordering::SeqCst);
+    }
+
+    pub(crate) fn keeps_the_peer(&self) -> bool {
+        self.0.keeps_the_peer.load(Ordering::SeqCst)
+    }
+
     fn put(&self, act: Act) -> Receiver<Cleared> {
         let (sender, answer) = mpsc::channel();
-        *self.0.0.lock().unwrap_or_else(PoisonError::into_inner) = Some((act, sender));
-        self.0.1.notify_one();
+        *self.0.question.lock().unwrap_or_else(PoisonError::into_inner) = Some((act, sender));
+        self.0.is_put.notify_one();
         answer
     }
 
     /// Safe to cancel.
     pub(crate) async fn question(&self) -> Question {
         loop {
-            if let Some(question) = self.0.0.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            if let Some(question) = self.0.question.lock().unwrap_or_else(PoisonError::into_inner).take() {
                 return question;
             }
-            self.0.1.notified().await;
+            self.0.is_put.notified().await;
         }
     }
 }

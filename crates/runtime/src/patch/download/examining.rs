@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_trust::Manifest;
 
-use super::{Clear, Download, Found, Stage, Verified, is_cleared};
+use super::{Download, Found, Stage, Verified};
 use crate::files::{self, FileContext, Place};
 use crate::patch::names::{Names, Past, exists};
 use crate::patch::scan::GiveUp;
@@ -41,12 +41,11 @@ impl Download {
         read.is_err_and(|error| platform::is_unreadable(&error))
     }
 
-    /// An output that does not match is taken back if it seems only to have rotted, or if we are to
+    /// An output that does not match is taken back if it seems only to have rotted, or later if we are to
     /// repair it. That is never done to one that `is_linked`, which was opened through a link.
     pub(super) fn examine_output(
         &self,
         is_linked: bool,
-        may_overwrite: Option<Clear>,
         give_up: GiveUp,
     ) -> Result<Option<Found>, Error> {
         let (file, output, layout) = (&self.patch.file, &self.names.output, &self.patch.layout);
@@ -89,26 +88,25 @@ impl Download {
             _ => return Err(Error::OutputTaken(output.to_path_buf())),
         }
         // The player keeps what they have unless the repair can be done.
-        let opened = self.open_if_changeable(is_linked)?;
+        self.open_if_changeable(is_linked)?;
         let ranges = ranges_of(layout, &damaged);
         file.check_writable(output, &ranges, is_rot)?;
-        if may_overwrite.is_some() {
-            if !is_cleared(may_overwrite)? || give_up() {
-                return Ok(None);
-            }
-            let held = match self.is_folder {
-                true => version.held,
-                false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,
-            };
-            ensure_room(working_len(layout).saturating_sub(held), output)?;
-            file.mend_modes(&|| Ok(()))?;
-        } else {
+        if !self.repair {
             let len = ranges.iter().map(|range| range.end - range.start).sum();
             ensure_room(len, output)?;
             self.patch.aside.expect(len);
+            self.take_back(&mut self.stage())?;
         }
-        self.take_back(&mut self.stage())?;
         Ok(Some(Found::Leftovers))
+    }
+
+    pub(super) fn ensure_room_to_overwrite(&self) -> Result<(), Error> {
+        let (opened, output) = (self.open_if_changeable(false)?, &self.names.output);
+        let held = match self.is_folder {
+            true => self.patch.file.version()?.held,
+            false => fs4::FileExt::allocated_size(&*opened).to("read", output)?,
+        };
+        ensure_room(working_len(&self.patch.layout).saturating_sub(held), output)
     }
 
     /// Opens the output, unless it is a link or another user's.

@@ -37,7 +37,7 @@ impl Bench {
 
     fn open(&self, state: &str) -> Result<(Download, Found), Error> {
         let state = Arc::new(State::open(self.path(state), &self.manifest)?);
-        Download::open(self.path("out"), None, &self.manifest, &self.identity, &state, NEVER)
+        Download::open(self.path("out"), false, &self.manifest, &self.identity, &state, NEVER)
             .map(Option::unwrap)
     }
 

@@ -117,9 +117,15 @@ impl Home {
 
     fn open(&self, patch: &Published, repair: bool) -> Result<(Download, Found), Error> {
         let state = Arc::new(State::open(self.path("state"), &patch.manifest)?);
-        let repair = repair.then_some(CLEAR);
-        Download::open(self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER)
-            .map(Option::unwrap)
+        let opened =
+            Download::open(self.path(GAME), repair, &patch.manifest, &identity(), &state, NEVER)?;
+        match opened.unwrap() {
+            (download, Found::ToOverwrite) => {
+                download.begin_overwriting(crate::Cleared::unasked())?;
+                Ok((download, Found::Leftovers))
+            }
+            opened => Ok(opened),
+        }
     }
 
     fn get(&self, patch: &Published, repair: bool, fate: Fate) -> Result<Ended, Error> {
