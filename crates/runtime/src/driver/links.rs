@@ -2,12 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lru::LruCache;
 use patchswarm_net::{self as net, Config, Events, Network, RelayService};
 use patchswarm_protocol::statements::former_place;
 use patchswarm_protocol::wire::{self, Address, Lane, Message};
@@ -17,6 +15,7 @@ use tokio::task::JoinSet;
 
 use super::addresses::{Dials, default_listen, look_up};
 use super::backlog::Backlog;
+use super::frames::Frames;
 use super::seeders::is_seeder;
 use super::{BATCH_MAX, joined};
 use crate::workers::cores;
@@ -37,9 +36,6 @@ const SOURCE_UPLINK: u64 = 25_000_000;
 /// home line's speed the first stamps would wait for the crowd's introductions.
 const UPLINK_PER_CONTACT: u64 = 8_000;
 
-/// The pages of a whole launch's log, in half a megabyte.
-const LOG_FRAMES_MAX: NonZeroUsize = NonZeroUsize::new(128).unwrap();
-
 pub(super) struct Links {
     network: Network,
     host: Option<Host>,
@@ -55,9 +51,7 @@ pub(super) struct Links {
     banned_from_relay: Option<Arc<RwLock<BTreeSet<PeerId>>>>,
     /// Origins only.
     backlog: Option<Backlog>,
-    /// By signature and first position. In a mass conviction every link waits for the same parts of a
-    /// log, and a copy for each would take a seeder 250 MiB.
-    log_frames: LruCache<([u8; 64], u32), [Bytes; 2]>,
+    frames: Frames,
     sent: u64,
     /// What that was when the places were last worked out.
     sent_before: u64,
@@ -124,7 +118,7 @@ impl Links {
             origin_dials: BTreeMap::new(),
             banned_from_relay: None,
             backlog: None,
-            log_frames: LruCache::sparse(LOG_FRAMES_MAX),
+            frames: Frames::default(),
             sent: 0,
             sent_before: 0,
             received: 0,
@@ -233,13 +227,7 @@ impl Links {
         if let Message::Request(request) = message {
             self.network.expect(link.0, request.blocks.into());
         }
-        let frame = match message {
-            Message::Log(part) => {
-                let name = (part.signature.0, part.from);
-                self.log_frames.get_or_insert(name, || message.encode_parts()).clone()
-            }
-            _ => message.encode_parts(),
-        };
+        let frame = self.frames.of(message);
         let (len, action) = (frame[0].len() + frame[1].len(), Action::Send(link, lane, frame));
         self.sent += len as u64;
         if lane != net::Lane::Bulk {

@@ -9,6 +9,7 @@ mod budget;
 mod caller;
 mod chore;
 mod farewell;
+mod frames;
 mod keeper;
 mod kept_statements;
 mod links;
