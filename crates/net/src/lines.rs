@@ -9,6 +9,7 @@ use crate::{
     bell::Bell,
     config::Config,
     event::Reporter,
+    inlet::Run,
     locks::lock,
     meter::Meter,
     nap,
@@ -81,31 +82,52 @@ impl Lines {
         lock(&self.pacers[0].1.throttle).set_limit(limit, Instant::now());
     }
 
+    pub(crate) fn locked(&self) -> Locked<'_> {
+        Locked { lines: self, held: None }
+    }
+
     /// Takes datagrams that came together, and gives `other` those that are no channel's packets.
     pub(crate) fn receive<'a>(
         &self,
-        from: &Path,
-        datagrams: impl Iterator<Item = &'a mut [u8]>,
-        mut other: impl FnMut(&[u8]),
+        runs: impl Iterator<Item = Run<'a>>,
+        mut other: impl FnMut(&Path, &[u8]),
     ) {
         let id_of = |packet: &[u8]| wire::header(packet).map(|(id, _)| id);
-        let mut datagrams = datagrams.inspect(|it| nap::on_read(it.len())).peekable();
-        while let Some(first) = datagrams.next() {
-            let Some(id) = id_of(first) else {
-                other(first);
-                continue;
-            };
-            let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
-            let packets = [first].into_iter().chain(rest);
-            let known = Line::ALL.into_iter().find_map(|line| {
-                let pacer = self.pacer(line);
-                Some((pacer.link_of(id)?, pacer))
-            });
-            match known {
-                Some((link, mut pacer)) => pacer.receive(link, from, packets, Instant::now()),
-                None => Line::ALL
-                    .into_iter()
-                    .for_each(|line| self.pacer(line).on_stray(id, Instant::now())),
+        let mut locked = self.locked();
+        for (from, bytes, each_len) in runs {
+            nap::on_read(bytes.len());
+            let mut datagrams = bytes.chunks_mut(each_len).peekable();
+            while let Some(first) = datagrams.next() {
+                let Some(id) = id_of(first) else {
+                    locked.held = None;
+                    other(&from, first);
+                    continue;
+                };
+                let rest = std::iter::from_fn(|| datagrams.next_if(|it| id_of(it) == Some(id)));
+                locked.receive(id, &from, [first].into_iter().chain(rest));
+            }
+        }
+    }
+}
+
+/// Keeps a pacer's lock from one call to the next. A busy server's senders hold it most of the time, so
+/// whoever took it anew for each acknowledgement or message would sleep for each.
+pub(crate) struct Locked<'a> {
+    lines: &'a Lines,
+    held: Option<(Line, MutexGuard<'a, Pacer>)>,
+}
+
+impl Locked<'_> {
+    pub(crate) fn pacer(&mut self, line: Line) -> &mut Pacer {
+        self.held.take_if(|(held, _)| *held != line);
+        &mut self.held.get_or_insert_with(|| (line, self.lines.pacer(line))).1
+    }
+
+    fn receive<'a>(&mut self, id: u32, from: &Path, packets: impl Iterator<Item = &'a mut [u8]>) {
+        match Line::ALL.into_iter().find_map(|line| self.pacer(line).link_of(id)) {
+            Some(link) => self.pacer(Line::of(link)).receive(link, from, packets, Instant::now()),
+            None => {
+                Line::ALL.into_iter().for_each(|it| self.pacer(it).on_stray(id, Instant::now()))
             }
         }
     }

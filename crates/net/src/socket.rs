@@ -250,13 +250,13 @@ impl Socket {
         let mut parts: [_; BATCH_SIZE] =
             std::array::from_fn(|_| parts.next().expect("it is that long"));
         let count = self.state.recv((&self.udp).into(), &mut parts, &mut metas)?;
-        for (meta, part) in metas.iter().zip(&mut parts).take(count) {
+        reading.inlet.take_all(metas.iter().zip(&mut parts).take(count).map(|(meta, part)| {
             let from = match scanning {
                 Some(socket) => Path::Scanned { socket, remote: meta.addr },
                 None => Path::Udp { remote: meta.addr, local: meta.dst_ip },
             };
-            reading.inlet.take(&from, &mut part[..meta.len], meta.stride);
-        }
+            (from, &mut part[..meta.len], meta.stride)
+        }));
         Ok(count)
     }
 }

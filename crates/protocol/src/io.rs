@@ -69,6 +69,9 @@ pub enum Input {
     /// So many links have a block that waits for nothing but our uplink. To a player, more than
     /// [`crate::BUSY_LINKS`] make no difference.
     ReadyLinks(usize),
+    /// The transport has memory for so many more blocks. It also holds those that have left, until
+    /// they are acknowledged.
+    SendRoom(usize),
     /// What our uplink carries, in bits a second. Evidence that can wait takes only a share of it.
     UplinkSpeed(u64),
     /// The most that the user lets us receive, in bits a second.

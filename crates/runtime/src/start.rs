@@ -206,9 +206,9 @@ fn open_patch(
         Part::Player { output, repair, .. } => (output, *repair),
         Part::Origin { path, repair, .. } | Part::Seeder { path, repair } => {
             let source = Source::open(path, *repair, manifest, identity, state, stopped)?;
-            return Ok(
-                source.map(|(source, stored)| (Custody::Source(source.into()), stored, Found::Leftovers))
-            );
+            return Ok(source.map(|(source, stored)| {
+                (Custody::Source(source.into()), stored, Found::Leftovers)
+            }));
         }
     };
     if options.selected.is_some() || manifest.layout().has_objects() {
@@ -218,14 +218,8 @@ fn open_patch(
             if matches!(found, Found::Nothing) { Stored::Nothing } else { Stored::Unknown };
         return Ok(Some((Custody::Objects(download.into()), stored, found)));
     }
-    let Some((download, found)) = Download::open(
-        options.place(output),
-        repair,
-        manifest,
-        identity,
-        state,
-        stopped,
-    )?
+    let Some((download, found)) =
+        Download::open(options.place(output), repair, manifest, identity, state, stopped)?
     else {
         return Ok(None);
     };

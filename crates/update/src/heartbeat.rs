@@ -63,7 +63,8 @@ impl Told {
             Report::Peer(report) => {
                 if let runtime::Report::Progress(mut last) = **report {
                     (last.detail.links, last.detail.key_age_ms) = (0, None);
-                    self.status = Some(Status { bytes_per_s: 0, left_s: None, stalled: None, ..last });
+                    self.status =
+                        Some(Status { bytes_per_s: 0, left_s: None, stalled: None, ..last });
                     self.at = Instant::now();
                 }
             }

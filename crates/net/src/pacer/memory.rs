@@ -1,8 +1,9 @@
 //! One budget for the frames that all links keep in memory, coming and going.
 //!
 //! Each link has limits of its own, but they are generous enough for a fast one, and a seeder's
-//! thousands could pin tens of gigabytes within them. Over the budget, the links that hold the most
-//! beyond what they have lately moved are closed.
+//! thousands could pin tens of gigabytes within them. So the owner is asked to queue no more blocks well
+//! before the budget is reached. If it is reached all the same, or the pause frees too little, the
+//! links that hold the most beyond what they have lately moved are closed.
 
 use std::cmp::Reverse;
 
@@ -12,12 +13,16 @@ use super::{Pacer, copies::Copies};
 const PER_LINK: usize = 256 << 10;
 /// The least budget. It is more than the honest links of a player or an origin ever hold.
 const BUDGET_MIN: usize = 384 << 20;
+/// Sweeps in a row, a second apart, between which there may be no room for another block.
+const PAUSED_SWEEPS_MAX: u8 = 3;
 
 pub(super) struct Memory {
     /// The sum over the links, which counts a frame again for each that shares it.
     held: usize,
     pub(super) copies: Copies,
     budget: usize,
+    /// Since there last was [room](Pacer::send_room).
+    paused_sweeps: u8,
 }
 
 /// One link's part.
@@ -30,7 +35,13 @@ pub(super) struct Holding {
 
 impl Memory {
     pub(super) fn for_links(links_max: usize) -> Self {
-        Self { held: 0, copies: Copies::default(), budget: BUDGET_MIN.max(links_max * PER_LINK) }
+        let budget = BUDGET_MIN.max(links_max * PER_LINK);
+        Self { held: 0, copies: Copies::default(), budget, paused_sweeps: 0 }
+    }
+
+    /// The rest is for what cannot wait, such as tag pages and the frames that arrive.
+    fn pause_at(&self) -> usize {
+        self.budget / 5 * 4
     }
 
     fn used(&self) -> usize {
@@ -39,6 +50,9 @@ impl Memory {
 
     pub(super) fn update(&mut self, link: &mut Holding, held: usize) {
         self.held = self.held + held - std::mem::replace(&mut link.held, held);
+        if self.paused_sweeps > 0 && self.used() < self.pause_at() {
+            self.paused_sweeps = 0;
+        }
     }
 }
 
@@ -49,9 +63,26 @@ impl Holding {
 }
 
 impl Pacer {
-    /// Frees a sixteenth of the budget besides the excess, so that the search is rare.
+    pub(crate) fn send_room(&self) -> usize {
+        self.memory.pause_at().saturating_sub(self.memory.used())
+    }
+
     pub(super) fn keep_within_memory(&mut self) {
-        if self.memory.used() <= self.memory.budget {
+        self.keep_within(self.memory.budget);
+    }
+
+    /// Neighbours that take nothing must not stop the blocks of all others.
+    pub(super) fn end_a_long_pause(&mut self) {
+        self.memory.paused_sweeps += u8::from(self.send_room() == 0);
+        if self.memory.paused_sweeps >= PAUSED_SWEEPS_MAX {
+            self.memory.paused_sweeps = 0;
+            self.keep_within(self.memory.pause_at() / 8 * 7);
+        }
+    }
+
+    /// Frees a sixteenth of the `limit` besides the excess, so that the search is rare.
+    fn keep_within(&mut self, limit: usize) {
+        if self.memory.used() <= limit {
             return;
         }
         let untrusted = self.links.iter().filter(|(_, state)| !state.room.is_trusted());
@@ -63,7 +94,7 @@ impl Pacer {
         let mut stuck: Vec<_> = stuck.collect();
         stuck.sort_unstable();
         for (_, link) in stuck {
-            if self.memory.used() <= self.memory.budget / 16 * 15 {
+            if self.memory.used() <= limit / 16 * 15 {
                 return;
             }
             tracing::debug!(link, "closing the link that pins the most memory");
@@ -140,6 +171,28 @@ mod tests {
             pacer.links().into_iter().for_each(|link| pacer.remove(link));
             assert_eq!((pacer.memory.held, pacer.memory.copies.counted_again()), (0, 0));
         }
+    }
+
+    #[test]
+    fn blocks_pause_before_any_link_is_closed_and_hoarders_cannot_make_that_last() {
+        let (reporter, (meter, bell, throttle)) = (Reporter::new(), Default::default());
+        let (_events, now) = (reporter.join(Vec::new()), Instant::now());
+        let mut pacer = Pacer::new(Shared { meter, bell, throttle, reporter }, 896, 0, now);
+        let block = Bytes::from(vec![0; 256 << 10]);
+        (0..800).for_each(|link| _ = add(&mut pacer, link));
+        for link in (0..800).cycle().take(3200) {
+            if pacer.send_room() > 0 {
+                pacer.send(link, Lane::Bulk, [block.clone(), Bytes::new()]);
+            }
+        }
+        for link in 0..800 {
+            pacer.send(link, Lane::Evidence, [vec![0; 64 << 10].into(), Bytes::new()]);
+        }
+        let after_a_sweep = |_| {
+            pacer.end_a_long_pause();
+            (pacer.links().len() == 800, pacer.send_room() > 0)
+        };
+        assert_eq!([1, 2, 3].map(after_a_sweep), [(true, false), (true, false), (false, true)]);
     }
 
     /// The owner limits the callers that wait for a hello, but not those that it has turned away.

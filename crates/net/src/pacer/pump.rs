@@ -117,6 +117,7 @@ impl Pacer {
                 self.on_misuse(link, &misuse);
             }
         }
+        self.end_a_long_pause();
     }
 
     pub(super) fn on_misuse(&mut self, link: u64, misuse: &Misuse) {

@@ -41,7 +41,7 @@ async fn frames_from_several_threads_arrive_whole() {
     }
     let frame = pattern(FRAME_MAX[2]);
     for (_, link) in players.iter().cycle().take(8 * players.len()) {
-        a.network.send_parts(*link, Lane::Bulk, [frame.slice(..99), frame.slice(99..)]);
+        a.network.send_all([(*link, Lane::Bulk, [frame.slice(..99), frame.slice(99..)])]);
     }
     for (player, _) in &mut players {
         for _ in 0..8 {

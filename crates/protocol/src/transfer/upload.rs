@@ -54,6 +54,9 @@ pub(crate) struct Upload {
     mixes: usize,
     /// See [`crate::Input::ReadyLinks`].
     pub(crate) ready_links: usize,
+    /// See [`crate::Input::SendRoom`], and the blocks in those mixes, which will take their part of it.
+    pub(crate) send_room: usize,
+    mixing: usize,
     first_copy: FirstCopy,
     warm: Warm,
 }
@@ -72,6 +75,8 @@ impl Upload {
             blocked,
             mixes,
             ready_links,
+            send_room: usize::MAX,
+            mixing: 0,
             first_copy,
             warm,
         }
@@ -147,6 +152,7 @@ impl Upload {
     ) -> Option<u32> {
         let Order { link, generation, epoch, inputs, weights } = order;
         self.mixes -= 1;
+        self.mixing -= weights.len();
         let is_spoiled = matches!(mixed, Mixed::Spoiled);
         let rotted = (is_spoiled && inventory.is_current(generation, epoch)).then_some(generation);
         let blocks = weights.len() as u8;
@@ -213,6 +219,7 @@ impl Upload {
     fn may_mix(&self, cx: &Context, blocks: u32) -> bool {
         let busy_links = if cx.is_source() { BUSY_LINKS.1 } else { BUSY_LINKS.0 };
         self.mixes < MIXES_MAX
+            && self.mixing < self.send_room
             && (self.room(cx) >= blocks || self.mixes + self.ready_links < busy_links)
     }
 
@@ -241,6 +248,7 @@ impl Upload {
             if let Some(order) = outlet.next_batch(most.saturating_sub(outlet.loaded()), link_max) {
                 self.loaded += order.weights.len() as u32;
                 self.mixes += 1;
+                self.mixing += order.weights.len();
                 cx.work(Task::Mix(order));
                 continue;
             }

@@ -98,6 +98,17 @@ fn a_crowd_waits_for_memory_only_while_the_uplink_has_enough_to_send() {
 }
 
 #[test]
+fn nothing_is_mixed_while_the_transport_has_no_room_even_if_the_uplink_idles() {
+    let mut rig = seeder_with_takers();
+    rig.give(Input::SendRoom(0));
+    TAKERS.for_each(|name| rig.ask(name, 8));
+    let served = |rig: &Rig| TAKERS.filter(|&name| rig.waiting_for(name) > 0).count();
+    assert_eq!(served(&rig), 0);
+    rig.give(Input::SendRoom(100));
+    assert_eq!(served(&rig), TAKERS.len());
+}
+
+#[test]
 fn a_player_whose_memory_is_full_mixes_whole_batches_unless_its_uplink_would_idle() {
     let mut rig = crate::paced::player(1, true);
     rig.link_holder(HONEST);

@@ -259,7 +259,8 @@ impl Links {
     }
 
     pub(super) fn flush(&mut self) {
-        for action in self.actions.drain(..) {
+        let mut actions = self.actions.drain(..).peekable();
+        while let Some(action) = actions.next() {
             match action {
                 Action::Dial(peer, Address { direct, home }) => {
                     let home = home.map(|home| home.origin);
@@ -275,7 +276,14 @@ impl Links {
                         self.lookups.spawn(look_up(place, self.network.clone(), turn));
                     }
                 }
-                Action::Send(link, lane, frame) => self.network.send_parts(link.0, lane, frame),
+                Action::Send(link, lane, frame) => {
+                    let next = || match actions.next_if(|it| matches!(it, Action::Send(..)))? {
+                        Action::Send(link, lane, frame) => Some((link.0, lane, frame)),
+                        _ => None,
+                    };
+                    let rest = std::iter::from_fn(next);
+                    self.network.send_all([(link.0, lane, frame)].into_iter().chain(rest));
+                }
                 Action::Recall(link) => self.network.recall(link.0),
                 Action::Close(link) => self.network.close(link.0),
             }

@@ -82,6 +82,8 @@ pub(crate) struct Driver {
     is_recounting: bool,
     /// What the machine was last told in [`Input::ReadyLinks`].
     ready_links: usize,
+    /// And in [`Input::SendRoom`].
+    send_room: usize,
     /// Names the last census that was reported.
     census_at_ms: u64,
     /// The last that were reported.
@@ -147,6 +149,7 @@ impl Driver {
             totals: Totals::default(),
             is_recounting: is_resumed,
             ready_links: 0,
+            send_room: usize::MAX,
             census_at_ms: 0,
             surroundings: None,
             linger: if options.asker.is_some() { Duration::MAX } else { options.part.linger() },
@@ -208,6 +211,13 @@ impl Driver {
         let ready_links = self.links.network().ready_links().min(enough);
         if std::mem::replace(&mut self.ready_links, ready_links) != ready_links {
             self.inputs.push(Input::ReadyLinks(ready_links));
+        }
+        // A player's few links never come near the transport's budget.
+        if self.role != Role::Player {
+            let room = self.links.network().send_room() / self.saving.patch().layout.block_len();
+            if std::mem::replace(&mut self.send_room, room) != room {
+                self.inputs.push(Input::SendRoom(room));
+            }
         }
         self.links.gather(&mut self.inputs);
         self.inputs.extend(self.keeper.statements.take_news().map(Input::Statements));

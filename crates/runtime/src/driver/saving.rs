@@ -63,12 +63,7 @@ struct Background<T> {
 }
 
 impl Saving {
-    pub(super) fn new(
-        custody: Custody,
-        stored: Stored,
-        found: Found,
-        asker: Asker,
-    ) -> Self {
+    pub(super) fn new(custody: Custody, stored: Stored, found: Found, asker: Asker) -> Self {
         let first_check = match custody.clone() {
             Custody::Source(source) if stored == Stored::Everything && source.is_unconfirmed() => {
                 Some(Background::start(move |give_up| source.confirm(give_up)))

@@ -63,7 +63,9 @@ impl Asker {
     /// Safe to cancel.
     pub(crate) async fn question(&self) -> Question {
         loop {
-            if let Some(question) = self.0.question.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            if let Some(question) =
+                self.0.question.lock().unwrap_or_else(PoisonError::into_inner).take()
+            {
                 return question;
             }
             self.0.is_put.notified().await;
