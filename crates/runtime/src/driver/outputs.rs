@@ -49,7 +49,7 @@ impl Driver {
                     self.machine.handle(self.at.now, Input::SaveEnded { damaged: Vec::new() });
                 }
                 Output::Save => self.saving.ask(),
-                Output::Free(generation) => self.saving.free(generation),
+                Output::Free(generation) => self.saving.free(generation).await,
                 Output::Unsave => self.saving.unsave().await?,
                 Output::Statements(order) => self.obey(order)?,
                 Output::Event(event) => self.note(event).await?,

@@ -218,9 +218,10 @@ impl Saving {
         Ok(true)
     }
 
-    pub(super) fn free(&self, generation: u32) {
+    /// The loop waits, since the next object takes this one's room.
+    pub(super) async fn free(&self, generation: u32) {
         if let Custody::Objects(download) = &self.custody {
-            tokio::task::spawn_blocking(download.free(generation));
+            off_thread(download.free(generation)).await;
         }
     }
 

@@ -31,6 +31,10 @@ const NOTED_PER_PATH: u64 = 16;
 /// For the updater's own notes and folders.
 const SPARE_INODES: u64 = 32;
 
+/// What the peer's state folder takes at least, which is mostly the room that it keeps for culprits. And
+/// what it is left for notes on blocks and for proofs, if the download can do with less.
+const STATE_BYTES: (u64, u64) = (192 << 10, 64 * MIB);
+
 /// A file of this many pieces or bytes is not copied for the sake of changing a quarter of it or
 /// less, even if there is room.
 const LARGE_FILE_PIECES: usize = 512;
@@ -156,7 +160,8 @@ impl Job<'_> {
         loop {
             let fitted = self.measure((survey, finds), &in_place, &held)?;
             // The limit is on the download and the game's files. The disk must hold the notes too.
-            let notes = notes + fitted.journal_bytes;
+            let state = if fitted.download.size() > 0 { STATE_BYTES.0 } else { 0 };
+            let notes = notes + fitted.journal_bytes + state;
             let (needed, free) = match room.saturating_sub(notes) < allowed {
                 true => (fitted.disk_bytes + notes, room),
                 false => (fitted.disk_bytes, allowed),
@@ -167,7 +172,8 @@ impl Job<'_> {
             let (short, saving) = (needed - free, self.saving_by_freeing(&fitted)?);
             least = least.min((fitted.disk_bytes - saving, notes));
             if freeing.is_none() && short <= saving {
-                freeing = Some(self.freeing(fitted, short));
+                let with_slack = (fitted.disk_bytes + notes + STATE_BYTES.1).saturating_sub(room);
+                freeing = Some(self.freeing(fitted, with_slack.clamp(short, saving)));
             }
             if candidates.is_empty() {
                 let fitted = freeing.ok_or_else(|| self.too_little(least, room, allowed))?;
