@@ -9,12 +9,12 @@ Found as new. Severity S3. Open.
 **Cause.** `progress` is the peer's, and an update has a peer only while it downloads or lingers. In between, the first peer closes its links, the game is hashed again, and the next peer starts. There
 are `phase` events meanwhile, but none while the update waits for the network or for a sync.
 
-**Fix.** `/health` no longer takes that silence for a stall. The silence itself has no fix. The last `progress` could be repeated, but nobody knows beforehand that a second download will come. So every update would repeat it all through its last check and its commit, and a launcher's bar
-would jump each second between that stale figure and the phase's own. The C library even gives it the phase `downloading`. We took that for worse than the gap, and did not try it.
+**Fix.** While no peer runs and nothing has been said for a second, the last `progress` is repeated, and then the phase, so that a bar which follows both ends on the phase. The peer also stays until the commit
+when its budget for uploads is spent, which had caused the longest gaps. `/health` does not take such a time for a stall.
 
-**Test.** None but the expected failure.
+**Test.** `the_last_figures_are_told_again_with_no_rate_and_then_the_phase`, `an_update_that_has_no_peer_repeats_its_phase_while_it_waits`.
 
-**Cost.** None.
+**Cost.** One thread.
 
-**Still open.** An update reports no `progress` while it has no download running, and for some seconds it may report nothing. That includes a wait for a yes. A launcher should show `phase` then, and not take the silence for a hang.
+**Still open.** An update reports no `progress` before its first download, and so none at all if it has nothing to fetch. It repeats `phase` about once a second then. Only a peer knows the figures, such as how many are expelled, and we did not want to invent them.
 The expected failure is `an_update_reports_progress_while_it_has_no_peer`.

@@ -282,6 +282,7 @@ fn an_update_that_has_no_peer_repeats_its_phase_while_it_waits() {
     }
     let launch = released("--open");
     fetch_everything(&launch, "");
+    fs::remove_file(launch.path(&format!("{MANIFEST}.statement"))).unwrap();
     let mut player = Process::spawn(update(&launch, "--json"));
     player.expect("unconfirmed");
     (0..2).for_each(|_| assert_eq!(player.expect("phase")["phase"], "committing"));
