@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 from players import Player, attacker
-from processes import Event, Process, check, run, start, until
+from processes import Event, Process, check, run, until
 from studio import CHANNELS, MIB, Studio, write
 
 LIVE = Path("www/live.channel")

@@ -44,6 +44,7 @@ fn send(options: &Options, code: Code) -> Result<(), Error> {
 
     let mut config = base_config(&manifest, identity.to_bytes());
     config.listen = options.listen.map_or(config.listen, |it| SocketAddr::new(it.ip(), 0));
+    (config.up_limit, config.down_limit) = (options.limits.up, options.limits.down);
     let runtime = patchswarm_net::build_runtime(&mut tokio::runtime::Builder::new_current_thread());
     let runtime = runtime.map_err(Error::System)?;
     let sent = runtime.block_on(async {
