@@ -61,6 +61,9 @@ impl SeederList {
     /// Twice what a million players need.
     pub const SEEDERS_MAX: usize = 1 << 16;
 
+    /// With no more seeders than this, the origins can meet everyone, and are much of the launch's uplink.
+    pub const SHORT_MAX: usize = 16;
+
     /// The most bytes that a valid list's file can have.
     pub const LEN_MAX: usize = 52 * Self::SEEDERS_MAX + 256;
 
@@ -116,6 +119,11 @@ impl SeederList {
     /// How many seeders there are in all.
     pub fn count(&self) -> usize {
         self.regions.iter().map(Vec::len).sum()
+    }
+
+    /// Whether it has seeders enough to stand in for the origins.
+    pub fn is_long(&self) -> bool {
+        self.count() > Self::SHORT_MAX
     }
 
     /// The region of this seeder and its index there, if it is listed.

@@ -27,7 +27,7 @@ impl Conduct {
                 Self::Stalls
             }
             // The model gives each attacker one ticket.
-            Hoard | HoardAll | Inquire | Redial | Reflect | Burn => Self::Stalls,
+            Hoard | HoardAll | Inquire | Redial | Reflect | Burn | Leech => Self::Stalls,
         }
     }
 

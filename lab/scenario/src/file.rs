@@ -305,11 +305,13 @@ pub enum AttackKind {
     Drip,
     /// Calls only to say that it is full.
     FeignFull,
+    /// Has each ticket download from every seeder without end, as a newcomer, whom they serve first.
+    Leech,
 }
 
 impl AttackKind {
     /// Every attack.
-    pub const ALL: [Self; 28] = [
+    pub const ALL: [Self; 29] = [
         Self::Corrupt,
         Self::WrongCoefficients,
         Self::StaleKey,
@@ -338,12 +340,13 @@ impl AttackKind {
         Self::Shuffle,
         Self::Drip,
         Self::FeignFull,
+        Self::Leech,
     ];
 
     /// Whether one process makes this attack under many keys, and runs no honest node.
     pub fn has_many_tickets(self) -> bool {
         use AttackKind::*;
-        matches!(self, Hoard | HoardAll | Inquire | Redial | Reflect | Burn)
+        matches!(self, Hoard | HoardAll | Inquire | Redial | Reflect | Burn | Leech)
     }
 }
 

@@ -54,6 +54,11 @@ impl Conduct {
         });
     }
 
+    /// The blocks that this peer has had from us, on any link.
+    pub(crate) fn had(&self, peer: &PeerId) -> u32 {
+        self.records.peek(peer).map_or(0, |record| record.trade.had)
+    }
+
     /// This peer has sent us a block that we asked for, and could use.
     pub(crate) fn gave(&mut self, peer: PeerId) {
         self.count(peer, |trade| trade.given = trade.given.saturating_add(1));

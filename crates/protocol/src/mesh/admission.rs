@@ -9,7 +9,7 @@ use patchswarm_trust::{PeerId, Ticket};
 use super::dialling::Want;
 use super::history::Outcome;
 use super::places::Priority;
-use super::{Link, Mesh, Neighbour, turn_away};
+use super::{Link, Mesh, Neighbour, listed, turn_away};
 use crate::context::Context;
 use crate::wire::{Address, CloseReason, Contact, Hello, Message};
 use crate::{Event, Fault, LinkId, Output, Role};
@@ -133,6 +133,7 @@ impl Mesh {
                         }
                     })
                     .unwrap_or_default();
+            link.choice = ticket.as_ref().and_then(|it| listed::our_place_for(cx, it));
             link.ticket = ticket.map(Arc::new);
             link.chosen &= !misnamed && !is_stranded;
             (link.isolated, link.payload) = (hello.isolated, hello.payload);

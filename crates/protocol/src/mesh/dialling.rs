@@ -21,7 +21,7 @@ use crate::{Output, Role, Time};
 
 /// Seeders hold about half of a launch's uplink, so every player wants a few, and they are the
 /// best parents.
-pub(super) const SEEDERS_WANTED: usize = 4;
+pub(crate) const SEEDERS_WANTED: usize = 4;
 
 /// While seeders have fewer takers than this, chance leaves some of them idle. A player whose
 /// downlink has room then dials more, up to the limit. With more takers it would only crowd others.

@@ -43,6 +43,8 @@ pub(super) struct Link {
     pub(super) idle: Duration,
     /// The same for every link, except at a source.
     pub(super) priority: Priority,
+    /// See [`super::Rank::choice`].
+    pub(super) choice: Option<u16>,
     /// Its place in [the line](super::line). The lowest is first.
     pub(super) number: u64,
     pub(super) heard_at: Time,
@@ -89,6 +91,7 @@ impl Link {
             opened_at: now,
             idle: Duration::ZERO,
             priority: Priority::default(),
+            choice: None,
             number: u64::MAX,
             heard_at: now,
             is_given_up: false,

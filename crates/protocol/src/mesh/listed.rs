@@ -19,10 +19,6 @@ use crate::context::Context;
 use crate::wire::{Address, CloseReason, Message};
 use crate::{LinkId, Role};
 
-/// The origins meet as many players as so many seeders do. That keeps their uplinks in use, and a
-/// launch with no more seeders than this loses nothing by its list.
-const ORIGINS_WORTH: u32 = 16;
-
 /// The seeders that call the origins, and how many times as many each further level of the tree has.
 const TOP_SEEDERS: usize = 128;
 const FAN_OUT: usize = 8;
@@ -61,8 +57,17 @@ pub(super) fn spares_origins(cx: &mut Context, ticket: Option<&Ticket>) -> bool 
     match cx.role {
         Role::Origin => false,
         Role::Seeder => list.find(&cx.id).is_some_and(|(region, at)| at >= top_of(list, region)),
-        Role::Player => !cx.rng.random_ratio(ORIGINS_WORTH, ORIGINS_WORTH.max(list.count() as u32)),
+        // The origins meet as many players as a short list's seeders do, which keeps their uplinks in use.
+        Role::Player => cx.rng.random_range(0..list.count()) >= SeederList::SHORT_MAX,
     }
+}
+
+/// How many seeders of our region come before us in this ticket's order. Where tickets are free, that
+/// would bound nothing.
+pub(super) fn our_place_for(cx: &Context, ticket: &Ticket) -> Option<u16> {
+    let list = cx.manifest.seeders().filter(|it| it.is_long() && !cx.manifest.terms().open)?;
+    let (region, ours) = (&list.regions()[list.find(&cx.id)?.0], Priority::of(ticket, &cx.id));
+    region.iter().filter(|it| Priority::of(ticket, &it.key) < ours).count().try_into().ok()
 }
 
 /// How many of a region's seeders are at the top of the tree.
@@ -186,7 +191,7 @@ impl Mesh {
         if let (Some(list), Some(ours), Some(address)) = (cx.manifest.seeders(), *ours, *address)
             && of_address.is_empty()
             && cx.role == Role::Player
-            && list.count() > ORIGINS_WORTH as usize
+            && list.is_long()
         {
             let priority = |key: &PeerId| Priority::of_address(address, key);
             *of_address = best(&list.regions()[ours], ADDRESS_SEEDERS, priority);

@@ -26,7 +26,7 @@ use patchswarm_trust::{PeerId, Ticket};
 
 use self::book::Book;
 use self::dialling::Dialler;
-pub(crate) use self::dialling::Needs;
+pub(crate) use self::dialling::{Needs, SEEDERS_WANTED};
 use self::directory::Directory;
 pub(crate) use self::full_seeders::Shortage;
 use self::line::Line;
@@ -84,8 +84,16 @@ pub(crate) struct Neighbour {
     pub(crate) round_trip: Duration,
     /// See [`crate::wire::Hello::payload`].
     pub(crate) payload: u8,
-    /// At a source, the part of all tickets that have a better claim to a place.
-    pub(crate) rank: f64,
+    pub(crate) rank: Rank,
+}
+
+/// At a source, how good a claim the neighbour's ticket has there.
+#[derive(Clone, Copy)]
+pub(crate) struct Rank {
+    /// The part of all tickets that have a better one.
+    pub(crate) among_tickets: f64,
+    /// With a long list of seeders, how many of our region come before us for this ticket.
+    pub(crate) choice: Option<u16>,
 }
 
 impl Mesh {
@@ -133,7 +141,7 @@ impl Mesh {
             is_local: link.is_local,
             round_trip: link.round_trip,
             payload: link.payload,
-            rank: link.priority.rank(),
+            rank: Rank { among_tickets: link.priority.rank(), choice: link.choice },
         })
     }
 

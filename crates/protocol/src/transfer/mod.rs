@@ -1,5 +1,6 @@
 //! Moving blocks: what we hold, what we ask for, what we serve, and the gates in between.
 
+mod allotment;
 mod announce;
 mod carrier;
 mod download;

@@ -19,6 +19,7 @@ use super::shares::Shares;
 use super::warm::Warm;
 use super::{BATCH_WANTED, FULL, Inventory};
 use crate::context::Context;
+use crate::mesh::Rank;
 use crate::store::{Checked, Inputs, Mixed, Order, Task};
 use crate::wire::{Message, Request};
 use crate::{BlockId, Event, Fault, LinkId};
@@ -82,7 +83,7 @@ impl Upload {
         }
     }
 
-    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId, rank: f64) {
+    pub(crate) fn linked(&mut self, cx: &mut Context, link: LinkId, peer: PeerId, rank: Rank) {
         self.shares.linked(cx, link, peer, rank);
         self.outlets.insert(link, Outlet::new(cx, link, peer));
         self.hint(cx, link);

@@ -51,6 +51,14 @@ impl Calls {
             due: BTreeSet::new(),
         };
         origins(&plot.manifest).for_each(|origin| calls.learn(plot.from, origin));
+        for seeder in plot.manifest.seeders().iter().flat_map(|list| list.regions()).flatten() {
+            if !plot.coven.lore().members.contains(&seeder.key) {
+                calls.learn(
+                    plot.from,
+                    Contact { peer: seeder.key, address: seeder.address.into(), seeder: true },
+                );
+            }
+        }
         calls
     }
 
@@ -60,7 +68,7 @@ impl Calls {
         }
         let is_origin = contact.address.direct.is_none() && contact.seeder;
         let keys = match (self.kind, contact.seeder) {
-            (AttackKind::Hoard | AttackKind::HoardAll, true) => self.keys.len(),
+            (AttackKind::Hoard | AttackKind::HoardAll | AttackKind::Leech, true) => self.keys.len(),
             (AttackKind::HoardAll, false) => Role::Player.links_max() * 4 / 3,
             (AttackKind::Reflect, false) => 4,
             // It must hear of its victims somewhere.
@@ -101,7 +109,8 @@ impl Calls {
     pub(super) fn linked(&mut self, now: Time, own: PeerId, peer: PeerId) {
         let Some(pair) = self.pairs.get_mut(&(own, peer)) else { return };
         pair.links += 1;
-        let intervals = if self.kind == AttackKind::Reflect { 1000 } else { 4 };
+        let intervals =
+            if matches!(self.kind, AttackKind::Reflect | AttackKind::Leech) { 1000 } else { 4 };
         self.schedule((own, peer), now + self.interval * intervals + DIAL_MAX);
     }
 

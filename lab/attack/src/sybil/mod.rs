@@ -74,6 +74,8 @@ struct Link {
     fed_at: Time,
     /// When it will take up the offer that stands, and for which generation.
     sip: Option<(Time, u32)>,
+    /// The blocks that a leech has asked for and not had.
+    owed: u8,
 }
 
 impl Sybil {
@@ -153,7 +155,8 @@ impl Sybil {
 
     fn greet(&mut self, id: LinkId, own: PeerId, peer: PeerId, dialled: bool) {
         let now = self.now.monotonic;
-        self.links.insert(id, Link { own, peer, hang_up_at: None, fed_at: now, sip: None });
+        self.links
+            .insert(id, Link { own, peer, hang_up_at: None, fed_at: now, sip: None, owed: 0 });
         self.calls.linked(now, own, peer);
         let ticket = Some(Ticket::issue(&self.plot.manifest, &own, &self.plot.admission));
         let isolated = self.says_it_is_remote(&own);

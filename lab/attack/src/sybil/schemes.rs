@@ -5,7 +5,7 @@ use std::time::Duration;
 use patchswarm_coding::Coefficients;
 use patchswarm_protocol::LinkId;
 use patchswarm_protocol::wire::{Address, Contact, Message, Request};
-use patchswarm_scenario::AttackKind::{Burn, Hoard, HoardAll, Inquire, Redial, Reflect};
+use patchswarm_scenario::AttackKind::{Burn, Hoard, HoardAll, Inquire, Leech, Redial, Reflect};
 use patchswarm_trust::{Block, PeerId, Sketch};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -20,6 +20,9 @@ const INTRODUCED: usize = 24;
 
 /// A hoarder that sips takes one block in this many intervals.
 const SIP_EVERY: u32 = 3;
+
+/// A leech asks for so many blocks whenever it is owed no more than that.
+const GULP: u8 = 8;
 
 /// Time for the last message to arrive before a brief call ends.
 const VISIT: Duration = Duration::from_millis(500);
@@ -43,6 +46,16 @@ impl Sybil {
         match (self.plot.kind, message) {
             (Hoard | HoardAll, Message::Hello(_)) => self.count("hoard: place asked for"),
             (Hoard | HoardAll, Message::Status(_)) => self.sip(id),
+            (Leech, Message::Status(_)) => self.leech(id, 0),
+            (Leech, Message::Shortfall { blocks, .. }) => {
+                self.links.entry(id).and_modify(|it| it.owed = it.owed.saturating_sub(*blocks));
+            }
+            (Leech, Message::Block(_)) => {
+                if self.plot.manifest.origin_index(&self.links[&id].peer).is_none() {
+                    self.count("leech: block from a seeder");
+                }
+                self.leech(id, 1);
+            }
             (Reflect, Message::GetPeers) => self.name_ghosts(id),
             (Inquire, Message::Hello(_)) => {
                 (0..INQUIRIES).for_each(|_| self.inquire(id));
@@ -58,6 +71,16 @@ impl Sybil {
                 self.leave_after(id, self.interval() * 4);
             }
             _ => {}
+        }
+    }
+
+    fn leech(&mut self, id: LinkId, received: u8) {
+        let generation = self.any_generation();
+        let Some(link) = self.links.get_mut(&id) else { return };
+        link.owed = link.owed.saturating_sub(received);
+        if link.owed <= GULP {
+            link.owed += GULP;
+            self.send(id, Message::Request(Request { generation, blocks: GULP, gaps: Vec::new() }));
         }
     }
 

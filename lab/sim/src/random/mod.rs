@@ -108,7 +108,8 @@ pub fn scenario_with_long_list(seed: u64) -> Scenario {
 
 /// The scenario that belongs to `seed` with every attack and `--rotting-carriers`.
 pub fn scenario_with_every_attack(seed: u64) -> Scenario {
-    let attacks = AttackKind::ALL.into();
+    // Those that there were when the seeds that use this were found.
+    let attacks = AttackKind::ALL[..28].into();
     Variant { attacks, rotting_carriers: true, ..Variant::default() }.scenario(seed)
 }
 
