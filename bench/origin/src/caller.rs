@@ -39,6 +39,7 @@ impl Caller {
             fills_wide_links: false,
             relays: Vec::new(),
             serve_relay: None,
+            seeders: Default::default(),
         })
         .await?;
         let hello = Hello { ticket: Some(ticket), seeder, isolated: false, ..Hello::default() };

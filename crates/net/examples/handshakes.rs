@@ -30,6 +30,7 @@ fn main() -> anyhow::Result<()> {
             fills_wide_links: true,
             relays: Vec::new(),
             serve_relay: None,
+            seeders: Default::default(),
         })
         .await?;
         network.assume_uplink(1_000_000_000);

@@ -24,8 +24,10 @@ pub struct Config {
     /// Whether the links together may have 192 MiB unacknowledged, and not 16 MiB. Neighbours can
     /// pin that much memory, so this is for servers.
     pub fills_wide_links: bool,
-    /// The origins' `HOST:PORT`. [`Address::home`] is an index into this list.
+    /// The origins' `HOST:PORT`.
     pub relays: Vec<String>,
+    /// A player takes one of these for its home, and an origin only if they fail it.
+    pub seeders: Arc<crate::Seeders>,
     /// For an origin or a seeder: makes it help those who are behind NAT, or who have no UDP.
     pub serve_relay: Option<RelayService>,
 }
@@ -56,15 +58,16 @@ pub struct RelayService {
 pub struct Address {
     /// Its UDP address.
     pub direct: Option<SocketAddr>,
-    /// If it is behind a NAT, the origin that it is registered with, as an index into [`Config::relays`].
-    pub home: Option<u8>,
+    /// If it is behind a NAT, the server that it is registered with: an index into [`Config::relays`], or
+    /// [a seeder's number](crate::Seeder::number).
+    pub home: Option<u32>,
 }
 
 /// How a peer behind a NAT can be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Home {
     /// What others give as [`Address::home`].
-    pub origin: u8,
+    pub server: u32,
     /// Its NAT takes a new port for each destination. Two such peers meet only by IPv6 or a relay.
     pub symmetric: bool,
     /// It has an IPv6 address as well.

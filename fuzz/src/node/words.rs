@@ -298,7 +298,7 @@ fn ids(names: Vec<Who>) -> Vec<PeerId> {
 
 pub(super) fn home_at(bits: u8) -> patchswarm_protocol::wire::Home {
     patchswarm_protocol::wire::Home {
-        origin: bits & 63,
+        server: (bits & 63).into(),
         symmetric: bits & 64 != 0,
         ipv6: bits > 127,
     }

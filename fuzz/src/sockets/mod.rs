@@ -60,6 +60,7 @@ fn start(serve_relay: Option<RelayService>, relays: Vec<String>) -> Victim {
         fills_wide_links: false,
         relays,
         serve_relay,
+        seeders: Default::default(),
     };
     let ((started, network), (_power, cut)) = (mpsc::channel(), oneshot::channel());
     let serve = async move {

@@ -224,6 +224,7 @@ impl Driver {
             fills_wide_links: false,
             relays: Vec::new(),
             serve_relay: None,
+            seeders: Default::default(),
         })
         .await?;
         let (own, sender) = (key.id(), self.events.clone());

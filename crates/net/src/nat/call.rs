@@ -40,7 +40,7 @@ pub(crate) async fn locate(
     is_suspect: bool,
 ) -> Option<Path> {
     if let Some(home) = address.home {
-        return meet(nat, &peer, address, Introducer::Origin(home)).await;
+        return meet(nat, &peer, address, Introducer::of_home(home)).await;
     }
     let at = reachable(address.direct?);
     let tries_udp = !nat.falls_back(&peer);
@@ -104,7 +104,10 @@ async fn keep_calling(
         let is_cut_off = *nat.is_unanswered.borrow();
         let is_asked = |it: Introducer| it == home || (is_cut_off && !it.is_origin());
         let mut asked = nat.introducers.all();
-        asked.retain(|&it| is_asked(it) || round == ASK_ALL_AT);
+        // Many calls are for players who have left, and those must not all end at the origins.
+        let is_listed = home.is_listed();
+        asked.retain(|&it| is_asked(it) || (round == ASK_ALL_AT && !(is_listed && it.is_origin())));
+        asked.splice(..0, is_listed.then_some(home));
         // An origin's name may need looking up. The others are asked one by one, so that under a
         // limit a new call does not wait for all of every other call's.
         let (origins, others): (Vec<_>, Vec<_>) = asked.into_iter().partition(|it| it.is_origin());

@@ -1,5 +1,5 @@
-//! The servers that put our calls through: every origin, the seeders that we are linked to, and,
-//! while no origin answers, a few public players.
+//! The servers that put our calls through: every origin, listed seeders, the seeders that we are linked
+//! to, and, while no origin answers, a few public players.
 
 use std::{
     mem::discriminant,
@@ -18,10 +18,13 @@ use super::{
     families::Family,
     lock,
     sending::{send, send_call},
-    signal::{Cookie, Reach, Request, Signal, Token},
+    signal::{Cookie, Nonce, Reach, Request, Signal, Token},
     surroundings,
 };
-use crate::path::{Key, Path, RelayAddress};
+use crate::{
+    Seeder,
+    path::{Key, Path, RelayAddress},
+};
 
 /// A name is looked up again after this long, since the studio may move an origin.
 const LOOKUP_LIFE: Duration = Duration::from_secs(5);
@@ -31,11 +34,15 @@ const NEWS_KEPT: usize = 64;
 const SEEDERS_MAX: usize = 8;
 /// Each is asked in every call, which a slow uplink must bear.
 const PLAYERS_MAX: usize = 4;
+/// Listed seeders whose cookies we keep. Each callee may have another for its home.
+const LISTED_MAX: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Introducer {
     /// By its place in the manifest. An origin is believed about addresses.
     Origin(u8),
+    /// A seeder of the publisher's list, by its number, as somebody's home. Its scans need leave.
+    Listed(u32),
     /// A seeder may be hostile, so its permits allow no scan.
     Seeder(SocketAddr),
     /// Nor do a player's, and it has no relay.
@@ -52,6 +59,9 @@ pub(crate) struct Introducers {
 struct State {
     list: Vec<Entry>,
     reach: Reach,
+    /// The listed seeders that we have lately asked where we are, and the one that is our home.
+    candidates: Vec<Introducer>,
+    home: Option<Introducer>,
     /// The outside address and port that our router says it forwards to us.
     forwarded: Option<SocketAddrV4>,
 }
@@ -81,9 +91,28 @@ pub(super) struct News {
     pub(super) is_new_cookie: bool,
     /// It has registered us, and this is when to renew.
     pub(super) renew: Option<Duration>,
+    /// It has given leave for this attempt's scan.
+    pub(super) leave: Option<Nonce>,
 }
 
 impl Introducer {
+    pub(super) fn of_home(number: u32) -> Self {
+        u8::try_from(number).map_or(Self::Listed(number), Self::Origin)
+    }
+
+    /// The number that names it, if it can be a home.
+    pub(super) fn as_home(self) -> Option<u32> {
+        match self {
+            Self::Origin(index) => Some(index.into()),
+            Self::Listed(number) => Some(number),
+            Self::Seeder(_) | Self::Player(_) => None,
+        }
+    }
+
+    pub(super) fn is_listed(self) -> bool {
+        matches!(self, Self::Listed(_))
+    }
+
     pub(super) fn is_origin(self) -> bool {
         matches!(self, Self::Origin(_))
     }
@@ -115,13 +144,34 @@ impl State {
         self.list.iter_mut().find(|entry| entry.id == id)
     }
 
-    /// The origins' or, only if there are none, the others'.
+    /// Those of the origins and listed seeders or, only if there are none, the others'.
     fn sightings(&self) -> Vec<SocketAddr> {
-        let of = |origins: bool| {
-            let entries = self.list.iter().filter(|entry| entry.id.is_origin() == origins);
+        let of = |homes: bool| {
+            let entries = self.list.iter().filter(|entry| entry.id.as_home().is_some() == homes);
             entries.filter_map(|entry| entry.seen).collect::<Vec<_>>()
         };
-        Some(of(true)).filter(|sightings| !sightings.is_empty()).unwrap_or_else(|| of(false))
+        let all = of(true);
+        // A seeder may lie, but what most have seen is true.
+        let is_most =
+            |it: &&SocketAddr| all.iter().filter(|other| other == it).count() * 2 > all.len();
+        match all.iter().find(is_most).filter(|_| !self.candidates.is_empty()) {
+            Some(&most) => vec![most; all.len()],
+            None if all.is_empty() => of(false),
+            None => all,
+        }
+    }
+
+    /// Whether it is a listed seeder that we ask only about others.
+    fn is_stranger(&self, id: Introducer) -> bool {
+        id.is_listed() && self.home != Some(id) && !self.candidates.contains(&id)
+    }
+
+    fn add_listed(&mut self, id: Introducer, seeder: Seeder) {
+        let strangers = || self.list.iter().enumerate().filter(|(_, it)| self.is_stranger(it.id));
+        let oldest =
+            strangers().next().filter(|_| strangers().count() >= LISTED_MAX).map(|(at, _)| at);
+        oldest.map(|at| self.list.remove(at));
+        self.list.push(Entry::new(id, seeder.address.to_string(), Some(seeder.key)));
     }
 }
 
@@ -154,7 +204,7 @@ impl Introducers {
     /// `None` if we know it already, or know enough of its kind.
     pub(super) fn add(&self, id: Introducer, key: Key) -> Option<()> {
         let (address, most) = match id {
-            Introducer::Origin(_) => return None,
+            Introducer::Origin(_) | Introducer::Listed(_) => return None,
             Introducer::Seeder(address) => (address, SEEDERS_MAX),
             Introducer::Player(address) => (address, PLAYERS_MAX),
         };
@@ -169,8 +219,29 @@ impl Introducers {
         lock(&self.state).list.retain(|entry| entry.id != id);
     }
 
+    /// All but the listed seeders.
     pub(super) fn all(&self) -> Vec<Introducer> {
-        lock(&self.state).list.iter().map(|entry| entry.id).collect()
+        lock(&self.state).list.iter().map(|entry| entry.id).filter(|it| !it.is_listed()).collect()
+    }
+
+    /// What earlier candidates have seen is forgotten.
+    pub(super) fn set_candidates(&self, candidates: Vec<Introducer>) {
+        let state = &mut *lock(&self.state);
+        let is_dropped = |it: &&mut Entry| it.id.is_listed() && !candidates.contains(&it.id);
+        state.list.iter_mut().filter(is_dropped).for_each(|it| it.seen = None);
+        state.candidates = candidates;
+    }
+
+    pub(super) fn set_home(&self, home: Introducer) {
+        lock(&self.state).home = Some(home);
+    }
+
+    pub(super) fn may_offer(&self, id: Introducer) -> bool {
+        !id.is_listed() || lock(&self.state).home == Some(id)
+    }
+
+    pub(super) fn granted(&self, from: Introducer, nonce: Nonce) {
+        self.news.send(News { from, is_new_cookie: false, renew: None, leave: Some(nonce) }).ok();
     }
 
     /// Those of the addresses `found` under an origin's name that a peer at `local` is to use.
@@ -237,21 +308,23 @@ impl Introducers {
     ) -> Option<()> {
         let mut state = lock(&self.state);
         let before = state.sightings();
+        let (is_believed, is_stranger) =
+            (from.is_origin() || state.home == Some(from), state.is_stranger(from));
         let entry = state.entry(from)?;
         let is_new_cookie = std::mem::replace(&mut entry.cookie, cookie) != cookie;
         let asked = entry.address?.0;
         entry.has_answered = true;
         // If our router has forgotten us, what the others saw may no longer be true.
-        if from.is_origin() && entry.seen.is_some_and(|old| old != seen) {
+        if is_believed && entry.seen.is_some_and(|old| old != seen) {
             state.list.iter_mut().for_each(|entry| entry.seen = None);
         }
-        state.entry(from)?.seen = Some(seen);
+        state.entry(from)?.seen = Some(seen).filter(|_| !is_stranger);
         let sightings = state.sightings();
         if sightings != before {
             state.reach = surroundings::reach(sockets, asked, &sightings)?;
         }
         let renew = renew_s.map(|seconds| Duration::from_secs(seconds.max(1).into()));
-        self.news.send(News { from, is_new_cookie, renew }).ok().map(drop)
+        self.news.send(News { from, is_new_cookie, renew, leave: None }).ok().map(drop)
     }
 }
 
@@ -261,6 +334,12 @@ pub(super) async fn ask(
     id: Introducer,
     request: impl FnOnce(Token, Cookie) -> Request,
 ) -> Option<()> {
+    if let Introducer::Listed(number) = id {
+        let mut state = lock(&nat.introducers.state);
+        if state.entry(id).is_none() {
+            state.add_listed(id, nat.config.seeders.find(number)?.1);
+        }
+    }
     let address = address_of(nat, id).await?;
     let (token, cookie) = lock(&nat.introducers.state).entry(id).map(|it| (it.token, it.cookie))?;
     let request = request(token, cookie);
@@ -297,12 +376,35 @@ async fn address_of(nat: &Nat, id: Introducer) -> Option<SocketAddr> {
 /// Asks that calls for us be put through.
 pub(super) async fn register(nat: &Nat, id: Introducer, reach: Reach) -> Option<()> {
     let secret = &nat.transport.secret;
-    ask(nat, id, |token, cookie| Request::register(secret, token, cookie, reach)).await
+    ask(nat, id, |token, cookie| {
+        Request::register(secret, token, cookie, reach, id.as_home().is_some())
+    })
+    .await
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lying_candidate_is_outvoted_and_a_callees_home_has_no_vote() {
+        let (introducers, [socket, truth, lie]) = (
+            Introducers::default(),
+            [1, 2, 3].map(|port| SocketAddr::from(([127, 0, 0, 1], port))),
+        );
+        introducers.set_candidates((1..=3).map(Introducer::Listed).collect());
+        for (number, seen) in (1..).zip([lie, truth, truth, lie, lie]) {
+            let mut entry = Entry::new(Introducer::Listed(number), String::new(), None);
+            entry.choose(vec![socket]);
+            lock(&introducers.state).list.push(entry);
+            introducers.sighted(
+                Introducer::Listed(number),
+                &[socket],
+                (Cookie::default(), seen, None),
+            );
+        }
+        assert_eq!(introducers.reach().kind, super::super::signal::Kind::Cone);
+    }
 
     #[test]
     fn the_addresses_of_a_name_are_tried_in_turn_until_one_answers() {

@@ -22,7 +22,7 @@ use super::{
     Nat,
     budget::{Reservation, Side},
     introducers::Introducer,
-    lock, send,
+    leave, lock, send,
     signal::{Key, Kind, Nonce, Permit, Signal, Way},
     surroundings::is_global,
 };
@@ -110,7 +110,13 @@ impl Attempt {
             };
             let probe = Signal::probe(*nonce, &permit.peer);
             let scanned = async {
-                if let Some(reservation) = reservation {
+                let has_leave = async || match from {
+                    Introducer::Listed(home) => leave::get(nat, home, &permit).await.is_some(),
+                    _ => true,
+                };
+                if let Some(reservation) = reservation
+                    && has_leave().await
+                {
                     scan(nat, &permit, &probe, reservation).await;
                 }
                 pending().await

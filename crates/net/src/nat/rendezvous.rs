@@ -4,8 +4,8 @@
 //! A peer probes an address only with a permit from here. A permit names an address that has just
 //! answered us and asked for the meeting, and each address has a [ration](ration) of them.
 //!
-//! A seeder does the same for its neighbours, but permits no scans. So does a player, which has no
-//! relay either.
+//! A listed seeder does the same for those whose home it is. Any seeder does it for its neighbours, but
+//! permits them no scans. So does a player, which has no relay either.
 //!
 //! This part does no I/O, and reads no clock.
 
@@ -84,6 +84,8 @@ struct Party {
     route: Route,
     token: Token,
     reach: Reach,
+    /// It has registered with us as its home.
+    is_at_home: bool,
 }
 
 struct Call {
@@ -128,18 +130,24 @@ impl Rendezvous {
         }
         match request {
             Request::Look => sighting(None),
-            Request::Register { key, reach, signature } => {
-                let party = Party { key, route, token, reach };
+            Request::Register { key, reach, signature, is_home } => {
+                let party = Party { key, route, token, reach, is_at_home: is_home };
                 let is_in = allow(key) && self.register(now, party, cookie, &signature).is_some();
                 let renew_s = (self.entries.len() / RENEWALS_PER_S).clamp(RENEW_S.0, RENEW_S.1);
                 sighting(is_in.then_some(renew_s as u8))
             }
             Request::Call { nonce, caller, callee, reach, least, may_scan } => {
                 let callee = self.entries.get(&callee).filter(|_| allow(callee))?.0;
-                let caller = Party { key: caller, route, token, reach };
+                let caller = Party { key: caller, route, token, reach, is_at_home: false };
                 self.call(now, nonce, [caller, callee], least, may_scan)
             }
             Request::Reply { nonce, accepted } => self.reply(now, nonce, (route, token), accepted),
+            // The asker pays as much, or one could use up the rations of all addresses.
+            Request::Scan { nonce, address, kind } => {
+                let mut payers = [route.remote.ip(), address].into_iter().map(subscriber);
+                let is_paid = payers.all(|it| self.rations.take(now, it, scan_cost(kind)));
+                is_paid.then_some((route, Signal::Leave { token, nonce }))
+            }
         }
     }
 
@@ -203,7 +211,7 @@ impl Rendezvous {
             let mut way = Way::between(ends, least);
             if way != Way::Punch && self.keeper == Keeper::Player {
                 way = Way::Busy;
-            } else if way == Way::Scan && self.keeper == Keeper::Seeder {
+            } else if way == Way::Scan && self.keeper == Keeper::Seeder && !callee.is_at_home {
                 way = Way::Relay;
             } else if way == Way::Scan
                 && !(may_scan
@@ -269,7 +277,7 @@ impl Party {
 
     /// What a scan sends to this party.
     fn scan_cost(&self) -> Cost {
-        if self.reach.kind == Kind::Symmetric { Cost::Scanned } else { Cost::Opened }
+        scan_cost(self.reach.kind)
     }
 
     /// A permit for `other` to probe this party.
@@ -278,6 +286,10 @@ impl Party {
         let reach = Reach { local: self.reach.local.filter(|_| shares_router), ..self.reach };
         Permit { nonce, way, peer: self.key, seen: self.route.remote, reach }
     }
+}
+
+fn scan_cost(scanned: Kind) -> Cost {
+    if scanned == Kind::Symmetric { Cost::Scanned } else { Cost::Opened }
 }
 
 impl Call {

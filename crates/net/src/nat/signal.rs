@@ -47,19 +47,24 @@ pub(super) enum Signal {
     Probe { nonce: Nonce, to: [u8; 8] },
     /// Peer to peer, back along a probe's path.
     Echo { nonce: Nonce },
+    /// Seeder to peer: grants a [`Request::Scan`].
+    Leave { token: Token, nonce: Nonce },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Asks only for a sighting.
     Look,
-    /// Asks that calls for this key be put through to the sender.
-    Register { key: Key, reach: Reach, signature: Signature },
+    /// Asks that calls for this key be put through to the sender. A seeder permits scans only if it
+    /// `is_home` to the callee.
+    Register { key: Key, reach: Reach, signature: Signature, is_home: bool },
     /// Asks to meet `callee`, by the first way that applies from `least` on. `may_scan` says
     /// whether the caller's budget has room.
     Call { nonce: Nonce, caller: Key, callee: Key, reach: Reach, least: Way, may_scan: bool },
     /// Takes an offer or declines it.
     Reply { nonce: Nonce, accepted: bool },
+    /// Asks for leave to scan an address, behind which is a NAT of this kind.
+    Scan { nonce: Nonce, address: IpAddr, kind: Kind },
 }
 
 /// An origin's leave to probe one address, once. Both ends of a call get one.
@@ -144,12 +149,14 @@ impl Request {
         token: Token,
         cookie: Cookie,
         reach: Reach,
+        is_home: bool,
     ) -> Self {
         let signature = secret.sign(&registration(token, cookie, reach));
         Self::Register {
             key: secret.verifying_key().to_bytes(),
             reach,
             signature: [*signature.r_bytes(), *signature.s_bytes()],
+            is_home,
         }
     }
 }

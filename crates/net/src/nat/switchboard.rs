@@ -88,6 +88,7 @@ impl Switchboard {
             }
             Signal::Offer { token, permit } => {
                 let from = nat.introducers.holder_of(token)?;
+                nat.introducers.may_offer(from).then_some(())?;
                 self.take_offer(from, as_believed(from, permit));
             }
             Signal::Permit { token, permit } => {
@@ -96,6 +97,9 @@ impl Switchboard {
                 (permit.way == Way::Punch || !matches!(from, Introducer::Player(_)))
                     .then_some(())?;
                 nat.attempts.tell(permit.nonce, Heard::Permit(from, as_believed(from, permit)));
+            }
+            Signal::Leave { token, nonce } => {
+                nat.introducers.granted(nat.introducers.holder_of(token)?, nonce)
             }
             Signal::Probe { nonce, to } => {
                 nat.transport.id().starts_with(&to).then_some(())?;
@@ -134,9 +138,9 @@ impl Switchboard {
     }
 
     fn accepts(&mut self, from: Introducer, permit: &Permit, now: Instant) -> bool {
-        // Any but an origin could name a new caller every time.
+        // Any but our home could name a new caller every time.
         let source = subscriber(match from {
-            Introducer::Origin(_) => permit.seen.ip(),
+            Introducer::Origin(_) | Introducer::Listed(_) => permit.seen.ip(),
             Introducer::Seeder(at) | Introducer::Player(at) => at.ip(),
         });
         while let Some(&(old, _)) = self.taken.front().filter(|(_, at)| now - *at >= TAKEN_MAX.0) {
@@ -163,7 +167,7 @@ impl Switchboard {
 
 fn as_believed(from: Introducer, permit: Permit) -> Permit {
     match from {
-        Introducer::Origin(_) => permit,
+        Introducer::Origin(_) | Introducer::Listed(_) => permit,
         Introducer::Player(_) if permit.way == Way::Relay => Permit { way: Way::Busy, ..permit },
         Introducer::Seeder(_) | Introducer::Player(_) => permit.distrusted(),
     }

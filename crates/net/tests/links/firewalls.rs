@@ -100,7 +100,7 @@ async fn a_call_through_an_origins_relay_leaves_the_link_by_tcp_to_that_origin_a
     let (mut callee, _callee_power) = internet.start(3, Nat::Symmetric, member(3)).await;
     let chain = "type filter hook forward priority 0; meta l4proto udp @th,64,1 1 drop;";
     internet.at_edge(3, &format!("nft 'table ip office {{ chain through {{ {chain} }}; }}'"));
-    let address = Address { direct: None, home: Some(home(&mut callee).await.origin) };
+    let address = Address { direct: None, home: Some(home(&mut callee).await.server) };
     let tunnel = link_by_tcp(&mut callee, &mut origin).await;
     let (mut caller, _, _caller_power) =
         player(&mut internet, 4, Nat::Symmetric, &mut origin).await;

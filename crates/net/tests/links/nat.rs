@@ -42,7 +42,7 @@ pub(crate) async fn player(
     origin: &mut Peer,
 ) -> (Peer, Address, Power) {
     let (mut peer, power) = internet.start(number, nat, member(number)).await;
-    let home = if nat == Nat::None { None } else { Some(home(&mut peer).await.origin) };
+    let home = if nat == Nat::None { None } else { Some(home(&mut peer).await.server) };
     peer.network.dial(origin.network.id(), at_origin());
     peer.linked().await;
     let seen = origin.wait(|event| match event {
@@ -193,8 +193,8 @@ async fn only_a_player_behind_nat_registers_and_none_joins_the_relay() {
     let (mut public, _public_power) = internet.start(3, Nat::None, member(3)).await;
     let (mut cone, _cone_power) = internet.start(4, Nat::Cone, member(4)).await;
     let (mut symmetric, _symmetric_power) = internet.start(5, Nat::Symmetric, member(5)).await;
-    assert_eq!(home(&mut cone).await, Home { origin: 0, symmetric: false, ipv6: false });
-    assert_eq!(home(&mut symmetric).await, Home { origin: 0, symmetric: true, ipv6: false });
+    assert_eq!(home(&mut cone).await, Home { server: 0, symmetric: false, ipv6: false });
+    assert_eq!(home(&mut symmetric).await, Home { server: 0, symmetric: true, ipv6: false });
     sleep(Duration::from_secs(1)).await;
     assert_eq!([public.events.try_recv(), origin.events.try_recv()], [None, None]);
     assert_eq!(internet.tcp_connections(1), 0);
@@ -224,7 +224,7 @@ async fn a_dead_relay_is_replaced_and_holds_up_no_direct_dial() {
     let (_second, second_power) = origin(&mut internet, 2, true).await;
     drop(first_power);
     let start = Instant::now();
-    assert_eq!(home(&mut a).await.origin, 1);
+    assert_eq!(home(&mut a).await.server, 1);
     println!("moved to the other relay in {:?}", start.elapsed());
 
     let start = Instant::now();
@@ -282,7 +282,7 @@ async fn lodger(
         .dial(landlord.network.id(), Address { direct: public(3).parse().ok(), home: None });
     let link = peer.linked().await;
     met(&peer.network, link);
-    let home = Some(home(&mut peer).await.origin);
+    let home = Some(home(&mut peer).await.server);
     (peer, Address { direct: None, home }, power)
 }
 

@@ -54,7 +54,7 @@ async fn scans_keep_to_the_targets_ration_and_to_each_routers_budget() {
     let mut players = Vec::new();
     for number in 10..40 {
         let (mut player, power) = internet.start(number, Nat::Cone, member(number)).await;
-        let address = Address { direct: None, home: Some(home(&mut player).await.origin) };
+        let address = Address { direct: None, home: Some(home(&mut player).await.server) };
         players.push((player, address, power));
     }
     let mut attackers = vec![internet.start(TARGET, Nat::Symmetric, member(100)).await];

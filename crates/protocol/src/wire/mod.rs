@@ -320,18 +320,20 @@ impl From<SocketAddr> for Address {
 /// How a peer behind a NAT is reached, in its own words.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {
-    /// The origin that puts callers through to it, as an index into the manifest's list.
-    pub origin: u8,
+    /// Who puts callers through to it: up to 255 an origin, by its index, and otherwise the listed seeder
+    /// whose key starts with these four bytes. State folders have it under its earlier name.
+    #[serde(alias = "origin")]
+    pub server: u32,
     /// Its NAT takes a new port for each destination, and has given it no fixed one.
     pub symmetric: bool,
     /// It has an IPv6 address as well.
     pub ipv6: bool,
 }
 
-impl From<u8> for Home {
+impl From<u32> for Home {
     /// Behind an ordinary home router.
-    fn from(origin: u8) -> Self {
-        Self { origin, ..Self::default() }
+    fn from(server: u32) -> Self {
+        Self { server, ..Self::default() }
     }
 }
 

@@ -7,8 +7,8 @@ use patchswarm_protocol::{Input, Role};
 
 use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, OWN_PEER, Rig, id};
 
-const SYMMETRIC: Home = Home { origin: 0, symmetric: true, ipv6: false };
-const CONE: Home = Home { origin: 0, symmetric: false, ipv6: false };
+const SYMMETRIC: Home = Home { server: 0, symmetric: true, ipv6: false };
+const CONE: Home = Home { server: 0, symmetric: false, ipv6: false };
 
 /// A newcomer whose dial to an origin took so long, and who has been told of these players.
 fn newcomer(handshake: Duration, home: Home, players: &[(Name, Home)]) -> Rig {

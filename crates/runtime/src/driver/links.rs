@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use super::addresses::{Dials, default_listen, look_up};
 use super::backlog::Backlog;
 use super::frames::Frames;
-use super::seeders::is_seeder;
+use super::seeders::{homes, is_seeder};
 use super::{BATCH_MAX, joined};
 use crate::workers::cores;
 use crate::{Error, Host, Options, host, places};
@@ -263,7 +263,7 @@ impl Links {
         while let Some(action) = actions.next() {
             match action {
                 Action::Dial(peer, Address { direct, home }) => {
-                    let home = home.map(|home| home.origin);
+                    let home = home.map(|home| home.server);
                     self.network.dial(peer.0, net::Address { direct, home });
                 }
                 Action::DialOrigin(index) => {
@@ -345,8 +345,8 @@ impl Links {
             net::Event::RoundTrip { link, time } => Input::RoundTrip(LinkId(link), time),
             net::Event::DownlinkFull => Input::DownlinkFull,
             net::Event::HomeChanged(home) => {
-                Input::HomeChanged(home.map(|net::Home { origin, symmetric, ipv6 }| wire::Home {
-                    origin,
+                Input::HomeChanged(home.map(|net::Home { server, symmetric, ipv6 }| wire::Home {
+                    server,
                     symmetric,
                     ipv6,
                 }))
@@ -379,6 +379,7 @@ pub(super) fn base_config(manifest: &Manifest, secret: [u8; 32]) -> Config {
         fills_wide_links: false,
         relays: origins.iter().map(|origin| origin.address.clone()).collect(),
         serve_relay: None,
+        seeders: Arc::new(homes(manifest)),
     }
 }
 

@@ -1,7 +1,8 @@
 //! Whom the transport may take for a seeder.
 
+use patchswarm_net::{Seeder, Seeders};
 use patchswarm_protocol::wire::Hello;
-use patchswarm_trust::{Manifest, PeerId, Ticket};
+use patchswarm_trust::{ListedSeeder, Manifest, PeerId, SeederList, Ticket};
 
 /// A seeder gets our registration and can call us to its relay, so its word is not enough.
 pub(super) fn is_seeder(manifest: &Manifest, peer: &PeerId, hello: &Hello) -> bool {
@@ -9,6 +10,13 @@ pub(super) fn is_seeder(manifest: &Manifest, peer: &PeerId, hello: &Hello) -> bo
         (ticket.is_for_seeder() || manifest.terms().open) && ticket.verify(manifest, peer).is_ok()
     };
     hello.seeder && hello.ticket.as_ref().is_some_and(entitles)
+}
+
+/// The seeders that are homes to players behind NATs.
+pub(super) fn homes(manifest: &Manifest) -> Seeders {
+    let regions = manifest.seeders().filter(|list| list.is_long()).map(SeederList::regions);
+    let seeder = |it: &ListedSeeder| Seeder { key: it.key.0, address: it.address };
+    Seeders::new(regions.into_iter().flatten().map(|it| it.iter().map(seeder).collect()).collect())
 }
 
 #[cfg(test)]

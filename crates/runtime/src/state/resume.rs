@@ -49,6 +49,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_home_is_read_as_earlier_programs_wrote_it() {
+        let home: patchswarm_protocol::wire::Home =
+            serde_json::from_str(r#"{"origin":2,"symmetric":false,"ipv6":false}"#).unwrap();
+        assert_eq!(home, 2.into());
+    }
+
+    #[test]
     fn the_gap_between_runs_counts_unless_the_clock_jumped() {
         let written_ms = 1_700_000_000_000;
         let resume = Resume::new(Vec::new(), Duration::from_secs(30), written_ms);

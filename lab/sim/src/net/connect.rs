@@ -34,7 +34,7 @@ pub(super) enum Route {
     Direct(Option<SocketAddr>),
     Punched,
     /// Through the relay of this origin.
-    Relayed(u8),
+    Relayed(u32),
 }
 
 /// One that waits for room on the uplink.

@@ -5,8 +5,8 @@ use patchswarm_scenario::PeerIndex;
 use patchswarm_trust::PeerId;
 
 pub(super) enum Signal {
-    Offer { number: LinkId, callee: PeerId, home: u8, may_scan: bool, landlords: Vec<PeerIndex> },
-    Permit { number: LinkId, home: u8, way: Way },
+    Offer { number: LinkId, callee: PeerId, home: u32, may_scan: bool, landlords: Vec<PeerIndex> },
+    Permit { number: LinkId, home: u32, way: Way },
 }
 
 #[derive(Clone, Copy)]

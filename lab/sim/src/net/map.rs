@@ -5,12 +5,17 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use patchswarm_scenario::{Action, Nat, PeerIndex, Plan};
-use patchswarm_trust::PeerId;
+use patchswarm_trust::{PeerId, SeederList};
+use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use crate::time::{MICROSECOND, MILLISECOND, Nanos};
 
 /// No packet is quicker than this, which stands for two processes' wake-ups.
 const DELAY_MIN: Nanos = MILLISECOND;
+
+/// A home with this number or more is a listed seeder. Here the rest is its host, and not a part of its key.
+pub(super) const LISTED: u32 = 256;
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const PORT: u16 = 4000;
@@ -30,6 +35,8 @@ pub(crate) struct Map {
     sites: Vec<usize>,
     paths: Vec<Vec<Path>>,
     origins: Vec<PeerIndex>,
+    /// The seeders of a long list, by region.
+    listed: Vec<Vec<PeerIndex>>,
     /// For each host: the times at which the plan starts or stops it.
     running: Vec<Vec<(Nanos, bool)>>,
     /// Whom the relays know. A key is entered before any packet can name it, so what a host finds
@@ -57,10 +64,14 @@ impl Map {
         let paths_from = |&a: &PeerIndex| residents.iter().map(|&b| path(a, b)).collect();
         let paths = residents.iter().map(paths_from).collect();
         let origins = plan.origins().collect();
+        let mut listed = plan.listed_seeders(|host| host);
+        if listed.concat().len() <= SeederList::SHORT_MAX {
+            listed.clear();
+        }
         let (running, addresses) = (running_times(&plan), addresses(&plan));
         let directory =
             papaya::HashMap::with_capacity_and_hasher(2 * plan.peers.len(), Default::default());
-        Self { plan, addresses, sites, paths, origins, running, directory }
+        Self { plan, addresses, sites, paths, origins, listed, running, directory }
     }
 
     pub(crate) fn address(&self, host: PeerIndex) -> SocketAddr {
@@ -101,15 +112,18 @@ impl Map {
         self.origins[usize::from(origin)]
     }
 
-    /// How much longer the way from `a` to `b` is through this origin, if it runs and both reach it.
-    pub(super) fn detour(
-        &self,
-        a: PeerIndex,
-        origin: u8,
-        b: PeerIndex,
-        at: Nanos,
-    ) -> Option<Nanos> {
-        self.detour_via(a, *self.origins.get(usize::from(origin))?, b, at)
+    pub(super) fn home_host(&self, home: u32) -> PeerIndex {
+        self.find_home(home).expect("it has put a call through")
+    }
+
+    fn find_home(&self, home: u32) -> Option<PeerIndex> {
+        let listed = home.checked_sub(LISTED).map(|host| host as PeerIndex);
+        listed.or_else(|| self.origins.get(home as usize).copied())
+    }
+
+    /// How much longer the way from `a` to `b` is through this home, if it runs and both reach it.
+    pub(super) fn detour(&self, a: PeerIndex, home: u32, b: PeerIndex, at: Nanos) -> Option<Nanos> {
+        self.detour_via(a, self.find_home(home)?, b, at)
     }
 
     /// The same for any host.
@@ -131,16 +145,35 @@ impl Map {
         latest.is_some_and(|&(_, running)| running) && self.connects(client, host, at)
     }
 
-    /// The host of this origin's relay, if it runs and `client` can reach it.
-    pub(super) fn relay(&self, origin: u8, client: PeerIndex, at: Nanos) -> Option<PeerIndex> {
-        self.origins.get(usize::from(origin)).copied().filter(|&it| self.answers(it, client, at))
+    /// The host of this home's relay, if it runs and `client` can reach it.
+    pub(super) fn relay(&self, home: u32, client: PeerIndex, at: Nanos) -> Option<PeerIndex> {
+        self.find_home(home).filter(|&it| self.answers(it, client, at))
     }
 
     /// The nearest origin whose relay `client` can use.
-    pub(super) fn nearest_relay(&self, client: PeerIndex, at: Nanos) -> Option<u8> {
-        let delay_to =
-            |origin| Some((self.path(client, self.relay(origin, client, at)?).delay, origin));
-        (0..self.origins.len() as u8).filter_map(delay_to).min().map(|(_, origin)| origin)
+    pub(super) fn nearest_relay(&self, client: PeerIndex, at: Nanos) -> Option<u32> {
+        self.nearest(0..self.origins.len() as u32, client, at)
+    }
+
+    /// The same among two listed seeders of each region, drawn at random.
+    pub(super) fn nearest_listed(
+        &self,
+        client: PeerIndex,
+        at: Nanos,
+        rng: &mut impl Rng,
+    ) -> Option<u32> {
+        let drawn = self.listed.iter().flat_map(|region| region.sample(rng, 2));
+        self.nearest(drawn.map(|&host| LISTED + host as u32), client, at)
+    }
+
+    fn nearest(
+        &self,
+        homes: impl Iterator<Item = u32>,
+        client: PeerIndex,
+        at: Nanos,
+    ) -> Option<u32> {
+        let delay_to = |home| Some((self.path(client, self.relay(home, client, at)?).delay, home));
+        homes.filter_map(delay_to).min_by_key(|&(delay, _)| delay).map(|(_, home)| home)
     }
 }
 

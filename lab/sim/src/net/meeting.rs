@@ -16,6 +16,7 @@ use super::connect::Route;
 use super::introduction::{Signal, Way};
 use super::line::Line;
 use super::link::State;
+use super::map::LISTED;
 use super::packet::Body;
 use super::{Due, Net};
 use crate::time::{MILLISECOND, Nanos, SECOND};
@@ -82,7 +83,7 @@ impl Net {
             let landlords = self.lodging.landlords.clone();
             let len = SIGNAL_LEN * (1 + landlords.len());
             let offer =
-                Signal::Offer { number, callee: peer, home: home.origin, may_scan, landlords };
+                Signal::Offer { number, callee: peer, home: home.server, may_scan, landlords };
             self.transmit(host, Body::Meeting(Box::new(offer)), len, 0, now);
         }
     }
@@ -94,7 +95,9 @@ impl Net {
         now: Nanos,
     ) -> Option<()> {
         match signal {
-            Signal::Offer { number, callee, home, landlords, .. } if self.home_relay.is_none() => {
+            Signal::Offer { number, callee, home, landlords, .. }
+                if !self.is_found_at_home(from, home, now) =>
+            {
                 let detour = self.detour_by_landlord(from, &landlords, now);
                 let detour = detour.filter(|_| self.holds_key(&callee))?;
                 let way = match self.way_to(from, false, now) {
@@ -107,7 +110,7 @@ impl Net {
             Signal::Offer { number, callee, home: asked, may_scan, .. } => {
                 let home = self.home_relay.filter(|_| self.holds_key(&callee))?;
                 let detour = self.map.detour(from, home, self.host, now)?;
-                self.meetings.calls_by_origins += 1;
+                self.meetings.calls_by_origins += u64::from(home < LISTED);
                 let way = if self.shuns(from, now) {
                     Way::Busy
                 } else {
@@ -115,6 +118,10 @@ impl Net {
                 };
                 let held_up = self.pay_for_probes(from, way, Side::Callee, now);
                 let detour = 2 * detour + held_up + if home == asked { 0 } else { ASK_ALL_AFTER };
+                // A listed home is new to the caller, which needs its cookie. A scan's leave takes two more.
+                let trips = if matches!(way, Way::Scan(_)) { 3 } else { 1 };
+                let trip = 2 * self.map.path(from, self.map.home_host(home)).delay;
+                let detour = detour + if home < LISTED { 0 } else { trips * trip };
                 let permit = Body::Meeting(Box::new(Signal::Permit { number, home, way }));
                 self.transmit(from, permit, SIGNAL_LEN, detour, now);
             }
@@ -126,6 +133,14 @@ impl Net {
             }
         }
         Some(())
+    }
+
+    /// A caller asks all origins in the end, but only the listed seeder that it was told of.
+    fn is_found_at_home(&self, caller: PeerIndex, asked: u32, now: Nanos) -> bool {
+        self.home_relay.is_some_and(|home| {
+            home.max(asked) < LISTED
+                || (home == asked && self.map.relay(home, caller, now).is_some())
+        })
     }
 
     fn way_to(&mut self, caller: PeerIndex, may_scan: bool, now: Nanos) -> Way {
@@ -141,7 +156,13 @@ impl Net {
     }
 
     /// How long from the permit until the call ends, and the path that it has then found.
-    fn outcome(&self, callee: PeerIndex, home: u8, way: Way, now: Nanos) -> (Nanos, Option<Route>) {
+    fn outcome(
+        &self,
+        callee: PeerIndex,
+        home: u32,
+        way: Way,
+        now: Nanos,
+    ) -> (Nanos, Option<Route>) {
         let round_trip = 2 * self.map.path(self.host, callee).delay;
         let scanned_for = match way {
             // The callee's probe has been on its way since the offer, so ours finds its NAT open.
@@ -162,7 +183,7 @@ impl Net {
         };
         let by_origin = round_trip + 2 * detour;
         let second_call = scanned_for.map_or(0, |span| span + by_origin);
-        let to_relay = 2 * self.map.path(self.host, self.map.origin_host(home)).delay;
+        let to_relay = 2 * self.map.path(self.host, self.map.home_host(home)).delay;
         (second_call + RELAY_ROUND_TRIPS * to_relay + by_origin, Some(Route::Relayed(home)))
     }
 
@@ -230,13 +251,14 @@ impl Net {
             return;
         }
         let kept = self.home_relay.filter(|&home| self.map.relay(home, self.host, now).is_some());
+        let kept = kept.or_else(|| self.map.nearest_listed(self.host, now, &mut self.rng));
         self.home_relay = kept.or_else(|| self.map.nearest_relay(self.host, now));
         // A lodger still names a home, since that makes callers ask for it.
         let home = self.home_relay.or(self.is_lodged().then_some(0));
         if std::mem::replace(&mut self.said_home, home) != home {
             let peer = &self.map.plan.peers[self.host];
             let symmetric = peer.nat == Nat::Symmetric && peer.port_mapping.is_none();
-            let home = home.map(|origin| Home { origin, symmetric, ipv6: peer.ipv6 });
+            let home = home.map(|server| Home { server, symmetric, ipv6: peer.ipv6 });
             self.inputs.push_back(Input::HomeChanged(home));
         }
     }

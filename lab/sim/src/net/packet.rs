@@ -54,7 +54,7 @@ pub(super) struct Call {
     pub(super) callee: PeerId,
     pub(super) callers_link: LinkId,
     /// The origin whose relay carries it, if any.
-    pub(super) relay: Option<u8>,
+    pub(super) relay: Option<u32>,
 }
 
 pub(super) enum Signal {

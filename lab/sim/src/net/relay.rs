@@ -25,9 +25,9 @@ pub(super) struct Relaying {
 
 impl Net {
     /// From now on, packets for `host` go through the relay of this origin, or through none.
-    pub(super) fn set_home_of(&mut self, host: PeerIndex, origin: Option<u8>) {
+    pub(super) fn set_home_of(&mut self, host: PeerIndex, origin: Option<u32>) {
         match origin {
-            Some(origin) => self.relaying.through.insert(host, self.map.origin_host(origin)),
+            Some(origin) => self.relaying.through.insert(host, self.map.home_host(origin)),
             None => self.relaying.through.remove(&host),
         };
     }

@@ -56,7 +56,7 @@ impl Bench {
     }
 
     /// The caller's link, if the dial succeeds.
-    fn dial(&mut self, from: PeerIndex, to: PeerIndex, relay: Option<u8>) -> Option<LinkId> {
+    fn dial(&mut self, from: PeerIndex, to: PeerIndex, relay: Option<u32>) -> Option<LinkId> {
         let link = self.dial_within(from, to, relay, 4 * SECOND);
         let failed = self.inputs.iter().any(|(.., input)| matches!(input, Input::DialFailed(_)));
         assert!(link.is_some() != failed, "every dial is answered");
@@ -67,7 +67,7 @@ impl Bench {
         &mut self,
         from: PeerIndex,
         to: PeerIndex,
-        home: Option<u8>,
+        home: Option<u32>,
         span: Nanos,
     ) -> Option<LinkId> {
         self.inputs.clear();

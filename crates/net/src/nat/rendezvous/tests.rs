@@ -65,7 +65,8 @@ impl Rig {
 
     fn register(&mut self, player: &Player) {
         let cookie = self.cookie(player);
-        let request = Request::register(&player.secret(), player.token(), cookie, player.reach);
+        let request =
+            Request::register(&player.secret(), player.token(), cookie, player.reach, false);
         let answer = self.send(player, cookie, request);
         assert!(matches!(answer, Some((_, Signal::Sighting { renew_s: Some(_), .. }))));
     }
@@ -99,7 +100,7 @@ fn only_a_keys_holder_can_register_it_even_for_one_who_has_overheard_it_do_so() 
     let [owner, thief, caller] = [1, 2, 3].map(|number| player(number, number, Kind::Cone));
     rig.register(&owner);
     let overheard =
-        Request::register(&owner.secret(), owner.token(), rig.cookie(&owner), owner.reach);
+        Request::register(&owner.secret(), owner.token(), rig.cookie(&owner), owner.reach, false);
     rig.ask(&Player { route: thief.route, ..owner }, overheard);
     let offer = rig.ask(&caller, caller.call(&owner, [1; 8]));
     assert!(matches!(offer, Some((to, Signal::Offer { .. })) if to == owner.route));
@@ -184,10 +185,27 @@ fn strangers_who_fill_the_register_displace_only_themselves() {
         let stranger = player(1000 + number, 1000 + number % 256, Kind::Cone);
         let cookie = rig.cookie(&stranger);
         let request =
-            Request::register(&stranger.secret(), stranger.token(), cookie, stranger.reach);
+            Request::register(&stranger.secret(), stranger.token(), cookie, stranger.reach, false);
         rig.send(&stranger, cookie, request);
         assert!(rig.rendezvous.entries.len() <= ENTRIES_MAX.1);
     }
     rig.register(&late);
     assert_eq!([early, late].map(|it| rig.meet(&caller, &it)), [Some(Way::Punch); 2]);
+}
+
+#[test]
+fn leave_to_scan_an_address_runs_out_however_many_ask_and_one_asker_drains_only_one_ration() {
+    let granted = |asker_and_address: fn(u16) -> (u16, u16)| {
+        let mut rig = Rig::new();
+        let is_granted = |&(asker, scanned): &(u16, u16)| {
+            let address = player(1, scanned, Kind::Cone).route.remote.ip();
+            let request = Request::Scan { nonce: [1; 8], address, kind: Kind::Symmetric };
+            matches!(
+                rig.ask(&player(1, asker, Kind::Cone), request),
+                Some((_, Signal::Leave { .. }))
+            )
+        };
+        (1..1000).map(asker_and_address).filter(is_granted).count()
+    };
+    assert_eq!([granted(|it| (it, 0)), granted(|it| (0, it))], [16_000 / SCANNED_MAX; 2]);
 }
