@@ -33,10 +33,12 @@ impl Sybil {
         matches!(self.plot.kind, Hoard | HoardAll) && own.0[0].is_multiple_of(4)
     }
 
-    /// A peer that has dialled us expects an introduction.
+    /// A peer that has dialled us expects an introduction. A leech has no use for players.
     pub(super) fn answered(&mut self, id: LinkId) {
         if self.plot.kind == Reflect {
             self.name_ghosts(id);
+        } else if self.plot.kind == Leech {
+            self.leave_after(id, Duration::ZERO);
         }
     }
 
