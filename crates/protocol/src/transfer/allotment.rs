@@ -13,7 +13,7 @@ const TAKERS_MIN: usize = 16;
 /// When seeders are down, players go further down their orders. So the choices that get a full part go
 /// on, up to the most, while they average this much of the takers that the first choices have. Attackers
 /// alone bring too few.
-const DENSITY_MIN: f64 = 0.85;
+const DENSITY_MIN: f64 = 0.9;
 const FULL_CHOICES_MAX: usize = 16;
 
 /// A later choice's part falls with this power, and so does the share of a taker that has had its part.
@@ -76,7 +76,7 @@ mod tests {
 
     #[test]
     fn with_half_of_the_seeders_down_later_choices_are_served_in_full() {
-        assert_eq!(parts(&[19, 19, 19, 19, 18, 15, 12, 10, 7, 5, 3, 2])[..8], [250; 8]);
+        assert_eq!(parts(&[19, 19, 19, 19, 18, 15, 12, 10, 7, 5, 3, 2])[..7], [250; 7]);
     }
 
     #[test]

@@ -11,14 +11,16 @@ use patchswarm_protocol::{Input, Role};
 use patchswarm_trust::{ListedSeeder, SeederList};
 
 use crate::ATTACKER;
-use crate::rig::{INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, PUBLISHER, Rig, id, identity};
+use crate::rig::{
+    INTERVAL, Launch, Name, ORIGIN, OWN_ORIGIN, OWN_PEER, PUBLISHER, Rig, id, identity,
+};
 
 /// The round trip to each is its first name in hundredths of a millisecond, so the last is the nearest.
 const REGIONS: [Range<Name>; 3] = [2000..2300, 1000..1300, 300..600];
 const NEAR: Range<Name> = 300..600;
 const NEXT: Range<Name> = 1000..1300;
 
-pub(crate) fn listing(launch: Launch, regions: &[Vec<Name>]) -> Launch {
+fn listing(launch: Launch, regions: &[Vec<Name>]) -> Launch {
     let listed = |&name| ListedSeeder { key: id(name), address: ([127, 0, 0, 1], name).into() };
     let regions = regions.iter().map(|names| names.iter().map(listed).collect()).collect();
     let list = SeederList::sign(regions, &identity(PUBLISHER)).unwrap();
@@ -173,4 +175,39 @@ fn players_at_one_address_call_one_seeder_which_names_them_to_each_other() {
     let named =
         seeder.take(11, |it| if let Message::Peers(it) = it { Some(it.clone()) } else { None });
     assert!(named[0].windows(2).any(|it| it == [contact(11), contact(10)]), "{named:?}");
+}
+
+/// All state no wait, so only the list tells the attackers, who call every seeder, from the rest.
+#[test]
+fn a_listed_seeder_serves_last_the_tickets_that_would_choose_others() {
+    let names = Vec::from_iter((300..339).chain([OWN_PEER]));
+    let launch = listing(Launch::of_generations(4), std::slice::from_ref(&names));
+    let mut player = Rig::new(&launch, Role::Player);
+    let (own, mut others): (Vec<Name>, Vec<Name>) = (1000..1300).partition(|&name| {
+        become_peer(&mut player, name);
+        player.dials.contains_key(&id(OWN_PEER))
+    });
+    others.truncate(own.len());
+    let (mut seeder, takers) = (Rig::new(&launch, Role::Seeder), [&own[..], &others].concat());
+    takers.iter().for_each(|&name| _ = seeder.link(name));
+    let served = seeder.serve(&takers, own.len() * 30);
+    let taken = served.iter().filter(|name| others.contains(name)).count();
+    assert!(own.len() > 20 && taken * 10 <= served.len(), "{taken} of {}", served.len());
+}
+
+#[test]
+fn a_ticket_that_has_had_a_quarter_of_the_patch_from_a_seeder_goes_behind_newcomers() {
+    let names = Vec::from_iter((300..319).chain([OWN_PEER]));
+    let launch = listing(Launch::of_generations(4), std::slice::from_ref(&names));
+    let mut player = Rig::new(&launch, Role::Player);
+    let own = Vec::from_iter((1000..1150).filter(|&name| {
+        become_peer(&mut player, name);
+        player.dials.contains_key(&id(OWN_PEER))
+    }));
+    let mut seeder = Rig::new(&launch, Role::Seeder);
+    seeder.link(own[0]);
+    assert_eq!(seeder.serve(&own[..1], 64).len(), 64, "an idle seeder serves anyone");
+    own.iter().for_each(|&name| _ = seeder.link(name));
+    let served = seeder.serve(&own, own.len() * 16);
+    assert!(served.iter().filter(|&&name| name == own[0]).count() <= 2);
 }
