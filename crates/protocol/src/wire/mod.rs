@@ -322,7 +322,7 @@ impl From<SocketAddr> for Address {
 pub struct Home {
     /// Who puts callers through to it: up to 255 an origin, by its index, and otherwise the listed seeder
     /// whose key starts with these four bytes. State folders have it under its earlier name.
-    #[serde(alias = "origin")]
+    #[serde(rename = "origin")]
     pub server: u32,
     /// Its NAT takes a new port for each destination, and has given it no fixed one.
     pub symmetric: bool,
