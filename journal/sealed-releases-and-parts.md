@@ -22,7 +22,7 @@ The cipher is AES-256-GCM from `ring`, which the transport has already. Segments
 
 The player cannot plan without the index, so `release` plans for each old build and each part, and lists the objects. The old builds' files cannot be listed in the clear, since most are the new build's too. So a
 build is named by one hash of the list in the install's record. That failed when the new release has another length of piece, so there is a second hash, of paths and lengths.
-An install with no record fetches the whole build. A sample of each old build's hashes would mend that, but the player would have to search a folder that holds its own files too.
+That also names a copy with no record, unless it has other files, and then it fetches the whole build. A sample of each old build's hashes would mend that, but the player's own files would have to be read.
 
 Three things that the design had not foreseen:
 

@@ -16,7 +16,7 @@ import sys
 import time
 from pathlib import Path
 
-from common import MIB, PROGRAM, hashes, manifest, origin, quietly, release, update, update_command
+from common import PROGRAM, hashes, manifest, origin, quietly, release, update, update_command
 
 ROUNDS = 3
 
@@ -52,10 +52,10 @@ def main(work: Path, gigabytes: float) -> None:
     old, new, install, archive = (work / name for name in ("old", "new", "install", "paks.tar.zst"))
     old.mkdir(parents=True)
     new.mkdir()
-    names, halves = [f"{number}.pak" for number in range(8)], bytes(range(16)) * 16
+    names = [f"{number}.pak" for number in range(8)]
     for name in names:
         with open(new / name, "wb") as pak:
-            pak.writelines(random.randbytes(MIB).translate(halves) for _ in range(int(gigabytes * 1e9 / 8 / MIB)))
+            pak.writelines(random.randbytes(4096) * 2 for _ in range(int(gigabytes * 1e9 / 8 / 8192)))
     for name in names[2:]:
         os.link(new / name, old / name)
     release(old, [], work / "first", "--level", "1", run=quietly)

@@ -95,6 +95,7 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
             .as_ref()
             .map(|it| bases::read(it, args.launch.earlier_out()))
             .transpose()?,
+        scratch: Some(args.launch.out.clone()),
         earlier: args.launch.earlier_out().and_then(release_in),
         exclude: args.exclude.clone(),
         executable: args.executable.clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use patchswarm_trust::{Manifest, UnlockKey};
 
-use crate::format::{Build, Index, Outline, Sealed, ensure};
+use crate::format::{Build, Index, Outline, Payload, Sealed, ensure};
 use crate::{Error, Parts};
 
 /// A release whose signature and index have been checked. Cheap to clone.
@@ -50,7 +50,7 @@ impl Release {
         Ok(Self { manifest, whole: index.clone(), index, outline, key })
     }
 
-    /// Whether it waits for its key. Its index then has only the product, the version and the number.
+    /// Whether it waits for its key. Its index then has no files, and no names but the product and the version.
     pub fn is_sealed(&self) -> bool {
         self.outline.is_some()
     }
@@ -127,6 +127,12 @@ impl Release {
     pub fn chain_size(&self, place: usize) -> u64 {
         let layout = self.manifest.layout();
         let generations = self.index.chain(place).flat_map(|it| it.generations(layout));
+        let needs = self
+            .outline()
+            .and_then(|it| it.preloads.get(place))
+            .into_iter()
+            .flat_map(|it| &it.needs);
+        let generations = generations.chain(needs.flat_map(|it| &it.generations).copied());
         BTreeSet::from_iter(generations).into_iter().map(|it| layout.file_len(it) as u64).sum()
     }
 
@@ -141,9 +147,16 @@ impl Release {
     }
 }
 
-fn stand_in(Outline { product, version, number, piece_len, .. }: &Outline) -> Result<Index, Error> {
+fn stand_in(
+    Outline { product, version, number, piece_len, preloads, .. }: &Outline,
+) -> Result<Index, Error> {
     let are_names = Index::is_name(product) && Index::is_name(version);
     ensure(are_names, "a name is too long, or has a control character")?;
     let (product, version, number) = (product.clone(), version.clone(), *number);
-    Ok(Index { product, version, number, ..Index::of(Build::new(Vec::new(), *piece_len)?) })
+    let mut index =
+        Index { product, version, number, ..Index::of(Build::new(Vec::new(), *piece_len)?) };
+    for place in 1..preloads.len() {
+        index.payloads.push(Payload::new(format!("old version {place}"), index.build.clone()));
+    }
+    Ok(index)
 }

@@ -258,7 +258,8 @@ fn finish_first(kept: Options, pace: &Pace) -> Result<(), Error> {
     };
     let pace = Pace::new(pace.controls.clone(), Arc::new(all_but_the_save));
     match update(&Options { linger: Duration::ZERO, parts: None, ..kept }, &pace) {
-        Ok(_) | Err(Error::Superseded(_)) => Ok(()),
+        // It is refused only if it had not touched the game, and it is then taken off the record.
+        Ok(_) | Err(Error::Superseded(_) | Error::Runtime(runtime::Error::Withdrawn(_))) => Ok(()),
         Err(error) => Err(error),
     }
 }

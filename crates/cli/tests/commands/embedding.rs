@@ -104,11 +104,15 @@ impl Launcher {
         Self { words, ..self }
     }
 
+    /// It asks for the parts in the launch's file `parts`, if there is one.
     fn start(&self, launch: &Launch, line: &str) -> (Process, PipeWriter) {
         let (input, keyboard) = io::pipe().unwrap();
         let mut command = Command::new(&self.words[0]);
         command.args(&self.words[1..]).args(line.split_whitespace()).stdin(input);
         command.current_dir(launch.path("")).env("LAUNCHER_LISTEN", "127.0.0.1:0");
+        command.envs(
+            launch.has("parts").then(|| ("LAUNCHER_PARTS", files::text(&launch.read("parts")))),
+        );
         (Process::spawn(command), keyboard)
     }
 
@@ -190,6 +194,22 @@ impl Launcher {
         updates::assert_holds(&launch, "game", "v2");
     }
 
+    fn assert_preloads_only_its_parts(&self) {
+        let launch = channels::studio("--open --sealed --part first=version --part hd=pak");
+        let (_origin, manifest) =
+            (channels::origin(&launch, "r1/public", ""), "r1/public/release.manifest");
+        launch.write("parts", "first");
+        let (mut run, _keyboard) = self
+            .start(&launch, &format!("update {manifest} {} game", publisher(&launch, manifest)));
+        run.expect_line("v1 is downloaded; waiting");
+        launch.succeed(&format!(
+            "unlock {manifest} --key r1/unlock.key --publisher-key r1/publisher.key"
+        ));
+        run.expect_line("playable");
+        run.expect_success();
+        assert!(launch.has("game/version") && !launch.has("game/pak"));
+    }
+
     fn assert_waits_for_a_yes_until_it_is_told_to_go_on(&self) {
         let launch = updates::released("--open");
         launch.write("copy", launch.read(updates::MANIFEST));
@@ -225,6 +245,7 @@ fn the_c_launcher_works_from_the_archive() {
     launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
     launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
     launcher.assert_asks_first_fetches_ahead_and_follows_a_channel();
+    launcher.assert_preloads_only_its_parts();
 
     // A write past this limit raises a signal, which ends any program that has not dealt with it.
     let limited =
@@ -253,6 +274,7 @@ fn the_node_launcher_works_from_the_archive() {
         launcher.assert_updates_a_game_of_its_own_publisher(&updates::released("--open"));
         launcher.assert_waits_for_a_yes_until_it_is_told_to_go_on();
         launcher.assert_asks_first_fetches_ahead_and_follows_a_channel();
+        launcher.assert_preloads_only_its_parts();
     }
 }
 

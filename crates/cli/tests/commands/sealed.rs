@@ -8,7 +8,9 @@ use serde_json::{Value, json};
 
 use crate::channels::{LIVE, assert_gives, origin, pin, promote, replace, update};
 use crate::harness::{Launch, MIB, Process};
+use crate::orders::Steered;
 use crate::release_guards::{install, refused};
+use crate::update_faults::{can_run, under};
 use crate::updates::{assert_holds, release};
 use crate::uploads::site;
 
@@ -149,6 +151,8 @@ fn a_withdrawal_ends_the_wait_and_a_sealed_fix_uses_what_was_fetched() {
     launch.succeed(&format!("unlock {fix} --key r3/unlock.key --publisher-key r1/publisher.key"));
     assert_gives(&launch, fix, "v2");
     release(&launch, "v2", "--open --out r4 --keys r3 --base r3/public");
+    launch.copy("r2/unlock.key", "v2/notes");
+    refused(&launch, "v2", "is a secret key");
 }
 
 #[test]
@@ -184,5 +188,59 @@ fn parts_come_in_order_from_one_swarm_and_status_heeds_the_choice() {
     let all = status(&launch, &format!("{manifest} --parts all"));
     assert_eq!((&all["up_to_date"], &all["download_bytes"]), (&json!(false), &json!(MIB)));
     update(&launch, manifest, "--parts all").expect_success();
+    assert_holds(&launch, "game", "v1");
+}
+
+#[test]
+fn a_mirror_alone_brings_the_objects_and_then_the_key_and_only_a_cancel_deletes_them() {
+    let launch = studio();
+    launch.copy("r1/public/objects", "r2/public/objects");
+    launch.copy(SEALED, "copy.manifest");
+    let mirror = format!("--mirror {}/r2/public", site(&launch));
+    let line = format!(
+        "update copy.manifest --install game {mirror} --json --commands --listen 127.0.0.1:0"
+    );
+    for (order, is_kept) in [("stop", true), ("cancel", false)] {
+        let mut run = Steered::run(&launch, &line);
+        run.process.expect("sealed");
+        run.order(order, "").expect_failure(9, "");
+        assert_eq!(launch.has("game/.patchswarm/download"), is_kept);
+    }
+    let mut waiting = update(&launch, "copy.manifest", &mirror);
+    waiting.expect("sealed");
+    launch.fail(&format!("unlock {SEALED} {UNLOCK}"), 7, "no peer");
+    waiting.expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn a_half_updated_game_is_made_playable_before_the_wait_for_a_key() {
+    if !can_run("strace true") {
+        return;
+    }
+    let launch = crate::updates::released("--open");
+    release(&launch, "v1", "--open --out pub3 --keys pub2 --sealed");
+    let keys = "--publisher-key pub2/publisher.key";
+    let promote = |out| {
+        launch.succeed(&format!("promote {out}/public/release.manifest --channel {LIVE} {keys}"))
+    };
+    promote("pub2");
+    let _origin = crate::updates::origin(&launch, "--also pub3/public --no-http");
+    let pin = read_key(&launch.path("pub2/publisher.key")).unwrap().id();
+    let line = format!("update {}/{LIVE} --install game --publisher {pin}", site(&launch));
+    let fault = "strace -f -o trace -P position.new -e openat -e inject=openat:error=EIO";
+    let first = launch.command(&format!("{line} --max-disk 5MiB --listen 127.0.0.1:0"));
+    assert_eq!(under(&Vec::from_iter(fault.split(' ')), &first).end().0, Some(1));
+    launch
+        .start("update pub3/public/release.manifest --install game")
+        .expect_failure(5, "half updated");
+
+    promote("pub3");
+    let mut waiting = launch.start(&line);
+    waiting.expect("sealed");
+    assert_holds(&launch, "game", "v2");
+    launch.succeed(&format!("unlock {LIVE} --key pub3/unlock.key {keys}"));
+    waiting.expect_success();
+    assert_eq!(waiting.count("saved"), 1);
     assert_holds(&launch, "game", "v1");
 }

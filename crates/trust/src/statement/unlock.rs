@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::notice::Notice;
 use crate::ParseError;
 
-const FILE_PREFIX: &str = "patchswarm-unlock-key:";
+/// It begins as every key file does, so a build that holds one is refused.
+const FILE_PREFIX: &str = "patchswarm-secret-key:unlock:";
 
 /// Drawn at random for one release. It is a secret until the publisher signs it as a [`Notice`].
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +28,9 @@ impl UnlockKey {
     pub fn from_text(text: &str) -> Result<Self, ParseError> {
         let digits = crate::ids::trimmed(text).strip_prefix(FILE_PREFIX);
         let key = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok()).map(Self);
-        key.ok_or(ParseError { expected: "`patchswarm-unlock-key:` and 64 hexadecimal digits" })
+        key.ok_or(ParseError {
+            expected: "`patchswarm-secret-key:unlock:` and 64 hexadecimal digits",
+        })
     }
 }
 

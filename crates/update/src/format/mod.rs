@@ -21,7 +21,7 @@ pub use chunks::{Chunk, Cuts};
 pub(crate) use chunks::{Cutter, with_starts};
 pub use cipher::SegmentKey;
 pub use index::{DELTAS_MAX, Index, Payload, Segment};
-pub(crate) use outline::{Need, Outline, Preload, Prints, Sealed};
+pub(crate) use outline::{Holding, Need, Outline, Preload, Prints, Sealed};
 pub(crate) use packed::{DROPPED_MAX, PATTERNS_MAX, UNPACKED_MAX};
 pub(crate) use route::{Leg, Placed, Route, Start};
 

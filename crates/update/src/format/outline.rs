@@ -45,6 +45,15 @@ pub(crate) struct Need {
     pub(crate) changed_mib: u32,
 }
 
+/// What a player has.
+#[derive(Default)]
+pub(crate) struct Holding {
+    /// What [`Preload::from`] may call its build, the best first.
+    pub(crate) names: Vec<Digest>,
+    /// The parts of that build that it lacks.
+    pub(crate) absent: BTreeSet<u8>,
+}
+
 /// Names a build without listing it.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Prints {
@@ -96,9 +105,12 @@ impl Outline {
         Digest::of(&[salt, name.as_bytes()].concat())
     }
 
-    /// For a player whose build has these names, the best first: the payload's place, and all that these parts
-    /// need. A build that is not listed needs the whole of them.
-    pub(crate) fn need(&self, names: &[Digest], parts: &BTreeSet<u8>) -> (usize, Need) {
+    /// The payload's place, and all that these parts need. A build that is not listed needs the whole of them.
+    pub(crate) fn need(
+        &self,
+        Holding { names, absent }: &Holding,
+        parts: &BTreeSet<u8>,
+    ) -> (usize, Need) {
         let named = |name| {
             Vec::from_iter(
                 (1..self.preloads.len()).filter(|&it| self.preloads[it].from.contains(name)),
@@ -107,7 +119,9 @@ impl Outline {
         let places = names.iter().map(named).find(|it| !it.is_empty()).unwrap_or(vec![0]);
         let mut all = Need::default();
         for part in [0].iter().chain(parts).map(|&part| usize::from(part)) {
-            let needs = || places.iter().map(|&place| &self.preloads[place].needs[part]);
+            let whole = absent.contains(&(part as u8)).then_some(&0);
+            let needs =
+                || places.iter().chain(whole).map(|&place| &self.preloads[place].needs[part]);
             all.generations.extend(needs().flat_map(|it| &it.generations));
             let changed = needs().map(|it| it.changed_mib).max();
             all.changed_mib = all.changed_mib.saturating_add(changed.unwrap_or(0));
@@ -119,10 +133,17 @@ impl Outline {
 impl Prints {
     pub(crate) fn of(build: &Build) -> Self {
         let files = || build.entries().iter().filter(|it| it.size() > 0);
-        let contents = Vec::from_iter(files().map(|it| (&it.path, it.hashes())));
-        let shape = Vec::from_iter(files().map(|it| (&it.path, it.size())));
-        let [contents, shape] = [postcard::to_stdvec(&contents), postcard::to_stdvec(&shape)]
-            .map(|bytes| Digest::of(&bytes.expect("it is plain data")));
+        let contents = hash_of_list(files().map(|it| (&it.path, it.hashes())));
+        let shape = Self::shape(files().map(|it| (&it.path, it.size())));
         Self { piece_len: build.piece_len(), contents, shape }
     }
+
+    /// Of the files that are not empty, in the order of their paths.
+    pub(crate) fn shape<'a>(files: impl Iterator<Item = (&'a String, u64)>) -> Digest {
+        hash_of_list(files)
+    }
+}
+
+fn hash_of_list(items: impl Iterator<Item: Serialize>) -> Digest {
+    Digest::of(&postcard::to_stdvec(&Vec::from_iter(items)).expect("it is plain data"))
 }

@@ -15,6 +15,10 @@ impl Index {
         index
     }
 
+    pub(crate) fn names_of(&self, parts: &BTreeSet<u8>) -> Vec<String> {
+        parts.iter().map(|&it| self.parts[usize::from(it) - 1].clone()).collect()
+    }
+
     /// Those of which this build has something.
     pub(crate) fn parts_in(&self, build: &Build) -> BTreeSet<u8> {
         build.ends().filter_map(|it| self.part_of.get(&it.path).copied()).collect()

@@ -106,9 +106,9 @@ impl Job<'_> {
     }
 
     fn plan_preload(&self, outline: &Outline, parts: &BTreeSet<u8>) -> Result<Preload, Error> {
-        let names = self.names_of_the_build(outline.piece_len)?;
+        let holding = self.as_outlined(outline)?;
         let (manifest, (payload, mut need)) =
-            (self.release.manifest(), outline.need(&names, parts));
+            (self.release.manifest(), outline.need(&holding, parts));
         let len = |&generation: &u32| manifest.layout().file_len(generation) as u64;
         // Only a peer hears of the key, and a peer must want something.
         if need.generations.is_empty() {

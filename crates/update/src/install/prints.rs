@@ -3,12 +3,15 @@
 //! The record alone is not enough. It lists only the chosen parts, and the game may have had hotfixes since
 //! the sealed release was made.
 
-use patchswarm_trust::{Digest, PatchId};
+use std::collections::BTreeMap;
+
+use patchswarm_trust::{Digest, ENTRIES_MAX, PatchId};
+use serde::{Deserialize, Serialize};
 
 use super::Job;
 use super::state::State;
-use crate::Error;
-use crate::format::{Prints, Segment};
+use crate::format::{Holding, OWN_FOLDER, Outline, Prints, Segment};
+use crate::{Error, Parts};
 
 const NOTE: &str = "prints";
 
@@ -16,38 +19,81 @@ const NOTE: &str = "prints";
 /// its delta then cannot make is fetched after the unlock, in place of the whole game before it.
 const CHANGED_MAX: u64 = 32;
 
-/// A release, and the prints of its whole build and of those that are nearly the same, the nearest first.
-type Note = (PatchId, Vec<Prints>);
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Note {
+    release: PatchId,
+    /// Of its whole build, and of those that are nearly the same, the nearest first.
+    prints: Vec<Prints>,
+    /// The names of its parts that the install lacks.
+    absent: Vec<String>,
+}
 
 impl Job<'_> {
     /// Once the release is installed.
     pub(super) fn keep_prints(&self) -> Result<(), Error> {
-        let (id, whole) = (self.release.manifest().id(), self.release.whole());
+        let (release, whole) = (self.release.manifest().id(), self.release.whole());
         let changed = |place| whole.chain(place).map(Segment::made).sum::<u64>();
         let mut near = Vec::from_iter((1..whole.payloads.len()).map(|it| (changed(it), it)));
         near.retain(|(bytes, _)| *bytes <= whole.build.size() / CHANGED_MAX);
         near.sort_unstable();
-        if (near.is_empty() && whole.parts.is_empty()) || self.noted_prints(id)?.is_some() {
+        if near.is_empty() && whole.parts.is_empty() {
             return Ok(());
         }
         let builds =
             [&whole.build].into_iter().chain(near.iter().map(|it| &whole.payloads[it.1].from));
-        match self.disk.keep::<Note>(NOTE, &(id, builds.map(Prints::of).collect())) {
+        let absent =
+            &self.release.numbers(&Parts::All) - &whole.parts_in(&self.release.index().build);
+        let note = Note {
+            release,
+            prints: builds.map(Prints::of).collect(),
+            absent: whole.names_of(&absent),
+        };
+        if self.disk.recall(NOTE)?.as_ref() == Some(&note) {
+            return Ok(());
+        }
+        match self.disk.keep(NOTE, &note) {
             Err(error) if error.is_disk_full() => Ok(()),
             kept => kept,
         }
     }
 
-    /// The best first, for a release whose pieces have this length.
-    pub(super) fn names_of_the_build(&self, piece_len: u32) -> Result<Vec<Digest>, Error> {
-        let State::Holds(held) = &self.record.state else { return Ok(Vec::new()) };
+    pub(super) fn as_outlined(&self, outline: &Outline) -> Result<Holding, Error> {
+        let State::Holds(held) = &self.record.state else {
+            return Ok(Holding {
+                names: Vec::from_iter(self.shape_of_the_folder()),
+                ..Holding::default()
+            });
+        };
         let id = held.version.release;
-        let prints = self.noted_prints(id)?.unwrap_or_else(|| vec![Prints::of(&held.build)]);
-        let name = |it: &Prints| if it.piece_len == piece_len { it.contents } else { it.shape };
-        Ok([Digest(id.0)].into_iter().chain(prints.iter().map(name)).collect())
+        let (prints, absent) = match self.disk.recall::<Note>(NOTE)?.filter(|it| it.release == id) {
+            Some(Note { prints, absent, .. }) => (prints, absent),
+            None => (vec![Prints::of(&held.build)], Vec::new()),
+        };
+        let name =
+            |it: &Prints| if it.piece_len == outline.piece_len { it.contents } else { it.shape };
+        Ok(Holding {
+            names: [Digest(id.0)].into_iter().chain(prints.iter().map(name)).collect(),
+            absent: self.release.numbers(&Parts::Only(absent)),
+        })
     }
 
-    fn noted_prints(&self, release: PatchId) -> Result<Option<Vec<Prints>>, Error> {
-        Ok(self.disk.recall::<Note>(NOTE)?.filter(|it| it.0 == release).map(|it| it.1))
+    /// Names a game that came by other means, if it keeps its saves elsewhere. No file is opened.
+    fn shape_of_the_folder(&self) -> Option<Digest> {
+        let (mut files, mut unread, mut left) = (BTreeMap::new(), vec![String::new()], ENTRIES_MAX);
+        while let Some(folder) = unread.pop() {
+            for child in self.disk.root().join(&folder).read_dir().ok()? {
+                let child = child.ok()?;
+                let path = format!("{folder}{}", child.file_name().to_str()?);
+                left = left.checked_sub(1)?;
+                match child.metadata().ok()? {
+                    found if found.is_dir() && path != OWN_FOLDER => unread.push(path + "/"),
+                    found if found.is_file() && found.len() > 0 => {
+                        _ = files.insert(path, found.len())
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Some(Prints::shape(files.iter().map(|(path, len)| (path, *len))))
     }
 }

@@ -55,8 +55,7 @@ pub(crate) fn run(
     if begun.as_ref() != Some(&parts) {
         stage(&parts, wishes.quick)?;
     }
-    let names = parts.iter().map(|&it| whole.parts[usize::from(it) - 1].clone()).collect();
-    (pace.tell)(Report::Playable { version: whole.version.clone(), parts: names });
+    (pace.tell)(Report::Playable { version: whole.version.clone(), parts: whole.names_of(&parts) });
     for next in &chosen - &parts {
         parts.insert(next);
         // Only the last stage reads the earlier parts again.

@@ -48,6 +48,8 @@ pub struct Recipe {
     /// A release whose objects this one shares. If it is of this product, it gets a delta too, and its
     /// own deltas are carried on.
     pub base: Option<Base>,
+    /// A private folder into which the base is unpacked meanwhile, since it may be sealed. By default, the output.
+    pub scratch: Option<PathBuf>,
     /// The last release, by which mistakes show, and whose dropped files this one lists too.
     pub earlier: Option<Release>,
     /// Patterns for the paths that are no part of the game, as in `.gitignore`.
@@ -109,6 +111,7 @@ impl Recipe {
         Self {
             from: Vec::new(),
             base: None,
+            scratch: None,
             earlier: None,
             exclude: Vec::new(),
             executable: Vec::new(),
@@ -167,7 +170,7 @@ impl Recipe {
         let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();
         let packer = Packer::new(output, stride, on_servers, self.seal.is_some());
         let mut maker = Maker { recipe: self, new, old, parts, packer, watcher };
-        let scratch = output.join("base.unpacked");
+        let scratch = self.scratch.as_deref().unwrap_or(output).join("base.unpacked");
         let index = maker.pack(&scratch);
         files::if_present(std::fs::remove_file(&scratch)).to("delete", &scratch)?;
         let (mut index, objects) = (index?, maker.packer.finish()?);
@@ -183,7 +186,7 @@ impl Recipe {
                     .map_err(|it| Error::Manifest(it.into()))?;
                 let base = self.base.as_ref().map(|it| &it.release);
                 Sealed::to_bytes(
-                    sealing::outline(&index, &layout, parts, base),
+                    sealing::outline(&index, &layout, parts, (base, &maker.old)),
                     index.to_bytes(),
                     key,
                 )

@@ -3,6 +3,7 @@
 use patchswarm_trust::{Digest, Layout};
 
 use super::parts::Partition;
+use super::tree::Tree;
 use crate::Release;
 use crate::format::{Build, Index, Need, Outline, Preload, Prints};
 
@@ -10,7 +11,7 @@ pub(super) fn outline(
     index: &Index,
     layout: &Layout,
     parts: &Partition,
-    base: Option<&Release>,
+    (base, given): (Option<&Release>, &[Tree]),
 ) -> Outline {
     let preload = |old: &Build| {
         // A player takes one route for all its parts.
@@ -23,7 +24,12 @@ pub(super) fn outline(
             let route = index.route_between(first..first + 1, Some(&old), &new, layout);
             Need { generations: route.generations, changed_mib }
         };
-        Preload { from: names(old, base), needs: (0..=index.parts.len() as u8).map(need).collect() }
+        // A tester's install may have given the delta only its intact files.
+        let released = given.iter().find(|it| it.build == *old).map_or(old, Tree::released);
+        Preload {
+            from: names(released, base),
+            needs: (0..=index.parts.len() as u8).map(need).collect(),
+        }
     };
     let salt = rand::random();
     Outline {

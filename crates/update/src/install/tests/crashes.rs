@@ -327,9 +327,9 @@ fn the_next_release_takes_over_from_every_change() {
 
 #[test]
 fn an_encrypted_delta_is_rewritten_in_place_from_every_change_without_the_network() {
-    let (old, new) = paks(100, 0);
+    let (old, new) = paks(40, 0);
     let made = release_as(&new, &[&old], 1, sealed::seal);
-    let case = Case { made, ..Case::new((old, new), 100 * PIECE as u64) };
+    let case = Case { made, ..Case::new((old, new), 40 * PIECE as u64) };
     assert_eq!(case.player().update(&case.made).unwrap().plan().1, ["data/pak"]);
     case.sweep(|player, _| case.finish_in_place(player));
 }

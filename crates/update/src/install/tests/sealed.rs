@@ -126,3 +126,39 @@ fn a_preload_outlasts_a_hotfix_and_a_newcomer_reads_its_objects_by_a_later_relea
     newcomer.update(&later).unwrap();
     newcomer.assert_holds(&[&with_notes(1, 3)]);
 }
+
+#[test]
+fn a_copy_with_no_record_preloads_a_delta_and_a_part_that_is_added_comes_whole() {
+    let [old, new] = [0, 1].map(|it| game(it, 20));
+    let first = release_as(&old, &[], 1, in_parts);
+    let sealed = adjusted_on(&first, &new, |_| true, seal);
+    let (mut copy, mut adding) = (Player::with(&old), Player::with(&Tree::new()));
+    assert!(copy.choose("linux,hd", &sealed.locked()).unwrap().bytes < 10 * PIECE);
+    adding.choose("linux", &first).unwrap();
+    assert!(adding.choose("linux,hd", &sealed.locked()).unwrap().bytes < 30 * PIECE);
+    for mut player in [copy, adding] {
+        assert_eq!(player.update(&sealed).unwrap().bytes, 0);
+        player.assert_holds(&[&only(&new, "linux,hd")]);
+    }
+}
+
+#[test]
+fn no_change_to_a_sealed_index_causes_a_panic_or_opens_another_build() {
+    let [old, new] = [0, 1].map(|it| game(it, 1));
+    let sealed = adjusted_on(&release_as(&old, &[], 1, in_parts), &new, |_| true, seal).release;
+    let (manifest, player) = (sealed.manifest(), Player::with(&old));
+    let (bytes, objects) =
+        (zstd::decode_all(manifest.index().unwrap()).unwrap(), Vec::from_iter(manifest.objects()));
+    for at in 0..500 {
+        let mut bytes = bytes.clone();
+        bytes[at] ^= 1 << (at % 8);
+        let (index, terms) = (zstd::bulk::compress(&bytes, 1).unwrap(), manifest.terms().clone());
+        let signed =
+            Manifest::sign_objects(&objects, &index, [0; 16], 64, terms, &identity(1)).unwrap();
+        let Ok(locked) = Release::maybe_sealed(signed.clone(), None) else { continue };
+        let all = locked.numbers(&crate::Parts::All);
+        crate::install::cost(&locked, &all, player.root(), &Pace::unwatched()).unwrap();
+        let opened = Release::maybe_sealed(signed, sealed.key()).unwrap();
+        assert!(opened.is_sealed() || opened.index() == sealed.index());
+    }
+}
