@@ -20,3 +20,11 @@ It trusts an object that is there with the right length, so that a hotfix does n
 - `verify` did not say that a release is withdrawn.
 - `--keys` with one more `--origin` asked for a key that no command made.
 - `promote` did not warn of a hotfix whose base no new origin could find.
+
+## What it showed
+
+Nineteen runs of the whole month passed, in 53 to 79 s, with up to three at once on two cores of a busy machine. [Performance](../docs/performance.md#a-hotfix) has a hotfix of a real game.
+
+- A paused update reports `superseded` at once, but changes release and asks for its ticket only when it is resumed. The script first waited for that in vain.
+- Nothing deletes old objects from the web server. `withdraw` and `unlock` still name uploads that this layout does not need.
+- The units' commands are tested, but not under systemd.
