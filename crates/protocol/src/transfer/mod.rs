@@ -18,6 +18,7 @@ mod overdue;
 pub mod pace;
 mod partial;
 mod picker;
+mod prices;
 mod ranks;
 mod recent;
 mod shares;
