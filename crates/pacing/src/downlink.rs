@@ -88,7 +88,6 @@ pub struct Downlink {
     allowed: f64,
     /// See [`STRETCH`].
     stretch: f64,
-    slack: f64,
     division: Option<Division>,
 }
 
@@ -113,7 +112,6 @@ impl Default for Downlink {
             carried: 0.0,
             allowed: 0.0,
             stretch: 1.0,
-            slack: 1.0,
             division: None,
         }
     }
@@ -215,26 +213,7 @@ impl Downlink {
         lag
     }
 
-    /// The most that the downlink has carried.
-    pub fn best_speed(&self) -> f64 {
-        self.governor.best_speed()
-    }
-
-    /// For the probe.
-    pub fn probe(&self) -> [f64; 3] {
-        [self.governor.speed(), self.best_speed(), self.slack]
-    }
-
     fn stretch_if_idle(&mut self, seconds: f64, was_empty: bool) {
-        if self.governor.last_queue() > self.governor.calm() {
-            self.slack = (self.slack * k!("DN", 0.3).powf(seconds)).max(1.0);
-        } else if was_empty
-            && self.governor.has_been_full()
-            && !self.governor.is_playing()
-            && self.senders.parts().any(|part| part > k!("CAP", CAPPED.0))
-        {
-            self.slack = k!("STR", 1).min(self.slack * k!("UP", 1.5).powf(seconds));
-        }
         if !was_empty || self.governor.speed() >= STRETCH.0 || self.governor.is_playing() {
             self.stretch = 1.0;
         } else if self.senders.parts().any(|part| part > CAPPED.0) {
@@ -259,20 +238,14 @@ impl Downlink {
     fn divide(&self, total: f64, is_known: bool) -> Division {
         // Loss, or a coarse timer, keeps even the busiest link below its cap.
         let busiest = self.senders.parts().fold(f64::MIN_POSITIVE, f64::max);
-        let power = k!("PP", PART_POWER.0) / (1.0 + self.queue() / PART_POWER.1);
+        let power = PART_POWER.0 / (1.0 + self.queue() / PART_POWER.1);
         let count: f64 = self.senders.parts().map(|part| (part / busiest).powf(power)).sum();
 
-        let times =
-            if is_known { k!("PROM", PROMISED_MAX) * self.slack } else { PROMISED_AT_FIRST };
+        let times = if is_known { PROMISED_MAX } else { PROMISED_AT_FIRST };
         let (promised, arriving) = (times * total, self.senders.rate());
         let per_rate = ((1.0 - PORTION.0) * promised / arriving).min(PORTION.1);
         let even = (promised - per_rate * arriving) / self.senders.links().len().max(1) as f64;
-        Division {
-            total,
-            each: (total / (count / self.slack).max(1.0)).max(RATE_MIN),
-            even,
-            per_rate,
-        }
+        Division { total, each: (total / count.max(1.0)).max(RATE_MIN), even, per_rate }
     }
 
     fn round(&self) -> f64 {

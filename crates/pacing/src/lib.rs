@@ -14,14 +14,6 @@
 //!
 //! Times are seconds since any fixed start, and rates are bytes a second, headers included.
 
-macro_rules! k {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $n)).map_or($d as f64, |it| it.parse().unwrap())
-        });
-        *V
-    }};
-}
 mod baseline;
 mod bucket;
 mod downlink;

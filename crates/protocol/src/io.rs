@@ -80,8 +80,6 @@ pub enum Input {
     SlowDownlink(Option<u64>),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
-    /// The most bits a second that it has carried.
-    DownlinkSpeed(u64),
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.
     HomeChanged(Option<Home>),
     /// An [`Output::Work`] is done. Jobs may finish in any order.

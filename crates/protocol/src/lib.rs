@@ -3,14 +3,6 @@
 //! A driver gives a [`Node`] each [`Input`] with the time, and carries out its [`Output`]s. The
 //! runtime and the simulator are two such drivers. docs/protocol.md explains the protocol.
 
-macro_rules! k {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $n)).map_or($d as f64, |it| it.parse().unwrap())
-        });
-        *V
-    }};
-}
 mod census;
 mod conduct;
 mod context;

@@ -32,7 +32,7 @@ impl Peer {
 
     /// Whether it is behind a symmetric NAT with no way round. Two such peers never meet. The bound
     /// lets all other pairs trade, even some that cannot, so that it is never too kind.
-    pub fn is_only_symmetric(&self) -> bool {
+    pub(crate) fn is_only_symmetric(&self) -> bool {
         self.nat == Nat::Symmetric && self.port_mapping.is_none() && !self.ipv6
     }
 }

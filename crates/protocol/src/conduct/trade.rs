@@ -91,13 +91,9 @@ impl Conduct {
     /// Each can take a block only once, and has most from elsewhere, so a fast uplink needs many.
     /// That also gives every player some fast neighbours. A slow uplink must not be spent on handshakes.
     pub(crate) fn takers_wanted(&self, copies: f64) -> usize {
-        let copies = copies.min(self.copies_uploaded() * k!("CB", COPIES_BELIEVED));
-        let wanted = ((copies * k!("TPC", TAKERS_PER_COPY)) as usize)
-            .clamp(k!("TMIN", TAKERS.0) as usize, TAKERS.1);
-        wanted.min(
-            self.total.taken as usize / BLOCKS_PER_HANDSHAKE
-                + (self.total.given as f64 * k!("GH", 0)) as usize,
-        )
+        let copies = copies.min(self.copies_uploaded() * COPIES_BELIEVED);
+        let wanted = ((copies * TAKERS_PER_COPY) as usize).clamp(TAKERS.0, TAKERS.1);
+        wanted.min(self.total.taken as usize / BLOCKS_PER_HANDSHAKE)
     }
 
     /// How many blocks we have uploaded for each that we got.

@@ -282,7 +282,7 @@ impl Mesh {
             Want::Seeder => false,
             Want::Player if needs.starved => players(true) < PLAYERS_WANTED_STARVED,
             Want::Player if needs.blocks => {
-                players(true) < k!("PWANT", PLAYERS_WANTED) as usize || players(false) < needs.takers
+                players(true) < PLAYERS_WANTED || players(false) < needs.takers
             }
             Want::Player => players(false) + seeders(false) < LINKS_MIN,
             Want::Near => needs.blocks && count(want, Role::Player, true) < NEAR_NAMED,
@@ -353,9 +353,7 @@ impl Mesh {
         let ticket = self.ticket.as_ref().filter(|_| want == Want::Seeder);
         let order = |entry: &Entry| {
             let priority = ticket.map(|ticket| Priority::of(ticket, &entry.contact.peer));
-            let is_sym = entry.contact.address.home.is_some_and(|it| it.symmetric);
-            let ill_spent = k!("SCAN", 0) > 0.0 && is_sym != (needs.takers > TAKERS.0 * 3 / 2);
-            (!entry.contact.address.can_meet(self.home), entry.is_near, priority, ill_spent)
+            (!entry.contact.address.can_meet(self.home), entry.is_near, priority)
         };
         let drawn = match want {
             Want::Route => self.book.draw_in_turn(cx, urgency.max(Urgency::Urgent), suits),

@@ -143,17 +143,7 @@ impl Mesh {
             return true;
         }
         let spare = self.places_for_players(cx).filter(|_| role == Role::Player);
-        let extra = if self.links[&new].is_hard_to_reach(cx)
-            || (k!("SYM", 0) > 0.0 && self.home.is_some_and(|it| it.symmetric))
-        {
-            k!("SYM", 0) as usize
-        } else {
-            0
-        };
-        let places = self.places
-            + k!("XL", 0) as usize
-            + (self.extra_links + extra).min(TAKERS.1 - TAKERS.0);
-        if self.count() - guests < places && spare.is_none_or(|it| it > 0) {
+        if self.count() - guests < self.places + self.extra_links && spare.is_none_or(|it| it > 0) {
             return true;
         }
         if spare.is_some_and(|it| it < 0)
@@ -207,9 +197,7 @@ impl Mesh {
         let caller = &self.links[&new];
         let is_first = self.is_first_in_line(new);
         let spared = self.line.spared.filter(|_| !is_first && role != Role::Origin);
-        let has_others = self.may_give_way(cx, spared).any(|(_, it)| !it.is_hard_to_reach(cx));
-        let is_kept = |it: &Link| has_others && it.is_hard_to_reach(cx) && it.idle <= IDLE_GRACE;
-        let candidates = || self.may_give_way(cx, spared).filter(|(_, it)| !is_kept(it));
+        let candidates = || self.may_give_way(cx, spared);
         let (&idlest, Link { idle, .. }) = candidates().max_by_key(uselessness)?;
 
         let seeders =
@@ -256,10 +244,6 @@ fn uselessness(&(&id, link): &(&LinkId, &Link)) -> impl Ord + use<> {
 impl Link {
     /// A link that carries this many bits a second is in use, however promptly we serve it.
     const BUSY_RATE: f64 = 250e3;
-
-    fn is_hard_to_reach(&self, cx: &Context) -> bool {
-        k!("SYM", 0) > 0.0 && !cx.is_source() && self.address.home.is_some_and(|it| it.symmetric)
-    }
 
     /// A neighbour that has the patch, or that we dialled, has a reason to take nothing.
     pub(super) fn only_holds_a_place(&self, cx: &Context) -> bool {

@@ -78,17 +78,6 @@ impl Node {
             Message::Have(ranks) => self.on_have(link, Some(&ranks)),
             Message::HaveAll => self.on_have(link, None),
             Message::ExpectedWait(ms) => self.upload.shares.set_expected_wait(cx, link, ms),
-            Message::Stake(stake) => {
-                cx.message_cost = 0;
-                self.upload.shares.prices.staked(link, stake, cx.now);
-                if cx.is_source() {
-                    cx.send(link, Message::CommonWait(self.upload.shares.prices.common.0));
-                }
-            }
-            Message::CommonWait(wait) => {
-                cx.message_cost = 0;
-                self.upload.shares.prices.named(link, wait);
-            }
             Message::SoloWait(ms) => self.upload.shares.set_solo_wait(link, ms),
             Message::Unsent(generation, blocks) => self.download.unsent(link, generation, blocks),
             Message::Warm(generations) => self.download.hinted(cx, link, generations),

@@ -90,7 +90,7 @@ impl Announcer {
         let turned = complete != self.said_complete;
         let pause = match (checking, busy) {
             (true, _) => cx.interval * 9 / 8,
-            (false, true) => cx.interval.mul_f64(k!("ANN", 0.75)),
+            (false, true) => cx.interval * 3 / 4,
             (false, false) => cx.interval / 8,
         };
         let rested = self.sent_at.is_none_or(|at| cx.now - at >= pause);

@@ -66,23 +66,16 @@ impl Progress {
     /// The whole wait to expect, having `waited` so many seconds, if the player will then `linger`.
     pub fn expected_wait(self, waited: f64, linger: f64) -> f64 {
         let between = |low: f64, high: f64, part: f64| low + (high - low) * part;
-        let leaving = between(
-            k!("L0", SPEED_UP_LAST.0),
-            k!("L1", SPEED_UP_LAST.1),
-            self.from_sources.powi(2),
-        );
-        let stay = (linger * self.done / waited / k!("SF", STAY_IN_FULL)).min(1.0);
-        let last = between(leaving, k!("ST", SPEED_UP_STAYING), stay.powi(STAY_POWER));
-        let speed_up = between(k!("F", SPEED_UP_FIRST), last, self.done.sqrt());
+        let leaving = between(SPEED_UP_LAST.0, SPEED_UP_LAST.1, self.from_sources.powi(2));
+        let stay = (linger * self.done / waited / STAY_IN_FULL).min(1.0);
+        let last = between(leaving, SPEED_UP_STAYING, stay.powi(STAY_POWER));
+        let speed_up = between(SPEED_UP_FIRST, last, self.done.sqrt());
         waited + (waited * (1.0 - self.done) / self.done / speed_up).max(self.rest_at_best)
     }
 }
 
 /// The factor by which a player lengthens its forecast, if it has direct links to so many `players`.
 pub(super) fn allowance_for_links(players: usize) -> f64 {
-    if k!("LK", 0) > 0.0 {
-        return (22.0 / (players as f64 + 5.0)).powf(k!("LK", 0) / k!("PW", POWER));
-    }
     let players = (players as f64).clamp(PLAYER_LINKS_FEWEST, PLAYER_LINKS_USUAL);
     (PLAYER_LINKS_USUAL / players).powf(FEW_LINKS_POWER)
 }
@@ -116,11 +109,8 @@ impl Usual {
             let middle = values.len() / 2;
             (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
         };
-        let limited =
-            takers.iter().filter(|it| it.wait < it.solo * k!("LB", LIMITED_BELOW)).count();
-        let slack = (k!("SL0", SLACK.0)
-            + k!("SL1", SLACK.1) * (limited as f64 / takers.len() as f64).powf(k!("SLP", 1)))
-            .min(k!("SL2", SLACK.2));
+        let limited = takers.iter().filter(|it| it.wait < it.solo * LIMITED_BELOW).count();
+        let slack = (SLACK.0 + SLACK.1 * limited as f64 / takers.len() as f64).min(SLACK.2);
         let mut usual = Self { wait: median(&|it| it.wait)?, slack, common: 0.0, stretch: 1.0 };
         usual.common = median(&|it| if it.wait < usual.fair_wait(it) { 0.0 } else { it.wait })?;
         usual.stretch = median(&|it| it.wait / usual.fair_wait(it))?;
@@ -128,9 +118,7 @@ impl Usual {
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        let slack =
-            if taker.solo > self.wait * k!("VS", 1e9) { self.slack.min(1.0) } else { self.slack };
-        (taker.solo * slack).max(self.common)
+        (taker.solo * self.slack).max(self.common)
     }
 
     /// Whether a player should go first for its uplink's sake, having uploaded so many `copies` of
@@ -148,14 +136,9 @@ impl Usual {
     /// one who really takes that long needs little at a time. But it falls no lower than the least,
     /// since liars who are the majority decide what is usual.
     pub fn share_for(&self, taker: Forecast) -> f64 {
-        self.share_up_to(taker, SHARES.1)
-    }
-
-    pub(super) fn share_up_to(&self, taker: Forecast, most: f64) -> f64 {
         let lag = taker.wait / self.fair_wait(taker) / self.stretch;
-        let share =
-            lag.powi(k!("PW", POWER) as i32).min(most * self.wait_max(taker.solo) / taker.wait);
-        share.clamp(k!("LO", SHARES.0), most)
+        let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
+        share.clamp(SHARES.0, SHARES.1)
     }
 }
 

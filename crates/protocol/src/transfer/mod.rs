@@ -18,7 +18,6 @@ mod overdue;
 pub mod pace;
 mod partial;
 mod picker;
-mod prices;
 mod ranks;
 mod recent;
 mod shares;

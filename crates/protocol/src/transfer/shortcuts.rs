@@ -37,13 +37,8 @@ impl Gate {
         if is_held_up {
             inventory.solve(cx, generation, Haste::InTurn);
         }
-        let head_starts = if self.has_passed && k!("HS", 0) == 0.0 {
-            0
-        } else if k!("HS", 0) > 0.0 {
-            (k!("HS", 0) as u32).min(cx.wanted / 16)
-        } else {
-            HEAD_START.0.min(cx.wanted / HEAD_START.1)
-        };
+        let head_starts =
+            if self.has_passed { 0 } else { HEAD_START.0.min(cx.wanted / HEAD_START.1) };
         if !is_held_up && self.head_starts >= head_starts {
             return;
         }

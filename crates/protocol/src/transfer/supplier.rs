@@ -148,7 +148,7 @@ impl Supplier {
     pub(super) fn credit(&self) -> u32 {
         self.delivered.count()
             + match self.role {
-                Role::Player => k!("CMIN", CREDIT_MIN.0) as u32,
+                Role::Player => CREDIT_MIN.0,
                 Role::Seeder => CREDIT_MIN.1,
                 // Credit takes seconds to double on a long path, and an origin can be trusted with more.
                 Role::Origin => CREDIT_MIN.1 + self.round_trip.div_duration_f64(GAP_START) as u32,

@@ -172,10 +172,6 @@ pub enum Message {
     HurryProofs(Vec<CulpritId>),
     /// To an origin, in place of a hello: the sender has given up. That origin tells the others.
     Failed(Box<Failure>),
-    /// Where a player stands.
-    Stake(Stake),
-    /// A source's answer: the least wait that all its takers could have, in seconds.
-    CommonWait(f32),
 }
 
 /// See [`Message::Failed`]. It has no text, so a player can put none before an operator.
@@ -187,21 +183,6 @@ pub struct Failure {
     pub ticket: Ticket,
     /// The player's exit code.
     pub code: u8,
-}
-
-/// In seconds, patches and patches a second.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "a trial")]
-pub struct Stake {
-    pub urgency: f32,
-    pub needs_stock: bool,
-    pub waited: f32,
-    pub missing: f32,
-    pub best: f32,
-    pub solo: f32,
-    pub up: f32,
-    pub linger: f32,
-    pub from_sources: f32,
 }
 
 /// See [`Message::Hello`].

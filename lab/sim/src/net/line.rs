@@ -6,12 +6,11 @@ pub(super) struct Line {
     nanos_per_byte: f64,
     /// When all that it has taken will have passed.
     clear_at: Nanos,
-    pub(super) carried: usize,
 }
 
 impl Line {
     pub(super) fn new(mbit: f64) -> Self {
-        Self { nanos_per_byte: 8e3 / mbit, clear_at: 0, carried: 0 }
+        Self { nanos_per_byte: 8e3 / mbit, clear_at: 0 }
     }
 
     pub(super) fn time_for(&self, bytes: usize) -> Nanos {
@@ -29,7 +28,6 @@ impl Line {
 
     /// Queues bytes, and says when the last of them will have passed.
     pub(super) fn take(&mut self, bytes: usize, now: Nanos) -> Nanos {
-        self.carried += bytes;
         self.clear_at = self.clear_at.max(now) + self.time_for(bytes);
         self.clear_at
     }

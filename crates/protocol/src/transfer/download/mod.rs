@@ -55,7 +55,6 @@ pub(crate) struct Download {
     letdowns: u32,
     /// What we tell the senders that we ask.
     pub(crate) expected_wait_ms: u32,
-    pub(crate) stake: crate::wire::Stake,
 }
 
 impl Download {
@@ -73,7 +72,6 @@ impl Download {
             cheated_at: None,
             letdowns: 0,
             expected_wait_ms: 0,
-            stake: Default::default(),
         }
     }
 
@@ -150,23 +148,6 @@ impl Download {
         self.outlook.speed.blocks_in(span)
     }
 
-    /// How long the rest takes at that rate.
-    pub(crate) fn time_left_at_best(&self, inventory: &Inventory) -> Duration {
-        let seconds = f64::from(inventory.missing().0) / self.outlook.speed.rate();
-        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
-    }
-
-    pub(crate) fn rate_from_sources(&self, cx: &Context) -> f32 {
-        let sources = self.suppliers.values().filter(|it| it.role != Role::Player);
-        sources.map(|it| it.delivered.count_within(cx.now, Duration::from_millis(450))).sum::<u32>()
-            as f32
-            / 0.45
-    }
-
-    pub(crate) fn set_line(&mut self, rate: f64) {
-        self.outlook.line = rate;
-    }
-
     pub(crate) fn downlink_full(&mut self, cx: &Context) {
         self.outlook.full_at = Some(cx.now);
     }
@@ -206,20 +187,6 @@ impl Download {
         // As if for the whole patch, or a small update would be held back for the new installs.
         let wait = wait * (f64::from(cx.generations()) / f64::from(cx.wanted.max(1)));
         Duration::try_from_secs_f64(wait).unwrap_or(Duration::MAX)
-    }
-
-    pub(crate) fn probe(&self, cx: &Context) -> String {
-        let n = |f: &dyn Fn(&Supplier) -> bool| self.suppliers.values().filter(|it| f(it)).count();
-        format!(
-            "src={} owing={} owed={} dry={} rest={} full={} turns={}",
-            n(&|s| s.role != Role::Player),
-            n(&|s| s.owed() > 0),
-            self.suppliers.values().map(Supplier::owed).sum::<u32>(),
-            n(&|s| s.dry),
-            n(&|s| s.rest_until > cx.now),
-            u8::from(self.outlook.is_full(cx.now)),
-            u8::from(self.is_by_turns())
-        )
     }
 
     pub(super) fn any_lacks(&self, generation: u32) -> bool {

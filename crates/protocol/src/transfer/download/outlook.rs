@@ -31,7 +31,6 @@ pub(super) struct Outlook {
     sample: Option<(Time, u32)>,
     /// The most blocks that any second has brought.
     speed_max: f64,
-    pub(super) line: f64,
     blocks: u64,
     blocks_from_sources: u64,
 }
@@ -40,16 +39,7 @@ impl Outlook {
     pub(super) fn new() -> Self {
         let (full_at, capacity, sample, blocks, blocks_from_sources) = Default::default();
         let speed = Meter::over(SPEED_SPAN);
-        Self {
-            speed,
-            full_at,
-            capacity,
-            sample,
-            speed_max: 0.0,
-            line: 0.0,
-            blocks,
-            blocks_from_sources,
-        }
+        Self { speed, full_at, capacity, sample, speed_max: 0.0, blocks, blocks_from_sources }
     }
 
     pub(super) fn count_block(&mut self, now: Time, is_from_source: bool) {
@@ -71,9 +61,7 @@ impl Outlook {
 
     /// Blocks a second, if the downlink is known to be what limits us.
     pub(super) fn capacity(&self, now: Time) -> Option<f64> {
-        self.capacity.map(|it| it.max(self.line * k!("LINE", 0))).filter(|_| {
-            self.full_at.is_some_and(|at| now - at < CAPACITY_LIFE.mul_f64(k!("LIFE", 1)))
-        })
+        self.capacity.filter(|_| self.full_at.is_some_and(|at| now - at < CAPACITY_LIFE))
     }
 
     pub(super) fn is_full(&self, now: Time) -> bool {
@@ -83,7 +71,7 @@ impl Outlook {
     /// Where we stand, if so many of the `wanted` blocks are `missing`.
     pub(super) fn progress(&self, missing: u32, wanted: u32) -> Progress {
         let rate = match self.full_at {
-            Some(_) => self.capacity.unwrap_or(self.speed.rate()).max(self.line * k!("LINE2", 0)),
+            Some(_) => self.capacity.unwrap_or(self.speed.rate()),
             // So we count on catching up only at a rate that we have shown, and find our limit in time.
             None => self.speed_max,
         };
