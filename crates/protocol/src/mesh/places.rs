@@ -22,6 +22,10 @@ use crate::{LinkId, Role, Time};
 /// Further places for peers that no origin answers. Others can look elsewhere when we are full.
 const GUESTS_MAX: usize = 16;
 
+/// Further places at a player for links with a symmetric NAT at either end. Such a NAT allows only ten
+/// scans in half a minute, and a link that is turned away has had its scan all the same.
+const SCANNED_PLACES: usize = 8;
+
 /// Of the guests that we have called, so many keep their places. The rest of the room is for callers,
 /// and for visits, since those that stay may all be liars.
 const CALLED_GUESTS: usize = GUESTS_MAX / 2;
@@ -143,7 +147,7 @@ impl Mesh {
             return true;
         }
         let spare = self.places_for_players(cx).filter(|_| role == Role::Player);
-        if self.count() - guests < self.places + self.extra_links && spare.is_none_or(|it| it > 0) {
+        if self.count() - guests < self.places_for(cx, new) && spare.is_none_or(|it| it > 0) {
             return true;
         }
         if spare.is_some_and(|it| it < 0)
@@ -166,6 +170,14 @@ impl Mesh {
             }
         }
         leaver.inspect(|&id| self.close(cx, id, CloseReason::Full)).is_some()
+    }
+
+    /// How many neighbours we keep, if the last is this one.
+    fn places_for(&self, cx: &Context, new: LinkId) -> usize {
+        let homes = [self.home, self.links[&new].address.home];
+        let is_scanned = !cx.is_source() && homes.iter().flatten().any(|home| home.symmetric);
+        let extra = self.extra_links + if is_scanned { SCANNED_PLACES } else { 0 };
+        self.places + extra.min(TAKERS.1 - TAKERS.0)
     }
 
     /// How many more players an origin has the uplink for, or how many too many it has. There is no such

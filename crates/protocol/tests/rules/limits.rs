@@ -1,7 +1,7 @@
 //! Rule 10: room is reserved before a request, each neighbour has a share, every open generation
 //! can finish, and whatever a stranger can fill has a limit.
 
-use patchswarm_protocol::wire::{LIST_MAX, Message};
+use patchswarm_protocol::wire::{Home, LIST_MAX, Message};
 use patchswarm_protocol::{Event, Fault, Role};
 use patchswarm_trust::{Digest, PeerId};
 
@@ -151,4 +151,17 @@ fn strangers_cannot_add_links_without_end() {
     let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
     (10..110).for_each(|name| _ = rig.link(name));
     assert_eq!(rig.node.progress().links as usize, Role::Player.links_max());
+}
+
+#[test]
+fn a_full_player_has_a_few_more_places_for_callers_behind_symmetric_nats() {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Player);
+    (10..50).for_each(|name| _ = rig.link(name));
+    for name in 50..110 {
+        rig.connect(name, false);
+        let mut hello = rig.hello(Some(rig.launch.ticket(name)), false);
+        hello.home = Some(Home { symmetric: true, ..Home::default() });
+        rig.say(name, Message::Hello(hello));
+    }
+    assert_eq!(rig.node.progress().links as usize, Role::Player.links_max() + 8);
 }
