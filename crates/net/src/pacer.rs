@@ -171,6 +171,10 @@ impl Pacer {
         self.downlink.ceiling()
     }
 
+    pub(crate) fn downlink_speed(&self) -> Option<f64> {
+        self.downlink.best_speed()
+    }
+
     pub(crate) fn slow_downlink(&self, now: Instant) -> Option<f64> {
         self.downlink.slow_speed(self.budget.seconds(now))
     }

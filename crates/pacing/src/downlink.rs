@@ -89,6 +89,8 @@ pub struct Downlink {
     /// See [`STRETCH`].
     stretch: f64,
     division: Option<Division>,
+    /// Whether [`Self::advance`] has ever said so.
+    was_the_limit: bool,
 }
 
 /// How the total is divided.
@@ -113,6 +115,7 @@ impl Default for Downlink {
             allowed: 0.0,
             stretch: 1.0,
             division: None,
+            was_the_limit: false,
         }
     }
 }
@@ -137,6 +140,12 @@ impl Downlink {
     /// The most that is to arrive while a game is played, once the downlink has been measured.
     pub fn ceiling(&self) -> Option<f64> {
         self.governor.ceiling()
+    }
+
+    /// The most that the downlink has carried, once it has been full. A quarter of a second shows
+    /// that, which senders that take turns seldom keep up for longer.
+    pub fn best_speed(&self) -> Option<f64> {
+        self.was_the_limit.then(|| self.governor.best_speed())
     }
 
     /// What the downlink carries, if that is too little to share among many senders.
@@ -188,6 +197,7 @@ impl Downlink {
         let is_capped = self.senders.parts().any(|part| part > CAPPED.0);
         let is_full =
             is_used && (self.governor.is_full() || is_capped && (is_known || limit == Some(total)));
+        self.was_the_limit |= is_full;
         self.slowness.observe(now, self.carried, is_full);
         is_full || self.slowness.overflows(now)
     }

@@ -123,6 +123,11 @@ impl Governor {
         (1.0 - self.speed / self.rivalry.line()).max(0.0)
     }
 
+    /// The most that the line has carried.
+    pub(crate) fn best_speed(&self) -> f64 {
+        self.rivalry.line()
+    }
+
     /// The queue of the last reading.
     pub(crate) fn last_queue(&self) -> f64 {
         self.history.last().map_or(0.0, |last| last.queue)

@@ -80,6 +80,8 @@ pub enum Input {
     SlowDownlink(Option<u64>),
     /// Our downlink carries all that it can; expected about every 50 ms while that is so.
     DownlinkFull,
+    /// The most bits a second that the downlink has carried, headers included, once it has been full.
+    DownlinkSpeed(u64),
     /// How we are now reached, if we are behind a NAT and an origin puts callers through.
     HomeChanged(Option<Home>),
     /// An [`Output::Work`] is done. Jobs may finish in any order.

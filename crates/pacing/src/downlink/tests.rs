@@ -304,3 +304,14 @@ fn three_near_senders_soon_fill_a_fast_line_and_do_not_flood_a_slow_one() {
         assert!(used > 0.9 && longest < 0.06, "{used} {longest} at {mbit}");
     }
 }
+
+#[test]
+fn the_speed_is_told_only_of_a_downlink_that_has_been_full() {
+    let speed = |senders_mbit| {
+        let mut model = Model::new(80.0, &[(senders_mbit, 0.03); 8]);
+        model.run(3.0);
+        model.downlink.best_speed().map(|speed| speed / model.capacity)
+    };
+    assert_eq!(speed(2.0), None);
+    assert!(speed(50.0).is_some_and(|share| (0.93..=1.0).contains(&share)));
+}

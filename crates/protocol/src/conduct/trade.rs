@@ -97,7 +97,7 @@ impl Conduct {
     }
 
     /// How many blocks we have uploaded for each that we got.
-    pub(crate) fn copies_uploaded(&self) -> f64 {
+    fn copies_uploaded(&self) -> f64 {
         f64::from(self.total.taken) / (f64::from(self.total.given) + f64::from(FULL))
     }
 

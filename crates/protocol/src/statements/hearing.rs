@@ -25,6 +25,9 @@ const DIAL_TIME: Duration = Duration::from_millis(3500);
 /// may only open the way. With another origin's yes in hand it has time for one.
 const ORIGINS_TIME: Duration = Duration::from_millis(7500);
 
+/// A download that keeps seeming nearly done calls the missing origins only so many times.
+const CALLS_AHEAD_MAX: u32 = 8;
+
 /// What a dial sends to an address that never answers: three tries at a handshake. A question's dials
 /// take at most half of an uplink, which counts as being within these bounds, in bits a second.
 const DEAD_DIAL_BITS: u64 = 8 * 7_200;
@@ -108,6 +111,8 @@ pub(super) struct Says {
     clock: Option<(u64, Time)>,
     /// The first and the last failure of our dials to each, since it last answered.
     failing: BTreeMap<PeerId, (Time, Time)>,
+    /// How often we have called ahead of a save, and when we last did.
+    called_ahead: Option<(u32, Time)>,
 }
 
 impl Says {
@@ -219,6 +224,26 @@ impl Hearing {
 impl Statements {
     pub(super) fn open(&mut self, purpose: Purpose) {
         self.hearing = self.withdrawn.is_none().then(|| Hearing::new(&self.cx, purpose));
+    }
+
+    /// A save may be asked for `within` this time. The origins that our stamps no longer speak for are
+    /// called now, so that one that is down has had its time by then.
+    pub(crate) fn expect_a_save(&mut self, within: Duration) {
+        let (says, cx) = (&mut self.says, &mut self.cx);
+        let (calls, last) = says.called_ahead.unzip();
+        let has_rested = last.is_none_or(|at| cx.now - at >= DIAL_TIME);
+        if within > ORIGINS_TIME || calls >= Some(CALLS_AHEAD_MAX) || !has_rested {
+            return;
+        }
+        for (index, origin) in (0..).zip(&cx.manifest.terms().origins) {
+            let said_at = says.by_origin.get(&origin.key).copied();
+            let is_missing =
+                said_at < says.yes || said_at.is_some_and(|at| cx.now - at > cx.word_lasts());
+            if is_missing && self.links.live_origins(cx).all(|it| it != origin.key) {
+                says.called_ahead = Some((calls.unwrap_or(0) + 1, cx.now));
+                cx.outputs.push_back(Output::DialOrigin(index));
+            }
+        }
     }
 
     pub(super) fn step_hearing(&mut self) {

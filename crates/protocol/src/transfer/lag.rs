@@ -4,9 +4,8 @@
 //! player forecasts its wait, and senders give more to those who are furthest past a fair one.
 //! `journal/fair-waits.md` has the measurements behind the figures.
 
-/// The rest of a download is expected to come this much faster than its start, while nothing is
-/// here. So a newcomer soon has blocks to fill its uplink with.
-const SPEED_UP_FIRST: f64 = 0.5;
+/// The rest of a download is expected to come this much faster than its start, while nothing is here.
+const SPEED_UP_FIRST: f64 = 1.6;
 
 /// The same when nearly all is here. Those who finish first leave their part of the supply to the
 /// rest, unless they were that supply and take it with them. So the figure is the first of these if
@@ -21,15 +20,20 @@ const SPEED_UP_STAYING: f64 = 10.0;
 const STAY_IN_FULL: f64 = 0.36;
 const STAY_POWER: i32 = 3;
 
-/// A player that is linked to fewer players than usual needs a larger share of each one's uplink, and
-/// from the start. So it lengthens its forecast by this power of their ratio, down to the fewest.
-const FEW_LINKS_POWER: f64 = 0.1;
-const PLAYER_LINKS_USUAL: f64 = 18.0;
-const PLAYER_LINKS_FEWEST: f64 = 4.0;
+/// A player that has fewer neighbours than this needs a larger share of each one's uplink, and from the
+/// start. One that has more needs less.
+const LINKS_USUAL: f64 = 22.0;
 
-/// A player that uploads each block more often than this runs out of new ones, unless it is ahead of
-/// its takers. It goes first until it has the second figure's part of the patch.
-const AHEAD: (f64, f64) = (2.5, 0.75);
+/// So many of those are usually origins and seeders.
+const SOURCES_USUAL: f64 = 5.0;
+
+/// An uplink idles unless its owner has blocks that others lack. So a player goes first until it has
+/// this part of the patch: with the slowest uplink, and with one that carries most of a copy in the
+/// usual wait.
+const STOCK_FIRST: (f64, f64) = (0.027, 0.09);
+
+/// It needs this much more for each copy that its uplink could have carried so far, up to the second.
+const STOCK_LATER: (f64, f64) = (0.06, 0.75);
 
 /// Stated waits grow as a launch goes on, by about this much of the time that passes. Unless an old
 /// one is aged likewise, whoever spoke last seems furthest behind.
@@ -38,14 +42,25 @@ pub(super) const DRIFT: f64 = 0.7;
 /// A player is limited by its downlink if it expects less than this many times its solo wait.
 const LIMITED_BELOW: f64 = 1.4;
 
-/// The fair wait for such a player, over its solo wait: if there are no others like it, how that
-/// grows with their part of the takers, and at most. A few of them go first, since they can never
-/// make up for lost time. A majority that went first would leave the fast players nothing.
-const SLACK: (f64, f64, f64) = (0.7, 0.7, 1.17);
+/// The fair wait for such a player, over its solo wait: if there are no others like it, and if all are.
+/// A few of them go first, since they can never make up for lost time. A majority that went first
+/// would leave the fast players nothing.
+const SLACK: (f64, f64) = (0.95, 1.33);
 
-/// A share grows with this power of the lag, so that one 2.3% behind gets twice as much. The lag is
+/// Between those it follows this power of their part of the takers.
+const SLACK_POWER: i32 = 2;
+
+/// Uplinks count as short once fewer than this part of the takers are within their slack. Fast players
+/// are then held back to a common wait, which costs them far more than a little slack costs the slow.
+const CONTENT_MIN: f64 = 0.4;
+
+/// One whose solo wait is this many times the usual wait never gives way. It would free little, and
+/// it is the last of its launch to finish.
+const SLOWEST_FROM: f64 = 2.0;
+
+/// A share grows with this power of the lag, so that one 1.4% behind gets twice as much. The lag is
 /// the neighbour's own word, so the share is bounded.
-const POWER: i32 = 30;
+const POWER: i32 = 50;
 pub(super) const SHARES: (f64, f64) = (1.0 / 8.0, 4.0);
 
 /// An honest player states no greater lag than this, which already earns the largest share.
@@ -76,8 +91,14 @@ impl Progress {
 
 /// The factor by which a player lengthens its forecast, if it has direct links to so many `players`.
 pub(super) fn allowance_for_links(players: usize) -> f64 {
-    let players = (players as f64).clamp(PLAYER_LINKS_FEWEST, PLAYER_LINKS_USUAL);
-    (PLAYER_LINKS_USUAL / players).powf(FEW_LINKS_POWER)
+    (LINKS_USUAL / (players as f64 + SOURCES_USUAL)).powf(1.0 / f64::from(POWER))
+}
+
+/// The part of the patch that keeps an uplink full, if it carries so many `copies` in the usual wait,
+/// and could have carried `copies_so_far`.
+pub(super) fn stock_wanted(copies: f64, copies_so_far: f64) -> f64 {
+    let first = (STOCK_FIRST.0 + STOCK_FIRST.1 * copies).min(STOCK_FIRST.1);
+    (first + STOCK_LATER.0 * copies_so_far).min(STOCK_LATER.1)
 }
 
 /// What a player says of itself, in seconds.
@@ -95,7 +116,7 @@ pub struct Usual {
     pub(super) wait: f64,
     /// See [`SLACK`].
     slack: f64,
-    /// The wait that the shortage of uplinks sets. It is zero while most are within their slack.
+    /// The wait that the shortage of uplinks sets. It is zero while they are not short.
     common: f64,
     /// A wait over the fair one.
     stretch: f64,
@@ -104,27 +125,25 @@ pub struct Usual {
 impl Usual {
     /// `None` if there are no takers.
     pub fn among(takers: &[Forecast]) -> Option<Self> {
-        let median = |value: &dyn Fn(Forecast) -> f64| {
+        let quantile = |part: f64, value: &dyn Fn(Forecast) -> f64| {
             let mut values = Vec::from_iter(takers.iter().copied().map(value));
-            let middle = values.len() / 2;
-            (!values.is_empty()).then(|| *values.select_nth_unstable_by(middle, f64::total_cmp).1)
+            let at = (values.len() as f64 * part) as usize;
+            (!values.is_empty()).then(|| *values.select_nth_unstable_by(at, f64::total_cmp).1)
         };
         let limited = takers.iter().filter(|it| it.wait < it.solo * LIMITED_BELOW).count();
-        let slack = (SLACK.0 + SLACK.1 * limited as f64 / takers.len() as f64).min(SLACK.2);
-        let mut usual = Self { wait: median(&|it| it.wait)?, slack, common: 0.0, stretch: 1.0 };
-        usual.common = median(&|it| if it.wait < usual.fair_wait(it) { 0.0 } else { it.wait })?;
-        usual.stretch = median(&|it| it.wait / usual.fair_wait(it))?;
+        let part = (limited as f64 / takers.len() as f64).powi(SLACK_POWER);
+        let slack = SLACK.0 + (SLACK.1 - SLACK.0) * part;
+        let mut usual =
+            Self { wait: quantile(0.5, &|it| it.wait)?, slack, common: 0.0, stretch: 1.0 };
+        usual.common =
+            quantile(CONTENT_MIN, &|it| if it.wait < it.solo * slack { 0.0 } else { it.wait })?;
+        usual.stretch = quantile(0.5, &|it| it.wait / usual.fair_wait(it))?;
         Some(usual)
     }
 
     fn fair_wait(&self, taker: Forecast) -> f64 {
-        (taker.solo * self.slack).max(self.common)
-    }
-
-    /// Whether a player should go first for its uplink's sake, having uploaded so many `copies` of
-    /// what it got. One that does not `linger` would only take that uplink away sooner.
-    pub(super) fn should_be_ahead(&self, copies: f64, done: f64, linger: f64) -> bool {
-        copies > AHEAD.0 && done < AHEAD.1 && linger >= self.wait * STAY_IN_FULL
+        let slack = if taker.solo > self.wait * SLOWEST_FROM { SLACK.0 } else { self.slack };
+        (taker.solo * slack).max(self.common)
     }
 
     /// The longest wait that an honest player states, if it has this `solo` wait.

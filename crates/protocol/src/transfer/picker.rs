@@ -131,7 +131,8 @@ impl Picker<'_> {
         // Otherwise it depends on the subspaces, which the request's gaps let the sender compare.
         // They say nothing of blocks still on their way from another partial holder.
         let untried = rank.saturating_sub(supplier.drained.get(&generation).copied().unwrap_or(0));
-        if untried <= sure || self.is_recoding(generation) {
+        let is_idle_guess = rank <= partial.filled() && supplier.no_guess_until.is_some();
+        if untried <= sure || is_idle_guess || self.is_recoding(generation) {
             return sure;
         }
         // Each gap is 32 bytes, so one that has just had nothing is asked for little.

@@ -27,6 +27,10 @@ const ROUND_TRIP_MAX: Duration = Duration::from_millis(1500);
 /// The time between blocks that is expected of a neighbour until it has sent some.
 const GAP_START: Duration = Duration::from_millis(100);
 
+/// After so many misses in a row, a neighbour is asked for what we may well have only after a pause.
+/// That is an interval longer with each further miss, up to the second figure.
+const GUESSES: (u32, u32) = (4, 4);
+
 /// This many neighbours with nothing new to offer show that the sources are the bottleneck.
 const SPENT_MIN: usize = 2;
 
@@ -47,6 +51,8 @@ pub(super) struct Supplier {
     pub(super) unsent: Option<(u32, u8)>,
     /// Requests in a row that it had nothing new for.
     pub(super) misses: u32,
+    /// Until then it is asked only for generations of which it has more than we do.
+    pub(super) no_guess_until: Option<Time>,
     pub(super) warm: Hint,
     /// It had nothing for us when we last looked, and nothing has changed since.
     pub(super) dry: bool,
@@ -110,6 +116,7 @@ impl Supplier {
             is_local: neighbour.is_local,
             unsent: None,
             misses: 0,
+            no_guess_until: None,
             warm: Hint::default(),
             dry: true,
             requests: VecDeque::new(),
@@ -203,8 +210,15 @@ impl Supplier {
         self.round_trip = time.min(ROUND_TRIP_MAX);
     }
 
-    /// Lets old deliveries count no more.
+    /// Players that wait for one slow source all have the same, and would keep asking each other.
+    pub(super) fn pause_guesses(&mut self, now: Time, interval: Duration) {
+        let intervals = self.misses.saturating_sub(GUESSES.0).min(GUESSES.1);
+        self.no_guess_until = (intervals > 0).then(|| now + interval * intervals);
+    }
+
+    /// Lets old deliveries count no more, and ends a pause that is over.
     pub(super) fn age(&mut self, now: Time) {
+        self.dry &= self.no_guess_until.take_if(|at| *at <= now || self.misses == 0).is_none();
         self.delivered.keep(now, CREDIT_SPAN.0 + self.round_trip * CREDIT_SPAN.1);
     }
 

@@ -260,6 +260,7 @@ impl Driver {
             self.sample();
             self.inputs.push(Input::UplinkSpeed(self.links.network().uplink_speed()));
             self.inputs.push(Input::DownlinkLimit(self.wishes.borrow().limits.down));
+            self.inputs.extend(self.links.network().downlink_speed().map(Input::DownlinkSpeed));
             self.inputs.push(Input::SlowDownlink(self.links.network().slow_downlink()));
             if self.role == Role::Seeder {
                 let links = self.machine.node().progress().links as usize;

@@ -148,6 +148,16 @@ impl Download {
         self.outlook.speed.blocks_in(span)
     }
 
+    /// How long the rest takes at that rate.
+    pub(crate) fn time_left_at_best(&self, inventory: &Inventory) -> Duration {
+        let seconds = f64::from(inventory.missing().0) / self.outlook.speed.rate();
+        Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)
+    }
+
+    pub(crate) fn set_downlink_speed(&mut self, cx: &Context, bits_per_s: u64) {
+        self.outlook.set_line(bits_per_s as f64 / 8.0 / cx.block_cost as f64);
+    }
+
     pub(crate) fn downlink_full(&mut self, cx: &Context) {
         self.outlook.full_at = Some(cx.now);
     }
@@ -256,7 +266,7 @@ impl Download {
         blocks: u8,
         inventory: &mut Inventory,
     ) {
-        let mut left = blocks;
+        let (mut left, is_fed) = (blocks, !self.is_starved(cx));
         while let Some(supplier) = self.suppliers.get_mut(&link).filter(|_| left > 0) {
             let Some(request) = supplier.settle(generation, left) else {
                 return cx.blame(link, Fault::Garbage);
@@ -274,6 +284,9 @@ impl Download {
                 let misses =
                     if request.recoded { supplier.misses / MISSES_BY_CHANCE } else { u32::MAX };
                 supplier.rest_until = cx.now + cx.interval / 8 * misses.min(4);
+                if request.recoded && is_fed {
+                    supplier.pause_guesses(cx.now, cx.interval);
+                }
             }
             if !request.cancelled && !is_miss {
                 self.let_down(link, request.left.into());

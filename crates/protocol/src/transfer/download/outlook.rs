@@ -17,9 +17,15 @@ const CAPACITY_BLOCKS: u32 = 64;
 
 /// A player gives way to others by its capacity, and a busy computer can make any downlink seem
 /// full. So the figure is withheld once the downlink has had room for this long, which makes
-/// senders try to fill it again. It is also at least this part of any recent second's rate.
-const CAPACITY_LIFE: Duration = Duration::from_secs(3);
+/// senders try to fill it again. That is longer than a player usually gives way: without the figure,
+/// its wait passes for a shortage of uplinks, and fast players are held back to it.
+const CAPACITY_LIFE: Duration = Duration::from_secs(9);
+
+/// The figure is at least this part of any recent second's rate.
 const CAPACITY_OF_SPEED: f64 = 0.8;
+
+/// The part of a full packet that is not headers.
+const PAYLOAD_SHARE: f64 = 0.947;
 
 pub(super) struct Outlook {
     pub(super) speed: Meter,
@@ -27,7 +33,9 @@ pub(super) struct Outlook {
     pub(super) full_at: Option<Time>,
     /// The most blocks a second that a full downlink has ever carried.
     capacity: Option<f64>,
-    /// When the next sample of that began, and the blocks that have come since.
+    /// The same by the transport, which needs no whole second of a full downlink to see it.
+    line: f64,
+    /// When the next sample of the capacity began, and the blocks that have come since.
     sample: Option<(Time, u32)>,
     /// The most blocks that any second has brought.
     speed_max: f64,
@@ -39,7 +47,16 @@ impl Outlook {
     pub(super) fn new() -> Self {
         let (full_at, capacity, sample, blocks, blocks_from_sources) = Default::default();
         let speed = Meter::over(SPEED_SPAN);
-        Self { speed, full_at, capacity, sample, speed_max: 0.0, blocks, blocks_from_sources }
+        Self {
+            speed,
+            full_at,
+            capacity,
+            line: 0.0,
+            sample,
+            speed_max: 0.0,
+            blocks,
+            blocks_from_sources,
+        }
     }
 
     pub(super) fn count_block(&mut self, now: Time, is_from_source: bool) {
@@ -56,7 +73,13 @@ impl Outlook {
             self.capacity = Some(rate.max(self.capacity.unwrap_or(0.0)));
             self.sample = Some((now, 0));
         }
-        self.capacity = self.capacity.map(|it| it.max(self.speed.rate() * CAPACITY_OF_SPEED));
+        self.capacity =
+            self.capacity.map(|it| it.max(self.speed.rate() * CAPACITY_OF_SPEED).max(self.line));
+    }
+
+    /// The downlink has carried so many blocks' worth of bytes a second, headers included.
+    pub(super) fn set_line(&mut self, blocks: f64) {
+        self.line = blocks * PAYLOAD_SHARE;
     }
 
     /// Blocks a second, if the downlink is known to be what limits us.
@@ -102,6 +125,19 @@ mod tests {
         assert_eq!(capacity_after(100, true), Some(100.0));
         assert_eq!(capacity_after(50, true), Some(100.0));
         assert_eq!(capacity_after(50, false), None, "a figure that may be wrong must lapse");
+    }
+
+    #[test]
+    fn senders_that_leave_gaps_do_not_make_the_downlink_seem_slower() {
+        let (mut outlook, mut now) = (Outlook::new(), Time::ZERO);
+        outlook.set_line(100.0 / PAYLOAD_SHARE);
+        assert_eq!(outlook.capacity(now), None, "it has not stayed full yet");
+        for _ in 0..200 {
+            now = now + Duration::from_secs(1) / 70;
+            outlook.full_at = Some(now);
+            outlook.count_block(now, true);
+        }
+        assert_eq!(outlook.capacity(now + Duration::from_secs(5)).map(f64::round), Some(100.0));
     }
 
     #[test]

@@ -17,9 +17,9 @@ fn the_estimate_ends_at_the_true_wait() {
 }
 
 #[test]
-fn at_the_same_rate_a_newcomer_goes_first_and_then_the_earliest() {
+fn at_the_same_rate_the_earliest_goes_first() {
     let wait = |done: f64| at(done).expected_wait(100.0 * done, 0.0);
-    assert!(wait(0.01) > wait(0.9) && wait(0.9) > wait(0.5));
+    assert!(wait(0.9) > wait(0.5) && wait(0.5) > wait(0.1));
 }
 
 #[test]
@@ -44,11 +44,10 @@ fn a_stay_of_a_few_seconds_counts_for_little() {
 }
 
 #[test]
-fn a_player_with_half_the_links_gets_at_least_twice_the_share() {
+fn a_player_with_fewer_links_gets_more_of_each() {
     let taker = |links| Forecast { wait: 30.0 * allowance_for_links(links), solo: 0.0 };
-    let usual = Usual::among(&[taker(18), taker(18), taker(60), taker(9)]).unwrap();
-    assert!(usual.share_for(taker(9)) >= 2.0);
-    assert_eq!(usual.share_for(taker(60)), 1.0);
+    let usual = Usual::among(&[taker(18), taker(18), taker(60), taker(2)]).unwrap();
+    assert!(usual.share_for(taker(2)) >= 2.0 && usual.share_for(taker(60)) < 0.6);
 }
 
 #[test]
@@ -79,10 +78,20 @@ fn no_lie_earns_more_than_four_times_the_median_share() {
 }
 
 #[test]
-fn only_a_fast_uplink_that_will_stay_goes_ahead_and_not_to_the_end() {
-    let goes = |copies, done, linger| usual(8, 2).should_be_ahead(copies, done, linger);
-    assert!(goes(5.0, 0.3, 20.0));
-    assert!(!goes(1.0, 0.3, 20.0) && !goes(5.0, 0.9, 20.0) && !goes(5.0, 0.3, 1.0));
+fn a_faster_uplink_goes_further_ahead_but_not_to_the_end() {
+    let stock = |copies| stock_wanted(copies, copies / 2.0);
+    assert!(0.0 < stock(0.0) && stock(0.1) < 0.05 && stock(10.0) > 0.3 && stock(1e6) < 0.8);
+}
+
+#[test]
+fn the_slowest_lines_go_first_even_when_most_are_full() {
+    assert_eq!(usual(2, 8).share_for(Forecast { wait: 105.0, solo: 100.0 }), SHARES.1);
+}
+
+#[test]
+fn the_fewer_fast_players_there_are_the_further_the_others_give_way() {
+    let fair = |fibres, cables| usual(fibres, cables).fair_wait(CABLE) / CABLE.solo;
+    assert!(fair(1, 19) > 1.25 && fair(1, 19) > fair(5, 15) * 1.05);
 }
 
 #[test]
