@@ -25,6 +25,9 @@ use crate::{Options, keys};
 /// First contacts from each group, for a peer that cannot always ask an origin.
 const CONTACTS_PER_GROUP: usize = 2;
 
+/// With so many bytes to deliver, attackers run side by side however few the peers are.
+const LONG_FROM_BYTES: u64 = 10 << 40;
+
 pub(crate) struct Launch {
     pub(crate) plan: Arc<Plan>,
     pub(crate) options: Options,
@@ -123,7 +126,8 @@ impl Launch {
     }
 
     pub(crate) fn attackers_take_turns(&self) -> bool {
-        self.plan.peers.len() < self.options.large_from
+        let peers = self.plan.peers.len();
+        peers < self.options.large_from && peers as u64 * self.plan.patch_bytes < LONG_FROM_BYTES
     }
 
     pub(crate) fn new_record(&self) -> Record {
