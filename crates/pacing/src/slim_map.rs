@@ -105,7 +105,7 @@ impl<K: Ord, V> SlimMap<K, V> {
     fn places(&self, keys: impl RangeBounds<K>) -> Range<usize> {
         let from = (keys.start_bound(), Bound::Unbounded);
         let start = self.0.partition_point(|(key, _)| !from.contains(key));
-        start..start + self.0[start..].partition_point(|(key, _)| keys.contains(key))
+        start..start + self.0[start..].iter().take_while(|(key, _)| keys.contains(key)).count()
     }
 }
 

@@ -155,6 +155,14 @@ mod tests {
     }
 
     #[test]
+    fn keys_sort_as_their_bytes_do() {
+        let keys = (0..32).map(|one| std::array::from_fn(|at| if at == one { 200 } else { 1 }));
+        for (a, b) in keys.clone().flat_map(|a| keys.clone().map(move |b| (a, b))) {
+            assert_eq!(PeerId(a).cmp(&PeerId(b)), a.cmp(&b));
+        }
+    }
+
+    #[test]
     fn text_must_be_exactly_the_digits() {
         for text in [String::new(), "ab".repeat(31), "ab".repeat(33), "é".repeat(32)] {
             assert!(text.parse::<Digest>().is_err(), "{text}");

@@ -6,7 +6,6 @@
 mod short_set;
 
 use std::fmt;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use fixedbitset::FixedBitSet;
@@ -24,8 +23,7 @@ pub struct Register(Arc<Tables>);
 /// A simulation's threads read these far more often than they write, so reading takes no lock.
 struct Tables {
     numbers: HashMap<CulpritId, u32>,
-    names: HashMap<u32, CulpritId>,
-    issued: AtomicU32,
+    names: boxcar::Vec<CulpritId>,
     pages: HashMap<Signature, Weak<SignedPage>>,
     short: short_set::Index,
     /// Of the short ids whose keys somebody has found.
@@ -35,14 +33,11 @@ struct Tables {
 
 impl Default for Tables {
     fn default() -> Self {
-        /// A table that grows bit by bit is searched twice until later writes have moved all of it.
-        fn growing_at_once<K, V>() -> HashMap<K, V> {
-            let builder = papaya::HashMap::builder().hasher(Default::default());
-            builder.resize_mode(papaya::ResizeMode::Blocking).build()
-        }
-        let (numbers, names) = (growing_at_once(), growing_at_once());
-        let (issued, pages, short, keys, expanded) = Default::default();
-        Self { numbers, names, issued, pages, short, keys, expanded }
+        // A table that grows bit by bit is searched twice until later writes have moved all of it.
+        let builder = papaya::HashMap::builder().resize_mode(papaya::ResizeMode::Blocking);
+        let numbers = builder.hasher(Default::default()).build();
+        let (names, pages, short, keys, expanded) = Default::default();
+        Self { numbers, names, pages, short, keys, expanded }
     }
 }
 
@@ -57,17 +52,15 @@ impl Register {
     /// Enters the name for good, unless it is there.
     pub fn number(&self, name: impl Into<CulpritId>) -> u32 {
         let name = name.into();
-        let Tables { numbers, names, issued, .. } = &*self.0;
+        let Tables { numbers, names, .. } = &*self.0;
         let (numbers, mut is_new) = (numbers.pin(), false);
         let number = *numbers.get_or_insert_with(name, || {
-            let number = issued.fetch_add(1, Ordering::Relaxed);
-            is_new = names.pin().insert(number, name).is_none();
-            number
+            is_new = true;
+            names.push(name) as u32
         });
         // Left to itself a table grows only when it is nearly full, and is then slow to search.
         if is_new && number.is_power_of_two() {
             numbers.reserve(2 * number as usize);
-            names.pin().reserve(2 * number as usize);
         }
         number
     }
@@ -88,7 +81,7 @@ impl Register {
     /// # Panics
     /// If this register did not give out the number.
     pub fn name(&self, number: u32) -> CulpritId {
-        *self.0.names.pin().get(&number).expect("a name is entered before its number is known")
+        *self.0.names.get(number as usize).expect("a name is entered before its number is known")
     }
 
     /// The key with this number, or the one that was found to fit the short id with it.
@@ -213,6 +206,22 @@ mod tests {
         ours.union_with(&theirs);
         assert!(theirs.remove(&y) && ours.contains(&y) && !theirs.contains(&y));
         assert_eq!((ours.difference(&theirs), ours.len(), theirs.len()), (vec![x, y], 3, 1));
+    }
+
+    #[test]
+    fn an_expanded_key_is_shared_only_for_the_same_key_and_patch() {
+        let (register, patch) = (Register::default(), crate::fixture::Patch::typical());
+        let (chain, twin) = (patch.chain(3, 0), patch.twin());
+        let first = register.expand(&chain.key(1), &patch.manifest);
+        assert!(Arc::ptr_eq(&first, &register.expand(&chain.key(1), &patch.manifest)));
+        for (index, manifest) in [(2, &patch.manifest), (1, &twin.manifest)] {
+            let (key, block) = (chain.key(index), [7; 64]);
+            assert_eq!(
+                register.expand(&key, manifest).tag(&block),
+                key.expand(manifest).tag(&block)
+            );
+        }
+        assert_eq!(register.0.expanded.lock().unwrap().len(), 2, "one that nobody held has gone");
     }
 
     #[test]

@@ -290,8 +290,9 @@ impl Book {
     }
 
     pub(super) fn remove(&mut self, peer: &PeerId) {
-        self.entries.remove(&(*peer, Slot::Main));
-        self.remove_all_but_main(peer);
+        while let Some((&key, _)) = self.entries.range(keys(peer)).next() {
+            self.entries.remove(&key);
+        }
     }
 
     fn remove_all_but_main(&mut self, peer: &PeerId) {
