@@ -143,7 +143,9 @@ impl Seals {
         };
         let seal_at = Time::ZERO + key_at.since_start().saturating_sub(lead);
         Some(match () {
-            () if sent_at + lead / 4 < seal_at => seal_at,
+            // A newcomer's last seal may be long before its first key. With no stamp until the second, it
+            // would think its route lost, and call the origins.
+            () if sent_at + lead / 4 < seal_at => seal_at.min(sent_at + cx.interval * 9 / 8),
             // Sealed, and waiting for the key. If it does not come, look for another origin.
             () => sent_at.max(key_at) + cx.interval / 6,
         })

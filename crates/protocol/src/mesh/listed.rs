@@ -23,7 +23,7 @@ use crate::{LinkId, Role};
 const TOP_SEEDERS: usize = 128;
 const FAN_OUT: usize = 8;
 
-/// A region with no link to us is down once so many of its seeders are silent. Those are tried again.
+/// A region with no live link to us is down once so many of its seeders are silent. Those are tried again.
 const SILENT_MAX: usize = 4;
 
 /// Another region must be this much nearer before we move there, since round trips vary.
@@ -199,9 +199,10 @@ impl Mesh {
     }
 
     fn is_down(&self, cx: &Context, region: &Region) -> bool {
-        let first = || region.seeders.iter().take(SILENT_MAX);
-        first().all(|it| self.is_silent(cx, it))
-            && !region.seeders.iter().any(|it| self.is_linked_to(it))
+        let is_heard = |it: &ListedSeeder| self.links_to(&it.key).any(|(_, link)| link.is_live(cx));
+        let mut first = region.seeders.iter().take(SILENT_MAX);
+        first.all(|it| self.is_silent(cx, it) || self.is_linked_to(it))
+            && !region.seeders.iter().any(is_heard)
     }
 
     fn is_silent(&self, cx: &Context, seeder: &ListedSeeder) -> bool {

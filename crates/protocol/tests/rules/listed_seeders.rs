@@ -73,7 +73,7 @@ fn run(rig: &mut Rig, tenths: u32, is_up: impl Fn(&Name) -> bool) {
             rig.say(name, Message::Hello(rig.hello(Some(rig.launch.ticket(name)), true)));
             rig.say(name, Message::Status(Status { distance: Some(1), ..rig.plain_status() }));
         }
-        let key = (rig.now.wall_ms % 1000 == 200).then(|| rig.disclose());
+        let key = (rig.now.wall_ms % 1000 == 800).then(|| rig.disclose());
         for name in seeders(rig) {
             let stamps = rig.stamp_seals(name);
             stamps.into_iter().chain(key.clone()).for_each(|message| rig.say(name, message));

@@ -101,11 +101,6 @@ pub fn scenario_with_withdrawals(seed: u64) -> Scenario {
     Variant { withdrawals: true, ..Variant::default() }.scenario(seed)
 }
 
-/// The scenario that belongs to `seed` with `--long-list`.
-pub fn scenario_with_long_list(seed: u64) -> Scenario {
-    Variant { long_list: true, ..Variant::default() }.scenario(seed)
-}
-
 /// The scenario that belongs to `seed` with every attack and `--rotting-carriers`.
 pub fn scenario_with_every_attack(seed: u64) -> Scenario {
     // Those that there were when the seeds that use this were found.
