@@ -40,7 +40,7 @@ const CHOSEN_ENOUGH: usize = 12;
 /// Dials that gain us nothing: so many in an interval, or in this time if that is shorter. On the
 /// slowest uplink they then take a quarter of it. A newcomer can make them all at once, so the
 /// length of its paths does not slow it down. A peer that is searching can make a third at once.
-const DIALS: u32 = 12;
+pub(super) const DIALS: u32 = 12;
 const DIALS_PERIOD_MAX: Duration = Duration::from_secs(5);
 
 /// A peer that has no route, and that no origin answers, has little other use for its line. Its dials
@@ -129,20 +129,9 @@ impl Dialler {
         self.pending.get(peer).is_some_and(|&(_, at)| cx.now - at < self.patience)
     }
 
-    /// Dials, if the pace allows.
-    pub(super) fn call(
-        &mut self,
-        cx: &mut Context,
-        peer: PeerId,
-        address: Address,
-        want: Want,
-    ) -> bool {
-        let may_call = self.pace.take(cx.now, DIALS, period(cx));
-        if may_call {
-            self.pending.insert(peer, (Some(want), cx.now));
-            cx.outputs.push_back(Output::Dial(peer, address));
-        }
-        may_call
+    pub(super) fn call(&mut self, cx: &mut Context, peer: PeerId, address: Address, want: Want) {
+        self.pending.insert(peer, (Some(want), cx.now));
+        cx.outputs.push_back(Output::Dial(peer, address));
     }
 
     /// Patience rises at once, and falls by a quarter of the difference.
@@ -179,7 +168,7 @@ impl Dialler {
     }
 }
 
-fn period(cx: &Context) -> Duration {
+pub(super) fn period(cx: &Context) -> Duration {
     cx.interval.min(DIALS_PERIOD_MAX)
 }
 
@@ -364,8 +353,7 @@ impl Mesh {
             _ => self.book.draw_best(cx, Urgency::Calm, suits, order),
         };
         let Some(contact) = drawn else { return false };
-        self.dialler.pending.insert(contact.peer, (Some(want), cx.now));
-        cx.outputs.push_back(Output::Dial(contact.peer, contact.address));
+        self.dialler.call(cx, contact.peer, contact.address, want);
         true
     }
 

@@ -11,11 +11,12 @@ use std::time::Duration;
 use patchswarm_trust::{ListedSeeder, PeerId, SeederList, Ticket};
 use rand::RngExt;
 
-use super::dialling::{SEEDERS_MAX, SEEDERS_WANTED, Want};
+use super::dialling::{DIALS, SEEDERS_MAX, SEEDERS_WANTED, Want, period};
 use super::history::{History, Outcome, Urgency};
 use super::places::Priority;
 use super::{Link, Mesh, Needs};
 use crate::context::Context;
+use crate::time::Allowance;
 use crate::wire::{Address, CloseReason, Message};
 use crate::{LinkId, Role};
 
@@ -37,6 +38,8 @@ pub(super) struct Listed {
     /// Empty without a list, or until we have a ticket. A seeder has one, for its part of the tree.
     regions: Vec<Region>,
     ours: Option<usize>,
+    /// Of unanswered dials. It is apart from the others', or dead seeders would hold up the search for a route.
+    pace: Allowance,
     /// Each seeder that we have called, and its region.
     called: BTreeMap<PeerId, (usize, History)>,
     /// Where a listed seeder has seen us, and the seeders of our region that this address picks.
@@ -140,6 +143,7 @@ impl Mesh {
     pub(super) fn reached_listed(&mut self, cx: &mut Context, id: LinkId, peer: &PeerId) {
         let Some(&(region, history)) = self.listed.called.get(peer) else { return };
         if let Some(at) = history.dialled_at() {
+            self.listed.pace.give_back(cx.now, period(cx) / DIALS);
             // One that is full may hang up before the transport has measured anything.
             self.listed.set_round_trip(peer, cx.now - at);
         }
@@ -165,8 +169,9 @@ impl Mesh {
         }
         self.choose_region(cx);
         while let Some((region, seeder)) = self.next_listed(cx, needs, &expelled)
-            && self.dialler.call(cx, seeder.key, Address::from(seeder.address), Want::Seeder)
+            && self.listed.pace.take(cx.now, DIALS, period(cx))
         {
+            self.dialler.call(cx, seeder.key, Address::from(seeder.address), Want::Seeder);
             let (_, history) =
                 self.listed.called.entry(seeder.key).or_insert((region, History::default()));
             history.reachable = true;
