@@ -138,11 +138,12 @@ pub(crate) fn release(args: &ReleaseArgs) -> Result<(), Failure> {
     }
 }
 
-/// The release that was written to `out`. A damaged or sealed one only takes away some checks.
+/// The release that was written to `out`. A damaged one only takes away some checks.
 fn release_in(out: &Path) -> Option<Release> {
     let path = Some(out.join("public").join(Release::MANIFEST)).filter(|path| path.exists())?;
-    let release =
-        bases::with_its_statements(&path, &[out]).map_err(Into::into).and_then(Release::new);
+    let release = bases::with_its_statements(&path, &[out])
+        .map_err(Into::into)
+        .and_then(|it| bases::open(it, &[out]));
     release.inspect_err(|error| tracing::warn!("not compared with the last release: {error}")).ok()
 }
 

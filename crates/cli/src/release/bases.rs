@@ -61,7 +61,7 @@ pub(super) fn with_its_statements(path: &Path, outs: &[&Path]) -> Result<Manifes
 }
 
 /// One that is still sealed is opened with the secret in one of these folders.
-fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
+pub(super) fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
     let keys = outs.iter().filter_map(|out| files::read_unlock_key(&out.join(UNLOCK_KEY)).ok());
     let mut tries = keys.filter_map(|key| Release::maybe_sealed(manifest.clone(), Some(key)).ok());
     Ok(tries.find(|it| !it.is_sealed()).map_or_else(|| Release::new(manifest.clone()), Ok)?)

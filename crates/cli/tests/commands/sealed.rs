@@ -244,3 +244,29 @@ fn a_half_updated_game_is_made_playable_before_the_wait_for_a_key() {
     assert_eq!(waiting.count("saved"), 1);
     assert_holds(&launch, "game", "v1");
 }
+
+#[test]
+fn a_hotfix_with_a_sealed_releases_keys_names_none_of_its_files_and_forgets_no_option() {
+    let launch = studio();
+    release(
+        &launch,
+        "v2",
+        "--out r3 --keys r1 --sealed --keep pak --part all-data=pak --part all-data=dragon",
+    );
+    refused(&launch, "v1 --keys r3", "had the part all-data");
+    release(&launch, "v1", "--out r4 --keys r3 --part all-data=pak");
+    let manifest = read_manifest(&launch.path("r4/public/release.manifest")).unwrap();
+    let hotfix = patchswarm_update::Release::new(manifest).unwrap();
+    assert!(hotfix.index().kept.contains("pak") && !format!("{hotfix:?}").contains("dragon"));
+}
+
+#[test]
+fn a_part_is_added_while_the_game_has_its_files_open() {
+    let launch = studio();
+    release(&launch, "v2", "--open --out r3 --keys r1 --part first=pak --part late=dragon");
+    let (_origin, manifest) = (origin(&launch, "r3/public", ""), "r3/public/release.manifest");
+    update(&launch, manifest, "--parts first").expect_success();
+    let _game = fs::File::open(launch.path("game/pak")).unwrap();
+    update(&launch, manifest, "--parts first,late").expect_success();
+    assert_holds(&launch, "game", "v2");
+}

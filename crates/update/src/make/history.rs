@@ -25,6 +25,14 @@ impl Recipe {
         self.known_releases().filter(|it| it.product == self.product).max_by_key(|it| it.number)
     }
 
+    /// That, or else one that is still sealed. It may only warn of what a script has forgotten, and
+    /// nothing that it names may be copied.
+    pub(super) fn last_made(&self) -> Option<&Index> {
+        let sealed =
+            self.earlier.as_ref().map(Release::index).filter(|it| it.product == self.product);
+        self.predecessor().or(sealed)
+    }
+
     fn known_releases(&self) -> impl Iterator<Item = &Index> {
         let base = self.base.as_ref().map(|it| &it.release);
         let is_base =
@@ -115,7 +123,7 @@ impl Recipe {
         let files = new.entries().iter().filter(|it| matches!(it.kind, Kind::File { .. }));
         let (mut kept, mut others): (Vec<_>, Vec<_>) =
             files.map(|it| it.path.clone()).partition(|path| patterns.cover(path));
-        let last = self.predecessor();
+        let last = self.last_made();
         others.retain(|path| last.is_some_and(|it| it.kept.contains(path)));
         if self.keep.is_empty() {
             kept = others;

@@ -164,7 +164,7 @@ impl Recipe {
         self.check_index_len(Index::least_len(new.build.entries(), &entries, piece_len))?;
         let kept = self.kept(&keep, &new.build)?;
         refuse(&self.build, Vec::from_iter(parts.overlap(&new.build)))?;
-        self.refuse_unless_forced(parts.mistakes(&new.build, self.predecessor()))?;
+        self.refuse_unless_forced(parts.mistakes(&new.build, self.last_made()))?;
 
         files::create_folder(output)?;
         let on_servers = self.base.iter().flat_map(|it| it.release.manifest().objects()).collect();
