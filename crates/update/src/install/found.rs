@@ -5,8 +5,8 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -40,7 +40,8 @@ pub(super) const UNREAD: Digest = Digest([0; 32]);
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Found {
     Folder,
-    File(FoundFile),
+    /// Shared between a survey and a rewrite, which may each list 250,000.
+    File(Arc<FoundFile>),
     Link(String),
     /// A device, a pipe or a socket.
     Other,
@@ -207,9 +208,11 @@ pub(super) fn hashed(
     let mut found = look(path)?;
     match &mut found {
         Some(Found::File(file)) if file.len != len => return Ok(None),
-        Some(Found::File(file)) => {
-            hash_files(vec![(path.into(), file)], piece_len, &pace.start(Phase::Checking, len))?
-        }
+        Some(Found::File(file)) => hash_files(
+            vec![(path.into(), Arc::make_mut(file))],
+            piece_len,
+            &pace.start(Phase::Checking, len),
+        )?,
         _ => {}
     }
     Ok(found)
@@ -237,7 +240,7 @@ pub(super) fn is_unchanged(
             }
             let pace = Pace::unwatched();
             let meter = pace.start(Phase::Checking, now.len);
-            hash_files(vec![(disk.listed(path), &mut now)], piece_len, &meter)?;
+            hash_files(vec![(disk.listed(path), Arc::make_mut(&mut now))], piece_len, &meter)?;
             // Hashing takes a while, and the file may have changed behind it.
             now.pieces == then.pieces
                 && matches!(look_again()?, Some(Found::File(last)) if last.is_unwritten_since(&now))
@@ -284,7 +287,7 @@ pub(super) fn look(path: &Path) -> Result<Option<Found>, Error> {
         kind if kind.is_dir() => Found::Folder,
         kind if kind.is_file() => {
             let marks = files::marks_at(path, &metadata).to("read", path)?;
-            Found::File(FoundFile::new(&metadata, marks))
+            Found::File(FoundFile::new(&metadata, marks).into())
         }
         _ => Found::Other,
     }))
@@ -324,7 +327,10 @@ pub(super) fn hash_files(
         helpers.into_iter().map(join).fold(work(), Result::and)
     })?;
     for (_, file) in &mut files {
-        file.pieces.resize(file.len.div_ceil(piece_len.into()) as usize, UNREAD);
+        let pieces = file.len.div_ceil(piece_len.into()) as usize;
+        // Most files have one piece, and growing would make room for four.
+        file.pieces.reserve_exact(pieces.saturating_sub(file.pieces.len()));
+        file.pieces.resize(pieces, UNREAD);
     }
     for (file, place, _, hash) in jobs {
         files[file].1.pieces[place] = hash.into_inner().unwrap_or(UNREAD);

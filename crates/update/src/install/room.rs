@@ -7,6 +7,7 @@ use std::sync::Arc;
 use patchswarm_runtime::files::FileContext;
 
 use super::Job;
+use super::disk::note_len;
 use super::download::Download;
 use super::found::FoundFile;
 use super::freeing::Readers;
@@ -379,10 +380,6 @@ impl Job<'_> {
         let shared = file.map_or(0, |file| (self.disk.bytes_shared)(&file));
         Ok(reading::bytes_held(path)?.saturating_sub(shared))
     }
-}
-
-fn note_len(note: &impl serde::Serialize) -> u64 {
-    postcard::to_stdvec(note).map_or(0, |bytes| bytes.len() as u64)
 }
 
 /// How many of the file's pieces are the entry's, in the same place.

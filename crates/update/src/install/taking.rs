@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use patchswarm_runtime::files::FileContext;
 use patchswarm_trust::Digest;
@@ -42,7 +43,10 @@ pub(super) fn take(
                 return Ok(false);
             }
         }
-        unjudged.insert(disk.unjudged(path), (path, old));
+        // Joining has left it twice the room that it needs.
+        let mut file = disk.unjudged(path);
+        file.shrink_to_fit();
+        unjudged.insert(file, (path, old));
     }
     let in_use = |path, user| Error::FileInUse { path: disk.listed(path), user };
     if let Some((file, user)) = disk.lasting_users(&unjudged.keys().cloned().collect())?.pop_first()
@@ -51,7 +55,9 @@ pub(super) fn take(
     }
     for (file, &(path, old)) in &unjudged {
         let mut now = match found::look(file)? {
-            Some(Found::File(now)) if now.len == old.len && now.is_rewritable => now,
+            Some(Found::File(now)) if now.len == old.len && now.is_rewritable => {
+                Arc::unwrap_or_clone(now)
+            }
             _ => return Ok(false),
         };
         if let Some(pieces) = trusted.get(path).filter(|_| now.inherit_after_a_move(old)) {

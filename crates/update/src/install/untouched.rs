@@ -200,7 +200,7 @@ fn is_our_work(planned: &Planned, is_aside: bool, commit: &Commit, survey: &Surv
         return is_aside || (*was == Was::Pak && survey.staged.contains_key(path));
     };
     // The player or the old game may well have made one, and it does that game no harm.
-    let is_empty = matches!(found, Found::Folder | Found::File(FoundFile { len: 0, .. }));
+    let is_empty = matches!(found, Found::Folder) || found.as_file().is_some_and(|it| it.len == 0);
     if *was == Was::Nothing && is_empty {
         return false;
     }
