@@ -31,6 +31,10 @@ pub(super) const REQUESTS_MAX: usize = 256;
 /// Each link may have a block or two besides, so that those who do not read hold up nobody else.
 const LOADED_MIB: (usize, usize, usize) = (20, 128, 12);
 
+/// A player needs all of that only for large blocks. So many make ten whole batches, and so many MiB
+/// keep its links busy.
+const PLAYERS_ENOUGH: (u32, usize) = (80, 12);
+
 /// The workers and the uplink have enough to do while so many links have blocks ready or being mixed:
 /// at a player, and at a source.
 pub const BUSY_LINKS: (usize, usize) = (4, 64);
@@ -289,7 +293,11 @@ impl Upload {
 
 /// In blocks.
 fn common_memory(cx: &Context) -> u32 {
-    cx.blocks_in_mib(if cx.is_source() { LOADED_MIB.1 } else { LOADED_MIB.0 })
+    let enough = PLAYERS_ENOUGH.0.max(cx.blocks_in_mib(PLAYERS_ENOUGH.1));
+    match cx.is_source() {
+        true => cx.blocks_in_mib(LOADED_MIB.1),
+        false => cx.blocks_in_mib(LOADED_MIB.0).min(enough),
+    }
 }
 
 fn can_be_repaid(cx: &Context, inventory: &Inventory) -> bool {
