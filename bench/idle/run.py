@@ -2,7 +2,8 @@
 """What a linked peer costs when it has nothing to do.
 
 A swarm of local players fetches a small patch, and lingers. This prints the share of a core that
-they then use, with the wake-ups behind it. Run `cargo build --release` first.
+they then use, with the wake-ups behind it. With --waiting they are starved by a slow origin instead.
+Run `cargo build --release` first.
 """
 
 import argparse
@@ -23,6 +24,7 @@ def parse_arguments():
     )
     add = parser.add_argument
     add("--players", type=int, default=40)
+    add("--waiting", action="store_true", help="hold the origin to 0.5 Mbit/s, and wait for no save")
     add("--settle-s", type=float, default=15, help="between the last save and the measurement")
     add("--seconds", type=float, default=30, help="six of the usual key intervals")
     add("--dir", default="/dev/shm", help="for the patch and the downloads")
@@ -41,11 +43,11 @@ def measure(launch, args):
     folder = launch.folder(args.dir)
     write_random(folder / "patch.bin", 16 * MIB)
     launch.publish(folder / "patch.bin")
-    origin = launch.origin()
+    origin = launch.origin(*["--up-mbit", "0.5"] * args.waiting)
     origin.wait_for("started", 60)
     players = [launch.player(folder / f"{n}.bin", "--linger", "1h") for n in range(args.players)]
     for player in players:
-        player.wait_for("saved", 120)
+        player.wait_for("started" if args.waiting else "saved", 120)
     time.sleep(args.settle_s)
 
     before = list(map(usage, players))
