@@ -11,6 +11,7 @@ mod failures;
 mod freshness;
 mod io;
 mod justice;
+mod lots;
 mod mesh;
 mod node;
 mod settings;

@@ -152,6 +152,8 @@ impl Mesh {
         }
         self.rewired_at = cx.now;
         let spent = |id: &LinkId, link: &Link| match needs.blocks {
+            // Housemates divide the patch among those that they are linked to.
+            true if link.is_local => false,
             true if needs.starved => link.dialled && cx.now - link.gave_at > idle,
             true => link.dialled && cx.now - link.gave_at.max(link.took_at) > idle,
             // Two peers that both have everything only take up each other's room. But a guest
@@ -167,6 +169,7 @@ impl Mesh {
             self.admitted().filter(|(id, l)| l.role != Some(Role::Origin) && spent(id, l));
         let is_way_out = |link: &Link| link.isolated && !link.chosen && self.is_scarce(cx, link);
         let candidates = candidates.filter(|&(id, link)| !awaits(cx, id) && !is_way_out(link));
+        let candidates = candidates.filter(|(_, link)| needs.starved || !self.joins_regions(link));
         if let Some((id, _)) = candidates.min_by_key(|(_, link)| link.gave_at) {
             self.close(cx, id, CloseReason::Rewiring);
         }

@@ -12,9 +12,11 @@ mod introductions;
 mod line;
 mod link;
 mod listed;
+mod near_contacts;
 mod nearness;
 mod origins;
 mod places;
+mod region;
 mod stranded;
 
 use std::collections::BTreeSet;
@@ -34,6 +36,7 @@ use self::link::Link;
 use self::listed::Listed;
 use self::origins::Origins;
 use self::places::GuestQueue;
+use self::region::Region;
 use self::stranded::Stranded;
 use crate::context::Context;
 use crate::time::Allowance;
@@ -59,6 +62,7 @@ pub(crate) struct Mesh {
     queue: GuestQueue,
     line: Line,
     stranded: Stranded,
+    region: Region,
     ticket: Option<Ticket>,
     /// How we are reached, if we are behind a NAT.
     home: Option<Home>,
@@ -121,6 +125,7 @@ impl Mesh {
             queue: GuestQueue::default(),
             line: Line::new(),
             stranded: Stranded::default(),
+            region: Region::default(),
             ticket: settings.ticket.clone(),
             home: None,
             departed: Vec::new(),
@@ -171,7 +176,12 @@ impl Mesh {
         if let Some(link) = self.links.get(&link) {
             self.listed.set_round_trip(&link.peer, time);
         }
-        self.links.entry(link).and_modify(|link| link.round_trip = time);
+        self.update(link, |link| {
+            link.round_trip = time;
+            if link.shortest_trip.is_zero() || time < link.shortest_trip {
+                link.shortest_trip = time;
+            }
+        });
     }
 
     pub(crate) fn set_local(&mut self, link: LinkId) {
@@ -269,6 +279,7 @@ impl Mesh {
         self.book.met(cx, contact, dialled);
         if cx.keeps_directory() {
             self.directory.called(cx, contact, self.links[&id].payload);
+            self.directory.set_round_trip(&contact.peer, self.links[&id].shortest_trip);
         }
     }
 

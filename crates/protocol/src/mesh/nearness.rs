@@ -2,7 +2,7 @@
 //!
 //! Their traffic mostly stays inside one provider, and two with the same address may share a home.
 //! A peer cannot claim to be near, since only the address that an origin has seen counts. Attackers
-//! can really be near, so near links are few, and are made on top of the random ones.
+//! can really be near, so near links are made on top of the random ones.
 
 use std::net::{IpAddr, SocketAddr};
 

@@ -15,6 +15,7 @@ use super::history::Outcome;
 use super::{Link, Mesh};
 use crate::conduct::TAKERS;
 use crate::context::Context;
+use crate::lots::{self, first_word};
 use crate::time::Allowance;
 use crate::wire::CloseReason;
 use crate::{LinkId, Role, Time};
@@ -78,21 +79,13 @@ impl Priority {
     }
 
     fn mix(word: u64, source: &PeerId) -> Self {
-        let mut mixed = word ^ first_word(&source.0);
-        for multiplier in [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb] {
-            mixed = (mixed ^ (mixed >> 30)).wrapping_mul(multiplier);
-        }
-        Self(mixed ^ (mixed >> 31))
+        Self(lots::mix(word ^ first_word(&source.0)))
     }
 
     /// The part of all tickets that have a better one.
     pub(super) fn rank(self) -> f64 {
         self.0 as f64 / u64::MAX as f64
     }
-}
-
-fn first_word(bytes: &[u8]) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|at| bytes[at]))
 }
 
 impl Role {
@@ -176,7 +169,7 @@ impl Mesh {
     fn places_for(&self, cx: &Context, new: LinkId) -> usize {
         let homes = [self.home, self.links[&new].address.home];
         let is_scanned = !cx.is_source() && homes.iter().flatten().any(|home| home.symmetric);
-        let extra = self.extra_links + if is_scanned { SCANNED_PLACES } else { 0 };
+        let extra = self.all_places() - self.places + if is_scanned { SCANNED_PLACES } else { 0 };
         self.places + extra.min(TAKERS.1 - TAKERS.0)
     }
 

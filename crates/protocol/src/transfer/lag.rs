@@ -146,6 +146,11 @@ impl Usual {
         (taker.solo * slack).max(self.common)
     }
 
+    /// How far a taker is behind, where 1 is the usual.
+    pub(super) fn lag(&self, taker: Forecast) -> f64 {
+        taker.wait / self.fair_wait(taker) / self.stretch
+    }
+
     /// The longest wait that an honest player states, if it has this `solo` wait.
     pub fn wait_max(&self, solo: f64) -> f64 {
         self.wait.max(solo) * LAG_MAX
@@ -155,7 +160,7 @@ impl Usual {
     /// one who really takes that long needs little at a time. But it falls no lower than the least,
     /// since liars who are the majority decide what is usual.
     pub fn share_for(&self, taker: Forecast) -> f64 {
-        let lag = taker.wait / self.fair_wait(taker) / self.stretch;
+        let lag = self.lag(taker);
         let share = lag.powi(POWER).min(SHARES.1 * self.wait_max(taker.solo) / taker.wait);
         share.clamp(SHARES.0, SHARES.1)
     }

@@ -47,6 +47,12 @@ pub(super) struct Supplier {
     pub(super) relayed: bool,
     /// It is behind our own router.
     pub(super) is_local: bool,
+    /// It is in another region.
+    pub(super) is_far: bool,
+    /// It is far, and we can do without it at present.
+    pub(super) is_spared: bool,
+    /// How many it last said were waiting for its blocks.
+    pub(super) takers: u8,
     /// What it named last, if it is a source.
     pub(super) unsent: Option<(u32, u8)>,
     /// Requests in a row that it had nothing new for.
@@ -114,6 +120,9 @@ impl Supplier {
             serving: false,
             relayed: neighbour.relayed,
             is_local: neighbour.is_local,
+            is_far: false,
+            is_spared: false,
+            takers: 0,
             unsent: None,
             misses: 0,
             no_guess_until: None,
@@ -170,6 +179,11 @@ impl Supplier {
     /// The blocks that it has delivered on this link, less its arrears.
     pub(super) fn merit(&self) -> u32 {
         self.delivered_ever.saturating_sub(self.arrears)
+    }
+
+    /// The same, for each second of the link's life.
+    pub(super) fn merit_rate(&self, now: Time) -> f64 {
+        f64::from(self.merit()) / (now - self.linked_at + GAP_START).as_secs_f64()
     }
 
     /// How long it should take over what it owes, and so many blocks `more`.

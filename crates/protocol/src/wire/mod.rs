@@ -34,7 +34,7 @@ pub enum Message {
     Status(Status),
     /// Asks for [`Message::Peers`].
     GetPeers,
-    /// Peers worth dialling. Only ever an answer, or an origin's greeting. If an origin names the
+    /// Peers worth dialling. Only ever an answer, or an origin's greeting. If the sender names the
     /// receiver itself, those that follow are near to it.
     Peers(Vec<Contact>),
 

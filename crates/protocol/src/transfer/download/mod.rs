@@ -4,6 +4,7 @@
 //! standing as its own deliveries have earned, so its credit follows its own speed and round trip.
 //! The transport, not this module, keeps the downlink's queue short.
 
+mod far;
 mod long_paths;
 mod narrows;
 mod outlook;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use patchswarm_pacing::SlimMap;
 
+use super::household::Household;
 use super::supplier::{Pending, Supplier};
 use super::warm::Hint;
 use super::{FULL, Inventory, lag};
@@ -42,6 +44,7 @@ pub(crate) struct Download {
     /// See [`super::picker::Picker::supply`].
     supply: Vec<u32>,
     outlook: Outlook,
+    household: Household,
     pub(crate) narrows: narrows::Narrows,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
@@ -53,6 +56,7 @@ pub(crate) struct Download {
     cheated_at: Option<Time>,
     /// See [`Self::is_by_turns`].
     letdowns: u32,
+    sparing: far::Sparing,
     /// What we tell the senders that we ask.
     pub(crate) expected_wait_ms: u32,
 }
@@ -64,6 +68,7 @@ impl Download {
             suppliers: SlimMap::new(),
             supply,
             outlook: Outlook::new(),
+            household: Household::default(),
             narrows: Default::default(),
             horizons: Default::default(),
             direct: DirectSupply::new(cx.now),
@@ -71,6 +76,7 @@ impl Download {
             gained_at: cx.now,
             cheated_at: None,
             letdowns: 0,
+            sparing: Default::default(),
             expected_wait_ms: 0,
         }
     }
@@ -232,6 +238,7 @@ impl Download {
         let request = supplier.settle(generation, 1)?;
         let kept = supplier.requests.len() < before;
         supplier.deliver(cx.now);
+        self.household.count_block(cx.now, supplier);
         if !supplier.relayed {
             self.direct.count(cx.now, cx.blocks_in_mib(1));
         }

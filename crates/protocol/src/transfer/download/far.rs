@@ -1,0 +1,99 @@
+//! Neighbours in other regions are asked only for what the near ones leave us short of.
+//!
+//! The receiver decides this, and senders treat all alike. So a region that lacks uplink takes as much
+//! from the others as it would anyway, and being near a sender gains an attacker nothing.
+
+use std::time::Duration;
+
+use super::Download;
+use crate::context::Context;
+use crate::transfer::{FULL, Gate, Inventory};
+use crate::{LinkId, Role, Time};
+
+/// We keep up while our expected wait is at most this many times the usual: at the end of the download,
+/// and at its start, when forecasts are rough and there is time to catch up.
+const LAG_MAX: (f64, f64) = (1.02, 1.1);
+
+/// A newcomer has no forecast, and goes by whether it has so many sources in its region.
+const NEAR_SOURCES_MIN: usize = 2;
+
+/// A far neighbour with no more takers than this has uplink to spare, so to leave it idle helps nobody else.
+const IDLE_TAKERS: u8 = 3;
+
+/// If a near neighbour gives less than this part of what a far one does, our region is short of uplink.
+/// It would then fall behind sooner than forecasts show, so nobody is spared.
+const NEAR_RATE_MIN: f64 = 0.6;
+
+/// While the downlink stays full, one more far neighbour is spared after each such step. Once it has
+/// room, all are asked again, and the next step takes the second time.
+const STEP: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
+
+/// For so many seconds at the end, the quickest neighbours are asked wherever they are.
+const LAST_SECONDS: f64 = 0.5;
+
+#[derive(Default)]
+pub(super) struct Sparing {
+    /// How many far neighbours a full downlink can do without.
+    unneeded: usize,
+    step_at: Time,
+}
+
+impl Download {
+    pub(crate) fn set_far(&mut self, link: LinkId, is_far: bool) {
+        self.update(link, |supplier| (supplier.is_far, supplier.is_spared) = (is_far, false));
+    }
+
+    pub(crate) fn is_far(&self, link: LinkId) -> bool {
+        self.suppliers.get(&link).is_some_and(|supplier| supplier.is_far)
+    }
+
+    pub(crate) fn set_takers(&mut self, link: LinkId, takers: u8) {
+        self.update(link, |supplier| supplier.takers = takers);
+    }
+
+    /// Chooses the far neighbours that are not to be asked. Our `lag` is unknown while we are a newcomer.
+    pub(crate) fn spare_far(
+        &mut self,
+        cx: &Context,
+        lag: Option<f64>,
+        inventory: &Inventory,
+        gate: &Gate,
+    ) {
+        if !self.suppliers.values().any(|it| it.is_far) {
+            return;
+        }
+        let Sparing { unneeded, step_at } = &mut self.sparing;
+        match self.outlook.is_full(cx.now) {
+            true if cx.now >= *step_at => (*unneeded, *step_at) = (*unneeded + 1, cx.now + STEP.0),
+            false if *unneeded > 0 => (*unneeded, *step_at) = (0, cx.now + STEP.1),
+            _ => {}
+        }
+        let missing = f64::from(inventory.missing().0);
+        let can_spare = self.near_ones_deliver(cx)
+            && !self.is_by_turns()
+            && gate.reserved().is_none()
+            && missing > self.outlook.speed.rate() * LAST_SECONDS;
+        let left = missing / f64::from(cx.wanted.max(1) * u32::from(FULL));
+        let keeps_up = match lag {
+            Some(lag) => lag <= LAG_MAX.0 + (LAG_MAX.1 - LAG_MAX.0) * left,
+            None => {
+                let sources = self.suppliers.values().filter(|it| it.role != Role::Player);
+                sources.filter(|it| !it.is_far && it.serving).count() >= NEAR_SOURCES_MIN
+            }
+        };
+        for (place, far) in self.suppliers.values_mut().filter(|it| it.is_far).enumerate() {
+            let is_needed_elsewhere = keeps_up && far.takers > IDLE_TAKERS;
+            far.is_spared = can_spare && (is_needed_elsewhere || place < self.sparing.unneeded);
+        }
+    }
+
+    /// Whether near neighbours are sending, and not much less than far ones do.
+    fn near_ones_deliver(&self, cx: &Context) -> bool {
+        let of =
+            |is_far| self.suppliers.values().filter(move |it| it.is_far == is_far && it.serving);
+        let rate = |is_far| {
+            of(is_far).map(|it| it.merit_rate(cx.now)).sum::<f64>() / of(is_far).count() as f64
+        };
+        of(false).any(|it| it.delivered.count() > 0) && rate(false) >= rate(true) * NEAR_RATE_MIN
+    }
+}
