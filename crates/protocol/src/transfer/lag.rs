@@ -40,7 +40,7 @@ const STOCK_LATER: (f64, f64) = (0.06, 0.75);
 pub(super) const DRIFT: f64 = 0.7;
 
 /// A player is limited by its downlink if it expects less than this many times its solo wait.
-const LIMITED_BELOW: f64 = 1.4;
+pub(super) const LIMITED_BELOW: f64 = 1.4;
 
 /// The fair wait for such a player, over its solo wait: if there are no others like it, and if all are.
 /// A few of them go first, since they can never make up for lost time. A majority that went first

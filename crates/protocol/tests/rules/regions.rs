@@ -148,5 +148,6 @@ fn attackers_that_name_each_other_as_near_take_the_place_of_no_random_link() {
     assert!(!(1000..friends.start).any(|name| rig.dials.contains_key(&id(name))));
     rig.trade(8, SHORT_WAIT_MS, |_| true);
     rig.say(ORIGIN, Message::Peers((500..510).map(contact).collect()));
+    rig.trade(1, SHORT_WAIT_MS, |_| true);
     assert!((500..510).filter(|&name| rig.dials.contains_key(&id(name))).count() >= 3);
 }

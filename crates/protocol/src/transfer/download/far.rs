@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Download;
 use crate::context::Context;
+use crate::transfer::lag::LIMITED_BELOW;
 use crate::transfer::{FULL, Gate, Inventory};
 use crate::{LinkId, Role, Time};
 
@@ -28,6 +29,11 @@ const NEAR_RATE_MIN: f64 = 0.6;
 /// room, all are asked again, and the next step takes the second time.
 const STEP: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
 
+/// The transport calls a downlink full well before it is. So it must also carry this part of its best
+/// rate, give or take so many seconds' worth and so many blocks.
+const FULL_PART: f64 = 0.95;
+const SLACK: (f64, f64) = (0.1, 8.0);
+
 /// For so many seconds at the end, the quickest neighbours are asked wherever they are.
 const LAST_SECONDS: f64 = 0.5;
 
@@ -36,6 +42,28 @@ pub(super) struct Sparing {
     /// How many far neighbours a full downlink can do without.
     unneeded: usize,
     step_at: Time,
+    /// The blocks by which we are behind a full downlink.
+    behind: f64,
+    /// When we last looked, and how many blocks were missing then.
+    last: (Time, f64),
+}
+
+impl Sparing {
+    /// `capacity` is in blocks a second, while the downlink is full.
+    fn follow_downlink(&mut self, now: Time, missing: f64, capacity: Option<f64>) {
+        let (at, missing_before) = std::mem::replace(&mut self.last, (now, missing));
+        let rate = capacity.unwrap_or(0.0) * FULL_PART;
+        let slack = rate * SLACK.0 + SLACK.1;
+        let lost = rate * (now - at).as_secs_f64() - (missing_before - missing);
+        self.behind = (self.behind + lost).clamp(0.0, slack * 1.5);
+        match capacity.is_some() && self.behind < slack {
+            true if now >= self.step_at => {
+                (self.unneeded, self.step_at) = (self.unneeded + 1, now + STEP.0)
+            }
+            false if self.unneeded > 0 => (self.unneeded, self.step_at) = (0, now + STEP.1),
+            _ => {}
+        }
+    }
 }
 
 impl Download {
@@ -62,19 +90,26 @@ impl Download {
         if !self.suppliers.values().any(|it| it.is_far) {
             return;
         }
-        let Sparing { unneeded, step_at } = &mut self.sparing;
-        match self.outlook.is_full(cx.now) {
-            true if cx.now >= *step_at => (*unneeded, *step_at) = (*unneeded + 1, cx.now + STEP.0),
-            false if *unneeded > 0 => (*unneeded, *step_at) = (0, cx.now + STEP.1),
-            _ => {}
-        }
         let missing = f64::from(inventory.missing().0);
+        let capacity = self.outlook.capacity(cx.now);
+        self.sparing.follow_downlink(
+            cx.now,
+            missing,
+            capacity.filter(|_| self.outlook.is_full(cx.now)),
+        );
         let can_spare = self.near_ones_deliver(cx)
             && !self.is_by_turns()
             && gate.reserved().is_none()
             && missing > self.outlook.speed.rate() * LAST_SECONDS;
         let left = missing / f64::from(cx.wanted.max(1) * u32::from(FULL));
         let keeps_up = match lag {
+            // What a full downlink loses, it can never make up.
+            _ if f64::from(self.expected_wait_ms) / 1e3
+                < self.solo_wait(cx).as_secs_f64() * LIMITED_BELOW
+                && lag.is_some() =>
+            {
+                false
+            }
             Some(lag) => lag <= LAG_MAX.0 + (LAG_MAX.1 - LAG_MAX.0) * left,
             None => {
                 let sources = self.suppliers.values().filter(|it| it.role != Role::Player);
