@@ -51,12 +51,12 @@ impl Mesh {
         let wants_only_near = std::mem::take(&mut link.was_asked_for_near);
         // Our own contact, once we have come to it. The near ones follow.
         let mut own = None;
-        for mut contact in contacts.into_iter().take(if link.is_local {
-            READ_MAX + HOUSEMATES_MAX
-        } else {
-            READ_MAX
-        }) {
+        let most = if link.is_local { READ_MAX + HOUSEMATES_MAX } else { READ_MAX };
+        for (place, mut contact) in contacts.into_iter().take(most).enumerate() {
             own = own.or((contact.peer == cx.id).then_some(contact));
+            if own.is_none() && place >= SEEDERS_NAMED + PLAYERS_NAMED {
+                break;
+            }
             // Where a seeder is whoever says so, a player could steer us to its friends.
             let is_doubtful = own.is_some() && contact.seeder && link.role == Some(Role::Player);
             if (wants_only_near && own.is_none()) || is_doubtful {

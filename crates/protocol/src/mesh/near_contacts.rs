@@ -79,6 +79,9 @@ impl Mesh {
     fn is_alike(&self, asker: &Link, contact: &Contact) -> bool {
         let linked = self.links_to(&contact.peer).map(|(_, link)| link.shortest_trip).next();
         let trip = linked.or_else(|| self.directory.round_trip(contact));
-        trip.is_some_and(|it| !it.is_zero() && it.abs_diff(asker.shortest_trip) <= ALIKE_WITHIN)
+        // An isolated peer needs any way out, and asks too often to be told of the same ones again.
+        !asker.isolated
+            && trip
+                .is_some_and(|it| !it.is_zero() && it.abs_diff(asker.shortest_trip) <= ALIKE_WITHIN)
     }
 }
