@@ -44,6 +44,7 @@ impl Stage {
             open: false,
             key_interval: INTERVAL,
             max_skew: Duration::from_millis(500),
+            deadline: None,
         };
         let mut file = File::create(folder.join("patch.bin"))?;
         let (Patch::Zeros(len) | Patch::Random(len)) = patch;

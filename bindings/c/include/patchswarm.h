@@ -312,7 +312,7 @@ void patchswarm_set_uploading(const struct PatchswarmJob *job, bool uploading);
 // Replaces the most that the job may send for this patch, in all its runs. 0 lifts that.
 void patchswarm_set_upload_budget(const struct PatchswarmJob *job, uint64_t bytes);
 
-// Has web mirrors make up whatever the swarm falls short of this deadline, which counts from now,
+// Has the studio's servers send only what other players fall short of this deadline, which counts from now,
 // or of this rate. 0 leaves either out.
 void patchswarm_set_goal(const struct PatchswarmJob *job,
                          uint64_t deadline_s,

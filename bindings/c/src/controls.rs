@@ -48,7 +48,7 @@ pub extern "C" fn patchswarm_set_upload_budget(job: Option<&Job>, bytes: u64) {
     steer(job, |it| it.set_upload_budget(unless_zero(bytes)));
 }
 
-/// Has web mirrors make up whatever the swarm falls short of this deadline, which counts from now,
+/// Has the studio's servers send only what other players fall short of this deadline, which counts from now,
 /// or of this rate. 0 leaves either out.
 #[unsafe(no_mangle)]
 pub extern "C" fn patchswarm_set_goal(job: Option<&Job>, deadline_s: u64, least_bits_per_s: u64) {

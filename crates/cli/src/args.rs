@@ -135,14 +135,13 @@ pub(crate) struct PeerArgs {
     /// A web mirror to use besides those in the manifest; may be repeated
     #[arg(long = "mirror", value_name = "URL", value_parser = parse_mirror)]
     mirrors: Vec<String>,
-    // This and the next gain a bound on the wait: with a deadline of 51 s, the last of 20 players
-    // saved at 48.9 s, where the median was 76.9 s without a mirror (one run; a least rate was not
-    // measured). Off because the studio pays for the mirror, which then sent 38.5% of the bytes.
-    // Set one when the time matters more than that. See journal/web-mirrors.md.
-    /// Take from the mirrors whatever the swarm would not deliver within this time
+    // This and the next gain a smaller bill: in a long tail the studio sends a twentieth of the bytes, not
+    // a fifth. With a mirror they also bound the wait. Off because most players then wait longer.
+    // Set one where nobody watches the download. See journal/the-bill.md.
+    /// Take from the studio's servers only what other players would not deliver within this time
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     deadline: Option<Duration>,
-    /// Take from the mirrors whatever the swarm falls short of this rate, in Mbit/s
+    /// Take from the studio's servers only what other players fall short of this rate, in Mbit/s
     #[arg(long, value_name = "N", value_parser = parse_mbit)]
     min_mbit: Option<u64>,
     // Gains events that a program can read; nothing was measured. Off because a person reads the

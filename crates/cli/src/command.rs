@@ -51,7 +51,7 @@ pub(crate) enum Command {
     ListSeeders(ListSeedersArgs),
     /// Download a patch; exits 0 only once it is verified and synced
     Get(GetArgs),
-    /// Add or move origins and mirrors during a launch
+    /// Add or move origins and mirrors, or change the deadline, during a launch
     Amend(AmendArgs),
     /// Stop everyone from fetching or serving a patch, for good; nothing is deleted
     Withdraw(WithdrawArgs),

@@ -6,6 +6,7 @@ mod args;
 mod blocking;
 mod channels;
 mod command;
+mod deadline;
 mod earlier;
 mod environment;
 mod failure;

@@ -9,7 +9,9 @@ use clap::Args;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish};
 use patchswarm_runtime::files::{self, FileContext, Lock, Readers};
 use patchswarm_runtime::listing::{self, Contents};
-use patchswarm_trust::{Identity, Layout, Manifest, ManifestError, Origin, PatchKind, Salt, Terms};
+use patchswarm_trust::{
+    Deadline, Identity, Layout, Manifest, ManifestError, Origin, PatchKind, Salt, Terms,
+};
 
 use crate::failure::Failure;
 use crate::screen::{answer, bar_style};
@@ -49,6 +51,12 @@ pub(crate) struct LaunchArgs {
     #[arg(long, value_name = "TIME", default_value = "500ms")]
     #[arg(value_parser = humantime::parse_duration)]
     max_skew: Duration,
+    // Gains a smaller bill: see docs/bill.md. Off because most players then wait until near the deadline.
+    // Set one for a pre-load, or where only the hour matters. See journal/the-bill.md.
+    /// When every player should have it, in UTC (2030-06-01T17:00:00Z) or from now (48h); until then the
+    /// studio's servers send only what other players fall short of that
+    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse)]
+    deadline: Option<Deadline>,
     /// A power of two, such as 64KiB [default: 16KiB to 256KiB, by the patch's size]
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
     block_size: Option<u64>,
@@ -133,9 +141,9 @@ impl Launch {
         };
         let origins =
             args.origins.iter().enumerate().map(origin).collect::<Result<_, Failure>>()?;
-        let LaunchArgs { open, key_interval, max_skew, .. } = *args;
+        let LaunchArgs { open, key_interval, max_skew, deadline, .. } = *args;
         let mirrors = args.mirrors.clone();
-        let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew };
+        let terms = Terms { origins, mirrors, admission, open, key_interval, max_skew, deadline };
 
         let out = std::path::absolute(&args.out).to("find", &args.out)?;
         let out =

@@ -66,6 +66,10 @@ pub(crate) struct AmendArgs {
     /// Stop using a web mirror
     #[arg(long, value_name = "URL")]
     remove_mirror: Vec<String>,
+    /// Replace the deadline that paces the studio's servers, as for `release`, or end it with `none`
+    #[arg(long, value_name = "WHEN", value_parser = crate::deadline::parse_amended)]
+    #[arg(conflicts_with_all = ["add_origin", "move_origin", "add_mirror", "remove_mirror"])]
+    deadline: Option<crate::deadline::Amended>,
     // Gains an amendment while an origin does not answer; nothing was measured. Off because one that is
     // built on a stale list undoes a later amendment. Turn it on to move a dead origin, with the latest
     // statement in hand. See journal/bugs/amend-built-on-a-stale-list.md.
@@ -102,6 +106,9 @@ pub(crate) fn withdraw(mut args: WithdrawArgs) -> Result<(), Failure> {
 }
 
 pub(crate) fn amend(mut args: AmendArgs) -> Result<(), Failure> {
+    if let Some(deadline) = args.deadline {
+        return args.common.give_notice(|_| Ok(deadline.0));
+    }
     log::install_for_warnings();
     args.common.look_past_a_channel();
     let _turn = args.common.take_turn();

@@ -29,7 +29,7 @@ mod uplink;
 pub use client::{Client, LazyClient, SmallFile, Wanted};
 pub use error::{FetchError, Miss};
 pub use mirror::Mirror;
-pub use need::{Goal, Reason};
+pub use need::Reason;
 pub use passwords::without_password;
 pub use planner::{Action, Fetch, Planner, View};
 pub use throttle::Throttle;

@@ -7,7 +7,7 @@ use patchswarm_trust::{Conviction, PeerId, Ticket};
 use crate::statements::{Heard, Order};
 use crate::store::{Job, Outcome};
 use crate::wire::{Address, Home, Message};
-use crate::{Event, Memo, Now, Time};
+use crate::{Event, Goal, Memo, Now, Time};
 
 /// Names one connection. A driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -105,6 +105,13 @@ pub enum Input {
     Import(patchswarm_trust::Generation),
     /// The driver has no more use for this generation, and wants its room.
     Free(u32),
+    /// The launcher has set the pace.
+    Goal {
+        /// Replaces the last one.
+        goal: Goal,
+        /// How long the work takes that must follow the save, and also meet any deadline.
+        time_after: Duration,
+    },
     /// The user changed what the peer may do.
     Allow {
         /// Whether to fetch blocks.

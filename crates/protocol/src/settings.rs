@@ -46,6 +46,17 @@ pub struct Selection {
     pub held_max: Option<NonZero<u32>>,
 }
 
+/// What a launcher asks for. Paid sources give only what other players fall short of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Goal {
+    // Either cuts the studio's share of a long tail to about a twentieth. They are off because most
+    // players then wait longer. Set one where nobody watches the download. See journal/the-bill.md.
+    /// The patch should be saved this long after the goal is set.
+    pub deadline: Option<Duration>,
+    /// Bits a second below which the download should not fall.
+    pub least_rate: Option<u64>,
+}
+
 /// Everything that a node needs to start.
 #[derive(Clone)]
 pub struct Settings {

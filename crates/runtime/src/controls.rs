@@ -101,7 +101,7 @@ impl Controls {
         self.1.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Replaces the goal that web mirrors help to meet. Its deadline counts from now.
+    /// Replaces the goal, to which the studio's servers are paced. Its deadline counts from now.
     pub fn set_goal(&self, goal: Goal) {
         self.0.send_modify(|wishes| wishes.goal = (goal, Instant::now()));
     }

@@ -82,8 +82,9 @@ pub use location::{
 };
 pub use options::{Limits, Manners, Options, Part};
 pub use patch::{PARTIAL, Selected, cancel_download};
-pub use patchswarm_mirror::{Goal, Reason as MirrorReason, without_password};
+pub use patchswarm_mirror::{Reason as MirrorReason, without_password};
 pub use patchswarm_net::{abort_on_fatal_panics, is_contained_panic, raise_descriptor_limit};
+pub use patchswarm_protocol::Goal;
 pub use patchswarm_protocol::statements::{Act, Cleared, Exchange, Why as UnconfirmedReason};
 pub use patchswarm_trust::{Manifest, PeerId, Ticket};
 pub use paths::is_url;

@@ -58,7 +58,7 @@ pub struct Options {
     pub contacts: Vec<Contact>,
     /// Web mirrors to try besides those that the publisher names.
     pub mirrors: Vec<String>,
-    /// What the mirrors are to make up, if the swarm falls short of it.
+    /// The pace. The studio's servers send only what other players fall short of it.
     pub goal: crate::Goal,
     /// Where to append every event of the protocol, for the lab's checker.
     pub record: Option<PathBuf>,

@@ -58,6 +58,7 @@ pub(crate) fn terms() -> Terms {
         open: false,
         key_interval: Duration::from_secs(5),
         max_skew: Duration::from_millis(500),
+        deadline: None,
     }
 }
 

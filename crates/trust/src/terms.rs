@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::web_url::check_printable;
-use crate::{PeerId, UrlError, WebUrl};
+use crate::{Deadline, PeerId, UrlError, WebUrl};
 
 /// A peer may follow a key chain for each origin, so their number is bounded.
 pub const ORIGINS_MAX: usize = 16;
@@ -54,6 +54,9 @@ pub struct Terms {
     pub key_interval: Duration,
     /// How far a peer's clock may be from the origins' before it is refused.
     pub max_skew: Duration,
+    /// Paces the studio's servers. A manifest has it among its [additions](crate::Additions).
+    #[serde(skip)]
+    pub deadline: Option<Deadline>,
 }
 
 /// Why terms cannot be published or accepted.
@@ -96,7 +99,15 @@ impl Terms {
     pub fn example(key: PeerId) -> Self {
         let origins = vec![Origin { key, address: "127.0.0.1:1".into() }];
         let (key_interval, max_skew) = (Duration::from_secs(1), Duration::from_secs(1));
-        Self { origins, mirrors: Vec::new(), admission: key, open: false, key_interval, max_skew }
+        Self {
+            origins,
+            mirrors: Vec::new(),
+            admission: key,
+            open: false,
+            key_interval,
+            max_skew,
+            deadline: None,
+        }
     }
 
     /// Whether every value is in range.

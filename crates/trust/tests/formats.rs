@@ -34,6 +34,7 @@ fn manifest() -> Manifest {
         open: true,
         key_interval: Duration::from_secs(5),
         max_skew: Duration::from_millis(500),
+        deadline: None,
     };
     Manifest::publish(&patch()[..], Layout::new(4096, 64).unwrap(), terms, &identity()).unwrap()
 }

@@ -52,6 +52,7 @@ impl Launch {
             open: false,
             key_interval: Duration::from_secs(1),
             max_skew: Duration::from_millis(500),
+            deadline: None,
         };
         let (patch, layout) = (Patch::new(1, size), Layout::new(size, block_len).unwrap());
         let manifest = Manifest::publish(patch.reader(), layout, terms, &publisher).unwrap();

@@ -25,6 +25,7 @@ impl Plan {
             max_skew_us: micros(scenario.max_skew_s),
             deadline_us: micros(scenario.deadline_s),
             warm_up_us: scenario.warm_up_s.map(micros),
+            due_us: scenario.due_s.map(micros),
             buffer_us: micros(scenario.buffer_ms / 1e3),
             peers,
             mirrors,

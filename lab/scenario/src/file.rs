@@ -24,6 +24,8 @@ pub struct Scenario {
     pub deadline_s: f64,
     /// The report also gives figures for only the players who arrive after this.
     pub warm_up_s: Option<f64>,
+    /// The deadline that the publisher signs, to which paid sources are paced.
+    pub due_s: Option<f64>,
     /// How much traffic a link queues before it drops, in time at its rate.
     #[serde(default = "default_buffer_ms")]
     pub buffer_ms: f64,

@@ -22,6 +22,9 @@ pub struct Plan {
     /// See [`Scenario::warm_up_s`](crate::Scenario::warm_up_s).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warm_up_us: Option<u64>,
+    /// See [`Scenario::due_s`](crate::Scenario::due_s).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub due_us: Option<u64>,
     /// How much traffic a link queues before it drops, in time at its rate.
     pub buffer_us: u64,
     /// As the scenario has it; see [`Plan::listed_seeders`].

@@ -61,6 +61,7 @@ impl Scenario {
         not_negative("max_skew_s", self.max_skew_s)?;
         positive("deadline_s", self.deadline_s)?;
         positive("warm_up_s", self.warm_up_s)?;
+        positive("due_s", self.due_s)?;
         positive("buffer_ms", self.buffer_ms)?;
         let has_origin = self.groups.iter().any(|g| g.role == Role::Origin && g.count > 0);
         require(has_origin, "a launch needs an origin; add a group with role = \"origin\"")
@@ -136,10 +137,9 @@ impl Scenario {
         use crate::AttackKind::{Corrupt, Withhold};
         positive("goal_s", group.goal_s)?;
         positive("min_mbit", group.min_mbit)?;
-        let has_mirror = self.groups.iter().any(|g| g.role == Role::Mirror && g.count > 0);
         require(
-            group.goal_s.or(group.min_mbit).is_none() || (group.role == Role::Player && has_mirror),
-            "goal_s and min_mbit are for players, and need a group with role = \"mirror\"",
+            group.goal_s.or(group.min_mbit).is_none() || group.role == Role::Player,
+            "goal_s and min_mbit are for players",
         )?;
         let is_plain = (group.nat == Nat::None && group.address.is_none())
             && (group.arrive_s == [0.0; 2] && group.clock_offset_s == 0.0)

@@ -7,7 +7,7 @@ use anyhow::Result;
 use patchswarm_attack::MemoryCoven;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_scenario::{Nat, Patch, PeerIndex, Plan, Role};
-use patchswarm_trust::{Identity, ListedSeeder, Manifest, Origin, Register, SeederList, Terms};
+use patchswarm_trust::{Deadline, Identity, ListedSeeder, Manifest, Origin, Register, SeederList, Terms};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -20,6 +20,7 @@ use crate::publisher::Publisher;
 use crate::record::Record;
 use crate::scale::Scale;
 use crate::spill::Spill;
+use crate::time::RELEASE_MS;
 use crate::{Options, keys};
 
 /// First contacts from each group, for a peer that cannot always ask an origin.
@@ -89,6 +90,10 @@ impl Launch {
             open: options.open,
             key_interval: Duration::from_micros(plan.key_interval_us),
             max_skew: Duration::from_micros(plan.max_skew_us),
+            deadline: plan.due_us.map(|us| Deadline {
+                set_ms: RELEASE_MS as u64,
+                due_ms: RELEASE_MS as u64 + us / 1000,
+            }),
         };
         let listed = |host: PeerIndex| ListedSeeder {
             key: identities[host].id(),

@@ -11,6 +11,9 @@ pub(crate) const MILLISECOND: Nanos = 1_000_000;
 pub(crate) const SECOND: Nanos = 1_000_000_000;
 pub(crate) const NEVER: Nanos = Nanos::MAX;
 
+/// The release, in milliseconds of the Unix epoch. Any date will do.
+pub(crate) const RELEASE_MS: i64 = 1_800_000_000_000;
+
 pub(crate) fn seconds(time: Nanos) -> f64 {
     time as f64 / SECOND as f64
 }

@@ -56,6 +56,10 @@ impl Programs {
         let keys = plan.simulator_keys().join(" or ");
         ensure!(keys.is_empty(), "a run of real processes cannot impose {keys}; use `sim`");
         ensure!(
+            plan.due_us.is_none(),
+            "a run is published before its hour is known, so it cannot impose due_s; use goal_s, or `sim`"
+        );
+        ensure!(
             self.peer.is_file(),
             "{} is missing; build both programs with `cargo build --release`",
             self.peer.display()

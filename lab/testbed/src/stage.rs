@@ -161,6 +161,7 @@ impl<'a> Stage<'a> {
             open: false,
             key_interval: Duration::from_micros(plan.key_interval_us),
             max_skew: Duration::from_micros(plan.max_skew_us),
+            deadline: None,
         };
         if plan.is_update() {
             let origins = plan

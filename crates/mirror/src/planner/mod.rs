@@ -8,9 +8,9 @@ use patchswarm_trust::{Layout, Manifest};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::Reason;
 use crate::need::{Need, Needs};
 use crate::retry::Backoff;
-use crate::{Goal, Reason};
 
 /// The blocks in a generation.
 const FULL: u8 = 32;
@@ -56,7 +56,6 @@ pub enum Action {
 pub struct View {
     supply: Supply,
     refused: bool,
-    missing_bytes: u64,
     /// Each generation that may be imported, and how many of its blocks are here.
     lacking: BTreeMap<u32, u8>,
     imports: usize,
@@ -94,14 +93,11 @@ struct Flight {
 }
 
 impl View {
-    /// `wanted_bytes` is the size of the download, and `turned_away` whether an origin refuses us.
-    pub fn of(node: &Node, wanted_bytes: u64, turned_away: bool) -> Self {
-        let at = node.progress();
-        let done_bytes = at.verified_bytes + at.checked_bytes + at.unchecked_bytes;
+    /// `turned_away` is whether an origin refuses us.
+    pub fn of(node: &Node, turned_away: bool) -> Self {
         Self {
             supply: node.supply(),
-            refused: at.refused || turned_away,
-            missing_bytes: wanted_bytes.saturating_sub(done_bytes),
+            refused: node.progress().refused || turned_away,
             lacking: node.importable().collect(),
             imports: node.imports(),
         }
@@ -147,11 +143,6 @@ impl Planner {
         }
     }
 
-    /// Replaces the goal for a download of this size.
-    pub fn set_goal(&mut self, now: Time, goal: Goal, wanted_bytes: u64) {
-        self.needs.set_goal(now, goal, wanted_bytes);
-    }
-
     /// Whether there is nothing to plan for.
     pub fn is_unused(&self) -> bool {
         self.mirrors.is_empty() && self.fetches.is_empty()
@@ -170,7 +161,7 @@ impl Planner {
                 self.needs.idle(now);
                 None
             }
-            false => self.needs.assess(now, view.supply, view.refused, view.missing_bytes),
+            false => self.needs.assess(now, view.supply, view.refused),
         };
         self.reason = need.map(|need| need.reason);
         while let Some(fetch) = need.and_then(|need| self.next_fetch(now, need, view)) {

@@ -22,9 +22,13 @@ impl Bench {
         let mut planner = Planner::new(&manifest.unwrap(), Time::ZERO, 1);
         planner.set_mirrors(&urls.iter().map(|&url| url.into()).collect::<Vec<_>>());
         let view = View {
-            supply: Supply { has_direct_link: true, stamped_at: None, fed_at: Time::ZERO },
+            supply: Supply {
+                has_direct_link: true,
+                stamped_at: None,
+                fed_at: Time::ZERO,
+                shortfall: 0.0,
+            },
             refused: true,
-            missing_bytes: size,
             lacking: (0..GENERATIONS).map(|generation| (generation, 0)).collect(),
             imports: 0,
         };
@@ -159,7 +163,7 @@ fn a_slow_link_is_not_split_among_many_fetches() {
 #[should_panic(expected = "known issue: a mirror gives whole generations")]
 fn no_more_is_taken_than_a_shortfall_of_one_block() {
     let mut bench = Bench::new(&["a"]);
-    (bench.view.lacking, bench.view.missing_bytes) = ([(3, FULL - 1)].into(), 64);
+    (bench.view.lacking, bench.view.supply.shortfall) = ([(3, FULL - 1)].into(), 64.0);
     let taken = bench.started(Duration::ZERO).len() as u64 * GENERATION_LEN;
-    assert!(taken <= bench.view.missing_bytes, "known issue: a mirror gives whole generations");
+    assert!(taken <= 64, "known issue: a mirror gives whole generations");
 }

@@ -257,6 +257,16 @@ impl Mesh {
         });
     }
 
+    /// How many takers the players that we chose say they have, at the median. Until some neighbour has
+    /// finished this is `None`, since they may have few takers only because they have few blocks.
+    pub(crate) fn usual_takers(&self) -> Option<u8> {
+        let players = || self.links.values().filter(|it| it.role == Some(Role::Player));
+        players().find(|link| link.whole)?;
+        let mut takers = Vec::from_iter(players().filter(|it| it.chosen).map(|link| link.takers));
+        takers.sort_unstable();
+        takers.get(takers.len() / 2).copied()
+    }
+
     pub(crate) fn set_takers(&mut self, id: LinkId, takers: u8) {
         self.update(id, |link| link.takers = takers);
     }

@@ -14,6 +14,8 @@ pub struct Supply {
     pub stamped_at: Option<Time>,
     /// When a block last came, or we began to need one.
     pub fed_at: Time,
+    /// The bytes by which it falls short of the [pace](crate::pace), if this is positive.
+    pub shortfall: f64,
 }
 
 impl Node {
@@ -24,6 +26,7 @@ impl Node {
             has_direct_link: neighbours.any(|neighbour| !neighbour.relayed),
             stamped_at: Some(self.timers.stamped).filter(|&at| at > self.started_at),
             fed_at: self.download.fed_at,
+            shortfall: self.download.paid.for_mirrors,
         }
     }
 

@@ -3,12 +3,44 @@
 //!
 //! `journal/the-bill.md` has the measurements behind the figures.
 
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::{Goal, Time};
+
 /// The part of the patch that is due grows with this power of the time. A straight line would pay
 /// for early dips that the swarm makes up by itself. A higher power needs faster sources at the end.
 const CURVE: f64 = 1.15;
 
 /// A player counts on this part of its best rate for catching up.
 const CATCH_UP: f64 = 0.9;
+
+/// A download may be this far behind its least rate before a mirror helps, since a swarm starts
+/// slowly and delivers in bursts. Origins and seeders help halfway. They also keep it this far ahead
+/// of the mirrors' schedule, or by the second figure's part of a short one.
+const SLACK: (Duration, u32) = (Duration::from_secs(5), 20);
+
+/// Other players take this long to be found and to begin, so a schedule starts only then, or after
+/// this part of a short time.
+const START: (Duration, u32) = (Duration::from_secs(1), 40);
+
+/// A deadline is planned to be met this part of the time early, plus the time for the save.
+const EARLY_SHARE: f64 = 1.0 / 40.0;
+
+/// The save hashes the patch again: this much of it from the cache, and the rest from a slow disk.
+const SAVE_S: f64 = 1.0;
+const CACHED_BYTES: f64 = 4e9;
+const CACHE_BYTES_PER_S: f64 = 1e9;
+const DISK_BYTES_PER_S: f64 = 1e8;
+
+/// A longer deadline is none, and could overflow a time.
+const DEADLINE_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// A signed deadline is planned for anew if the date has jumped by this much, as it does in a sleep.
+const JUMP_MIN: Duration = Duration::from_secs(1);
+
+/// Stated waits must fit their message however far off a deadline is.
+const WHOLE_MAX_S: f64 = 7.0 * 24.0 * 3600.0;
 
 /// A download that should end at a set time. Any unit of data will do, and times are seconds.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +52,13 @@ pub struct Schedule {
 }
 
 impl Schedule {
+    /// The span for a download of so many `bytes` that must be saved within so many `seconds`.
+    pub fn span_for(seconds: f64, bytes: f64) -> f64 {
+        let cached = CACHED_BYTES.min(bytes);
+        let save = SAVE_S + cached / CACHE_BYTES_PER_S + (bytes - cached) / DISK_BYTES_PER_S;
+        (seconds * (1.0 - EARLY_SHARE) - save).max(0.0)
+    }
+
     /// How much of what is `missing` paid sources should give now. It is negative while the
     /// download is ahead, and infinite once the time is up.
     ///
@@ -32,6 +71,138 @@ impl Schedule {
         let part = elapsed.max(0.0) / self.span.max(f64::MIN_POSITIVE);
         let [straight, curved] = [part, part.powf(CURVE)].map(|due| self.amount * (1.0 - due));
         missing - (best_rate * CATCH_UP * (self.span - elapsed)).min(curved).max(straight)
+    }
+}
+
+/// The factor for the wait that a player states, if it has had `own` seconds from its start until a
+/// deadline that was set `whole` seconds ahead. Senders even out stated waits, so with it all finish
+/// together. Otherwise the first to come would finish first, and take their uplinks away.
+pub fn urgency(own: f64, whole: f64) -> f64 {
+    whole.min(WHOLE_MAX_S) / own
+}
+
+/// [`urgency`] for a player that has `waited` so long, or 1 if the publisher's deadline is not ahead.
+pub(crate) fn own_urgency(cx: &Context, waited: Duration) -> f64 {
+    let left = time_to_deadline(cx).filter(|it| !it.is_zero());
+    left.zip(cx.manifest.terms().deadline).map_or(1.0, |(left, deadline)| {
+        let whole = Duration::from_millis(deadline.due_ms.saturating_sub(deadline.set_ms));
+        urgency((waited + left).as_secs_f64(), whole.max(left).as_secs_f64())
+    })
+}
+
+pub(super) fn time_to_deadline(cx: &Context) -> Option<Duration> {
+    Some(Duration::from_millis(cx.manifest.terms().deadline?.due_ms.saturating_sub(cx.wall_ms)))
+}
+
+/// How many bytes a download is behind a steady rate.
+#[derive(Default)]
+pub(super) struct Debt {
+    bytes: f64,
+    /// When that was worked out, and how many were missing then.
+    last: Option<(Time, f64)>,
+}
+
+impl Debt {
+    /// It stays between zero and `most`, so that a quick past excuses no slow present.
+    pub(super) fn advance(&mut self, now: Time, missing: f64, rate: f64, most: f64) -> f64 {
+        if let Some((then, missing_then)) = self.last.replace((now, missing)) {
+            let more = rate * (now - then).as_secs_f64() - (missing_then - missing);
+            self.bytes = (self.bytes + more).clamp(0.0, most);
+        }
+        self.bytes
+    }
+}
+
+/// The bytes by which a download falls short of its pace. They are negative while it is ahead.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Shortfall {
+    /// For origins, seeders and relays to make up.
+    pub(super) for_peers: f64,
+    /// What even they have left. A mirror goes last, since it gives only whole generations.
+    pub(super) for_mirrors: f64,
+}
+
+/// One download's pace: the launcher's goal and the publisher's deadline, whichever asks for more.
+#[derive(Default)]
+pub(crate) struct Pace {
+    own_deadline: Option<Time>,
+    signed_deadline: Option<Time>,
+    /// How long the work takes that follows the save.
+    time_after: Duration,
+    /// In bytes a second.
+    least_rate: Option<(f64, Debt)>,
+    plan: Option<Plan>,
+}
+
+#[derive(Clone, Copy)]
+struct Plan {
+    deadline: Time,
+    start: Time,
+    schedule: Schedule,
+    /// The seconds by which mirrors follow.
+    lag: f64,
+}
+
+impl Pace {
+    pub(crate) fn set_goal(&mut self, now: Time, goal: Goal, time_after: Duration) {
+        self.own_deadline = goal.deadline.filter(|&it| it < DEADLINE_MAX).map(|it| now + it);
+        self.least_rate = goal.least_rate.map(|bits| (bits as f64 / 8.0, Debt::default()));
+        (self.time_after, self.plan) = (time_after, None);
+    }
+
+    /// Takes the time that is `left` until the publisher's deadline. One that has passed before we
+    /// hear of it is none, or all latecomers would turn to the mirrors.
+    pub(super) fn set_signed(&mut self, now: Time, left: Option<Duration>) {
+        let deadline = left.filter(|&it| it < DEADLINE_MAX).map(|it| now + it);
+        let is_same = |old: Time, new: Time| (new - old.max(now)).max(old - new) < JUMP_MIN;
+        self.signed_deadline = match (self.signed_deadline, deadline) {
+            (Some(old), Some(new)) if is_same(old, new) => Some(old),
+            _ => deadline.filter(|&it| it > now),
+        };
+    }
+
+    /// Starts again from whatever is missing next. That is for when the figure was not yet true, or
+    /// when the download has stood still through no fault of its sources.
+    pub(super) fn restart(&mut self) {
+        self.plan = None;
+        self.least_rate.iter_mut().for_each(|(_, debt)| *debt = Debt::default());
+    }
+
+    /// `None` if there is no pace. So many bytes are `missing`, of a download of this `size`.
+    pub(super) fn shortfall(
+        &mut self,
+        now: Time,
+        (missing, size): (f64, f64),
+        best_rate: f64,
+    ) -> Option<Shortfall> {
+        let by_deadline =
+            self.plan(now, missing, size).map(|Plan { start, schedule, lag, .. }| {
+                let at =
+                    |lag| schedule.shortfall((now - start).as_secs_f64() - lag, missing, best_rate);
+                Shortfall { for_peers: at(0.0), for_mirrors: at(lag) }
+            });
+        let by_rate = self.least_rate.as_mut().map(|(rate, debt)| {
+            let slack = *rate * SLACK.0.as_secs_f64();
+            let debt = debt.advance(now, missing, *rate, missing + slack);
+            Shortfall { for_peers: debt - slack / 2.0, for_mirrors: debt - slack }
+        });
+        by_deadline.into_iter().chain(by_rate).reduce(|a, b| Shortfall {
+            for_peers: a.for_peers.max(b.for_peers),
+            for_mirrors: a.for_mirrors.max(b.for_mirrors),
+        })
+    }
+
+    fn plan(&mut self, now: Time, missing: f64, size: f64) -> Option<Plan> {
+        let deadline = self.own_deadline.into_iter().chain(self.signed_deadline).min()?;
+        if self.plan.is_none_or(|plan| plan.deadline != deadline) {
+            let time = (deadline - now).saturating_sub(self.time_after);
+            let span = Schedule::span_for(time.as_secs_f64(), size);
+            let lag = SLACK.0.min(time / SLACK.1).as_secs_f64().min(span);
+            let start = START.0.min(time / START.1);
+            let schedule = Schedule { amount: missing, span: span - lag - start.as_secs_f64() };
+            self.plan = Some(Plan { deadline, start: now + start, schedule, lag });
+        }
+        self.plan
     }
 }
 

@@ -42,10 +42,21 @@ impl Holder {
         block_time: Duration,
         round_trip: Duration,
     ) -> Self {
-        let (owed, leaves_at, flaw) = (VecDeque::new(), None, Flaw::None);
-        let mut holder = Self { name, block_time, round_trip, flaw, begins: 1, owed, leaves_at };
+        let mut holder = Self::new(name, block_time, round_trip);
         holder.call(rig);
         holder
+    }
+
+    /// On a link that is there already.
+    pub(crate) fn linked(rig: &mut Rig, name: Name, block_time: Duration) -> Self {
+        rig.say(name, Message::HaveAll);
+        say_serving(rig, name, true);
+        Self::new(name, block_time, millis(20))
+    }
+
+    fn new(name: Name, block_time: Duration, round_trip: Duration) -> Self {
+        let (owed, leaves_at, flaw) = (VecDeque::new(), None, Flaw::None);
+        Self { name, block_time, round_trip, flaw, begins: 1, owed, leaves_at }
     }
 
     fn call(&mut self, rig: &mut Rig) {

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use patchswarm_mirror::{
-    Action, Fetch, FetchError, Goal, LazyClient, Mirror, Planner, Reason, Throttle, View,
+    Action, Fetch, FetchError, LazyClient, Mirror, Planner, Reason, Throttle, View,
     without_password,
 };
 use patchswarm_protocol::statements::Heard;
@@ -22,13 +22,10 @@ const PLAN_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) struct Mirrors {
     manifest: Manifest,
-    wanted_bytes: u64,
     /// The user's own, which no statement replaces.
     own_urls: Vec<String>,
     planner: Planner,
     plan_at: Time,
-    /// What [`take_goal`](Self::take_goal) was last given.
-    goal: Option<((Goal, Instant), Duration)>,
     pub(super) client: LazyClient,
     /// Those that have been used, by URL.
     known: BTreeMap<String, Arc<Mirror>>,
@@ -49,14 +46,12 @@ pub(super) struct Mirrors {
 pub(super) type Fetched = (Fetch, Result<Generation, FetchError>);
 
 impl Mirrors {
-    pub(super) fn new(options: &Options, wanted_bytes: u64, now: Time) -> Self {
+    pub(super) fn new(options: &Options, now: Time) -> Self {
         let mut mirrors = Self {
             manifest: options.manifest.clone(),
-            wanted_bytes,
             own_urls: options.mirrors.clone(),
             planner: Planner::new(&options.manifest, now, rand::random()),
             plan_at: now,
-            goal: None,
             client: LazyClient::default(),
             known: BTreeMap::new(),
             throttle: Arc::default(),
@@ -86,15 +81,6 @@ impl Mirrors {
         self.tasks.abort_all();
     }
 
-    /// The deadline may have been set long before this peer started, and work may follow the save.
-    pub(super) fn take_goal(&mut self, now: Time, goal: (Goal, Instant), time_after: Duration) {
-        if self.goal.replace((goal, time_after)) != Some((goal, time_after)) {
-            let (goal, taken) = (goal.0, goal.1.elapsed().saturating_add(time_after));
-            let deadline = goal.deadline.map(|time| time.saturating_sub(taken));
-            self.planner.set_goal(now, Goal { deadline, ..goal }, self.wanted_bytes);
-        }
-    }
-
     /// Whether a mirror that has not failed has sent bytes since the last call. A generation can
     /// take longer than the user's patience, and counts as progress only when it is whole.
     pub(super) fn has_delivered(&mut self) -> bool {
@@ -119,7 +105,7 @@ impl Mirrors {
         self.plan_at = now + PLAN_EVERY;
         self.hear_mirrors();
         self.throttle.count_swarm(links.received());
-        let view = View::of(node, self.wanted_bytes, turned_away);
+        let view = View::of(node, turned_away);
         for action in self.planner.plan(now, &view.with_udp(!links.network().doubts_udp())) {
             match action {
                 Action::Start(fetch) => self.start(fetch),

@@ -24,11 +24,13 @@ mod statements;
 mod turns;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::store::{Job, Outcome};
-use patchswarm_protocol::{BUSY_LINKS, Event, Input, Machine, Role, Stored, Surroundings, Time};
+use patchswarm_protocol::{
+    BUSY_LINKS, Event, Goal, Input, Machine, Role, Stored, Surroundings, Time,
+};
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
 
@@ -62,6 +64,8 @@ pub(crate) struct Driver {
     machine: Box<dyn Machine>,
     links: Links,
     mirrors: Mirrors,
+    /// The goal and the time after the download, as the node was last told them.
+    goal: Option<((Goal, Instant), Duration)>,
     workers: Workers,
     saving: Saving,
     keeper: Keeper,
@@ -125,12 +129,13 @@ impl Driver {
             && settings.stored == Stored::Unknown
             && options.selected.is_none();
         let rotten = custody.rotten_at_start().to_vec();
-        let mirrors = Mirrors::new(options, custody.patch().wanted_bytes(), at.now.monotonic);
+        let mirrors = Mirrors::new(options, at.now.monotonic);
         let asker = options.asker.clone().unwrap_or_default();
         let mut driver = Self {
             workers: workers.map_err(Error::System)?,
             lookups: Lookups::new(mirrors.client.clone()),
             mirrors,
+            goal: None,
             saving: Saving::new(custody, settings.stored, found, asker.clone()),
             asker,
             machine: build(settings, at.now, links.network()),
@@ -315,7 +320,11 @@ impl Driver {
         self.inputs.extend(unconfirmed.then_some(Input::Statements(Heard::GoOnUnconfirmed)));
         self.links.network().set_limits(limits.up, limits.down);
         self.links.network().set_playing(manners.playing);
-        self.mirrors.take_goal(self.at.now.monotonic, goal, time_after);
+        if self.goal.replace((goal, time_after)) != Some((goal, time_after)) {
+            // It may have been set long before this peer started.
+            let deadline = goal.0.deadline.map(|time| time.saturating_sub(goal.1.elapsed()));
+            self.inputs.push(Input::Goal { goal: Goal { deadline, ..goal.0 }, time_after });
+        }
         self.limit_mirrors();
         let allow = self.allow();
         self.inputs.push(allow);

@@ -29,6 +29,9 @@ impl Manifest {
         let mut statements = Vec::from_iter(others.chain([statement]).cloned());
         statements.sort_by_key(|it| (it.change.serial().map(Reverse), it.signature.0));
         let mut amendment = Amendment { statements, terms: self.terms().clone() };
+        if let Some(deadline) = statement.change.as_notice() {
+            amendment.terms.deadline = deadline;
+        }
         if let Change::Servers { origins, mirrors, .. } = &statement.change {
             let known = self.0.body.terms.origins.len()..=self.origin_keys().count();
             if !known.contains(&origins.len()) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::ManifestError;
 use crate::domain::{MANIFEST_LABEL, Message};
 use crate::listing::ENTRIES_MAX;
-use crate::{Digest, Entry, Origin, PeerId, Signature, Terms};
+use crate::{Deadline, Digest, Entry, Origin, PeerId, Signature, Terms};
 
 /// The first byte of the signed body. What fits a new kind or an addition needs no new one.
 pub(super) const VERSION: u8 = 4;
@@ -26,7 +26,7 @@ pub(super) const BODY_LEN_MAX: usize = 48 << 10;
 pub type Salt = [u8; 16];
 
 /// Tagged fields that later programs may add to a format. A reader refuses a tag that it does not
-/// know, since it may change what the rest means. No tag is defined yet.
+/// know, since it may change what the rest means. The only one is a [`Deadline`]'s.
 pub type Additions<'a> = Vec<(u32, &'a [u8])>;
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +68,9 @@ pub(super) struct Signed {
 impl Body {
     /// What the publisher signs.
     pub(super) fn message(&self, salt: Salt, kind: u8, contents: &[u8]) -> Message {
-        let signed = postcard::to_stdvec(&(self, salt, Additions::new(), kind, contents));
+        let deadline = self.terms.deadline.map(|it| postcard::to_stdvec(&it).expect("plain data"));
+        let additions = Additions::from_iter(deadline.as_deref().map(|it| (Deadline::TAG, it)));
+        let signed = postcard::to_stdvec(&(self, salt, additions, kind, contents));
         Message::manifest(&signed.expect("a body is plain data"))
     }
 }
@@ -77,7 +79,15 @@ impl From<FirstBody> for Body {
     fn from(first: FirstBody) -> Self {
         let FirstBody { version, publisher, size, block_len, file_hash, .. } = first;
         let FirstBody { origins, admission, open, key_interval, max_skew, .. } = first;
-        let terms = Terms { origins, mirrors: Vec::new(), admission, open, key_interval, max_skew };
+        let terms = Terms {
+            origins,
+            mirrors: Vec::new(),
+            admission,
+            open,
+            key_interval,
+            max_skew,
+            deadline: None,
+        };
         Self { version, publisher, size, block_len, file_hash, terms, spare_origins: Vec::new() }
     }
 }
@@ -100,7 +110,7 @@ impl Signed {
         // Nobody has vouched for these bytes yet, and each of them can stand for a whole `String`.
         let head = &file[..file.len().min(MANIFEST_LABEL.len() + BODY_LEN_MAX)];
         let (body, unread) = take::<B>(&head[MANIFEST_LABEL.len()..])?;
-        let body: Body = body.into();
+        let mut body: Body = body.into();
         let ((_, additions, kind), unread) = match body.version {
             VERSION => take::<(Salt, Additions, u8)>(unread)?,
             kind => ((Salt::default(), Additions::new(), kind), unread),
@@ -115,7 +125,12 @@ impl Signed {
         let signature = Signature(*tail.first_chunk().ok_or(ManifestError::Malformed)?);
         let message = Message::manifest(&file[MANIFEST_LABEL.len()..end]);
         body.publisher.verify(&message, &signature).map_err(|_| ManifestError::Signature)?;
-        if !additions.is_empty() || !(FILE..=OBJECTS).contains(&kind) {
+        body.terms.deadline = match additions[..] {
+            [] => None,
+            [(Deadline::TAG, deadline)] => Some(take(deadline)?.0),
+            _ => return Err(ManifestError::Newer),
+        };
+        if !(FILE..=OBJECTS).contains(&kind) {
             return Err(ManifestError::Newer);
         }
         Ok(Self { body, is_of_first_release: false, kind, contents: end - len..end })

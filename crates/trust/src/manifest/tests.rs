@@ -229,6 +229,22 @@ fn an_unknown_addition_or_kind_asks_for_a_newer_program() {
 }
 
 #[test]
+fn a_deadline_is_signed_with_the_manifest_and_the_latest_statement_replaces_it() {
+    let due = |due_ms| Some(crate::Deadline { set_ms: 1, due_ms });
+    let (terms, key) = (Terms { deadline: due(7), ..terms() }, identity(PUBLISHER));
+    let signed = Manifest::publish(&[][..], Layout::new(0, 64).unwrap(), terms, &key).unwrap();
+    let manifest = Manifest::from_bytes(&signed.to_bytes()).unwrap();
+    assert_eq!(manifest.terms().deadline, due(7));
+
+    let say =
+        |key, serial, due| Statement::issue(&manifest, key, crate::Change::notice(serial, &due));
+    let (moved, ended, stranger) = (say(&key, 1, due(9)), say(&key, 2, None), identity(99));
+    assert_eq!(manifest.amended_by_any([&moved]).terms().deadline, due(9));
+    assert_eq!(manifest.amended_by_any([&ended, &moved]).terms().deadline, None);
+    assert_eq!(manifest.amended_by_any([&say(&stranger, 3, None)]).terms().deadline, due(7));
+}
+
+#[test]
 fn formats_1_to_3_open_and_have_no_current_statement() {
     let folders = vec![Entry { path: "a".into(), kind: EntryKind::Folder }];
     let old = [read_with(1, ()), read_with(2, &folders), read_with(3, &b"index"[..])];

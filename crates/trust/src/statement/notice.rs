@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Change;
+use crate::Deadline;
 
 /// The kinds that a peer keeps and passes on: 1 unlocks a release, 2 sets a pace, and 3 lists seeders.
 const KINDS: std::ops::RangeInclusive<u32> = 1..=3;
@@ -15,6 +16,11 @@ pub(super) const NOTICE_LEN_MAX: usize = 2048;
 pub trait Notice: Serialize + DeserializeOwned {
     /// Its number, which no other type has.
     const KIND: u32;
+}
+
+/// Replaces the manifest's deadline, or ends it.
+impl Notice for Option<Deadline> {
+    const KIND: u32 = Deadline::TAG;
 }
 
 impl Change {

@@ -79,6 +79,7 @@ impl Launch {
             open: false,
             key_interval: Duration::from_secs(1),
             max_skew: Duration::from_millis(500),
+            deadline: None,
         };
         let layout = Layout::new(plan.patch_bytes, BLOCK_LEN).unwrap();
         let manifest = Manifest::publish(&patch[..], layout, terms, &identity(101)).unwrap();

@@ -45,6 +45,7 @@ impl Launch {
             open: false,
             key_interval: Duration::from_secs(5),
             max_skew: Duration::from_millis(500),
+            deadline: None,
         };
         let layout = Layout::new(4096, 64).unwrap();
         let manifest = Manifest::publish(&patch[..], layout, terms, &studio).unwrap();

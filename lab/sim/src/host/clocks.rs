@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use patchswarm_protocol::{Now, Time};
 
-use crate::time::{MICROSECOND, MILLISECOND, Nanos};
-
-/// The release, in milliseconds of the Unix epoch. Any date will do.
-const RELEASE_MS: i64 = 1_800_000_000_000;
+use crate::time::{MICROSECOND, MILLISECOND, Nanos, RELEASE_MS};
 
 pub(super) struct Clocks {
     /// The true time at which the monotonic clock read zero.

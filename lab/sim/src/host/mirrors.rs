@@ -2,9 +2,8 @@
 //! whatever the swarm leaves of the downlink, from a server that is never the bottleneck.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use patchswarm_mirror::{Action, Fetch, Goal, Planner, View};
+use patchswarm_mirror::{Action, Fetch, Planner, View};
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::{Input, Node, Time};
 use patchswarm_scenario::{AttackKind, PeerIndex, Plan};
@@ -42,14 +41,8 @@ impl Mirrors {
     /// `None` if the launch has no mirror. `now` is the true time and the peer's.
     pub(super) fn new(launch: &Launch, host: PeerIndex, now: (Nanos, Time)) -> Option<Self> {
         launch.plan.mirrors.first()?;
-        let peer = &launch.plan.peers[host];
         let mut planner = Planner::new(&launch.manifest, now.1, now.0 ^ host as u64);
         planner.set_mirrors(&launch.manifest.terms().mirrors);
-        let goal = Goal {
-            deadline: peer.goal_us.map(Duration::from_micros),
-            least_rate: peer.min_mbit.map(|mbit| (mbit * 1e6) as u64 / launch.scale.factor()),
-        };
-        planner.set_goal(now.1, goal, launch.scale.small.size());
         let flows = BTreeMap::new();
         Some(Self { host, planner, flows, step_at: now.0, swarm_bytes: 0, received_bytes: 0 })
     }
@@ -64,7 +57,7 @@ impl Mirrors {
     ) -> Vec<Input> {
         self.step_at = now.0 + STEP;
         // The node sees what has arrived before the next plan is made.
-        let actions = self.planner.plan(now.1, &View::of(node, launch.scale.small.size(), false));
+        let actions = self.planner.plan(now.1, &View::of(node, false));
         let mut inputs = Vec::new();
         for action in actions {
             match action {

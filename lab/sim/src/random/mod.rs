@@ -79,6 +79,11 @@ pub struct Variant {
     /// With --random, have sixteen times as many seeders, up to 48 in a group, and list them
     #[arg(long, conflicts_with_all = ["scenario", "believable"])]
     long_list: bool,
+    // Gains players who hold back from origins and seeders. Turn it on after changing the pace. See
+    // journal/the-bill.md.
+    /// With --random, sign a deadline in half of the launches, and give some players goals of their own
+    #[arg(long, conflicts_with_all = ["scenario", "believable"])]
+    paced: bool,
 }
 
 /// The scenario that belongs to `seed`.
@@ -99,6 +104,11 @@ pub fn scenario_with_wrong_origins(seed: u64) -> Scenario {
 /// The scenario that belongs to `seed` with `--withdrawals`.
 pub fn scenario_with_withdrawals(seed: u64) -> Scenario {
     Variant { withdrawals: true, ..Variant::default() }.scenario(seed)
+}
+
+/// The scenario that belongs to `seed` with `--paced`.
+pub fn scenario_with_a_pace(seed: u64) -> Scenario {
+    Variant { paced: true, ..Variant::default() }.scenario(seed)
 }
 
 /// The scenario that belongs to `seed` with every attack and `--rotting-carriers`.
@@ -133,6 +143,9 @@ impl Variant {
                 }
                 if self.mirrors {
                     add_mirrors(&mut dice, &mut scenario, busy_s);
+                }
+                if self.paced {
+                    add_paces(&mut dice, &mut scenario);
                 }
                 if self.withdrawals {
                     withdrawals::add(&mut scenario, busy_s);
@@ -170,6 +183,7 @@ impl Variant {
         line.extend(self.wrong_origins.then_some(" --wrong-origins"));
         line.extend(self.long_list.then_some(" --long-list"));
         line.extend(self.withdrawals.then_some(" --withdrawals"));
+        line.extend(self.paced.then_some(" --paced"));
         line
     }
 }
@@ -182,6 +196,16 @@ fn has_seeder_list(seed: u64) -> bool {
 fn share_address(dice: &mut Dice, scenario: &mut Scenario) {
     for group in scenario.groups.iter_mut().filter(|group| group.role != Role::Origin) {
         group.address = (group.attack.is_some() || dice.chance(0.5)).then(|| "carrier".into());
+    }
+}
+
+/// None takes more than the time for recovery, so each leaves the launch's own deadline within reach.
+fn add_paces(dice: &mut Dice, scenario: &mut Scenario) {
+    let mut time_s = |chance| dice.chance(chance).then(|| dice.skewed(5.0..RECOVERY_S).round());
+    scenario.due_s = time_s(0.5);
+    for group in scenario.groups.iter_mut().filter(|group| group.role == Role::Player) {
+        group.goal_s = time_s(0.5).or(group.goal_s);
+        group.min_mbit = time_s(0.2).map(|time| scenario.patch_mib * 8.0 / time);
     }
 }
 

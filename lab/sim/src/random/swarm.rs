@@ -52,6 +52,7 @@ pub(super) fn draw(dice: &mut Dice, seed: u64, attacks: &[AttackKind]) -> (Scena
         max_skew_s: dice.pick(&[0.25, 0.5, 0.5, 1.0]),
         deadline_s: HORIZON_S,
         warm_up_s: None,
+        due_s: None,
         buffer_ms: dice.pick(&[40.0, 100.0, 100.0, 250.0]),
         groups: Vec::new(),
         links: Vec::new(),

@@ -9,6 +9,7 @@ mod long_paths;
 mod narrows;
 mod outlook;
 mod overdue;
+mod paid;
 mod relays;
 mod requests;
 mod reserve;
@@ -46,6 +47,7 @@ pub(crate) struct Download {
     outlook: Outlook,
     household: Household,
     pub(crate) narrows: narrows::Narrows,
+    pub(crate) paid: paid::Paid,
     /// How long a request may take a player, and a source, if it is to be made larger.
     horizons: [Duration; 2],
     direct: DirectSupply,
@@ -70,6 +72,7 @@ impl Download {
             outlook: Outlook::new(),
             household: Household::default(),
             narrows: Default::default(),
+            paid: Default::default(),
             horizons: Default::default(),
             direct: DirectSupply::new(cx.now),
             fed_at: cx.now,
@@ -244,6 +247,7 @@ impl Download {
         }
         self.outlook.count_block(cx.now, supplier.role != Role::Player);
         self.fed_at = cx.now;
+        self.paid.delivered(cx, supplier);
         if let Some(partial) = inventory.open.get_mut(&generation).filter(|_| !request.cancelled) {
             partial.requested = partial.requested.saturating_sub(1);
         }

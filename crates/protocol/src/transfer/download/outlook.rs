@@ -38,7 +38,7 @@ pub(super) struct Outlook {
     /// When the next sample of the capacity began, and the blocks that have come since.
     sample: Option<(Time, u32)>,
     /// The most blocks that any second has brought.
-    speed_max: f64,
+    pub(super) speed_max: f64,
     blocks: u64,
     blocks_from_sources: u64,
 }
@@ -84,7 +84,16 @@ impl Outlook {
 
     /// Blocks a second, if the downlink is known to be what limits us.
     pub(super) fn capacity(&self, now: Time) -> Option<f64> {
-        self.capacity.filter(|_| self.full_at.is_some_and(|at| now - at < CAPACITY_LIFE))
+        self.capacity.filter(|_| self.was_lately_full(now))
+    }
+
+    /// The same, or the best recent rate until the capacity has been measured.
+    pub(super) fn rough_capacity(&self, now: Time) -> Option<f64> {
+        self.was_lately_full(now).then(|| self.capacity.unwrap_or(self.speed.rate()))
+    }
+
+    fn was_lately_full(&self, now: Time) -> bool {
+        self.full_at.is_some_and(|at| now - at < CAPACITY_LIFE)
     }
 
     pub(super) fn is_full(&self, now: Time) -> bool {

@@ -6,11 +6,11 @@
 //! a request out of turn, so there are no more of those than the download has blocks.
 
 use super::Download;
-use crate::LinkId;
 use crate::context::Context;
 use crate::transfer::hash_gate::Turn;
 use crate::transfer::supplier::Supplier;
 use crate::transfer::{FULL, Gate, Inventory};
+use crate::{LinkId, Role};
 
 /// Each request that comes to nothing is a letdown, and each useful block makes up for one. Past
 /// the first figure, neighbours are asked in turn. The second lets that last for two generations.
@@ -106,7 +106,7 @@ impl Download {
     }
 
     /// Whether an idle link is worth keeping all the same: it would lose its place in the turns, or
-    /// the block that it is slowly sending.
+    /// the block that it is slowly sending. Or it is a source that we spare, and may need at any moment.
     pub(crate) fn awaits(
         &self,
         cx: &Context,
@@ -120,6 +120,9 @@ impl Download {
                 it.owed() > 0 && (it.moved_at, id) < (supplier.moved_at, link)
             };
             return self.suppliers.iter().filter(is_older).count() < SLOW_LINKS_KEPT;
+        }
+        if supplier.role != Role::Player && self.paid.is_sparing() {
+            return !supplier.has_failed();
         }
         let holds = |generation: &u32| supplier.rank(*generation) == FULL;
         let is_in_line = (self.is_by_turns() && inventory.open.keys().any(holds))

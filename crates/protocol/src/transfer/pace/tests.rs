@@ -8,3 +8,99 @@ fn a_schedule_starts_slowly_only_on_a_line_that_can_catch_up() {
     assert!(schedule.shortfall(50.0, 560.0, 1e9) > 0.0);
     assert_eq!(schedule.shortfall(100.0, 1.0, 1e9), f64::INFINITY);
 }
+
+const SIZE: f64 = 1e9;
+const STEP_S: f64 = 0.1;
+const TEN_MB_A_SECOND: Goal = Goal { deadline: None, least_rate: Some(80_000_000) };
+
+fn at(seconds: f64) -> Time {
+    Time::from_start(Duration::from_secs_f64(seconds))
+}
+
+fn within(seconds: u64) -> Goal {
+    Goal { deadline: Some(Duration::from_secs(seconds)), least_rate: None }
+}
+
+fn paced(goal: Goal) -> Pace {
+    let mut pace = Pace::default();
+    pace.set_goal(Time::ZERO, goal, Duration::ZERO);
+    pace
+}
+
+/// The seconds that a download takes, and the share that a mirror with no limit supplies.
+fn download(goal: Goal, swarm_rate: impl Fn(f64) -> f64) -> (f64, f64) {
+    let (mut pace, mut missing, mut mirrored, mut seconds) = (paced(goal), SIZE, 0.0, 0.0);
+    while missing >= 1.0 {
+        seconds += STEP_S;
+        missing = (missing - swarm_rate(seconds) * STEP_S).max(0.0);
+        let shortfall = pace.shortfall(at(seconds), (missing, SIZE), SIZE);
+        let bytes = shortfall.map_or(0.0, |it| it.for_mirrors.ceil().clamp(0.0, missing));
+        (missing, mirrored) = (missing - bytes, mirrored + bytes);
+    }
+    (seconds, mirrored / SIZE)
+}
+
+#[test]
+fn a_swarm_that_starts_slowly_but_meets_the_goal_needs_no_mirror() {
+    let swarm = |seconds| if seconds < 4.0 { 0.0 } else { SIZE / 80.0 };
+    for goal in [Goal::default(), within(100), TEN_MB_A_SECOND] {
+        assert_eq!(download(goal, swarm).1, 0.0, "{goal:?}");
+    }
+}
+
+#[test]
+fn a_mirror_makes_up_the_shortfall_and_little_more() {
+    let (seconds, share) = download(within(100), |_| SIZE / 150.0);
+    assert!(seconds < 97.0 && share < 1.2 / 3.0, "{seconds} s, {share}");
+}
+
+#[test]
+fn a_deadline_is_met_when_a_quick_swarm_stops() {
+    let swarm = |seconds| if seconds < 10.0 { SIZE / 20.0 } else { 0.0 };
+    let (seconds, share) = download(within(100), swarm);
+    assert!(seconds < 97.0 && share < 0.51, "{seconds} s, {share}");
+}
+
+#[test]
+fn the_least_rate_holds_however_quick_the_swarm_was_before() {
+    let swarm = |seconds| if seconds < 1.05 { SIZE / 2.0 } else { 0.0 };
+    let (seconds, _) = download(TEN_MB_A_SECOND, swarm);
+    assert!((50.0..57.0).contains(&seconds), "{seconds} s");
+}
+
+#[test]
+fn seeders_that_keep_the_pace_leave_nothing_for_a_mirror() {
+    for mut pace in [within(10), within(100), TEN_MB_A_SECOND].map(paced) {
+        let (mut missing, mut seconds) = (SIZE, 0.0);
+        while missing > 0.0 {
+            let shortfall = pace.shortfall(at(seconds), (missing, SIZE), SIZE).unwrap();
+            assert!(shortfall.for_mirrors <= 0.0, "at {seconds} s");
+            (missing, seconds) = (missing - shortfall.for_peers.max(0.0), seconds + STEP_S);
+        }
+    }
+}
+
+/// Whether a download that began at 0 s, and has half of the patch at 60 s, is behind then.
+fn is_behind(mut pace: Pace, signed_s: [Option<u64>; 2]) -> Option<bool> {
+    pace.set_signed(Time::ZERO, signed_s[0].map(Duration::from_secs));
+    pace.shortfall(Time::ZERO, (SIZE, SIZE), SIZE);
+    pace.set_signed(at(60.0), signed_s[1].map(Duration::from_secs));
+    pace.shortfall(at(60.0), (SIZE / 2.0, SIZE), SIZE).map(|it| it.for_peers > 0.0)
+}
+
+#[test]
+fn the_earlier_deadline_holds_and_the_publisher_can_move_or_end_its_own() {
+    assert_eq!(is_behind(paced(within(1000)), [Some(100), Some(40)]), Some(true));
+    assert_eq!(is_behind(paced(within(100)), [Some(1000), Some(940)]), Some(true));
+    assert_eq!(is_behind(Pace::default(), [Some(1000), Some(940)]), Some(false));
+    assert_eq!(is_behind(Pace::default(), [Some(100), Some(940)]), Some(false));
+    assert_eq!(is_behind(Pace::default(), [Some(1000), Some(1)]), Some(true));
+    assert_eq!(is_behind(Pace::default(), [Some(100), None]), None);
+}
+
+#[test]
+fn a_signed_deadline_that_has_passed_binds_only_those_who_missed_it() {
+    assert_eq!(is_behind(Pace::default(), [Some(30), Some(0)]), Some(true));
+    assert_eq!(is_behind(Pace::default(), [Some(0), Some(0)]), None);
+    assert_eq!(is_behind(paced(within(u64::MAX)), [Some(u64::MAX); 2]), None);
+}

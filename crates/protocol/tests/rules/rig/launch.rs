@@ -103,6 +103,7 @@ impl Launch {
             open,
             key_interval: INTERVAL,
             max_skew: INTERVAL / 2,
+            deadline: None,
         };
         let layout = Layout::new(size as u64, block_len).unwrap();
         let manifest = Manifest::publish(&bytes[..], layout, terms, &identity(PUBLISHER)).unwrap();

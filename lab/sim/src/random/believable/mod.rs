@@ -66,6 +66,7 @@ pub(super) fn scenario(seed: u64, family: Family) -> Scenario {
         max_skew_s: 0.5,
         deadline_s: HORIZON_S,
         warm_up_s: None,
+        due_s: None,
         buffer_ms: dice.pick(&[50.0, 100.0, 100.0, 200.0]),
         groups: Vec::new(),
         links: Vec::new(),

@@ -1,0 +1,158 @@
+//! Players come first. Origins, seeders and relays are asked only for what players leave us short of:
+//! of a full downlink, and of the [pace](crate::pace) if there is one.
+//!
+//! Both are measured in blocks that are here, so a neighbour gains nothing by promising.
+
+use std::time::Duration;
+
+use super::Download;
+use crate::context::Context;
+use crate::transfer::pace::{Debt, Pace, time_to_deadline};
+use crate::transfer::supplier::Supplier;
+use crate::transfer::{FULL, Gate, Inventory};
+use crate::{Role, Time};
+
+/// Players have this long to begin delivering. They may then pause for as long, or for two key intervals.
+const PLAYERS_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Players with no more takers than this have uplink to spare. Busier ones give all that they can
+/// anyway, so holding back from the sources would only lengthen the waits.
+const SPARE_TAKERS: u8 = 5;
+
+/// While that is so and sources still give something, we want links to this many players.
+const PLAYERS_FOR_SPARING: usize = 18;
+
+/// Sources keep the download at this part of the downlink's capacity, give or take so many seconds'
+/// worth. With the last figure's seconds to make up, they are asked for all that they can give.
+const LINE_PART: f64 = 0.98;
+const LINE_SLACK_S: (f64, f64) = (0.25, 2.0);
+
+/// A neighbour can make a downlink seem full at a trickle. So sources may show what it carries for this
+/// long when a further one is found, and again after each such period.
+const TRIAL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
+
+#[derive(Default)]
+pub(crate) struct Paid {
+    pub(crate) pace: Pace,
+    /// How many more blocks paid neighbours may be asked for, if there is a limit.
+    room: Option<f64>,
+    /// The bytes that mirrors should make up.
+    pub(crate) for_mirrors: f64,
+    /// How many players to be linked to, so that sources can be spared.
+    pub(crate) players_wanted: usize,
+    /// How far we are behind a full downlink.
+    line: Debt,
+    /// When the download began or resumed.
+    began_at: Option<Time>,
+    /// When a player last sent a block that added something.
+    helped_at: Option<Time>,
+    /// The most sources that have served at once, and when their last [`TRIAL`] began.
+    trial: (usize, Time),
+}
+
+impl Paid {
+    pub(super) fn allows(&self, supplier: &Supplier) -> bool {
+        !is_paid(supplier) || self.room.is_none_or(|room| room > 0.0)
+    }
+
+    pub(super) fn asked(&mut self, supplier: &Supplier, blocks: u8) {
+        if let Some(room) = self.room.as_mut().filter(|_| is_paid(supplier)) {
+            *room -= f64::from(blocks);
+        }
+    }
+
+    /// Whether paid neighbours could give more than we ask of them.
+    pub(crate) fn is_sparing(&self) -> bool {
+        self.room.is_some_and(|room| room < f64::from(FULL))
+    }
+
+    /// Nothing is being downloaded.
+    pub(crate) fn rest(&mut self) {
+        *self = Self { pace: std::mem::take(&mut self.pace), ..Self::default() };
+        self.pace.restart();
+    }
+
+    fn is_on_trial(&mut self, now: Time, sources: usize) -> bool {
+        if sources > self.trial.0 || now - self.trial.1 >= TRIAL.1 {
+            self.trial = (sources.max(self.trial.0), now);
+        }
+        now - self.trial.1 < TRIAL.0
+    }
+}
+
+impl Download {
+    /// Sets how much may be asked of paid neighbours. `takers` is how many our players usually have.
+    pub(crate) fn limit_paid(
+        &mut self,
+        cx: &Context,
+        inventory: &Inventory,
+        gate: &Gate,
+        takers: Option<u8>,
+    ) {
+        let layout = cx.manifest.layout();
+        // In the simulator small blocks stand for large ones.
+        let scale = cx.block_cost as f64 / layout.block_len() as f64;
+        let generation = scale * layout.size().max(1) as f64 / f64::from(cx.generations().max(1));
+        let (block, size) = (generation / f64::from(FULL), generation * f64::from(cx.wanted));
+        let missing = f64::from(inventory.missing().0) * block;
+
+        let pace = &mut self.paid.pace;
+        if inventory.is_reading() {
+            pace.restart();
+        }
+        pace.set_signed(cx.now, time_to_deadline(cx));
+        let shortfall = pace.shortfall(cx.now, (missing, size), self.outlook.speed_max * block);
+        self.paid.for_mirrors = shortfall.map_or(0.0, |it| it.for_mirrors.min(missing) / scale);
+
+        // What no player gives must be paid for in any case, so waiting would save nothing.
+        let is_new = cx.now - *self.paid.began_at.get_or_insert(cx.now) < PLAYERS_PATIENCE;
+        let is_helped = self.is_helped(cx);
+        let by_pace = shortfall.filter(|_| is_helped || is_new).map(|it| it.for_peers);
+        let has_spare = takers.is_some_and(|it| it <= SPARE_TAKERS);
+        let by_line = self.short_of_the_line(cx, missing, block, is_helped && has_spare);
+
+        // The one sender of a refetch must not lose its turn by being spared.
+        let limit = by_pace.into_iter().chain(by_line).reduce(f64::min);
+        let (limit, owed) = (limit.filter(|_| gate.reserved().is_none()), self.owed_by(is_paid));
+        self.paid.room = limit.map(|bytes| bytes / block - f64::from(owed));
+        self.paid.players_wanted = if has_spare && owed > 0 { PLAYERS_FOR_SPARING } else { 0 };
+    }
+
+    /// Whether players have blocks for us, and are sending them.
+    fn is_helped(&mut self, cx: &Context) -> bool {
+        let mut helpers = self.suppliers.values().filter(|it| !is_paid(it) && it.is_proven());
+        if helpers.any(|it| it.delivered.count() > 0) {
+            self.paid.helped_at = Some(cx.now);
+        }
+        let is_recent = |at| cx.now - at < PLAYERS_PATIENCE.max(cx.interval * 2);
+        self.paid.helped_at.is_some_and(is_recent) && self.owed_by(|it| !is_paid(it)) > 0
+    }
+
+    /// The bytes by which we are behind a full downlink, unless sources need not or cannot be spared.
+    fn short_of_the_line(
+        &mut self,
+        cx: &Context,
+        missing: f64,
+        block: f64,
+        can_spare: bool,
+    ) -> Option<f64> {
+        let sources = self.suppliers.values().filter(|it| it.role != Role::Player && it.serving);
+        let can_spare = !self.paid.is_on_trial(cx.now, sources.count()) && can_spare;
+        let Some(rate) = self.outlook.rough_capacity(cx.now).filter(|_| can_spare) else {
+            self.paid.line = Debt::default();
+            return None;
+        };
+        let (slack, most) = (rate * block * LINE_SLACK_S.0, rate * block * LINE_SLACK_S.1);
+        let debt = self.paid.line.advance(cx.now, missing, rate * block * LINE_PART, most);
+        (debt < most).then_some(debt - slack)
+    }
+
+    fn owed_by(&self, counts: impl Fn(&Supplier) -> bool) -> u32 {
+        let owing = self.suppliers.values().filter(|it| counts(it) && !it.is_cancelled());
+        owing.map(Supplier::owed).sum()
+    }
+}
+
+fn is_paid(supplier: &Supplier) -> bool {
+    supplier.role != Role::Player || supplier.relayed
+}
