@@ -247,7 +247,6 @@ impl Download {
         }
         self.outlook.count_block(cx.now, supplier.role != Role::Player);
         self.fed_at = cx.now;
-        self.paid.delivered(cx, supplier);
         if let Some(partial) = inventory.open.get_mut(&generation).filter(|_| !request.cancelled) {
             partial.requested = partial.requested.saturating_sub(1);
         }
