@@ -7,7 +7,9 @@ use anyhow::Result;
 use patchswarm_attack::MemoryCoven;
 use patchswarm_protocol::wire::{Address, Contact};
 use patchswarm_scenario::{Nat, Patch, PeerIndex, Plan, Role};
-use patchswarm_trust::{Deadline, Identity, ListedSeeder, Manifest, Origin, Register, SeederList, Terms};
+use patchswarm_trust::{
+    Deadline, Identity, ListedSeeder, Manifest, Origin, Register, SeederList, Terms,
+};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;

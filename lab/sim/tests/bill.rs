@@ -67,7 +67,12 @@ fn neighbours_who_give_nothing_hold_no_player_to_a_pace_or_from_the_seeders() {
     let (_, alone) = late(&launch("", "up_mbit = 5, linger_s = 0", "", ""));
     for early in ["linger_s = 0", "upload_copies = 0", "attack = 'withhold'"] {
         for (goal, patience) in [("", 1.0), (", goal_s = 300", 3.0)] {
-            let (_, wait) = late(&launch("", &format!("up_mbit = 5, {early}"), goal, ""));
+            let (_, wait) = late(&launch(
+                "",
+                &format!("up_mbit = 5, {early}"),
+                &format!(", upload_copies = 0{goal}"),
+                "",
+            ));
             assert!(wait < 1.1 * alone + patience, "{early}{goal}: {wait} against {alone}");
         }
     }

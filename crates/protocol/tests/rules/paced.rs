@@ -29,6 +29,8 @@ pub(crate) struct Holder {
     pub(crate) flaw: Flaw,
     /// How many blocks that have begun to leave it does not take back when they are cancelled.
     pub(crate) begins: usize,
+    /// How many it says are waiting for its blocks.
+    takers: u8,
     /// Each block that it owes, and when it hears of that.
     owed: VecDeque<(u32, Time)>,
     /// When the first of those will have left, once it has begun to.
@@ -47,16 +49,16 @@ impl Holder {
         holder
     }
 
-    /// On a link that is there already.
+    /// On a link that is there already. It has no other takers.
     pub(crate) fn linked(rig: &mut Rig, name: Name, block_time: Duration) -> Self {
         rig.say(name, Message::HaveAll);
         say_serving(rig, name, true);
-        Self::new(name, block_time, millis(20))
+        Self { takers: 1, ..Self::new(name, block_time, millis(20)) }
     }
 
     fn new(name: Name, block_time: Duration, round_trip: Duration) -> Self {
         let (owed, leaves_at, flaw) = (VecDeque::new(), None, Flaw::None);
-        Self { name, block_time, round_trip, flaw, begins: 1, owed, leaves_at }
+        Self { name, block_time, round_trip, flaw, begins: 1, takers: u8::MAX, owed, leaves_at }
     }
 
     fn call(&mut self, rig: &mut Rig) {
@@ -102,7 +104,8 @@ impl Holder {
             rig.say(self.name, Message::Block(block));
         }
         if is_time_for(rig, INTERVAL / 2) {
-            say_serving(rig, self.name, true);
+            let status = Status { serving: true, takers: self.takers, ..rig.plain_status() };
+            rig.say(self.name, Message::Status(status));
         }
     }
 }

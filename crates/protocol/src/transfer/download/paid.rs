@@ -31,6 +31,9 @@ const LINE_SLACK_S: (f64, f64) = (0.25, 2.0);
 /// long when a further one is found, and again after each such period.
 const TRIAL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
 
+/// A trial begins again whenever it has raised the rate by this factor.
+const TRIAL_GROWTH: f64 = 1.25;
+
 #[derive(Default)]
 pub(crate) struct Paid {
     pub(crate) pace: Pace,
@@ -46,8 +49,16 @@ pub(crate) struct Paid {
     began_at: Option<Time>,
     /// When a player last sent a block that added something.
     helped_at: Option<Time>,
-    /// The most sources that have served at once, and when their last [`TRIAL`] began.
-    trial: (usize, Time),
+    trial: Trial,
+}
+
+/// See [`TRIAL`].
+#[derive(Default)]
+struct Trial {
+    began_at: Time,
+    /// The most sources that had served at once by then, and the best recent rate.
+    sources: usize,
+    rate: f64,
 }
 
 impl Paid {
@@ -71,12 +82,17 @@ impl Paid {
         *self = Self { pace: std::mem::take(&mut self.pace), ..Self::default() };
         self.pace.restart();
     }
+}
 
-    fn is_on_trial(&mut self, now: Time, sources: usize) -> bool {
-        if sources > self.trial.0 || now - self.trial.1 >= TRIAL.1 {
-            self.trial = (sources.max(self.trial.0), now);
+impl Trial {
+    fn is_on(&mut self, now: Time, sources: usize, rate: f64, is_new: bool) -> bool {
+        // A newcomer's rate grows as it finds players, whatever the sources do.
+        let is_growing =
+            now - self.began_at < TRIAL.0 && rate > self.rate * TRIAL_GROWTH && !is_new;
+        if is_growing || sources > self.sources || now - self.began_at >= TRIAL.1 {
+            *self = Self { began_at: now, sources: sources.max(self.sources), rate };
         }
-        now - self.trial.1 < TRIAL.0
+        now - self.began_at < TRIAL.0
     }
 }
 
@@ -109,7 +125,11 @@ impl Download {
         let is_helped = self.is_helped(cx);
         let by_pace = shortfall.filter(|_| is_helped || is_new).map(|it| it.for_peers);
         let has_spare = takers.is_some_and(|it| it <= SPARE_TAKERS);
-        let by_line = self.short_of_the_line(cx, missing, block, is_helped && has_spare);
+        let sources = self.suppliers.values().filter(|it| it.role != Role::Player && it.serving);
+        let on_trial =
+            self.paid.trial.is_on(cx.now, sources.count(), self.outlook.speed.rate(), is_new);
+        let by_line =
+            self.short_of_the_line(cx, missing, block, is_helped && has_spare && !on_trial);
 
         // The one sender of a refetch must not lose its turn by being spared.
         let limit = by_pace.into_iter().chain(by_line).reduce(f64::min);
@@ -136,8 +156,6 @@ impl Download {
         block: f64,
         can_spare: bool,
     ) -> Option<f64> {
-        let sources = self.suppliers.values().filter(|it| it.role != Role::Player && it.serving);
-        let can_spare = !self.paid.is_on_trial(cx.now, sources.count()) && can_spare;
         let Some(rate) = self.outlook.rough_capacity(cx.now).filter(|_| can_spare) else {
             self.paid.line = Debt::default();
             return None;
