@@ -7,7 +7,7 @@ use patchswarm_trust::{Conviction, PeerId, Ticket};
 use crate::statements::{Heard, Order};
 use crate::store::{Job, Outcome};
 use crate::wire::{Address, Home, Message};
-use crate::{Event, Goal, Memo, Now, Time};
+use crate::{Afterwards, Event, Goal, Memo, Now, Time};
 
 /// Names one connection. A driver never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -109,8 +109,8 @@ pub enum Input {
     Goal {
         /// Replaces the last one.
         goal: Goal,
-        /// How long the work takes that must follow the save, and also meet any deadline.
-        time_after: Duration,
+        /// It counts against the publisher's deadline too.
+        afterwards: Afterwards,
     },
     /// The user changed what the peer may do.
     Allow {

@@ -28,7 +28,7 @@ pub use failures::FAILURE_LIFE;
 pub use io::{Input, LinkId, Machine, Output};
 pub use justice::Memo;
 pub use node::{Node, Supply};
-pub use settings::{Goal, Role, Selection, Settings, Stored};
+pub use settings::{Afterwards, Goal, Role, Selection, Settings, Stored};
 pub use time::{Now, Time};
 pub use transfer::BUSY_LINKS;
 pub use transfer::{lag, pace};

@@ -57,6 +57,15 @@ pub struct Goal {
     pub least_rate: Option<u64>,
 }
 
+/// What must follow a download, and meet the same deadline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Afterwards {
+    /// For work such as an install.
+    pub time: Duration,
+    /// Of further downloads, which get their share of the time.
+    pub bytes: u64,
+}
+
 /// Everything that a node needs to start.
 #[derive(Clone)]
 pub struct Settings {

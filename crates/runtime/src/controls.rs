@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use patchswarm_protocol::Afterwards;
 use patchswarm_trust::{PeerId, Ticket};
 use tokio::sync::watch;
 
@@ -26,7 +27,7 @@ pub(crate) struct Wishes {
     /// The goal, and the moment from which its deadline counts.
     pub(crate) goal: (Goal, Instant),
     /// How much of the deadline the owner needs for itself, after the download.
-    pub(crate) time_after: Duration,
+    pub(crate) afterwards: Afterwards,
     pub(crate) unconfirmed: bool,
     pub(crate) stop: bool,
     pub(crate) discard: bool,
@@ -49,7 +50,7 @@ impl Controls {
             limits,
             manners,
             goal: (goal, Instant::now()),
-            time_after: Duration::ZERO,
+            afterwards: Afterwards::default(),
             unconfirmed: false,
             stop: false,
             discard: false,
@@ -108,7 +109,12 @@ impl Controls {
 
     /// Has the download end this long before any deadline, for work that must follow it.
     pub fn leave_time_after_download(&self, time: Duration) {
-        self.0.send_modify(|wishes| wishes.time_after = time);
+        self.0.send_modify(|wishes| wishes.afterwards.time = time);
+    }
+
+    /// Has the download leave its share of the time until any deadline to so many bytes that follow it.
+    pub fn expect_bytes_after_download(&self, bytes: u64) {
+        self.0.send_modify(|wishes| wishes.afterwards.bytes = bytes);
     }
 
     /// Lets an update change the game with no word that the release still stands. It hears out whoever it
@@ -177,7 +183,8 @@ impl Controls {
         self.tickets().into_iter().for_each(|ticket| other.set_ticket(ticket));
         other.0.send_if_modified(|theirs| {
             // An update may have worked that out before its owner takes over.
-            ours.time_after = ours.time_after.max(theirs.time_after);
+            ours.afterwards.time = ours.afterwards.time.max(theirs.afterwards.time);
+            ours.afterwards.bytes = ours.afterwards.bytes.max(theirs.afterwards.bytes);
             ours.unconfirmed |= theirs.unconfirmed;
             !theirs.stop && std::mem::replace(theirs, ours) != ours
         });

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::{Goal, Time};
+use crate::{Afterwards, Goal, Time};
 
 /// The part of the patch that is due grows with this power of the time. A straight line would pay
 /// for early dips that the swarm makes up by itself. A higher power needs faster sources at the end.
@@ -127,8 +127,7 @@ pub(super) struct Shortfall {
 pub(crate) struct Pace {
     own_deadline: Option<Time>,
     signed_deadline: Option<Time>,
-    /// How long the work takes that follows the save.
-    time_after: Duration,
+    afterwards: Afterwards,
     /// In bytes a second.
     least_rate: Option<(f64, Debt)>,
     plan: Option<Plan>,
@@ -144,10 +143,10 @@ struct Plan {
 }
 
 impl Pace {
-    pub(crate) fn set_goal(&mut self, now: Time, goal: Goal, time_after: Duration) {
+    pub(crate) fn set_goal(&mut self, now: Time, goal: Goal, afterwards: Afterwards) {
         self.own_deadline = goal.deadline.filter(|&it| it < DEADLINE_MAX).map(|it| now + it);
         self.least_rate = goal.least_rate.map(|bits| (bits as f64 / 8.0, Debt::default()));
-        (self.time_after, self.plan) = (time_after, None);
+        (self.afterwards, self.plan) = (afterwards, None);
     }
 
     /// Takes the time that is `left` until the publisher's deadline. One that has passed before we
@@ -195,7 +194,8 @@ impl Pace {
     fn plan(&mut self, now: Time, missing: f64, size: f64) -> Option<Plan> {
         let deadline = self.own_deadline.into_iter().chain(self.signed_deadline).min()?;
         if self.plan.is_none_or(|plan| plan.deadline != deadline) {
-            let time = (deadline - now).saturating_sub(self.time_after);
+            let share = missing / (missing + self.afterwards.bytes as f64).max(f64::MIN_POSITIVE);
+            let time = (deadline - now).mul_f64(share).saturating_sub(self.afterwards.time);
             let span = Schedule::span_for(time.as_secs_f64(), size);
             let lag = SLACK.0.min(time / SLACK.1).as_secs_f64().min(span);
             let start = START.0.min(time / START.1);

@@ -29,7 +29,7 @@ use std::time::{Duration, Instant};
 use patchswarm_protocol::statements::Heard;
 use patchswarm_protocol::store::{Job, Outcome};
 use patchswarm_protocol::{
-    BUSY_LINKS, Event, Goal, Input, Machine, Role, Stored, Surroundings, Time,
+    Afterwards, BUSY_LINKS, Event, Goal, Input, Machine, Role, Stored, Surroundings, Time,
 };
 use patchswarm_trust::PeerId;
 use tokio::sync::watch;
@@ -64,8 +64,8 @@ pub(crate) struct Driver {
     machine: Box<dyn Machine>,
     links: Links,
     mirrors: Mirrors,
-    /// The goal and the time after the download, as the node was last told them.
-    goal: Option<((Goal, Instant), Duration)>,
+    /// The goal and what follows the download, as the node was last told them.
+    goal: Option<((Goal, Instant), Afterwards)>,
     workers: Workers,
     saving: Saving,
     keeper: Keeper,
@@ -315,15 +315,15 @@ impl Driver {
     }
 
     fn take_wishes(&mut self) {
-        let Wishes { limits, manners, goal, time_after, unconfirmed, .. } =
+        let Wishes { limits, manners, goal, afterwards, unconfirmed, .. } =
             *self.wishes.borrow_and_update();
         self.inputs.extend(unconfirmed.then_some(Input::Statements(Heard::GoOnUnconfirmed)));
         self.links.network().set_limits(limits.up, limits.down);
         self.links.network().set_playing(manners.playing);
-        if self.goal.replace((goal, time_after)) != Some((goal, time_after)) {
+        if self.goal.replace((goal, afterwards)) != Some((goal, afterwards)) {
             // It may have been set long before this peer started.
             let deadline = goal.0.deadline.map(|time| time.saturating_sub(goal.1.elapsed()));
-            self.inputs.push(Input::Goal { goal: Goal { deadline, ..goal.0 }, time_after });
+            self.inputs.push(Input::Goal { goal: Goal { deadline, ..goal.0 }, afterwards });
         }
         self.limit_mirrors();
         let allow = self.allow();

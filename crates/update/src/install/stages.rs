@@ -29,8 +29,12 @@ pub(crate) fn run(
         return job.run(wishes, supply);
     }
     let (begun, limit) = (job.begun_parts(), wishes.disk_max.saturating_add(job.bytes_taken()?));
+    let chosen_bytes = release.with_parts(&chosen).index().build.size();
     let mut stage = |parts: &BTreeSet<u8>, quick| {
         let some = release.with_parts(parts);
+        // Their download is smaller, so a pace errs on the early side.
+        let later_bytes = chosen_bytes.saturating_sub(some.index().build.size());
+        pace.controls.expect_bytes_after_download(later_bytes);
         let run = |supply: &mut dyn Supply| {
             let mut job = Job::new(disk, &some, pace)?;
             let disk_max = limit.saturating_sub(job.bytes_taken()?);

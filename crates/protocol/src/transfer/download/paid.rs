@@ -50,6 +50,8 @@ pub(crate) struct Paid {
     /// When a player last sent a block that added something.
     helped_at: Option<Time>,
     trial: Trial,
+    /// Every block has been asked for once.
+    is_ending: bool,
 }
 
 /// See [`TRIAL`].
@@ -124,7 +126,9 @@ impl Download {
         let is_new = cx.now - *self.paid.began_at.get_or_insert(cx.now) < PLAYERS_PATIENCE;
         let is_helped = self.is_helped(cx);
         let by_pace = shortfall.filter(|_| is_helped || is_new).map(|it| it.for_peers);
-        let has_spare = takers.is_some_and(|it| it <= SPARE_TAKERS);
+        // The last blocks cost little, and strangers who sit on them cost seconds.
+        self.paid.is_ending |= inventory.missing().1 == 0;
+        let has_spare = takers.is_some_and(|it| it <= SPARE_TAKERS) && !self.paid.is_ending;
         let sources = self.suppliers.values().filter(|it| it.role != Role::Player && it.serving);
         let on_trial =
             self.paid.trial.is_on(cx.now, sources.count(), self.outlook.speed.rate(), is_new);

@@ -23,7 +23,7 @@ fn within(seconds: u64) -> Goal {
 
 fn paced(goal: Goal) -> Pace {
     let mut pace = Pace::default();
-    pace.set_goal(Time::ZERO, goal, Duration::ZERO);
+    pace.set_goal(Time::ZERO, goal, Afterwards::default());
     pace
 }
 
@@ -78,6 +78,14 @@ fn seeders_that_keep_the_pace_leave_nothing_for_a_mirror() {
             (missing, seconds) = (missing - shortfall.for_peers.max(0.0), seconds + STEP_S);
         }
     }
+}
+
+#[test]
+fn later_downloads_get_their_share_of_the_time() {
+    let mut pace = Pace::default();
+    let afterwards = Afterwards { time: Duration::ZERO, bytes: 9 * SIZE as u64 };
+    pace.set_goal(Time::ZERO, Goal::default(), afterwards);
+    assert_eq!(is_behind(pace, [Some(1000), Some(940)]), Some(true));
 }
 
 /// Whether a download that began at 0 s, and has half of the patch at 60 s, is behind then.
