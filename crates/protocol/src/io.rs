@@ -105,13 +105,8 @@ pub enum Input {
     Import(patchswarm_trust::Generation),
     /// The driver has no more use for this generation, and wants its room.
     Free(u32),
-    /// The launcher has set the pace.
-    Goal {
-        /// Replaces the last one.
-        goal: Goal,
-        /// It counts against the publisher's deadline too.
-        afterwards: Afterwards,
-    },
+    /// Replaces the launcher's goal, and what must follow the download.
+    Goal(Goal, Afterwards),
     /// The user changed what the peer may do.
     Allow {
         /// Whether to fetch blocks.

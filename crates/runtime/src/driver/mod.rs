@@ -323,7 +323,7 @@ impl Driver {
         if self.goal.replace((goal, afterwards)) != Some((goal, afterwards)) {
             // It may have been set long before this peer started.
             let deadline = goal.0.deadline.map(|time| time.saturating_sub(goal.1.elapsed()));
-            self.inputs.push(Input::Goal { goal: Goal { deadline, ..goal.0 }, afterwards });
+            self.inputs.push(Input::Goal(Goal { deadline, ..goal.0 }, afterwards));
         }
         self.limit_mirrors();
         let allow = self.allow();

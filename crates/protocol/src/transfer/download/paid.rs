@@ -20,12 +20,16 @@ const PLAYERS_PATIENCE: Duration = Duration::from_secs(2);
 const SPARE_TAKERS: u8 = 5;
 
 /// While that is so and sources still give something, we want links to this many players.
-const PLAYERS_FOR_SPARING: usize = 18;
+const PLAYERS_FOR_SPARING: usize = 20;
 
 /// Sources keep the download at this part of the downlink's capacity, give or take so many seconds'
 /// worth. With the last figure's seconds to make up, they are asked for all that they can give.
 const LINE_PART: f64 = 0.98;
-const LINE_SLACK_S: (f64, f64) = (0.25, 2.0);
+const LINE_SLACK_S: (f64, f64) = (0.5, 1.25);
+
+/// Sources may owe this many times the shortfall. Their blocks take over a second through a full
+/// downlink, and the download would otherwise have to fall that far behind to keep them coming.
+const LINE_GAIN: f64 = 4.0;
 
 /// A neighbour can make a downlink seem full at a trickle. So sources may show what it carries for this
 /// long when a further one is found, and again after each such period.
@@ -132,8 +136,8 @@ impl Download {
         let sources = self.suppliers.values().filter(|it| it.role != Role::Player && it.serving);
         let on_trial =
             self.paid.trial.is_on(cx.now, sources.count(), self.outlook.speed.rate(), is_new);
-        let by_line =
-            self.short_of_the_line(cx, missing, block, is_helped && has_spare && !on_trial);
+        let can_spare = is_helped && has_spare && !(on_trial && is_new);
+        let by_line = self.short_of_the_line(cx, missing, block, can_spare).filter(|_| !on_trial);
 
         // The one sender of a refetch must not lose its turn by being spared.
         let limit = by_pace.into_iter().chain(by_line).reduce(f64::min);
@@ -166,7 +170,7 @@ impl Download {
         };
         let (slack, most) = (rate * block * LINE_SLACK_S.0, rate * block * LINE_SLACK_S.1);
         let debt = self.paid.line.advance(cx.now, missing, rate * block * LINE_PART, most);
-        (debt < most).then_some(debt - slack)
+        (debt < most).then_some((debt - slack) * LINE_GAIN)
     }
 
     fn owed_by(&self, counts: impl Fn(&Supplier) -> bool) -> u32 {
