@@ -27,6 +27,9 @@ const CAPACITY_OF_SPEED: f64 = 0.8;
 /// The part of a full packet that is not headers.
 const PAYLOAD_SHARE: f64 = 0.947;
 
+/// Sources are spared only up to the capacity, so for that a figure that may be too low lapses sooner.
+const ROUGH_CAPACITY_LIFE: Duration = Duration::from_secs(3);
+
 pub(super) struct Outlook {
     pub(super) speed: Meter,
     /// When the downlink was last found full.
@@ -35,6 +38,8 @@ pub(super) struct Outlook {
     capacity: Option<f64>,
     /// The same by the transport, which needs no whole second of a full downlink to see it.
     line: f64,
+    /// The best sample alone. Unlike the transport's figure, blocks have really come at this rate.
+    sampled: Option<f64>,
     /// When the next sample of the capacity began, and the blocks that have come since.
     sample: Option<(Time, u32)>,
     /// The most blocks that any second has brought.
@@ -52,6 +57,7 @@ impl Outlook {
             full_at,
             capacity,
             line: 0.0,
+            sampled: None,
             sample,
             speed_max: 0.0,
             blocks,
@@ -71,6 +77,7 @@ impl Outlook {
         {
             let rate = f64::from(blocks) / (now - since).as_secs_f64();
             self.capacity = Some(rate.max(self.capacity.unwrap_or(0.0)));
+            self.sampled = Some(rate.max(self.sampled.unwrap_or(0.0)));
             self.sample = Some((now, 0));
         }
         self.capacity =
@@ -84,16 +91,18 @@ impl Outlook {
 
     /// Blocks a second, if the downlink is known to be what limits us.
     pub(super) fn capacity(&self, now: Time) -> Option<f64> {
-        self.capacity.filter(|_| self.was_lately_full(now))
+        self.capacity.filter(|_| self.was_full_within(now, CAPACITY_LIFE))
     }
 
     /// The same, or the best recent rate until the capacity has been measured.
     pub(super) fn rough_capacity(&self, now: Time) -> Option<f64> {
-        self.was_lately_full(now).then(|| self.capacity.unwrap_or(self.speed.rate()))
+        let speed = self.speed.rate();
+        let rate = self.sampled.map_or(speed, |it| it.max(speed * CAPACITY_OF_SPEED));
+        self.was_full_within(now, ROUGH_CAPACITY_LIFE).then_some(rate)
     }
 
-    fn was_lately_full(&self, now: Time) -> bool {
-        self.full_at.is_some_and(|at| now - at < CAPACITY_LIFE)
+    fn was_full_within(&self, now: Time, span: Duration) -> bool {
+        self.full_at.is_some_and(|at| now - at < span)
     }
 
     pub(super) fn is_full(&self, now: Time) -> bool {
