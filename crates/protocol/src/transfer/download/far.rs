@@ -99,6 +99,7 @@ impl Download {
         );
         let can_spare = self.near_ones_deliver(cx)
             && !self.is_by_turns()
+            && !self.paid.is_late
             && gate.reserved().is_none()
             && missing > self.outlook.speed.rate() * LAST_SECONDS;
         let left = missing / f64::from(cx.wanted.max(1) * u32::from(FULL));
