@@ -54,6 +54,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Who is served next](who-is-served-next.md)
 - [Fair waits, when downlinks differ](fair-waits.md)
 - [The slowest player on uneven lines](uneven-lines.md)
+- [Prices or forecasts: a second chooser, and what else sets the slowest wait](prices-or-forecasts.md)
 - [One loop that dials](one-dial-loop.md)
 - [Waits and news of culprits, with too few places at the sources](places-at-sources.md)
 - [A list of seeders](a-list-of-seeders.md)

@@ -62,7 +62,7 @@ The aim is the slowest players' wait. Serving those who expect the longest wait 
 and cost the median player a second or two. A player whose own downlink is the limit is measured against what that downlink
 allows. This rule, and not the coding, is where most of our lead over BitTorrent comes from. Coding pays when seeders are scarce.
 
-[Who is served next](who-is-served-next.md), [Fair waits, when downlinks differ](fair-waits.md), [Uneven lines](uneven-lines.md),
+[Who is served next](who-is-served-next.md), [Fair waits, when downlinks differ](fair-waits.md), [Uneven lines](uneven-lines.md), [Prices or forecasts](prices-or-forecasts.md),
 [What recoding buys](what-coding-buys.md)
 
 ## 8. Receivers keep requests queued at senders, and say what they already have
