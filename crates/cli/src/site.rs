@@ -31,6 +31,11 @@ pub(crate) fn copy(given: &Path, manifest: &Manifest, channel: &Path) -> Result<
     copy_patch(manifest, (&sources, &patch), &is_there, &Controls::default())?;
 
     files::create_folder(&folder)?;
+    let objects = manifest.objects().map(|it| patch.join(it.path()));
+    let_all_read(
+        &channel.with_file_name(""),
+        &Vec::from_iter(objects.chain([patch.clone(), folder])),
+    );
     // The copy may have been withdrawn or amended since it was made.
     let latest = manifest.amended_by_any(&read_with_servers(statement_location(&to))?);
     if latest.statements().eq(manifest.statements()) {
@@ -42,6 +47,25 @@ pub(crate) fn copy(given: &Path, manifest: &Manifest, channel: &Path) -> Result<
         None => Ok(to),
     }
 }
+
+/// These paths, and the folders between the `site` and them, whatever the umask. Or the web server would show
+/// the channel, and not its release. What another user has put there stays as it is.
+#[cfg(unix)]
+fn let_all_read(site: &Path, paths: &[PathBuf]) {
+    use std::os::unix::fs::PermissionsExt;
+
+    for path in paths.iter().flat_map(|it| it.ancestors().take_while(|&it| it != site)) {
+        let Ok(found) = path.metadata() else { continue };
+        let (mode, wanted) =
+            (found.permissions().mode(), if found.is_dir() { 0o555 } else { 0o444 });
+        if mode & wanted != wanted {
+            std::fs::set_permissions(path, PermissionsExt::from_mode(mode | wanted)).ok();
+        }
+    }
+}
+
+#[cfg(not(unix))]
+fn let_all_read(_: &Path, _: &[PathBuf]) {}
 
 /// Each file whose name begins as that of the manifest's statement does.
 fn copy_statements(from: &Path, to: &Path) -> Result<(), Error> {

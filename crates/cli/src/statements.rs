@@ -214,14 +214,26 @@ impl StatementArgs {
         make: impl FnOnce(&Manifest) -> Result<N, Failure>,
     ) -> Result<(), Failure> {
         log::install_for_warnings();
+        let given = self.manifest.clone();
         self.look_past_a_channel();
         let _turn = self.take_turn();
-        let (old, publisher) = self.open()?;
+        let (mut old, publisher) = self.open()?;
+        // A key cannot be taken back, and only an origin may know of a withdrawal from another machine.
+        if old.withdrawal().is_none() {
+            let earlier = Earlier::read(&self.publisher_key, &old);
+            old = earlier.exchange(&old, &self.peers(&old.terms().origins))?.0.manifest;
+        }
         if let Some(reason) = old.withdrawal() {
             return Err(Error::Withdrawn(reason.into()).into());
         }
         let new = sign(&old, &publisher, Change::notice(next_serial(&old), &make(&old)?))?;
-        self.announce((&old, &new), &publisher, self.peers(&old.terms().origins)).map(drop)
+        let told = self.announce((&old, &new), &publisher, self.peers(&old.terms().origins));
+        if self.manifest == given && !is_url(&given) && new.index().is_some() {
+            print(
+                "to run this again on any channel that has a copy of this release; new servers look only there",
+            );
+        }
+        told.map(drop)
     }
 
     /// A statement belongs beside the manifest that a channel names. Any failure is met again.

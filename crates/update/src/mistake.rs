@@ -40,6 +40,11 @@ pub enum Mistake {
          --sealed"
     )]
     ShowsASealedBase(String),
+    #[error(
+        "the last release {0} is sealed and its unlock.key is not in --keys, so this one cannot take \
+         over its kept files and its parts; give the live release to --keys or --base"
+    )]
+    FollowsOnlyASealedOne(String),
 }
 
 /// Names the largest of these files, which are given with their sizes.

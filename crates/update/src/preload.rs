@@ -2,9 +2,15 @@
 
 use std::time::{Duration, Instant};
 
+use patchswarm_runtime::{self as runtime, unix_ms};
+use patchswarm_trust::{Channel, Manifest};
+
 use crate::install::{Choice, Disk, Job, Pace, Supply, Wishes};
 use crate::swarm::Swarm;
-use crate::{Error, Release, Report};
+use crate::{Error, Release, Report, switching};
+
+/// Between looks at a channel of which only the peer has read a renewal.
+const LOOK_AGAIN_MS: u64 = 60_000;
 
 /// Returns once the release is open. With no `patience`, it also returns once the release is fetched.
 pub(crate) fn preload(
@@ -14,11 +20,11 @@ pub(crate) fn preload(
     swarm: &mut Swarm,
     pace: &Pace,
 ) -> Result<(), Error> {
-    let parts = Choice::read(disk)?.parts(release, wishes.parts.as_ref())?;
+    let parts = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
     swarm.awaits_key = patience.is_some();
     Job::new(disk, release, pace)?.start_preload(&parts, wishes, swarm)?;
     swarm.awaits_key = false;
-    let mut saved_at = None;
+    let (mut saved_at, mut look_ms) = (None, release.manifest().channel().map(Channel::expires_ms));
     while release.is_sealed() {
         pace.go_on()?;
         if swarm.news(true)?.is_saved {
@@ -34,10 +40,25 @@ pub(crate) fn preload(
         if saved_at.zip(patience).is_some_and(|(since, patience)| since.elapsed() >= patience) {
             release.ensure_open()?;
         }
+        if release.is_sealed() && saved_at.and(look_ms).is_some_and(|it| it <= unix_ms()) {
+            look_ms = Some(await_renewal(release.manifest(), swarm, pace)?);
+        }
     }
     // The rest is now fetched as any update's is, and applied as it comes.
     if saved_at.is_none() {
         swarm.end();
     }
     Ok(())
+}
+
+/// Whoever keeps the key and the channel back must not hold a player here past the expiry. Returns the Unix
+/// time at which to look again.
+fn await_renewal(manifest: &Manifest, swarm: &mut Swarm, pace: &Pace) -> Result<u64, Error> {
+    if let Some(later) = switching::expiry_ms(manifest, pace).filter(|&it| it > unix_ms()) {
+        return Ok(later);
+    }
+    match swarm.clearance() {
+        Ok(_) | Err(Error::Runtime(runtime::Error::Unconfirmed)) => Ok(unix_ms() + LOOK_AGAIN_MS),
+        Err(error) => Err(error),
+    }
 }

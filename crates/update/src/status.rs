@@ -62,13 +62,13 @@ pub fn status(
 ) -> Result<Status, Error> {
     let manifest = &runtime::amended_manifest(&peer.state, &peer.manifest)?;
     ensure_unexpired(manifest)?;
-    let mut choice = Choice::default();
-    if let Some(disk) = Disk::existing(install)? {
-        Seen::read(&disk)?.check(manifest, peer.location.as_deref(), peer.publisher)?;
-        choice = Choice::read(&disk)?;
+    let (mut choice, disk) = (Choice::default(), Disk::existing(install)?);
+    if let Some(disk) = &disk {
+        Seen::read(disk)?.check(manifest, peer.location.as_deref(), peer.publisher)?;
+        choice = Choice::read(disk)?;
     }
     let (release, (found, build)) = (choice.open(manifest)?, recorded(install)?.unzip());
-    let chosen = choice.parts(&release, parts.as_ref())?;
+    let chosen = choice.parts(disk.as_ref(), &release, parts.as_ref())?;
     let (release, whole) = (release.with_parts(&chosen), release.whole());
     let up_to_date = build.as_ref() == Some(&release.index().build)
         && found.as_ref().is_some_and(|it| it.ready && it.release == manifest.id());

@@ -21,6 +21,13 @@ pub(crate) fn successor(manifest: &Manifest, pace: &Pace) -> Option<Manifest> {
     load(via, &via.channel, pace).ok().filter(|it| it.id() != manifest.id())
 }
 
+/// When the channel expires as it is now, if it still names this release.
+pub(crate) fn expiry_ms(manifest: &Manifest, pace: &Pace) -> Option<u64> {
+    let Via { channel: seen, location, .. } = manifest.via()?;
+    let now = runtime::load_channel(location, Some(seen.publisher()), &pace.controls).ok()?.channel;
+    (now.follows(seen) && now.live().patch == manifest.id()).then(|| now.expires_ms())
+}
+
 /// The live release of the channel that has been `seen`, or of a later one. It asks for up to `patience`.
 pub(crate) fn await_release(
     via: &Via,

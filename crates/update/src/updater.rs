@@ -348,7 +348,7 @@ fn work(
     match options.fetch_only {
         true if release.is_sealed() => Ok(()),
         true => {
-            let parts = Choice::read(disk)?.parts(release, wishes.parts.as_ref())?;
+            let parts = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
             Job::new(disk, &release.with_parts(&parts), pace)?.fetch(wishes, swarm)
         }
         false => crate::install::run(disk, release, pace, wishes, swarm),

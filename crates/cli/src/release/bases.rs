@@ -60,11 +60,13 @@ pub(super) fn with_its_statements(path: &Path, outs: &[&Path]) -> Result<Manifes
     Ok(manifest.amended_by_any(&statements))
 }
 
-/// One that is still sealed is opened with the secret in one of these folders.
+/// One that is still sealed is opened if one of these folders has the secret.
 pub(super) fn open(manifest: Manifest, outs: &[&Path]) -> Result<Release, Failure> {
     let keys = outs.iter().filter_map(|out| files::read_unlock_key(&out.join(UNLOCK_KEY)).ok());
     let mut tries = keys.filter_map(|key| Release::maybe_sealed(manifest.clone(), Some(key)).ok());
-    Ok(tries.find(|it| !it.is_sealed()).map_or_else(|| Release::new(manifest.clone()), Ok)?)
+    Ok(tries
+        .find(|it| !it.is_sealed())
+        .map_or_else(|| Release::maybe_sealed(manifest.clone(), None), Ok)?)
 }
 
 pub(super) fn note(out: &Path, base: Option<&Base>) -> Result<(), Failure> {

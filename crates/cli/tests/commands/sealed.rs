@@ -172,6 +172,7 @@ fn parts_come_in_order_from_one_swarm_and_status_heeds_the_choice() {
     let (_origin, manifest) = (origin(&launch, "r1/public", ""), "r1/public/release.manifest");
     assert_eq!(status(&launch, &format!("{manifest} --parts linux"))["download_bytes"], 2 * MIB);
     update(&launch, manifest, "--parts mac").expect_failure(2, "windows,linux,hd");
+    launch.fail(&format!("status {manifest} --install game --parts="), 2, "`,` for none");
 
     let mut first = update(&launch, manifest, "--parts hd,linux");
     assert_eq!(first.expect("planned")["download_bytes"], 2 * MIB);
@@ -268,5 +269,46 @@ fn a_part_is_added_while_the_game_has_its_files_open() {
     update(&launch, manifest, "--parts first").expect_success();
     let _game = fs::File::open(launch.path("game/pak")).unwrap();
     update(&launch, manifest, "--parts first,late").expect_success();
+    assert_holds(&launch, "game", "v2");
+}
+
+#[test]
+fn the_key_stays_secret_if_only_an_origin_knows_of_the_withdrawal() {
+    let launch = studio();
+    fs::create_dir(launch.path("elsewhere")).unwrap();
+    launch.copy("r2/public", "served");
+    launch.copy(SEALED, "elsewhere/copy.manifest");
+    launch.copy("r1/publisher.key", "elsewhere/publisher.key");
+    let _origin = origin(&launch, "served", "--also r1/public");
+    let keys = "--publisher-key elsewhere/publisher.key";
+    launch.succeed(&format!("withdraw elsewhere/copy.manifest {keys} --reason postponed"));
+    launch.fail(&format!("unlock {SEALED} {UNLOCK}"), 11, "postponed");
+    assert_eq!(status(&launch, SEALED)["sealed"], true);
+}
+
+#[test]
+fn a_release_that_could_inherit_only_from_a_sealed_one_with_no_key_is_refused() {
+    let launch = studio();
+    fs::remove_file(launch.path("r2/unlock.key")).unwrap();
+    refused(&launch, "v1 --keys r2", "cannot take over");
+    refused(&launch, "v2 --keys r2 --sealed", "cannot take over");
+    release(&launch, "v1", "--open --out r3 --keys r2 --base r1/public");
+    release(&launch, "v1", "--open --out r4 --keys r2 --product another");
+}
+
+#[test]
+fn the_wait_for_a_key_tells_of_its_channels_expiry_and_goes_on_after_a_renewal() {
+    let launch = studio();
+    let _origin = origin(&launch, "r2/public", "--also r1/public");
+    // On a slow machine a short channel expires before the update starts.
+    let outlast = |seconds| {
+        promote(&launch, 2, &format!("--valid {seconds}s"));
+        let mut waiting = update(&launch, LIVE, "--ask-for 1h");
+        waiting.wait_until(|it| it["reason"] == "expired").map(|_| waiting)
+    };
+    let mut waiting = [2, 10, 60].into_iter().find_map(outlast).unwrap();
+    promote(&launch, 2, "--valid 1d");
+    launch.succeed(&format!("unlock {LIVE} {UNLOCK}"));
+    waiting.expect_success();
     assert_holds(&launch, "game", "v2");
 }

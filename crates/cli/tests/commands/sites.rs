@@ -100,3 +100,16 @@ fn the_next_release_makes_a_key_for_a_new_origin_but_none_in_place_of_a_missing_
     fs::remove_file(launch.path("r2/origin-0.key")).unwrap();
     launch.fail(&format!("{line} r4"), 4, "origin-0.key");
 }
+
+#[cfg(unix)]
+#[test]
+fn a_web_server_can_read_the_copy_whatever_the_umask() {
+    let launch = hotfixed();
+    fs::create_dir(launch.path("www")).unwrap();
+    let closed = "find www/* ! -perm -004 -o -type d ! -perm -001";
+    let script = format!("umask 077; \"$0\" {} >&2 && {closed}", copy(2));
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", &script, crate::harness::BINARY]).current_dir(launch.path(""));
+    let ended = shell.output().unwrap();
+    assert!(ended.status.success() && ended.stdout.is_empty(), "{ended:?}");
+}

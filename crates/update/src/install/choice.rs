@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Job;
 use super::disk::Disk;
+use super::record::Record;
 use super::state::{Held, Start, State};
 use crate::{Error, Parts, Release};
 
@@ -45,19 +46,27 @@ impl Choice {
     /// after a rollback. But if all are, the game would lose every part that it has.
     pub(crate) fn parts(
         &self,
+        disk: Option<&Disk>,
         release: &Release,
         asked: Option<&Parts>,
     ) -> Result<BTreeSet<u8>, Error> {
         let chosen = asked.unwrap_or(&self.parts);
-        let numbers = release.numbers(chosen);
+        let mut numbers = release.numbers(chosen);
         let loses_all = numbers.is_empty() && !release.numbers(&Parts::All).is_empty();
-        let mut missing = chosen.names().iter().filter(|name| release.number(name).is_none());
-        let Some(name) = missing.find(|name| loses_all || !self.parts.names().contains(name))
-        else {
-            return Ok(numbers);
-        };
-        let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
-        Err(Error::NoSuchPart { version, name: name.clone(), parts })
+        let missing = || chosen.names().iter().filter(|name| release.number(name).is_none());
+        if let Some(name) = missing().find(|name| loses_all || !self.parts.names().contains(name)) {
+            let (version, parts) = (release.whole().version.clone(), release.whole().parts.clone());
+            return Err(Error::NoSuchPart { version, name: name.clone(), parts });
+        }
+        // This release may have that part under another name, so the game keeps all that the player has not dropped.
+        if let Some(disk) = missing().next().and(disk)
+            && let Some(record) = Record::read(disk)?
+        {
+            for build in record.state.builds() {
+                numbers.extend(&release.whole().parts_in(build) - &release.numbers(&self.parts));
+            }
+        }
+        Ok(numbers)
     }
 
     pub(super) fn has_parts_to_come(&self, held: &Held) -> bool {

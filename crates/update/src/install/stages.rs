@@ -24,7 +24,7 @@ pub(crate) fn run(
     supply: &mut dyn Supply,
 ) -> Result<(), Error> {
     let (whole, mut job) = (release.whole(), Job::new(disk, release, pace)?);
-    let chosen = Choice::read(disk)?.parts(release, wishes.parts.as_ref())?;
+    let chosen = Choice::read(disk)?.parts(Some(disk), release, wishes.parts.as_ref())?;
     if whole.parts.is_empty() {
         return job.run(wishes, supply);
     }

@@ -37,7 +37,7 @@ pub fn verify(release: &Release, install: &Path) -> Result<Vec<Fault>, Error> {
     let choice = Choice::read(&disk)?;
     let release = if release.is_sealed() { &choice.open(release.manifest())? } else { release };
     release.ensure_open()?;
-    let release = &release.with_parts(&choice.parts(release, None)?);
+    let release = &release.with_parts(&choice.parts(Some(&disk), release, None)?);
     let job = Job::new(&disk, release, &pace)?;
     let survey = job.survey().map_err(Error::told_as_in_use)?;
     let (mut changes, has_modes) = (job.changes(&survey)?, recall_modes(&disk)?);

@@ -54,6 +54,11 @@ impl Recipe {
         let base = self.base.iter().map(|it| &it.release);
         let shown = base.filter(|it| it.is_secret() && self.seal.is_none());
         mistakes.extend(shown.map(|it| Mistake::ShowsASealedBase(it.index().version.clone())));
+        let sealed =
+            self.earlier.iter().filter(|it| it.is_sealed() && self.predecessor().is_none());
+        let is_ours = |it: &&Index| self.product.is_empty() || it.product == self.product;
+        let sealed = sealed.map(Release::index).filter(is_ours);
+        mistakes.extend(sealed.map(|it| Mistake::FollowsOnlyASealedOne(it.version.clone())));
 
         let earlier = self.known_releases();
         let installs = old.iter().filter_map(|it| it.record.as_ref()).map(|(it, _)| it);

@@ -5,7 +5,7 @@ use patchswarm_trust::{Digest, Layout};
 use super::parts::Partition;
 use super::tree::Tree;
 use crate::Release;
-use crate::format::{Build, Index, Need, Outline, Preload, Prints};
+use crate::format::{Build, Index, Need, Outline, Preload, Prints, Sealed};
 
 pub(super) fn outline(
     index: &Index,
@@ -25,9 +25,10 @@ pub(super) fn outline(
             Need { generations: route.generations, changed_mib }
         };
         // A tester's install may have given the delta only its intact files.
-        let released = given.iter().find(|it| it.build == *old).map_or(old, Tree::released);
+        let released = given.iter().find(|it| it.build == *old).map(Tree::released);
+        let carried = base.filter(|_| released.is_none()).and_then(|it| names_in(it, old));
         Preload {
-            from: names(released, base),
+            from: carried.unwrap_or_else(|| names(released.unwrap_or(old), base)),
             needs: (0..=index.parts.len() as u8).map(need).collect(),
         }
     };
@@ -49,4 +50,11 @@ fn names(old: &Build, base: Option<&Release>) -> Vec<Digest> {
     let Prints { contents, shape, .. } = Prints::of(old);
     let prints = [contents, shape].into_iter().filter(|_| !base.is_some_and(Release::is_secret));
     prints.chain(base.map(|it| Digest(it.manifest().id().0))).collect()
+}
+
+/// What a base that was sealed calls one of its own old builds, which may be sealed too.
+fn names_in(base: &Release, old: &Build) -> Option<Vec<Digest>> {
+    let place = base.index().payloads.iter().position(|it| it.from == *old)?;
+    let sealed = Sealed::from_bytes(base.manifest().index()?, base.manifest().layout()).ok()??;
+    Some(sealed.outline.preloads.into_iter().nth(place)?.from)
 }

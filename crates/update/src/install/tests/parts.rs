@@ -146,6 +146,26 @@ fn a_misspelt_part_is_refused_and_a_chosen_one_may_be_missing_after_a_rollback()
 }
 
 #[test]
+fn a_renamed_part_stays_after_a_preload_under_its_new_name_and_after_a_rollback() {
+    let (game, mut player) = (game(0, 2), Player::with(&Tree::new()));
+    let old = release_as(&game, &[], 1, in_parts);
+    let new = release_as(&game, &[], 1, |recipe| {
+        in_parts(recipe);
+        recipe.parts[0].0 = "win64".into();
+        super::sealed::seal(recipe);
+    });
+    player.choose("windows,hd", &old).unwrap();
+    player.choose("win64,hd", &new.locked()).unwrap();
+    for made in [&old, &new, &old] {
+        player.update(made).unwrap();
+        player.assert_holds(&[&only(&game, "windows,hd")]);
+        assert_eq!(verify(&made.release, player.root()).unwrap(), []);
+    }
+    player.choose("win64,linux", &old).unwrap();
+    player.assert_holds(&[&only(&game, "windows,linux")]);
+}
+
+#[test]
 fn the_limit_on_disk_holds_for_all_parts_together() {
     let (game, size) = (game(0, 100), 400 * PIECE as u64);
     let made = release_as(&game, &[], 1, in_parts);

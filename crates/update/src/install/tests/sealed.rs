@@ -13,7 +13,7 @@ pub(super) fn seal(recipe: &mut Recipe) {
 
 impl Made {
     /// As players see it before the key is out.
-    fn locked(&self) -> Self {
+    pub(super) fn locked(&self) -> Self {
         let release = Release::maybe_sealed(self.release.manifest().clone(), None).unwrap();
         Self { release, ..self.clone() }
     }
@@ -45,6 +45,9 @@ fn nothing_public_has_a_files_name_its_bytes_or_a_hash_of_them() {
     assert!(secrets.iter().all(|it| open.shows(it) && !sealed.shows(it) && !fix.shows(it)));
     let Prints { contents, shape, .. } = Prints::of(&open.release.index().build);
     assert!([contents, shape].iter().all(|it| !sealed.shows(&it.0) && !fix.shows(&it.0)));
+    let [second, third] = [2, 3].map(|seed| tree([("the-butler-did-it", file(seed, 700))]));
+    let last = adjusted_on(&adjusted_on(&sealed, &second, |_| true, seal), &third, |_| true, seal);
+    assert!(!last.shows(&contents.0) && !last.shows(&shape.0));
     assert!(sealed.payloads != release_as(&new, &[], 1, seal).payloads);
 
     let manifest = sealed.release.manifest();
