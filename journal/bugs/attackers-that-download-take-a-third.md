@@ -11,7 +11,8 @@ It has not been run in a full launch, where the model's margin on two hours is 5
 
 **Fix.** A seeder whose takers mostly rank near the top gives less to those beyond twice their median, down to an eighth. Those attackers now get 41 of 460 blocks. If they use
 their best tickets at each seeder, they get 93. Ranks cannot do much better: a ticket that ranks as well as an honest player's looks like one, and an origin may send a player to any of fourteen seeders
-where most use four. Seeders would have to add up what each key has had from them all, with receipts so that none could lie. That has not been tried.
+where most use four. Seeders would have to add up what each key has had from them all, with receipts so that none could lie. [A list of seeders](../a-list-of-seeders.md) does without receipts:
+with one, the `leech` attack takes 11% of the seeders' blocks in one region and about 22% in three. With none it takes 30%.
 
 **Test.** `busy_attackers_who_call_every_seeder_get_little_of_its_uplink` in `crates/protocol/tests/rules/many_tickets.rs`.
 
@@ -20,5 +21,5 @@ Attackers that are most of a seeder's takers, all with very good ranks, can cut 
 
 **Independent check.** At a real seeder with twenty takers, the six whose tickets ranked worst got 8 blocks each where the fourteen best got 16 to 19. With ordinary ranks in place of the best, all got 13 to 16.
 
-**Still open.** Attackers with thousands of tickets that download from every seeder can take about a fifth of the seeders' uplink, which could make a full launch miss its two hours.
+**Still open.** Attackers with thousands of tickets that download from every seeder took 30% of the seeders' uplink in a simulation, which could make a full launch miss its two hours. A list of seeders cuts that to about one patch for each ticket in each region.
 The expected failure is `busy_attackers_who_use_their_best_tickets_at_each_seeder_get_little_of_its_uplink`.
