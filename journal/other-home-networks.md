@@ -39,6 +39,8 @@ We now run one client for each protocol, and also offer the port to iroh, which 
 
 ## Two players behind one router
 
+[Near first](near-first.md) has since replaced the alternate generations.
+
 `cargo test -p patchswarm-lab --test household -- --nocapture` counts the bytes that cross the router, in patches. One copy with
 its headers is about 1.08.
 
