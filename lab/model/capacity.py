@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """Runs the flow model on variants of scenarios/kestrel-nat.toml, for docs/capacity.md.
 
-usage: lab/model/capacity.py PATCHSWARM_LAB [ONE_IN [VARIANT]] > capacity.json
+usage: lab/model/capacity.py PATCHSWARM_LAB CHART.png [ONE_IN] > capacity.json
 
-Each variant keeps one peer in ONE_IN (default 20), and as much of each origin's line. The deadline is
-doubled, so that a variant that misses it still shows by how much. With a VARIANT's name, only that is run.
+Each variant keeps one peer in ONE_IN (default 50), and as much of each origin's line. The run may last
+four hours, so that a variant that misses its deadline shows by how much. The chart needs matplotlib.
 """
 
 import json
@@ -12,48 +12,58 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, NamedTuple
 
-# The name, and factors for players' uplinks, the number of seeders, and seeders' lines.
+from matplotlib.figure import Figure
+
+Table = dict[str, Any]
+
+
+class Variant(NamedTuple):
+    seeders_tbit: float
+    signed_deadline_min: float | None = None
+    players_uplinks: float = 1
+
+
 VARIANTS = [
-    ("as assumed", 1, 1, 1),
-    ("800 seeders at 10 Gbit/s", 1, 0.1, 10),
-    ("700 seeders at 10 Gbit/s", 1, 0.0875, 10),
-    ("600 seeders at 10 Gbit/s", 1, 0.075, 10),
-    ("500 seeders at 10 Gbit/s", 1, 0.0625, 10),
-    ("1,200 seeders at 10 Gbit/s", 1, 0.15, 10),
-    ("players' uplinks halved, 800 at 10 Gbit/s", 0.5, 0.1, 10),
-    ("halved, 1,000 at 10 Gbit/s", 0.5, 0.125, 10),
-    ("halved, 1,200 at 10 Gbit/s", 0.5, 0.15, 10),
+    *(Variant(tbit) for tbit in (12, 8, 6, 5)),
+    *(Variant(8, minutes) for minutes in (120, 135, 150, 165, 180)),
+    Variant(5, 120),
+    Variant(8, None, 0.5),
+    Variant(10, None, 0.5),
+    Variant(10, 120, 0.5),
 ]
+CHARTED_TBIT = 8
 KEPT = ["wait_p50_s", "wait_p99_s", "last_saved_s", "score_p99", "source_share"]
 # Scaled back up to the whole launch.
-SUMS = ["seeders", "source_bytes", "cdn_bytes"]
+SUMS = ["source_bytes", "cdn_bytes"]
 
 
-def variant(one_in, uplinks, seeders, lines):
+def scenario_of(variant: Variant, one_in: int) -> Table:
     scenario = tomllib.loads((Path(__file__).parents[2] / "scenarios/kestrel-nat.toml").read_text())
     scenario["deadline_s"] *= 2
+    if variant.signed_deadline_min:
+        scenario["due_s"] = variant.signed_deadline_min * 60
+    kept = {}
     for group in scenario["group"]:
         if group["role"] == "origin":
             group["up_mbit"] /= one_in
-            continue
-        if group["role"] == "seeder":
-            group["count"] *= seeders
-            group["up_mbit"] *= lines
-            group["down_mbit"] *= lines
+            kept[group["name"]] = 1.0
+        elif group["role"] == "seeder":
+            kept[group["name"]] = variant.seeders_tbit * 1e6 / (group["count"] * group["up_mbit"]) / one_in
         else:
-            group["up_mbit"] *= uplinks
-        group["count"] = round(group["count"] / one_in)
+            group["up_mbit"] *= variant.players_uplinks
+            kept[group["name"]] = 1 / one_in
+        group["count"] = round(group["count"] * kept[group["name"]])
     for fault in scenario["fault"]:
-        if fault["group"] != "origin":
-            share = seeders if fault["group"] == "seeder" else 1
-            fault["count"] = max(1, round(fault["count"] * share / one_in))
+        fault["count"] = max(1, round(fault["count"] * kept[fault["group"]]))
     return scenario
 
 
-def as_toml(scenario):
-    def keys(table):
+def as_toml(scenario: Table) -> str:
+    def keys(table: Table) -> str:
         return "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
 
     lists = {name: scenario.pop(name) for name in ("group", "fault", "link")}
@@ -61,22 +71,38 @@ def as_toml(scenario):
     return keys(scenario) + "".join(tables)
 
 
-def main():
-    lab, one_in = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 20
-    rows = []
+def predict(lab: str, variant: Variant, one_in: int) -> Table:
     with tempfile.TemporaryDirectory() as folder:
         path, report = Path(folder, "variant.toml"), Path(folder, "report.json")
-        for name, *factors in VARIANTS:
-            if sys.argv[3:] not in ([], [name]):
-                continue
-            path.write_text(as_toml(variant(one_in, *factors)))
-            command = [lab, "sim", path, "--engine", "flows", "--report", report]
-            subprocess.run(command, stdout=sys.stderr, check=True)
-            figures = json.loads(report.read_text())
-            row = {"variant": name} | {key: round(figures[key], 3) for key in KEPT}
-            rows.append(row | {key: round(figures[key] * one_in) for key in SUMS})
-    json.dump({"engine": "flows", "one_peer_in": one_in, "variants": rows}, sys.stdout, indent=1)
-    print()
+        path.write_text(as_toml(scenario_of(variant, one_in)))
+        subprocess.run([lab, "sim", path, "--engine", "flows", "--report", report], stdout=sys.stderr, check=True)
+        figures = json.loads(report.read_text())
+    kept = {key: round(figures[key], 3) for key in KEPT}
+    return variant._asdict() | kept | {key: round(figures[key] * one_in) for key in SUMS}
+
+
+def chart(rows: list[Table], path: str) -> None:
+    rows = [row for row in rows if row["seeders_tbit"] == CHARTED_TBIT and row["players_uplinks"] == 1]
+    names = [f"{row['signed_deadline_min'] or 'none'}\n(median wait {row['wait_p50_s'] / 60:.0f})" for row in rows]
+    figure = Figure(figsize=(9, 3.5), layout="constrained")
+    axes = figure.subplots()
+    axes.bar_label(axes.bar(names, [row["source_bytes"] / 1e15 for row in rows]), fmt="%.1f")
+    axes.margins(y=0.1)
+    axes.tick_params(axis="x", labelsize=8)
+    axes.set(
+        title=f"Modelled: 250,000 players, 40 GB, {CHARTED_TBIT} Tbit/s of seeders. A CDN would send 10 PB.",
+        xlabel="the signed deadline, in minutes",
+        ylabel="PB that the studio sends",
+    )
+    figure.savefig(path)
+
+
+def main() -> None:
+    lab, picture, one_in = sys.argv[1], sys.argv[2], int(sys.argv[3]) if len(sys.argv) > 3 else 50
+    with ThreadPoolExecutor() as pool:
+        rows = list(pool.map(lambda variant: predict(lab, variant, one_in), VARIANTS))
+    print(json.dumps({"engine": "flows", "one_peer_in": one_in, "variants": rows}, indent=1))
+    chart(rows, picture)
 
 
 if __name__ == "__main__":

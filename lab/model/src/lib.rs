@@ -15,6 +15,7 @@ mod life;
 mod log;
 mod mesh;
 mod nat;
+mod pace;
 mod peer;
 mod physics;
 mod report;

@@ -3,7 +3,8 @@
 use patchswarm_scenario::{Action, Role, Stop, seconds};
 
 use crate::book::Book;
-use crate::peer::{DeadLink, Id, Pace};
+use crate::pace::Pace;
+use crate::peer::{DeadLink, Id, Timers};
 use crate::physics::{ENDGAME, JOIN_ROUND_TRIPS};
 use crate::rules::{SLACK, UNFINISHED_MAX};
 use crate::swarm::Swarm;
@@ -63,7 +64,9 @@ impl Swarm<'_> {
         let joining = JOIN_ROUND_TRIPS * physics.round_trip(peer.site, origin_site);
         peer.running = true;
         peer.ready_at = at + joining.max(physics.hash_time(on_disk));
-        (peer.fed_at, peer.pace) = (peer.ready_at, Pace::new(at));
+        (peer.fed_at, peer.timers) = (peer.ready_at, Timers::new(at));
+        let planned = &self.plan.peers[id as usize];
+        peer.pace = Pace::new(self.plan, planned, peer.ready_at, peer.lack);
         peer.forecast = peer.foresee(peer.ready_at, physics);
     }
 

@@ -36,7 +36,7 @@ impl Swarm<'_> {
             return;
         }
         if let Some(other) = self.spent_link(self.peer(id)) {
-            self.peer_mut(id).pace.rewired_at = self.clock.now;
+            self.peer_mut(id).timers.rewired_at = self.clock.now;
             self.unlink(id, other);
         }
         if self.wants_origin(self.peer(id)) {
@@ -118,7 +118,7 @@ impl Swarm<'_> {
     fn wants(&self, peer: &Peer, role: Role) -> usize {
         let (wanted, has) = match (role, peer.is_hungry()) {
             (Role::Seeder, false) if peer.role != Role::Seeder => return 0,
-            (Role::Seeder, _) if self.clock.end() <= peer.pace.seeders_at => return 0,
+            (Role::Seeder, _) if self.clock.end() <= peer.timers.seeders_at => return 0,
             (Role::Seeder, _) => (SEEDERS_WANTED, peer.count(role, true)),
             (_, true) if self.is_starved(peer) => (PLAYER_LINKS_WANTED, peer.count(role, true)),
             (_, true) => {
@@ -136,20 +136,20 @@ impl Swarm<'_> {
             Role::Origin => self.origins.len() - 1,
             _ => ORIGINS_WANTED.min(self.origins.len()),
         };
-        let has = peer.count(Role::Origin, false) + peer.pace.full_origins.len();
-        self.clock.now >= peer.pace.origins_at && (has < wanted || peer.links.is_empty())
+        let has = peer.count(Role::Origin, false) + peer.timers.full_origins.len();
+        self.clock.now >= peer.timers.origins_at && (has < wanted || peer.links.is_empty())
     }
 
     fn dial_origins(&mut self, id: Id) {
         if self.peer(id).links.is_empty() {
-            self.peer_mut(id).pace.full_origins.clear();
+            self.peer_mut(id).timers.full_origins.clear();
         }
         let mut origins = self.origins.clone();
         origins.shuffle(&mut self.rng);
         let mut answered = 0;
         for origin in origins {
             let peer = self.peer(id);
-            let known = peer.is_linked(origin) || peer.pace.full_origins.contains(&origin);
+            let known = peer.is_linked(origin) || peer.timers.full_origins.contains(&origin);
             let enough = answered >= ORIGINS_WANTED && peer.role != Role::Origin;
             if origin == id
                 || known
@@ -163,7 +163,7 @@ impl Swarm<'_> {
             self.log.origin_handshakes += 1;
             self.dial(id, origin);
         }
-        self.peer_mut(id).pace.origins_at = self.clock.now + self.physics.interval;
+        self.peer_mut(id).timers.origins_at = self.clock.now + self.physics.interval;
     }
 
     /// Says whether the book ran out first.
@@ -195,12 +195,12 @@ impl Swarm<'_> {
     /// Says whether it was time to ask.
     fn ask_for_peers(&mut self, id: Id) -> bool {
         let (clock, peer) = (self.clock, &mut self.peers[id as usize]);
-        let asked = peer.links.choose(&mut self.rng).filter(|_| peer.pace.ask_at < clock.end());
+        let asked = peer.links.choose(&mut self.rng).filter(|_| peer.timers.ask_at < clock.end());
         let Some(asked) = asked.map(|link| link.peer) else { return false };
-        let pace = &mut peer.pace;
-        pace.ask_at =
-            pace.ask_at.max(clock.now) + pace.ask_pause * self.rng.random_range(0.75..1.25);
-        pace.ask_pause = ASK_PAUSE.1.min(pace.ask_pause * 2.0);
+        let timers = &mut peer.timers;
+        timers.ask_at =
+            timers.ask_at.max(clock.now) + timers.ask_pause * self.rng.random_range(0.75..1.25);
+        timers.ask_pause = ASK_PAUSE.1.min(timers.ask_pause * 2.0);
         self.introduce(asked, id);
         true
     }
@@ -229,7 +229,7 @@ impl Swarm<'_> {
             false => (interval + SLACK, long_idle(interval)),
         };
         if peer.role != Role::Player
-            || now - peer.pace.rewired_at < pause
+            || now - peer.timers.rewired_at < pause
             || peer.degree() <= LINKS_MIN
         {
             return None;
@@ -263,10 +263,10 @@ impl Swarm<'_> {
             .map(|link| (link.gave_at.max(link.took_at), link.peer));
         let Some((used_at, victim)) = used.min_by(|a, b| a.0.total_cmp(&b.0)) else { return false };
         if !entitled && now - used_at <= long_idle(interval) {
-            if now < peer.pace.evict_at {
+            if now < peer.timers.evict_at {
                 return false;
             }
-            self.peer_mut(id).pace.evict_at = now + long_idle(interval);
+            self.peer_mut(id).timers.evict_at = now + long_idle(interval);
         }
         self.unlink(id, victim);
         self.found_full(victim, id);
@@ -276,12 +276,12 @@ impl Swarm<'_> {
     fn found_full(&mut self, id: Id, full: Id) {
         let (now, interval, role) = (self.clock.now, self.physics.interval, self.peer(full).role);
         self.peer_mut(id).book.found_full(full);
-        let pace = &mut self.peer_mut(id).pace;
+        let timers = &mut self.peer_mut(id).timers;
         match role {
-            Role::Origin => pace.full_origins.push(full),
+            Role::Origin => timers.full_origins.push(full),
             Role::Seeder => {
-                pace.seeders_full += 1;
-                pace.seeders_at = now + seeders_pause(pace.seeders_full, interval);
+                timers.seeders_full += 1;
+                timers.seeders_at = now + seeders_pause(timers.seeders_full, interval);
             }
             Role::Player | Role::Mirror => {}
         }

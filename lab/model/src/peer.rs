@@ -6,6 +6,7 @@ use patchswarm_scenario::{self as scenario, Nat, Role};
 use crate::book::Book;
 use crate::conduct::Conduct;
 pub(crate) use crate::id::Id;
+use crate::pace::Pace;
 use crate::physics::Physics;
 use crate::rules::ASK_PAUSE;
 
@@ -40,6 +41,10 @@ pub(crate) struct Peer {
     /// Blocks a second in the last step.
     pub(crate) taking: f32,
     pub(crate) giving: f32,
+    pub(crate) taking_from_players: f32,
+    /// The most that it has taken in a second.
+    pub(crate) best_rate: f32,
+    pub(crate) pace: Option<Pace>,
     /// What its downlink carried when it was last full.
     pub(crate) capacity: Option<f32>,
     pub(crate) fed_at: f32,
@@ -51,6 +56,8 @@ pub(crate) struct Peer {
     pub(crate) proofs: f32,
     pub(crate) received: f64,
     pub(crate) sent: f64,
+    /// It stops serving once it has sent this much.
+    pub(crate) budget: f64,
 
     pub(crate) links: Vec<Link>,
     /// Links to crashed peers keep their places until they time out.
@@ -58,7 +65,7 @@ pub(crate) struct Peer {
     /// Honest peers ban only attackers, so each attacker keeps the bans against it.
     pub(crate) bans: Vec<Ban>,
     pub(crate) book: Book,
-    pub(crate) pace: Pace,
+    pub(crate) timers: Timers,
 }
 
 /// Both ends keep the same figures, and work out every change to them alike.
@@ -92,7 +99,7 @@ pub(crate) struct Ban {
 
 /// The mesh's timers, which start afresh with each run.
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct Timers {
     pub(crate) full_origins: Vec<Id>,
     pub(crate) origins_at: f32,
     pub(crate) ask_at: f32,
@@ -103,7 +110,7 @@ pub(crate) struct Pace {
     pub(crate) seeders_at: f32,
 }
 
-impl Pace {
+impl Timers {
     pub(crate) fn new(now: f32) -> Self {
         Self { ask_pause: ASK_PAUSE.0, rewired_at: now, ..Self::default() }
     }
@@ -130,6 +137,9 @@ impl Peer {
             forecast: Forecast::default(),
             taking: 0.0,
             giving: 0.0,
+            taking_from_players: 0.0,
+            best_rate: 0.0,
+            pace: None,
             capacity: None,
             fed_at: 0.0,
             chores: 0.0,
@@ -137,11 +147,14 @@ impl Peer {
             proofs: 0.0,
             received: 0.0,
             sent: 0.0,
+            budget: planned
+                .upload_copies
+                .map_or(f64::INFINITY, |it| it * f64::from(physics.blocks)),
             links: Vec::new(),
             dead_links: Vec::new(),
             bans: Vec::new(),
             book: Book::new(planned.role),
-            pace: Pace::default(),
+            timers: Timers::default(),
         }
     }
 
@@ -151,6 +164,10 @@ impl Peer {
 
     pub(crate) fn is_honest(&self) -> bool {
         self.conduct == Conduct::Honest
+    }
+
+    pub(crate) fn serves(&self) -> bool {
+        self.sent + f64::from(CRUMB) < self.budget
     }
 
     pub(crate) fn is_linked(&self, other: Id) -> bool {

@@ -43,7 +43,7 @@ impl Swarm<'_> {
         // A peer without a route tries the origins again, even those that were full.
         for (peer, route) in self.peers.iter_mut().zip(&self.routes.of) {
             if route.is_none() && peer.is_honest() && peer.running {
-                peer.pace.full_origins.clear();
+                peer.timers.full_origins.clear();
             }
         }
     }

@@ -25,6 +25,9 @@ pub(crate) fn check(plan: &Plan) -> Result<(), Unmodelled> {
     if let Some(key) = plan.simulator_keys().pop() {
         return refuse(key);
     }
+    if plan.peers.iter().any(|peer| peer.min_mbit.is_some()) {
+        return refuse("min_mbit");
+    }
     if plan.is_update() {
         return refuse("installs");
     }

@@ -42,6 +42,8 @@ pub(crate) struct Sign {
     pub(crate) useful: bool,
     sends: bool,
     pub(crate) is_source: bool,
+    /// The most that its pace lets it take from each origin or seeder.
+    paid_max: f32,
 }
 
 /// One peer's terms for a step, in the order of its links.
@@ -169,15 +171,27 @@ impl Sign {
             awake: ((clock.end() - peer.ready_at) / clock.span).clamp(0.0, 1.0),
             site: peer.site,
             useful: peer.is_honest(),
-            sends: peer.conduct.sends(),
+            sends: peer.conduct.sends() && peer.serves(),
             is_source: peer.role != Role::Player,
+            paid_max: Self::paid_max(peer, clock),
         }
+    }
+
+    /// A pace holds only while players give something, and attackers keep to none.
+    fn paid_max(peer: &Peer, clock: Clock) -> f32 {
+        let pace = peer.pace.filter(|_| peer.is_honest() && peer.taking_from_players > 0.0);
+        pace.map_or(f32::INFINITY, |pace| {
+            let sources = peer.links.iter().filter(|link| link.role == Role::Seeder).count();
+            let lack = peer.lack - peer.taking_from_players * clock.span;
+            pace.allows(clock, lack, peer.best_rate) / sources.max(1) as f32
+        })
     }
 
     /// Both ends work this out from the same figures, and so agree.
     fn bid(&self, taker: &Self, stock: f32, window: f32, peer: Id) -> Bid {
         let awake = self.awake.min(taker.awake);
         let stock = if self.useful { stock.max(0.0) } else { taker.lack };
+        let stock = if self.is_source { stock.min(taker.paid_max) } else { stock };
         let most = if self.sends { stock.min(window * awake) } else { 0.0 };
         let weight = rules::weight(taker.forecast, self.usual) * awake;
         Bid { peer, most, weight: weight.max(WEIGHT_MIN) }
@@ -200,7 +214,7 @@ impl Stall {
         let uplink = physics.upload_rate(peer.up, peer.links.len(), peer.taking) * span;
         let chores = peer.chores.min(uplink);
         peer.chores -= chores;
-        self.uplink = uplink - chores;
+        self.uplink = (uplink - chores).min((peer.budget - peer.sent).max(0.0) as f32);
         let downlink = physics.download_rate(peer.down, peer.links.len(), peer.giving) * span;
         let calls = peer.calls.min(downlink);
         peer.calls -= calls;

@@ -31,13 +31,15 @@ impl Swarm<'_> {
         let Market { signs, stalls, levels, .. } = &self.market;
         let proofs = self.justice.proof_blocks(physics);
         let take = |(id, peer): (usize, &mut Peer)| {
-            let (mut useful, mut all) = (0.0, 0.0);
+            let (mut useful, mut all, mut paid) = (0.0_f32, 0.0, 0.0);
             for bid in stalls[id].inward.iter().filter(|bid| bid.is_open()) {
                 let flow = levels.flow(bid.peer as usize, id, bid);
                 all += flow;
                 useful += if signs[bid.peer as usize].useful { flow } else { 0.0 };
-                peer.from_sources += if signs[bid.peer as usize].is_source { flow } else { 0.0 };
+                paid += if signs[bid.peer as usize].is_source { flow } else { 0.0 };
             }
+            peer.from_sources += paid;
+            peer.taking_from_players = (useful - paid).max(0.0) / clock.span;
             let (before, late) = (peer.lack, routes.late_share(id, physics.interval));
             peer.take(useful, all, proofs, *clock);
             if peer.taking
@@ -81,10 +83,12 @@ impl Peer {
             done: 1.0 - f64::from(self.lack) / f64::from(physics.blocks + 1.0),
             from_sources: f64::from(self.from_sources / (physics.blocks - self.lack).max(1.0))
                 .min(1.0),
-            rest_at_best: at_best(self.lack),
+            rest_at_best: f64::from(self.lack / self.best_rate.max(1.0)),
         };
         // The launches that are too large to simulate are of players that soon leave.
-        Forecast { wait: progress.expected_wait(waited.into(), 0.0), solo: at_best(physics.blocks) }
+        let wait = progress.expected_wait(waited.into(), 0.0);
+        let urgency = self.pace.map_or(1.0, |pace| pace.urgency);
+        Forecast { wait: wait * urgency, solo: at_best(physics.blocks) }
     }
 
     fn take(&mut self, useful: f32, all: f32, proofs: f32, clock: Clock) {
@@ -103,6 +107,7 @@ impl Peer {
             self.lack = 0.0;
         }
         self.taking = all / clock.span;
+        self.best_rate = self.best_rate.max(self.taking);
     }
 }
 

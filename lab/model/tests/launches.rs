@@ -59,6 +59,25 @@ fn the_studio_pays_for_what_the_players_do_not_send() {
 }
 
 #[test]
+fn players_upload_no_more_than_their_budgets() {
+    let share = |copies: f64| {
+        let report = launch(400.0, 100.0, &format!("upload_copies = {copies:?}")).unwrap();
+        report.source_bytes / report.cdn_bytes
+    };
+    assert!((0.74..0.77).contains(&share(0.25)) && (0.98..1.01).contains(&share(0.0)));
+}
+
+/// The players' uplinks alone would take 80 s, and carry half of the patch in 40.
+#[test]
+fn a_later_deadline_is_met_with_a_smaller_bill() {
+    for (goal_s, shares) in [(60.0, 0.25..0.45), (150.0, 0.0..0.15)] {
+        let report = launch(10_000.0, 10.0, &format!("goal_s = {goal_s:?}")).unwrap();
+        let share = report.source_bytes / report.cdn_bytes;
+        assert!(report.last_saved_s <= goal_s && shares.contains(&share), "{report}");
+    }
+}
+
+#[test]
 fn too_little_uplink_is_reported_as_a_miss() {
     let report = launch(40.0, 1.0, "").unwrap();
     assert_eq!(report.players_saved, 0);
