@@ -18,7 +18,8 @@ const SEEDERS_NAMED: usize = 6;
 const PLAYERS_NAMED: usize = 18;
 
 /// No honest introduction is longer, unless it is a housemate's.
-const READ_MAX: usize = SEEDERS_NAMED + PLAYERS_NAMED + near_contacts::NAMED_MAX;
+const READ_MAX: usize = 35;
+const _: () = assert!(READ_MAX == SEEDERS_NAMED + PLAYERS_NAMED + near_contacts::NAMED_MAX);
 
 /// Of those players, how many may be fetching another of a release's payloads than the asker.
 const OTHER_PAYLOADS_MAX: usize = 2;

@@ -22,7 +22,8 @@ const ALIKE_NAMED: (usize, usize) = (2, 6);
 const ALIKE_WITHIN: Duration = Duration::from_millis(25);
 
 /// All of those, and the asker.
-pub(super) const NAMED_MAX: usize = NEAR_NAMED + ALIKE_NAMED.0 + ALIKE_NAMED.1 + 1;
+pub(super) const NAMED_MAX: usize = 11;
+const _: () = assert!(NAMED_MAX == NEAR_NAMED + ALIKE_NAMED.0 + ALIKE_NAMED.1 + 1);
 
 /// A player links to up to so many behind its own router, since they can divide the patch only among
 /// those that they know. A larger party fetches about one copy for each so many players.
