@@ -197,9 +197,11 @@ impl Expulsions {
     /// Adds the culprits of each page, but for those that are here already.
     pub(crate) fn add_pages<'a>(
         &mut self,
-        pages: impl Iterator<Item = (&'a HeldPage, &'a [Name])>,
+        pages: impl Iterator<Item = (&'a HeldPage, &'a [Name])> + Clone,
     ) {
         let named = self.distinct.len() as u32;
+        self.distinct.reserve_exact(2 * pages.clone().count());
+        self.names.reserve_exact(pages.clone().map(|(_, names)| names.len()).sum());
         for (page, names) in pages {
             let place = self.distinct.len() as u32;
             let (first, suspended) = (Some(page.time), page.kept.clone());

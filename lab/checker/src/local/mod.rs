@@ -32,6 +32,8 @@ struct Case<'a> {
     manifest: &'a Manifest,
     /// What the harness must find once a player has saved.
     output_hash: [u8; 32],
+    /// As the plan says, which takes it a pass through all peers.
+    is_update: bool,
     byte_scale: f64,
     release_us: u64,
     ledger: &'a Ledger,
@@ -75,14 +77,15 @@ pub(crate) fn summarise(
         .collect();
 
     let ledger = &Ledger::new(manifest, &honest, source)?;
-    let output_hash =
-        if plan.is_update() { plan.hash_of_install() } else { manifest.file_hash().0 };
+    let is_update = plan.is_update();
+    let output_hash = if is_update { plan.hash_of_install() } else { manifest.file_hash().0 };
     let judged = source.map(&honest, |&(peer, _)| {
         let (life, events) = (&lives[&peer], &events[&peer][..]);
         let case = Case {
             plan,
             manifest,
             output_hash,
+            is_update,
             byte_scale,
             release_us,
             ledger,

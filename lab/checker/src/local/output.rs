@@ -14,7 +14,7 @@ pub(super) fn judge(case: &Case, out: &mut Findings, saves: &[Time]) {
     let is_told =
         |(_, event): &&(Time, Event)| matches!(event, Event::Output { moment: Moment::Saved, .. });
     let told: Vec<Time> = case.events.iter().filter(is_told).map(|&(time, _)| time).collect();
-    let saves = if case.plan.is_update() { &told } else { saves };
+    let saves = if case.is_update { &told } else { saves };
     judge_looks(case, out, saves);
     judge_hands_off(case, out, saves);
     for &save in saves {
