@@ -118,6 +118,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Only a yes changes a game](only-a-yes.md)
 - [Channels](channels.md)
 - [Sealed releases and parts](sealed-releases-and-parts.md)
+- [Attacking a live game](attacking-a-live-game.md)
 - [Playing mode](playing-mode.md)
 - [Saying why a download stands still](stalls.md)
 - [What the dashboard can know](what-the-dashboard-can-know.md), and [Is something wrong?](is-something-wrong.md)

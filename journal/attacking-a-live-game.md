@@ -1,67 +1,45 @@
-# Attacking channels, hotfixes and the install pipeline
+# Attacking a live game
 
-A tester who had written none of the code tried to break [channels](../docs/channels.md), [`release --base`](../docs/updates.md#the-next-release) and the new install, on real processes.
-It looked above all for lost data and a wrong exit of 0. It found no lost file of a player's, and one way to install a withdrawn release.
-
-## What was tried
-
-- **[Launch day](../docs/launch-day.md), word for word,** with tickets, a following origin and a following seeder.
-- **Single cases,** most of them guessed from reading the code.
-- **Random histories of 16 steps, with an oracle.** A studio makes releases on random bases, promotes them to two channels, rolls back, and withdraws in mid-download. Paks shift, grow and change places.
-  A player saves, mods, edits files and restores their times, and loses its record. Each update is plain, `--quick` or `--fetch-only`, and may be killed, meet a failed call, or lack disk.
-  Some histories begin with the programs of 1607d67b or 892281a. After each run, nothing of the player's may be gone. Exit 0 and `ready` must mean the exact build, except for silent edits under `--quick`.
-  `status` may change no file, and `--fetch-only` none of the game's.
-
-Once the hang below was mended, 100 histories broke none of those rules. Four ended early. In three the injected error struck tokio's own wake-up call, which cannot really fail so.
-One met the documented refusal of a lower number from a channel that never had the installed release.
+Somebody who had written none of it tried to break sealed releases, parts, the list of seeders, the signed deadline, the dashboard and `promote --copy`. Unless a line says otherwise, each trial ran the real
+programs once, on loopback, with games of 2 to 33 MB and a key interval of 2 s.
 
 ## What broke
 
-All are mended, each with a test that fails without its fix.
+Most faults lay where a new feature met an older one.
 
-| how it showed | cause | fix |
+| what was done | what happened | mend |
 | --- | --- | --- |
-| **A withdrawn release was installed, with exit 0 and an origin in reach.** The player's web server had the channel and the statement from before the rollback. | The rollback unlisted the release, so a following origin stopped telling of its withdrawal. The old channel had not expired, and was a yes. | An origin goes on telling of its last 16 withdrawals. Listing the release on the channel instead would make an origin that missed the withdrawal say yes. |
-| An update that freed objects hung at 100%, in 16 of the first 32 histories. | The save compared sizes that counted the freed objects differently. | They now agree. |
-| After four kills, a first install no longer fitted the disk that it had fitted. | Each run left about 7 MB of half received objects, and the next began others. | They are deleted when a run that was short of disk is resumed. |
-| A thief of the first key handed it over, and that locked the install out even once its launcher pinned the studio's new key. | A handover that had been seen was final. | A pinned key that was never handed over settles the handovers before it. |
-| A follower deleted every stranger's file in the folders under `objects/`, also behind a link. A `.DS_Store` there ended the tidying. | It took whatever was not listed for an old object. | Only what is named as an object is deleted. |
-| A follower whose disk was full never deleted the releases that filled it. | It waited for the new manifest, which it could not write. | It keeps that in memory. |
-| A following origin panicked when its live release began again after a stall. Without overflow checks its graphs would be wrong. | The new peer's counts went to the last one's monitor. | It gets its own. |
-| A seeder that started on a release with other keys served nothing after the rollback. A live release with a port that was taken ended a starting origin. | The first release chose the port for good. | A port that nobody uses is opened anew, and an origin ends only once every release has failed to open it. |
-| A beta that was made live could not fill a new origin. | Its base was listed only on the beta's channel. | `promote CHANNEL` brings the bases along. |
-| `promote` took a release whose withdrawal lay beside the key, went back to `--valid 7d`, and listed a hotfix as its own base's base. | | It reads that file, keeps the lifetime, and counts the live release's objects. |
+| A player waits for a key, and its channel expires | It waited on in silence, so whoever keeps back the key and the channel could freeze it for good. | At the expiry it reads the channel again, and otherwise asks as before a commit. It now exits with 13. |
+| `withdraw` on one machine, and then `unlock` on another | `unlock` failed, but had already sent the key to the origin and written it into the web server's folder. | It asks the origins first. That costs 8 s if one is down, which seems less than a key that cannot be taken back. |
+| Three sealed releases, each the base of the next (in a unit test) | The third showed hashes of the first's list of files, which confirm a guess at that build. | A carried delta keeps the names that the base gave it. |
+| A pre-load with `--parts win64,fr`, while the live release says `windows` | The next update of the live game deleted its program, and called it ready. | While a chosen name is missing, the game keeps each part of which it has a file. Remembering a pre-load's choice apart would not have covered a rollback. |
+| `--parts ""`, as from an unset variable | It meant no parts. | It is refused, as it was in C. |
+| A hotfix with a sealed release's `--keys`, and no base | It lost the `--keep` marks, so players' settings were set aside. | The sealed release is opened for this check. If its key is offline, the hotfix is refused. |
+| The live manifest is deleted or cut on the web server, or its statement is cut | Every player failed, and the dashboard said `fine`. Such a player knows no origin to tell. | A following origin loads it as a player does, every 12 key intervals. |
+| One player of an open release fails five times for lack of disk | The dashboard said that 5 of 5 players had failed, since each run drew a new key. | A failed update keeps its identity. |
+| `promote --copy` under umask 077 | Everyone could read the channel, but not its release. | The copy is readable too. |
 
-Launch day gave a wrong path for `renewal.key`. It also withdrew with the key in another release's folder, so that uploading the hotfix again put its "current" statement back.
+## What stays
+
+- [A stale channel takes back what another has installed](bugs/a-stale-channel-undoes-another.md).
+- `unlock` of the manifest in `--out` does not reach a copy that `promote --copy` has made. An origin that then loses its disk, with no peer left to tell it, has no key. The command now says to run it on the channel too.
+- `unlock` cannot know of a withdrawal that reached no origin and lies in neither the manifest's folder nor the publisher key's.
+- The verdict is `fine` while every channel's release is sealed, since that is what a new game's pre-load looks like. The release's row says `sealed`.
+- An early `unlock` does not end the deadline. A player with 2 days left had 2 of 33 MB after 26 s, and finished within a second of `amend --deadline none`.
+- `--force` releases a sealed base's files, with a warning. An open release `--from` the sealed build names its files, and lists them as `drops`.
+- `promote --copy` does not replace a rotten object of the right length. A new origin's dashboard shows that.
 
 ## What held
 
-- An older, expired, renamed or 200 MB channel was refused, and so was a manifest in its place. `--allow-older` and `--unconfirmed` changed none of that.
-- A web server that gave wrong objects only delayed a follower and its player.
-- Copying a hotfix's `public/` over its withdrawn base's overwrote the withdrawal, and the base still got no yes.
-- `release` refused a base that was no release or was of an earlier program, and every `--out` that would have overwritten objects.
-- Releases and unfinished downloads of both earlier programs were served, resumed, and rolled back to.
-- A plain update mended each silent edit and set the edited file aside, or exited with 8. `--quick` missed one only in bytes that it did not write.
-
-## Limits that stay
-
-[Channels](../docs/channels.md) has the first three, and [Updates](../docs/updates.md#making-a-release) the fifth. The fourth [is mended](a-studios-month.md).
-
-- Only the old key can withdraw a release that it signed.
-- A game that is up to date asks no origin, so only its own clock tells it that the channel has expired.
-- An origin that first hears of a withdrawal after it has dropped the release cannot tell of it. Neither can one with an empty disk.
-- A hotfix with no mirror, promoted by its manifest to a channel that never had its base, cannot fill a new origin. `promote` does not warn of that.
-- A release that drops or does not mark a `--keep` file sets the player's aside, also in a rollback.
-- Nothing here cut the power, or ran on Windows.
-
-## The tests that were replaced
-
-| test | verdict |
+| subject | trials |
 | --- | --- |
-| `a_cache_that_ignores_queries_says_no_yes` | Stricter: the same cache, and it now demands the reason. The case that is left has its own expected failure. |
-| the flaw `says-yes-before-catching-up` | The same edit. |
-| those of the download as a folder | As strict. The same faults strike an object in place of the one file. |
-| those of a build that loses a game's data | Stricter. |
-| those of dropped files with no record | Narrower, as the new rule demands. The model, two outcomes and two commands' tests now run on proven releases only, and a migration may set `dropped` aside. One new test has the unproven case, with one kill. |
-| `the_next_release_takes_over_from_every_change` | Its limit went from five generations to the bytes of five. It catches a pak that is fetched again as before, but no longer bounds the number of objects. |
-| the two of a withdrawal that a seeder of version one kept | Weaker: they now plant `objects.seed-state`, a name which that version never wrote. |
+| Secrecy | No file's name, no content and no key was in the web folder, an origin's store, a waiting install, the events, the logs, `status`, the metrics or the dashboard's JSON. Keys and nonces are random for each segment (by reading). Another release's key was refused. |
+| Sealed releases | A withdrawal before the unlock, with and without an origin, and one after it followed by a fix. A mirror alone brought the key. An origin with an empty disk found it beside the channel's manifest. A waiting player followed two sealed fixes, for one byte each. |
+| Kills | 14 players were each killed before and after the unlock, and `unlock` itself was started and killed 30 times. All ended right, with their own files. `promote --copy` was started and killed 40 times, and the next run left the right objects. |
+| Parts | Three random histories of 132 releases in all moved, renamed and dropped files between parts, some sealed, with rollbacks. The player changed its choice, wrote its own files at the game's paths, and used `--quick` half the time. In 232 updates and 233 kills, none of its files was lost, no mixed game was called playable, and `verify`, `status` and `installed` agreed. |
+| The list of seeders | Cut, empty, with a changed byte, 200 MB long, another studio's, a web page, and sent at a byte a second: each cost 2 s at most. So did 24 silent seeders, 18 that served another studio's game or had other keys, and 65,536 dead addresses. |
+| Withdrawal with a list | With 17 seeders frozen in mid-download, the player exited with 11 within 4 s. With the origin dead too, and the statement never uploaded, the channel's yes let a new player install, as documented. |
+| A deadline of 30 s | With one slow neighbour, two parts were saved at 28.0 s. With that neighbour and the origin killed halfway, the mirror made it at 29.8 s. Past and malformed times were refused. Year 9999, a deadline of 1 ms, and an old statement put back after `none` did no harm. |
+| What f24b8f31 and 1607d67b stored | Their releases were served, and updates that they had left in a download, in a rewrite or just before a commit were finished. Each was also taken to a sealed release with parts. |
+
+The C interface was only read: it passes `parts` to the same updater.

@@ -41,6 +41,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
+| S3 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | open |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | open |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | new | no fix is possible |

@@ -93,7 +93,8 @@ pub use report::{Ending, Report, Status, Tell, serialize_path};
 pub use seeder_list::seeder_list_location;
 pub use stall::Stall;
 pub use state::{
-    amended_manifest, move_records, peer_key, proofs, remember_withdrawal, share_identity,
+    amended_manifest, move_records, peer_key, proofs, remember_withdrawal, settle_identity,
+    share_identity,
 };
 pub use statements::{
     Asker, read_statements, read_with_servers, servers_location, statement_location,

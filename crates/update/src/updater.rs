@@ -273,7 +273,8 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
     let mut release = Release::maybe_sealed(peer.manifest.clone(), None)?;
     let (_lock, disk) = lock(install)?;
     let peer = kept_within(&disk, install, peer);
-    runtime::remember_withdrawal(peer.place(&peer.state), &peer.manifest);
+    let (state, is_open) = (peer.place(&peer.state), peer.manifest.terms().open);
+    runtime::remember_withdrawal(state.clone(), &peer.manifest);
     let (is_pinned, disk_max) = (peer.publisher.is_some(), disk_max.unwrap_or(u64::MAX));
     Seen::read(&disk)?.check(&peer.manifest, peer.location.as_deref(), peer.publisher)?;
     let fetched_from = WebPlace::of(&peer);
@@ -309,6 +310,10 @@ fn update(options: &Options, pace: &Pace) -> Result<Served, Error> {
         served = serve(release.manifest(), &disk, &mut swarm, *linger, pace);
     }
     let ended = swarm.finish();
+    // Or the studio would count each run that fails before its download as another player.
+    if is_open && updated.as_ref().is_err_and(Error::is_for_the_studio) {
+        runtime::settle_identity(state).ok();
+    }
     let clear_away = || crate::install::clear_away(&disk, Some(release.manifest()));
     if !options.fetch_only && matches!(updated, Ok(()) | Err(Error::BehindLink { .. })) {
         // The game is ready all the same, and the next run tries again.

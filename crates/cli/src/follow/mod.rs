@@ -37,6 +37,10 @@ const TICK: Duration = Duration::from_millis(50);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const SEEDERS_ASK_EVERY: Duration = Duration::from_secs(10);
 
+/// An origin fetches a live release's manifest again once in so many key intervals, and after a failure so soon.
+const MANIFESTS_ROUND: u32 = 12;
+const MANIFESTS_RETRY: Duration = Duration::from_secs(5);
+
 /// What all the threads share.
 struct Follower<'a> {
     args: &'a SeedArgs,
@@ -51,6 +55,8 @@ struct Follower<'a> {
     /// The releases of whose withdrawal an origin goes on telling once no channel lists them. A player
     /// may still be given an earlier channel, which says yes until it expires.
     withdrawn: Mutex<BTreeSet<PatchId>>,
+    /// Why players cannot load that live release, for each channel by its place.
+    unloadable: Mutex<BTreeMap<usize, (PatchId, String)>>,
     port: Mutex<Port>,
     monitor: Monitor,
     /// What no release can be served without.
@@ -76,6 +82,7 @@ pub(crate) fn run(
         store,
         controls: Steering::start(&args.peer)?.controls(),
         channels: Mutex::default(),
+        unloadable: Mutex::default(),
         port: Mutex::default(),
         monitor: Monitor::new(role),
         failure: Mutex::default(),
@@ -86,6 +93,9 @@ pub(crate) fn run(
         let follower = &follower;
         for (place, location) in args.follow.iter().enumerate() {
             follower.spawn(scope, move || follower.watch(place, location));
+            if role == Role::Origin {
+                follower.spawn(scope, move || follower.watch_live_manifest(place));
+            }
         }
         follower.supervise(scope);
     });
@@ -122,9 +132,11 @@ impl Follower<'_> {
                     let kept =
                         if is_news { self.store.keep_channel(location, &channel) } else { Ok(()) };
                     let expired = channel.has_expired(unix_ms()).then(|| "it has expired".into());
+                    let unloadable = lock(&self.unloadable).get(&place).cloned();
+                    let unloadable = unloadable.filter(|it| it.0 == channel.live().patch);
                     held = Some(channel.clone());
                     lock(&self.channels).insert(place, LoadedChannel { channel, ..loaded });
-                    expired.or(kept.err().map(|it| it.to_string()))
+                    expired.or(kept.err().map(|it| it.to_string())).or(unloadable.map(|it| it.1))
                 }
             };
             self.monitor.note_channel((place, &shown), held.clone(), trouble.clone());
@@ -137,6 +149,29 @@ impl Follower<'_> {
             told = trouble;
             let is_one_of_many = self.origin.is_none() && is_url(location);
             sleep(if is_one_of_many { SEEDERS_ASK_EVERY } else { LOOK_EVERY }, &self.controls);
+        }
+    }
+
+    /// Loads it as a player does. One that cannot has no origin's address, and so reports no failure.
+    fn watch_live_manifest(&self, place: usize) {
+        while !self.controls.is_stopped() {
+            let (channel, mut pause) = (lock(&self.channels).get(&place).cloned(), MANIFESTS_RETRY);
+            // Until we have the release, fetching it shows what is wrong.
+            if let Some(by) = channel.filter(|it| self.store.is_whole(it.channel.live().patch)) {
+                let live = by.channel.live();
+                match by.load(live, &self.controls) {
+                    Err(Error::Stopped) => return,
+                    Err(error) => {
+                        let why = format!("players cannot load its live release: {error}");
+                        lock(&self.unloadable).insert(place, (live.patch, why));
+                    }
+                    Ok(manifest) => {
+                        lock(&self.unloadable).remove(&place);
+                        pause = manifest.terms().key_interval * MANIFESTS_ROUND;
+                    }
+                }
+            }
+            sleep(pause, &self.controls);
         }
     }
 

@@ -120,3 +120,28 @@ fn a_get_that_fails_is_counted_too() {
     let fail = || launch.get("out", &admitted).expect_failure(5, "already exists");
     fail_until_counted(&Site::of(&mut origin), ("conflict", 1), fail);
 }
+
+#[test]
+fn a_live_manifest_that_has_gone_from_the_web_is_a_problem_until_it_is_back() {
+    let (launch, manifest) = (studio("--open"), "r1/public/release.manifest");
+    promote(&launch, 1, "");
+    let mut origin = origin(&launch, &format!("{}/{LIVE}", site(&launch)), "");
+    let (dashboard, bytes) = (Site::of(&mut origin), launch.read(manifest));
+    dashboard.wait_until(|it| it.json("/api/overview")["verdict"] == "fine");
+    fs::remove_file(launch.path(manifest)).unwrap();
+    dashboard.wait_until(|it| kinds(it) == json!(["channel_failed"]));
+    launch.write(manifest, bytes);
+    dashboard.wait_until(|it| it.json("/api/overview")["verdict"] == "fine");
+}
+
+/// An origin counts failures by their keys.
+#[test]
+fn a_player_that_fails_before_its_first_download_keeps_its_key_for_the_next_try() {
+    let launch = studio("--open");
+    let [first, second] = [(); 2].map(|()| {
+        let line = "update r1/public/release.manifest --install game --max-disk 1KB";
+        launch.start(line).expect_failure(8, "--max-disk");
+        launch.read("game/.patchswarm/state/identity.key")
+    });
+    assert_eq!(first, second);
+}

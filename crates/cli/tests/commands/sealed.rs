@@ -312,3 +312,20 @@ fn the_wait_for_a_key_tells_of_its_channels_expiry_and_goes_on_after_a_renewal()
     waiting.expect_success();
     assert_holds(&launch, "game", "v2");
 }
+
+#[test]
+#[should_panic(expected = "known issue: serials do not order two channels")]
+fn a_stale_live_channel_does_not_undo_what_the_preloads_channel_has_installed() {
+    let launch = studio();
+    let _origin = origin(&launch, "r2/public", "--also r1/public");
+    let stale = promote(&launch, 1, "");
+    launch.succeed(&format!(
+        "promote {SEALED} --channel next.channel --publisher-key r1/publisher.key"
+    ));
+    promote(&launch, 2, "");
+    launch.succeed(&format!("unlock {LIVE} {UNLOCK}"));
+    assert_gives(&launch, "next.channel", "v2");
+    replace(&launch, LIVE, &stale);
+    update(&launch, LIVE, "").end();
+    assert!(launch.has("game/dragon"), "known issue: serials do not order two channels");
+}

@@ -47,7 +47,12 @@ pub fn peer_key(state: &Path) -> Result<PeerId, Error> {
     if let Some(identity) = identity::read(&folder)?.filter(|_| !home::is_elsewhere(&folder)) {
         return Ok(identity.id());
     }
-    let (_lock, state) = lock(state.into())?;
+    settle_identity(state.into())
+}
+
+/// The same, for a folder whose peer is not running.
+pub fn settle_identity(state: Place) -> Result<PeerId, Error> {
+    let (_lock, state) = lock(state)?;
     home::settle(&state)?;
     Ok(identity::read_or_make(&state)?.id())
 }
