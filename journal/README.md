@@ -112,6 +112,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A library for any launcher](embedding.md)
 - [How folders are laid out](how-folders-are-laid-out.md)
 - [When to turn to a web mirror](web-mirrors.md)
+- [Players first, and a pace](the-bill.md)
 - [Mirrors behind real proxies, caches and CDNs](mirrors-behind-real-paths.md)
 - [Windows, and folders of many files](windows.md)
 - [Changing a launch after it has begun](statements.md)

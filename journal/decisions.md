@@ -98,7 +98,7 @@ handshake](attacking-the-handshake.md)
 
 No outside service is used. Origins introduce players to each other over UDP, and permit a rationed port scan when one of the two
 is behind a symmetric NAT. Relays are a last resort, since they spend the studio's bandwidth. So is a web mirror, which serves the
-players whom the swarm cannot. With [a list of seeders](a-list-of-seeders.md), those introduce players and put their calls through, and the origins are the fallback.
+players whom the swarm cannot. Origins and seeders give [only what players fall short of](the-bill.md). With [a list of seeders](a-list-of-seeders.md), those introduce players and put their calls through, and the origins are the fallback.
 
 [Symmetric NATs](symmetric-nats.md), [Blocked UDP, port mapping and housemates](other-home-networks.md), [When to turn to a web
 mirror](web-mirrors.md)

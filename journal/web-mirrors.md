@@ -1,5 +1,7 @@
 # When to turn to a web mirror
 
+The pace here has been replaced by [one rule for all paid sources](the-bill.md).
+
 How requests are made, and the times against curl, are now in [a later page](mirrors-behind-real-paths.md).
 
 ## The problem
