@@ -101,10 +101,7 @@ fn nap(bytes_max: f64) {
     let Rhythm { napped_at, woke_at, load, read, inflow, .. } = RHYTHM.get();
     let now = Instant::now();
     let (worked, passed) = (now - woke_at, now - napped_at);
-    let period = match inflow < 6e6 {
-        true => Duration::from_secs_f64((WORK.as_secs_f64() / load).min(0.025)).max(PERIOD_MIN),
-        false => period(load, inflow / bytes_max),
-    };
+    let period = period(load, inflow / bytes_max);
     thread::sleep(period.saturating_sub(passed));
     let load = 0.9 * load + 0.1 * worked.div_duration_f64(period.max(passed));
     // A rise counts at once, since a full socket loses packets.
