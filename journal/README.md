@@ -98,6 +98,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Tagging far ahead](tagging-far-ahead.md)
 - [A seeder with 2,000 links](two-thousand-links.md)
 - [A cheaper seeder](a-cheaper-seeder.md)
+- [A seeder's lock, and other mends](a-seeders-lock.md)
 - [Modelling the full launch](modelling-the-full-launch.md)
 
 ## For the studio

@@ -21,7 +21,7 @@ Its host was busier: its runs waited 3 to 11 s for cores, where the others mostl
 | of 1,500, those that had the log when its 7 s ended | | | 1,486, 1,500, 1,500 | 1,500, 1,114, 0 |
 | MiB, steady | about 320 | about 560 | about 320 | about 530 |
 
-The key can come up to 5 s into that last phase, and the log takes about 3 s more. So we guessed that the phase was too short. That was wrong: three later runs with phases of 20 s [all failed](../docs/performance.md#a-seeder), and the cause is not traced.
+The key can come up to 5 s into that last phase, and the log takes about 3 s more. So we guessed that the phase was too short. That was wrong: three later runs with phases of 20 s all failed, for [a cause that was found later](a-seeders-lock.md).
 
 ## The profile, and what each change gains
 

@@ -31,7 +31,7 @@ They judged 1,046 saves and commits, and computed 816,977 blocks again. Of the 5
 | 88411 | release | 89% | 1.03, 1.03 | 3b 4b 5f |
 | 88412 | open folder | 90% | 0.86, 1.55 | 5f |
 
-None of these is mended, and the load explains few of them.
+The load explains few of these. All but 5a and 5f were [mended later](a-seeders-lock.md#what-the-histories-showed).
 
 - **4a and 4c.** Each late peer that we read, eight in all, was a `get --repair` on an edited output. It stayed off the network for 4 to 9 s, and shut the culprits out within 0.3 s of coming on.
   Before it overwrites, it asks about a withdrawal, with no peer running. It seems to wait there for silent origins: with its origin up, on the same cores, it started in 0.1 s. That question is older than these changes.
