@@ -169,7 +169,8 @@ impl Download {
     }
 
     /// Deletes the objects of which only a part has come, if the last run was short of disk and so left no
-    /// note. The next peer would not count them, and would begin others beside them.
+    /// note. The next peer would not count them, and would begin others beside them. A pre-load leaves no
+    /// such note either, and its objects stay.
     pub(super) fn drop_unfinished(
         disk: &Disk,
         manifest: &Manifest,
@@ -178,11 +179,34 @@ impl Download {
         if reading::is_present(&disk.own(NOTE))? {
             return Ok(());
         }
-        let (found, held) = (files_held(disk)?, Self::generations_held(disk, manifest, pace)?);
+        Self::delete_unfinished(&unreserved(disk)?, disk, manifest, pace).map(drop)
+    }
+
+    /// The same for a pre-load's, once the disk has turned out to be short. Says whether there were any.
+    pub(super) fn drop_unfinished_preload(
+        disk: &Disk,
+        manifest: &Manifest,
+        pace: &Pace,
+    ) -> Result<bool, Error> {
+        Self::delete_unfinished(&(&files_held(disk)? & &reserved(disk)?), disk, manifest, pace)
+    }
+
+    fn delete_unfinished(
+        found: &BTreeSet<PathBuf>,
+        disk: &Disk,
+        manifest: &Manifest,
+        pace: &Pace,
+    ) -> Result<bool, Error> {
+        if found.is_empty() {
+            return Ok(false);
+        }
+        let held = Self::generations_held(disk, manifest, pace)?;
         let lacking =
             (0..).zip(manifest.objects()).filter(|(it, _)| held.binary_search(it).is_err());
         let partial = lacking.map(|(_, object)| with_suffix(&Self::path_of(disk, object), PARTIAL));
-        partial.filter(|it| found.contains(it)).try_for_each(|it| disk.remove_own(&it))
+        partial
+            .filter(|it| found.contains(it))
+            .try_fold(false, |_, it| disk.remove_own(&it).map(|()| true))
     }
 
     /// Whether offsets into it can be worked out.

@@ -56,9 +56,26 @@ pub(super) struct Fitted {
 }
 
 impl Job<'_> {
+    /// What a pre-load has left unfinished is resumed if there is room for the whole download.
+    pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
+        let fitted = self.clear_and_fit(survey);
+        let is_short = match &fitted {
+            Ok(fitted) => fitted.download.held_max.is_some(),
+            Err(error) => matches!(error, Error::NoSpace { .. }),
+        };
+        let manifest = self.release.manifest();
+        if is_short
+            && self.applies
+            && Download::drop_unfinished_preload(self.disk, manifest, self.pace)?
+        {
+            return self.clear_and_fit(survey);
+        }
+        fitted
+    }
+
     /// What was staged for another release is cleared out first. But while the game is half
     /// updated, that may be the only copy of a pak, so then it goes only if nothing else will do.
-    pub(super) fn make_room(&self, survey: &mut Survey) -> Result<Fitted, Error> {
+    fn clear_and_fit(&self, survey: &mut Survey) -> Result<Fitted, Error> {
         let mut finds = self.search(survey)?;
         if self.record.state.commit().is_some()
             && let Some(fitted) = self.fit_if_room(survey, &finds)?

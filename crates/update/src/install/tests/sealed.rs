@@ -165,3 +165,34 @@ fn no_change_to_a_sealed_index_causes_a_panic_or_opens_another_build() {
         assert!(opened.is_sealed() || opened.index() == sealed.index());
     }
 }
+
+/// The next peer resumes such objects, but one that is short of disk would not count them.
+#[test]
+fn the_unlock_keeps_a_preloads_unfinished_objects_unless_the_disk_is_short() {
+    let new = tree([("pak", file(1, 60 * PIECE))]);
+    let sealed = release_as(&new, &[], 1, seal);
+    let mut disk_max = u64::MAX;
+    for is_kept in [true, false] {
+        let mut player = Player::with(&Tree::new());
+        player.update(&sealed.locked()).unwrap();
+        fs::remove_dir_all(player.path(".patchswarm/download/objects")).unwrap();
+        let unfinished =
+            Vec::from_iter(sealed.release.manifest().objects().step_by(4).map(|object| {
+                let whole = player.path(&format!(".patchswarm/download/objects/{}", object.path()));
+                fs::create_dir_all(whole.parent().unwrap()).unwrap();
+                fs::write(whole.with_extension("partial"), vec![1; object.len as usize]).unwrap();
+                whole.with_extension("partial")
+            }));
+        (player.is_offline, player.wishes.disk_max) = (true, disk_max);
+        assert!(!matches!(player.update(&sealed.unlocked()), Ok(_) | Err(Error::NoSpace { .. })));
+        assert!(unfinished.iter().all(|it| it.exists() == is_kept), "with {disk_max} bytes");
+
+        player.is_offline = false;
+        for report in player.update(&sealed.unlocked()).unwrap().reports {
+            if let Report::Planned { disk_bytes, .. } = report {
+                disk_max = disk_bytes - 20 * PIECE as u64;
+            }
+        }
+        player.assert_holds(&[&new]);
+    }
+}
