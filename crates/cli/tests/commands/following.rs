@@ -225,6 +225,7 @@ fn a_release_that_begins_again_after_a_stall_is_counted_from_nothing_at_the_same
         origin.expect("progress");
     }
     origin.terminate().expect_success();
+    assert_eq!(origin.count("http"), 1);
 }
 
 /// As on a disk that the old ones have filled.

@@ -3,7 +3,7 @@
 use patchswarm_protocol::wire::{Message, Request, Status};
 use patchswarm_protocol::{Event, Fault, Input, Role};
 
-use crate::rig::{Flaw, INTERVAL, Launch, Name, Rig};
+use crate::rig::{Flaw, INTERVAL, Launch, Name, ORIGIN, Rig};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
 
 const TAKERS: std::ops::Range<Name> = 10..30;
@@ -186,6 +186,24 @@ fn requests_that_stand_at_busy_neighbours_leave_a_full_downlink_room_to_ask_othe
         rig.link_holder(name);
         assert!(!rig.offer(name, 1).is_empty(), "{name} was not asked");
     }
+}
+
+#[test]
+fn a_newcomer_states_no_wait_at_a_hundredth_of_the_patch_and_does_at_a_half() {
+    let mut rig = keyed_player(100);
+    rig.link_holder(HONEST);
+    let mut wait_after = |blocks: usize| {
+        (0..blocks).for_each(|_| assert_eq!(rig.upload(HONEST, 1, Flaw::None), 1));
+        (0..2).for_each(|_| rig.key_round(ORIGIN));
+        let stated = rig.take(HONEST, |message| match message {
+            Message::ExpectedWait(wait) => Some(*wait),
+            Message::Status(status) => Some(status.expected_wait_ms),
+            _ => None,
+        });
+        *stated.last().unwrap()
+    };
+    assert_eq!(wait_after(32), 0);
+    assert!(wait_after(49 * 32) > 0);
 }
 
 #[test]

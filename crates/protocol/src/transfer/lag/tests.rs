@@ -51,6 +51,17 @@ fn a_player_with_fewer_links_gets_more_of_each() {
 }
 
 #[test]
+fn a_player_with_half_the_neighbours_gets_twice_the_share() {
+    let taker = |neighbours: usize| {
+        let players = neighbours - SOURCES_USUAL as usize;
+        Forecast { wait: 30.0 * allowance_for_links(players), solo: 0.0 }
+    };
+    let usual = Usual::among(&[taker(22), taker(22), taker(60), taker(11)]).unwrap();
+    assert!((usual.share_for(taker(11)) - 2.0).abs() < 1e-9);
+    assert_eq!(usual.share_for(taker(22)), 1.0);
+}
+
+#[test]
 fn a_full_downlink_goes_before_one_with_room() {
     let wait = |rest_at_best| Progress { rest_at_best, ..at(0.25) }.expected_wait(10.0, 0.0);
     assert!(wait(30.0) > wait(10.0) * 1.1);
