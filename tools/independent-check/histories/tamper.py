@@ -212,6 +212,15 @@ def changed_with_no_yes(history, records):
     of(history, "look", node=held_back)[0]["output"]["run.sh"] = of(history, "world")[0]["truth"]["run.sh"]
 
 
+def installed_before_the_key(history, records):
+    next(it for it in of(history, "command") if it["argv"][0] == "unlock")["sent"] += 60
+
+
+def key_never_comes(history, records):
+    for entry in events(history, "unlocked", "seeder"):
+        history.remove(entry)
+
+
 def rollback_ignored(history, records):
     """Players go on installing a hotfix though the channel has gone back."""
     promotions = [it for it in of(history, "command") if it["argv"][0] == "promote"]
@@ -239,6 +248,7 @@ OF_A_CHANNEL = [
     (altered_proof, "3b"),
     (crash, "5d"),
 ]
+OF_A_SEALED_RELEASE = [(installed_before_the_key, "P2"), (download_begun_again, "P3"), (key_never_comes, "P4")]
 ALTERATIONS = [
     (source_spoiled, "F15"),
     (withdraw_hasty, "W11"),
@@ -283,7 +293,8 @@ def main(kept):
     history, records = load(kept)
     first, missed = judge(kept, copy.deepcopy(history), records), 0
     before = {breach[:4] for breach in first.breaches}
-    for alter, promises in OF_A_CHANNEL if first.world.get("channel") else ALTERATIONS:
+    sealed = OF_A_SEALED_RELEASE * ("sealed" in first.world.get("extras", ()))
+    for alter, promises in OF_A_CHANNEL if first.world.get("channel") else sealed + ALTERATIONS:
         if alter is changed_with_no_yes and not first.is_update:
             continue
         altered = copy.deepcopy(history), {name: list(lines) for name, lines in records.items()}

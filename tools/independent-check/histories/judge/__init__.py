@@ -6,17 +6,19 @@ files. A breach that the documents admit is a breach all the same, and its label
 
 from collections import Counter, defaultdict
 
-from . import blocks, channels, clocks, endings, evidence, expulsions, files, launcher, monitoring, progress, statements, withdrawals
+from . import blocks, channels, clocks, endings, evidence, expulsions, files, launcher, monitoring
+from . import preloads, progress, statements, withdrawals
 from .history import History, load
 
 # `blocks` finds the injections and `evidence` who was shut out, so they come before the checks that need those.
-CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, withdrawals, monitoring
+CHECKS = blocks, evidence, expulsions, files, endings, launcher, clocks, progress, statements, withdrawals, preloads, monitoring
 EXAMPLES = 4
 HELD, BROKEN, EXCUSED = 0, 1, 3
 # The figures that count what is less than the brief's words, and is let through.
 EXCUSES = "4a, not judged", "4e, not judged", "5e, not judged", "8d, not judged", "ended by a failed system call", "suspensions that lapsed"
+EXCUSES += ("U2, not judged",)
 # Lost data and wrong answers. A busy machine makes a peer late, but excuses none of these.
-SAFETY = "1a 1b 1c 1d 1f 1g 2a 2b 2c 2d 2e 2h 3a 3c 3d 8a 8c 8d 8e F9 F15 H2 K3 N5 U3 U4 U9 W4 W11 X1 X4".split()
+SAFETY = "1a 1b 1c 1d 1f 1g 2a 2b 2c 2d 2e 2h 3a 3c 3d 8a 8c 8d 8e F9 F15 H2 K3 N5 P1 P2 U3 U4 U9 W4 W11 X1 X4".split()
 
 
 def judge(kept, entries, records, hashes=None):
@@ -29,6 +31,7 @@ def judge(kept, entries, records, hashes=None):
 def describe(h):
     busy, lag = [it["busy"] for it in h.machine], max(it["lag"] for it in h.machine)
     print(f"seed {h.world['seed']}, {'an open' if h.world['open'] else 'a'} {h.world['patch']}: {len(h.runs)} honest processes")
+    print("  extras:", ", ".join(h.world.get("extras", ())) or "none")
     print(
         f"  {h.machine[0]['cores']} cores, busy {sum(busy) / len(busy):.0%} on average and {max(busy):.0%} at most; the recorder lagged by {lag:.2f} s at most"
     )

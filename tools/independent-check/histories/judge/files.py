@@ -107,7 +107,11 @@ def resumes(h, earlier, run):
 def fetches_only_changes(h, node):
     """A payload is fetched in whole generations. A mod may spoil a whole segment of the delta, so those players are left out."""
     if node.facts["has_old"] and len(node.facts["own"]) == 1 and node.runs:
-        for t, event in node.runs[0].said("planned")[:1]:
+        plans = node.runs[0].said("planned")
+        if "sealed" in h.world.get("extras", ()) and not node.facts.get("has_key"):
+            h.count("U2, not judged", "games with no record, whose pre-load is the whole build")
+            plans = [it for it in plans if it[0] > node.runs[0].first("unlocked")]
+        for t, event in plans[:1]:
             if not any(it["t"] < t for it in node.edits):
                 most = 1.02 * h.world["changed_bytes"] + 2 * 32 * h.manifest.block_len
                 h.check("U2", event["download_bytes"] <= most, node, t, "it fetches more than has changed", event)

@@ -62,6 +62,10 @@ class Run:
     def recorded(self, *names):
         return [line for line in self.record if line["event"] in names]
 
+    def awaits_key(self, t):
+        """Whether it has all of a sealed release. How soon the key comes is judged by itself."""
+        return self.first("sealed") <= t < self.first("unlocked")
+
     def is_on_line(self, t):
         return self.on_line[0] <= t <= self.on_line[1] and not any(ended < t < up for ended, up in self.between_peers)
 

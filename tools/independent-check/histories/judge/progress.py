@@ -10,14 +10,19 @@ STILL_S, FINISH_S = 15, 90
 def gains(h, run, end):
     """When it last had more than ever before. Blocks count before their check, but a mirror's bytes only up to twice the patch."""
     node, highs, last, moved, gained = run.node, [0, 0], [0, 0], run.first("started"), Steps(run.start)
-    may_fall = True
+    may_fall, size = True, None
     for t, event in run.said("started", "progress"):
         if event["event"] == "started":
             # An update that has planned again starts another download, but each new plan needs a change to the install.
             plans = sum(at < t for at, _ in run.said("started"))
-            if plans <= sum(run.start < it["t"] < t for it in node.edits + node.rots):
+            changes = sum(run.start < it["t"] < t for it in node.edits + node.rots)
+            if plans <= changes + (changes > 0 and run.first("unlocked") < t):
                 highs, last = [0, 0], [0, 0]
             continue
+        # The key may show that a smaller download will do. One of the same size must go on from where it was.
+        if size and event["total_bytes"] != size and run.first("unlocked") < t:
+            highs, last, size = [0, 0], [0, 0], 0
+        size = event["total_bytes"] if size is None else size
         checked = event["verified_bytes"] + event["checked_bytes"]
         figures = [checked + event["unchecked_bytes"] + min(event["totals"]["mirror_bytes"], 2 * event["total_bytes"]), checked]
         if figures[0] > highs[0] or figures[1] > highs[1]:
@@ -49,7 +54,7 @@ def moves_beside_a_source(h, run):
         return has_asked and has_mirror is not True and not h.origins_in_reach(node, t, by_tcp=True)
 
     def stands_still(t):
-        is_able = node.works(t) and not node.held(t) and t - gained(t) > STEP and not lacks_a_yes(t)
+        is_able = node.works(t) and not node.held(t) and t - gained(t) > STEP and not lacks_a_yes(t) and not run.awaits_key(t)
         return is_able and (has_mirror or abs(node.clock(t)) <= h.S and any(serves(it, t) for it in sources))
 
     for since, until in stretches(run.start, end, stands_still):

@@ -7,11 +7,11 @@ from .history import stretches
 SPREAD_S = 10
 
 
-def killed_as_it_was_told(h, node):
-    """When it started with an amendment that the run before had kept, and perhaps not lived to report. No later run reports it."""
+def killed_as_it_was_told(h, node, kind):
+    """When it started with a statement that the run before had kept, and perhaps not lived to report. No later run reports it."""
 
     def starts_with_it(run):
-        return any(it["bytes"] in kept for it in h.of_kind("amendment") for kept in run.statements)
+        return any(it["bytes"] in kept for it in h.of_kind(kind) for kept in run.statements)
 
     pairs = zip(node.runs, node.runs[1:])
     return [later.start for run, later in pairs if run.code == -9 and starts_with_it(later) and not starts_with_it(run)]
@@ -24,11 +24,12 @@ def spreads(h, verb, word, promise, end):
     heard = {node: [t for run in node.runs for t, _ in run.said(word)] for node in h.honest}
     for run in (it for it in h.runs if it.code == 11 and verb == "withdraw"):
         heard[run.node].append(run.end)
-    for node in h.honest if verb == "amend" else ():
-        heard[node] += killed_as_it_was_told(h, node)
+    for node in h.honest if verb != "withdraw" else ():
+        heard[node] += killed_as_it_was_told(h, node, "amendment" if verb == "amend" else "unlock_key")
 
     def has(node, t):
-        return node.facts.get("added") and verb == "amend" or node.still_knows(heard[node], t)
+        was_given = node.facts.get("added") and verb != "withdraw" or node.facts.get("has_key") and verb == "unlock"
+        return was_given or node.still_knows(heard[node], t)
 
     for run in h.runs:
 

@@ -42,7 +42,8 @@ def was_there(h: History, node: Node, run: Run) -> bool:
 def completions(run: Run) -> list[float]:
     """When generations became whole. A peer that starts after `saved` only shares, so what it finds on its disk is no download."""
     names = [event["event"] for _, event in run.said("started", "saved")]
-    sharers = run.recorded("up")[names.index("saved") :] if "saved" in names else []
+    # Counted from the end, so that a downloading peer which never said `started` cannot pass for one.
+    sharers = run.recorded("up")[::-1][: names[names.index("saved") :].count("started")] if "saved" in names else []
     shares_from = min([it["t"] for it in sharers], default=inf)
     fetches_from = min([it["t"] for it in run.recorded("recv", "imported") if it["t"] >= shares_from], default=inf)
     return [it["t"] for it in run.recorded("whole") if not shares_from <= it["t"] < fetches_from]
@@ -114,8 +115,12 @@ def waits_openly(h: History, word: Word, run: Run) -> None:
     node, told = run.node, run.first("unconfirmed")
     whole = [t for t, event in run.said("progress") if 0 < event["total_bytes"] == event["verified_bytes"]]
     end = min(run.told, run.end, told, first_change(h, run), run.first("saved"), run.first("withdrawn"))
+
+    def lacks_only_a_yes(t: float) -> bool:
+        return node.works(t) and not node.held(t) and not word.may_say_yes(node, t) and not run.awaits_key(t)
+
     if whole and downloaded(run, end) <= whole[0]:
-        for since, until in stretches(whole[0], end, lambda t: node.works(t) and not node.held(t) and not word.may_say_yes(node, t)):
+        for since, until in stretches(whole[0], end, lacks_only_a_yes):
             h.check("U17", until - since < UNTOLD_S, node, since, "it waited for a yes without a word", f"{until - since:.0f} s")
     if told < inf and run.looks and first_change(h, run) == inf and run.how != "cancel":
         h.check("U17", run.looks[0]["partial"], node, run.end, "the download was not kept without a yes")

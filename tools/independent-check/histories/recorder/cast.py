@@ -1,6 +1,7 @@
 """Who takes part: the sources, the players who come and go, and the attackers."""
 
 import asyncio
+import shutil
 import time
 
 from .disks import digest, write_tree
@@ -11,14 +12,17 @@ INJECTORS = ["corrupt", "corrupt", "wrong-coefficients", "stale-key", "on-off", 
 SABOTEURS = ["frame", "tag-pollution", "flood", "withhold", "time-lie", "useless", "eclipse", "nag", "squat", "tease", "stonewall"]
 
 
-async def add_source(launch, role, place, manifest=None):
-    peer = await launch.peer(role, place, can_lose_power=True)
+async def add_origin(launch, place, manifest=None):
+    await start_source(await launch.peer("origin", place, can_lose_power=True), manifest)
+
+
+async def start_source(peer, manifest=None):
+    launch, role = peer.launch, peer.role
     await aside(launch.patch.copy_to, peer.output)
     argv = [launch.program, "origin" if role == "origin" else "seed", *peer.subject(manifest)]
     argv += ["--key", launch.patch.keys / f"{peer.name}.key"] * (role == "origin")
     await peer.enrol(argv, added=bool(manifest))
     launch.spawn(peer.supervise())
-    return peer
 
 
 def furnish(peer, rng):
@@ -46,6 +50,8 @@ async def add_player(launch, place, rng, linger=None, only_mirror=None):
     if only_mirror:
         facts["mirror"] = only_mirror
         argv += ["--mirror", f"http://{CORE}:8000/{only_mirror}/patch"]
+        if launch.patch.unlocking:  # Its mirror gives no statement, and so no key.
+            facts["has_key"] = bool(shutil.copy(launch.patch.unlocking, f"{peer.manifest}.statement"))
     elif rng.random() < 0.12:
         facts["mirror"] = True
         argv += ["--mirror", f"http://{CORE}:8000/lying/patch", "--mirror", f"http://{CORE}:8000/true/patch"]

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
-from . import cast, faults, holdouts, monitor, network, publisher
+from . import cast, extras, faults, holdouts, monitor, network, publisher
 from .disks import Ext4, Memory, digest
 from .patch import Patch
 from .peer import Peer
@@ -42,10 +42,10 @@ CROWD = Size(players=320, interval_s=5.0, shrink=8, arrival_s=50, lingers=[60, 7
 class Launch:
     patch_type, peer_type = Patch, Peer
 
-    def __init__(self, programs, seed, out, work, seconds, size, only_faults):
+    def __init__(self, programs, seed, out, work, seconds, size, only_faults, chosen_extras):
         self.program, self.seed, self.out, self.work, self.seconds, self.size = programs / "patchswarm", seed, out, work, seconds, size
         self.faults = {name: weight for name, weight in faults.WEIGHTS.items() if only_faults is None or name in only_faults}
-        self.has_stranger = only_faults is None or "stranger" in only_faults
+        self.has_stranger, self.extras = only_faults is None or "stranger" in only_faults, chosen_extras
         self.history, self.chance, self.world = open(out / "history.jsonl", "w"), self.stream("chance"), self.stream("world")
         self.peers, self.seeders, self.places, self.tasks, self.proofs, self.counts = [], [], [], set(), {}, Counter()
         self.is_arriving, self.is_cut, self.failure, self.commands_run = True, False, None, Counter()
@@ -103,7 +103,7 @@ class Launch:
         out, errors = (text.decode() for text in await process.communicate())
         self.note("command", argv=argv, sent=sent, code=process.returncode, out=out, errors=errors)
         self.commands_run[argv[0]] += 1
-        if process.returncode and argv[0] in ("publish", "release", "promote", "identity", "ticket"):
+        if process.returncode and argv[0] in ("publish", "release", "promote", "identity", "ticket", "list-seeders"):
             raise RuntimeError(f"{argv}: {errors}")
         return process.returncode, out
 
@@ -123,9 +123,12 @@ class Launch:
         self.latecomers = [self.place(*rng.choice(HOME_LINES)) for _ in range(6)]
         await self.patch.publish(origins)
         await self.script("mirror.py", network.CORE, self.work / "mirror")
+        self.seeders = [await self.peer("seeder", place, can_lose_power=True) for place in seeders + extras.more_seeders(self)]
+        await extras.list_seeders(self, self.seeders)
         for place in origins:
-            await cast.add_source(self, "origin", place)
-        self.seeders = [await cast.add_source(self, "seeder", place) for place in seeders]
+            await cast.add_origin(self, place)
+        for seeder in self.seeders:
+            await cast.start_source(seeder)
         victims = (",".join(it.ip for it in places) for places in (origins + seeders, homes))
         if self.has_stranger:
             await self.script("stranger.py", self.seed, *victims, place=lairs[-1])
@@ -136,7 +139,14 @@ class Launch:
         return list(map(self.spawn, crowd))
 
     def publish_more(self, rng):
-        return publisher.add_origin(self, self.spare, rng.uniform(0.3, 0.7) * self.seconds)
+        amend_at = time.monotonic() + rng.uniform(0.3, 0.7) * self.seconds
+
+        async def in_turn():
+            if "sealed" in self.extras:
+                await extras.unlock(self)
+            await publisher.add_origin(self, self.spare, amend_at - time.monotonic())
+
+        return in_turn()
 
     def watchers(self):
         return [monitor.ask(self), monitor.measure(self), monitor.read_copies(self)]

@@ -12,6 +12,7 @@ KINDS = "file", "release", "folder"
 
 class Patch:
     skew_s = 0.5
+    unlocking: Path | None = None  # The statement that has a sealed release's key.
 
     def __init__(self, launch, interval_s, shrink):
         rng, self.launch, self.interval_s = launch.stream("patch"), launch, interval_s
@@ -35,6 +36,8 @@ class Patch:
 
     async def publish(self, origins):
         launch, work, terms = self.launch, self.launch.work, self.terms(self.keys, origins)
+        terms += ["--deadline", f"{round(0.75 * launch.seconds)}s"] * ("deadline" in launch.extras)
+        terms += ["--sealed"] * ("sealed" in launch.extras)
         write_tree(work / "old", self.old)
         write_tree(work / "new", self.new)
         self.source, whole = work / "new", b"".join(self.new[name] for name in sorted(self.new))
@@ -59,7 +62,13 @@ class Patch:
         self.copy_to(work / "mirror/patch")
         self.manifest = Path(shutil.copy(manifest, launch.out / "manifest"))
         facts = dict(patch=self.kind, open=self.is_open, T=self.interval_s, S=self.skew_s, changed_bytes=self.changed_bytes)
+        facts |= dict(extras=launch.extras, shown=self.shown_in_public())
         launch.note("world", seed=launch.seed, truth=truth, old=tree(work / "old"), **facts)
+
+    def shown_in_public(self):
+        """The new files whose names or last bytes can be read in what is published."""
+        public = b"".join(self.files.values())
+        return [name for name, data in self.new.items() if name.encode() in public or len(data) > 32 and data[-32:] in public]
 
     def copy_to(self, path):
         if self.source.is_dir():

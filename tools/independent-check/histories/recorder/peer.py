@@ -44,6 +44,8 @@ class Peer:
 
     async def enrol(self, argv, **facts):
         launch, patch, records = self.launch, self.launch.patch, self.launch.out / "records" / self.name
+        if (seeders := Path(f"{patch.manifest}.seeders")).exists():
+            shutil.copy(seeders, f"{self.manifest}.seeders")
         await aside(self.disk.sync)
         self.argv = [*argv, "--state", self.state, "--json", "--listen", f"{self.place.own_ip}:{PORT}"]
         self.argv += ["--record", records / "record.jsonl"] * ("--follow" not in argv)
@@ -124,7 +126,8 @@ class Peer:
     def look(self, moment):
         """Notes what the output holds, and which of the player's own files are anywhere on the disk."""
         kept = sorted(self.own & small_files(self.disk.root)) if self.own else []
-        self.note("look", moment=moment, output=tree(self.output, ".patchswarm"), partial=self.partial.exists(), kept=kept)
+        partial = self.partial.exists() or "sealed" in self.launch.extras and self.partial.with_name("download").exists()
+        self.note("look", moment=moment, output=tree(self.output, ".patchswarm"), partial=partial, kept=kept)
 
     def read_copy(self):
         """Notes where a source's copy is not the publisher's."""

@@ -26,7 +26,7 @@ async def add_origin(launch, place, after_s):
         launch.note("amendment", bytes=Path(f"{manifest}.statement").read_bytes().hex())
         copy = shutil.copy(manifest, launch.work / "amended.manifest")
         shutil.copy(f"{manifest}.statement", f"{copy}.statement")
-        await cast.add_source(launch, "origin", place, copy)
+        await cast.add_origin(launch, place, copy)
 
 
 async def miss_the_first_try(origin, rng, span):
@@ -43,10 +43,14 @@ async def miss_the_first_try(origin, rng, span):
         await origin.start()
 
 
+def upload(launch):
+    draft = shutil.copy(launch.patch.keys / "publisher.manifest.statement", launch.work / "upload")
+    return Path(draft).replace(launch.patch.mirrored_statement)
+
+
 async def withdraw_and_upload(launch):
     await state(launch, "withdraw", "--reason", "a test")
-    draft = shutil.copy(launch.patch.keys / "publisher.manifest.statement", launch.work / "upload")
-    Path(draft).replace(launch.patch.mirrored_statement)
+    upload(launch)
     launch.note("uploaded")
 
 

@@ -1,0 +1,28 @@
+"""A sealed release shows nothing and changes no game before `unlock`, and is not fetched again afterwards."""
+
+from math import inf
+
+from .history import History, Run
+from .statements import spreads
+from .withdrawals import first_change
+
+
+def fetches_nothing_twice(h: History, run: Run) -> None:
+    node, fetched = run.node, run.first("sealed")
+    for t, event in [it for it in run.said("planned") if it[0] > fetched][:1]:
+        is_untouched = len(node.facts["own"]) == 1 and not any(it["t"] < t for it in node.edits + node.rots)
+        if is_untouched and not any(node.failing.over(run.start, t) + node.full.over(run.start, t)):
+            h.check("P3", event["download_bytes"] == 0, node, t, "a pre-load lacked something at the unlock", event)
+
+
+def check(h: History) -> None:
+    if "sealed" not in h.world.get("extras", ()):
+        return
+    h.check("P1", not h.world["shown"], None, h.zero, "a public file has a name or bytes of the sealed build", h.world["shown"])
+    unlocked = h.commands("unlock")[0]["sent"]
+    for run in (run for node in h.players for run in node.runs):
+        if (t := min(first_change(h, run), run.first("saved"), run.first("unlocked"))) < inf:
+            h.check("P2", t > unlocked, run.node, t, "it had the key or changed the game before the unlock")
+        fetches_nothing_twice(h, run)
+    spreads(h, "unlock", "unlocked", "P4", h.withdrawn_at)
+    h.figures["updates that waited for the key"] = sum(bool(run.said("sealed")) for run in h.runs)
