@@ -148,6 +148,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [A small launch that fails as the stampede did](a-twin-of-the-stampede.md)
 - [A faster simulator](a-faster-simulator.md)
 - [A larger simulator](a-larger-simulator.md)
+- [Simulating the whole launch](simulating-the-whole-launch.md)
 - [Withdrawals in the simulator](simulating-withdrawals.md)
 - [NATs in the simulator and the flow model](simulating-nats.md)
 - [Charging simulated peers for processor time](charging-for-processor-time.md)

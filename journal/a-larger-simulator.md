@@ -1,5 +1,7 @@
 # A larger simulator
 
+> **Partly replaced.** [Simulating the whole launch](simulating-the-whole-launch.md) has the later work, and a run of 103,204 peers.
+
 The aim is all 258,004 peers of `kestrel`, with a scaled file, in an hour and 120 GB. **It is not met.** The largest run has 30,964 peers, and 100,000 are projected to fit.
 
 All figures are from the `quick` profile, on five cores of a 32-core EPYC with a load of 60 to 100. The launches have the groups of `scenarios/shape-30000.toml`, with other counts.
