@@ -98,8 +98,9 @@ impl Origins {
 }
 
 impl Mesh {
-    pub(crate) fn spares_origins(&self) -> bool {
-        self.origins.spared_until.is_some()
+    /// Whether all our neighbours may be colluders, since no origin introduces us to others.
+    pub(crate) fn may_be_surrounded(&self, cx: &Context) -> bool {
+        self.origins.spared_until.is_some() || self.is_isolated(cx)
     }
 
     /// Whether no origin answers us, not even to say that it is full.

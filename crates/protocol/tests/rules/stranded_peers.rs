@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use patchswarm_protocol::Role;
-use patchswarm_protocol::wire::{Address, Contact, Hello, Message};
+use patchswarm_protocol::wire::{Address, Contact, Hello, Message, Status};
 
 use crate::rig::{INTERVAL, Launch, Name, ORIGIN, Rig, id};
 use crate::{ATTACKER, HONEST, TAKER, keyed_player};
@@ -246,6 +246,34 @@ fn goes_round_four_dozen_silent_contacts_in_two_intervals(uplink_speed: u64) -> 
 #[test]
 fn an_isolated_peer_goes_round_four_dozen_silent_contacts_in_two_intervals() {
     assert!(goes_round_four_dozen_silent_contacts_in_two_intervals(5_000_000));
+}
+
+/// In two intervals, at a peer whose one neighbour passes on stamps and keys.
+fn dials_beside_a_forwarder(passes_on_the_log: bool) -> usize {
+    let mut rig = Rig::new(&Launch::of_generations(1), Role::Seeder);
+    (10..58).for_each(|name| assert!(rig.link(name)));
+    rig.restart();
+    rig.give(patchswarm_protocol::Input::UplinkSpeed(5_000_000));
+    assert!(rig.link(HONEST));
+    rig.say(HONEST, Message::Status(Status { distance: Some(1), ..rig.plain_status() }));
+    for part in rig.sign_log([ATTACKER]).into_iter().filter(|_| passes_on_the_log) {
+        rig.say(HONEST, Message::Log(part));
+    }
+    for step in 0..100 {
+        if step == 60 {
+            rig.dialled_addresses.clear();
+        }
+        rig.wait(INTERVAL / 20);
+        let key = (rig.now.wall_ms % 1000 == 800).then(|| rig.disclose());
+        rig.stamp_seals(HONEST).into_iter().chain(key).for_each(|it| rig.say(HONEST, it));
+    }
+    rig.dialled_addresses.len()
+}
+
+#[test]
+fn an_isolated_peer_searches_faster_if_its_neighbours_pass_on_stamps_but_no_log() {
+    let [content, searching] = [true, false].map(dials_beside_a_forwarder);
+    assert!(content <= 28 && searching >= 48, "{content} and {searching} dials");
 }
 
 /// The dials are 432 KB, and the line carries 250 KB in that time.
