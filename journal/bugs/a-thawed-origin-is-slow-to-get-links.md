@@ -24,7 +24,7 @@ Two changes to the answering of calls were tried in the simulator, under four st
 | only the newest of one caller's waiting calls is answered | 1.6 to 2.0 s |
 | both | 1.6 to 1.9 s |
 
-**Test.** The expected failure below, which is unchanged.
+**Test.** The expected failure below. [Only about one stream in 64 still shows it](../seeds-after-five-changes.md), by 0.03 s, so the test searches up to 200.
 
 **Cost.** None.
 

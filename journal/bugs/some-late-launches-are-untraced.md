@@ -27,7 +27,7 @@ We did not check that those stamps answered the peer's own seals.
 **Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
 
 **Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. 44010982 runs as it was drawn. 44001082 runs with its wrong clocks only 20 s ahead, since a slow stamp still puts off their refusal.
-44011744 now holds by chance: 2 of the next 53 streams broke 4c, and the expected failure runs under 44011778. The streams that no longer fail stay, as tests that pass.
+44011744 now holds by chance: 4 of the next 96 streams break 4c in their first 30 s, and the expected failure searches up to 200 for one that does. The streams that no longer fail stay, as tests that pass.
 
 **Cost.** None.
 

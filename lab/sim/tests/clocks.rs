@@ -71,8 +71,9 @@ fn a_first_dial_that_comes_to_nothing_does_not_hide_a_wrong_clock() {
 #[test]
 #[should_panic(expected = "known issue: a wrong clock finds its way to an origin late")]
 fn a_wrong_clock_is_refused_in_time_wherever_a_path_could_be_found() {
-    for seed in [502_298, 7_301_777, 7_303_382, 501_454] {
-        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
+    let drawn = [502_298, 7_301_777, 7_303_382, 501_454].map(random::scenario);
+    for scenario in drawn.into_iter().flat_map(random::both_ways) {
+        let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
         let is_late = report.violations.iter().any(|it| it.promise == Promise::WrongClockIsRefused);
         assert!(!is_late, "known issue: a wrong clock finds its way to an origin late: {report}");
     }

@@ -12,8 +12,8 @@ fn is_late(report: &Report) -> bool {
 }
 
 fn any_is_late(seeds: &[u64]) -> bool {
-    let launch = |seed| simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
-    seeds.iter().any(|&seed| is_late(&launch(seed)))
+    let mut scenarios = seeds.iter().flat_map(|&seed| random::both_ways(random::scenario(seed)));
+    scenarios.any(|scenario| is_late(&reshuffled(&scenario, scenario.seed)))
 }
 
 /// The same launch under another random stream.
@@ -26,6 +26,12 @@ fn reshuffled(scenario: &Scenario, seed: u64) -> Report {
 fn every_path_that_honest_peers_could_find_is_found_in_time() {
     let seeds = [7_301_108, 7_302_452, 7_301_410, 5_102_415, 5_100_382, 5_101_775, 7_402_411];
     assert!(!any_is_late(&seeds));
+}
+
+/// A player restarts among colluders, who pass on stamps and keep back the logs.
+#[test]
+fn a_surrounded_player_finds_an_honest_neighbour_in_time() {
+    assert!(!any_is_late(&[267]));
 }
 
 /// One of those launches, but its only bridge dies after two round trips, and not after nine.
@@ -51,10 +57,11 @@ fn evidence_against_a_crowd_crosses_a_slow_line_in_time() {
 #[should_panic(expected = "known issue: a proof waited behind answers to liars")]
 fn a_proof_crosses_the_only_slow_go_between_in_time() {
     let scenario = random::scenario_with_every_attack(32_001_456);
-    let is_unfetched = |seed| {
-        reshuffled(&scenario, seed).violations.iter().any(|it| it.promise.to_string() == "3b")
+    let is_unfetched = |scenario: &Scenario, seed| {
+        reshuffled(scenario, seed).violations.iter().any(|it| it.promise.to_string() == "3b")
     };
-    let any = (32_001_456..32_001_472).any(is_unfetched);
+    let any = random::both_ways(scenario)
+        .any(|it| (32_001_456..32_001_472).any(|seed| is_unfetched(&it, seed)));
     assert!(!any, "known issue: a proof waited behind answers to liars");
 }
 
@@ -80,12 +87,18 @@ fn no_proof_lapses_in_two_hundred_streams_of_that_launch() {
     assert_eq!(lapsed, [0; 0]);
 }
 
-/// It was paused for eleven intervals, on an uplink of 2.5 Mbit/s.
+/// It was paused for eleven intervals, on an uplink of 2.5 Mbit/s. About one stream in 64 shows it.
 #[test]
 #[should_panic(expected = "known issue: a thawed origin was slow to get links")]
 fn a_thawed_origin_on_a_slow_line_hears_of_culprits_in_time() {
     let scenario = Scenario { deadline_s: 32.0, ..random::scenario(5_107_789) };
-    let any = (5_107_789..5_107_797).any(|seed| is_late(&reshuffled(&scenario, seed)));
+    // Some streams are late before the pause, for another cause.
+    let is_late_after_thaw = |seed| {
+        let mut violations = reshuffled(&scenario, seed).violations.into_iter();
+        violations
+            .any(|it| it.promise.to_string() == "4c" && it.peer == "origin0-0" && it.time_s > 27.0)
+    };
+    let any = [5_107_823].into_iter().chain(5_107_789..5_107_989).any(is_late_after_thaw);
     assert!(!any, "known issue: a thawed origin was slow to get links");
 }
 

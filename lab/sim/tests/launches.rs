@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
+use patchswarm_checker::Report;
 use patchswarm_scenario::{Plan, Role, RunFolder, Scenario};
 use patchswarm_sim::random::{self, Summary};
 use patchswarm_sim::{Options, simulate};
@@ -32,9 +33,22 @@ fn launches_with_a_rotting_carrier_keep_every_promise() {
     [2, 51, 62, 157, 199, 379, 762].into_par_iter().for_each(|seed| {
         let scenario = random::scenario_with_rotting_carriers(seed);
         assert_ne!(scenario, random::scenario(seed));
-        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
-        assert!(report.held(), "seed {seed}: {report}");
+        assert_holds(scenario);
     });
+}
+
+fn replays(scenario: Scenario) -> impl Iterator<Item = Report> {
+    random::both_ways(scenario).map(|it| simulate(&it, Options::stressed(it.seed)).unwrap())
+}
+
+fn assert_holds(scenario: Scenario) {
+    replays(scenario).for_each(|report| assert!(report.held(), "{report}"));
+}
+
+fn assert_all_finish(scenario: Scenario) {
+    for report in replays(scenario) {
+        assert_eq!(report.players_saved, report.players_scored, "{report}");
+    }
 }
 
 /// In the first, an attacker invents addresses until a cut-off peer has no true one left. In the
@@ -42,19 +56,14 @@ fn launches_with_a_rotting_carrier_keep_every_promise() {
 #[test]
 fn players_that_attackers_once_crowded_out_finish() {
     [701_582, 700_953, 700_211].into_par_iter().for_each(|seed| {
-        let scenario = random::scenario_with_rotting_carriers(seed);
-        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
-        assert_eq!(report.players_saved, report.players_scored, "seed {seed}");
+        assert_all_finish(random::scenario_with_rotting_carriers(seed));
     });
 }
 
 /// A slow relay's line went to leeches, to returning attackers, or to news of those and dials to them.
 #[test]
 fn players_behind_a_relay_that_attackers_once_kept_busy_finish() {
-    [444, 1199, 5330, 8191, 9402].into_par_iter().for_each(|seed| {
-        let report = simulate(&random::scenario(seed), Options::stressed(seed)).unwrap();
-        assert_eq!(report.players_saved, report.players_scored, "seed {seed}");
-    });
+    [444, 1199, 5330, 8191, 9402].into_par_iter().map(random::scenario).for_each(assert_all_finish);
 }
 
 /// Promise 3e. Whatever is held against the attackers' address must not stop those who share it.
@@ -208,17 +217,14 @@ fn a_launch_that_cannot_finish_is_reported() {
 #[test]
 fn a_rotten_origin_mends_itself_before_the_other_is_missed() {
     (1..=8).into_par_iter().for_each(|seed| {
-        let scenario = Scenario { seed, ..random::scenario(290) };
-        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
-        assert!(report.held(), "seed {seed}: {report}");
+        assert_holds(Scenario { seed, ..random::scenario(290) });
     });
 }
 
 /// Players behind NATs reach no origin. Their one slow relay could not send each of them a whole copy.
 #[test]
 fn players_behind_one_slow_relay_finish_by_the_deadline() {
-    let report = simulate(&random::scenario(3_004_884), Options::stressed(3_004_884)).unwrap();
-    assert_eq!(report.players_saved, report.players_scored);
+    assert_all_finish(random::scenario(3_004_884));
 }
 
 const POLLUTERS_BESIDE_A_SEEDER: &str = r#"
@@ -261,7 +267,7 @@ fn polluters_beside_a_seeder_are_expelled_in_time_with_no_origin() {
 #[test]
 #[should_panic(expected = "known issue: evidence is late to reach a holder")]
 fn a_witness_among_colluders_reaches_a_holder_in_time() {
-    let holds = |seed| simulate(&random::scenario(seed), Options::stressed(seed)).unwrap().held();
+    let holds = |seed| replays(random::scenario(seed)).all(|report| report.held());
     assert!([1100, 1609].into_iter().all(holds), "known issue: evidence is late to reach a holder");
 }
 
@@ -269,8 +275,6 @@ fn a_witness_among_colluders_reaches_a_holder_in_time() {
 #[test]
 fn a_polluter_is_expelled_in_time_while_a_lone_origin_mends() {
     (5_104_614..5_104_618).into_par_iter().for_each(|seed| {
-        let scenario = Scenario { seed, ..random::scenario(5_104_614) };
-        let report = simulate(&scenario, Options::stressed(seed)).unwrap();
-        assert!(report.held(), "seed {seed}: {report}");
+        assert_holds(Scenario { seed, ..random::scenario(5_104_614) });
     });
 }

@@ -180,12 +180,18 @@ fn random_launches_with_wrong_origins_keep_every_promise() {
     });
 }
 
+fn doubts_a_right_clock(scenario: Scenario) -> bool {
+    random::both_ways(scenario).any(|scenario| {
+        let report = simulate(&scenario, Options::stressed(scenario.seed)).unwrap();
+        report.violations.iter().any(|it| it.promise == Promise::RightClockIsServed)
+    })
+}
+
 /// It thaws behind a cut, reads the votes that waited, and is put right. No newer vote can come.
 #[test]
 #[should_panic(expected = "known issue: a repaired origin doubted its clock on old votes")]
 fn a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval() {
-    let report = simulate(&random::scenario(5_101_553), Options::stressed(5_101_553)).unwrap();
-    let doubts = report.violations.iter().any(|it| it.promise == Promise::RightClockIsServed);
+    let doubts = doubts_a_right_clock(random::scenario(5_101_553));
     assert!(!doubts, "known issue: a repaired origin doubted its clock on old votes");
 }
 
@@ -193,8 +199,6 @@ fn a_repaired_origin_that_is_cut_off_stops_doubting_within_an_interval() {
 #[test]
 #[should_panic(expected = "known issue: a doubt outlasted the votes behind it")]
 fn a_right_origin_stops_doubting_once_only_one_liar_is_left() {
-    let scenario = Scenario { seed: 2, ..random::scenario(236) };
-    let report = simulate(&scenario, Options::stressed(2)).unwrap();
-    let doubts = report.violations.iter().any(|it| it.promise == Promise::RightClockIsServed);
+    let doubts = doubts_a_right_clock(Scenario { seed: 2, ..random::scenario(236) });
     assert!(!doubts, "known issue: a doubt outlasted the votes behind it");
 }

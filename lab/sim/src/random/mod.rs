@@ -118,6 +118,13 @@ pub fn scenario_with_every_attack(seed: u64) -> Scenario {
     Variant { attacks, rotting_carriers: true, ..Variant::default() }.scenario(seed)
 }
 
+/// A drawn scenario, and the same without its list of seeders if it has one. Most of the seeds that
+/// tests name were found before any launch drew a list.
+pub fn both_ways(drawn: Scenario) -> impl Iterator<Item = Scenario> {
+    let unlisted = drawn.seeder_list.then(|| Scenario { seeder_list: false, ..drawn.clone() });
+    std::iter::once(drawn).chain(unlisted)
+}
+
 impl Variant {
     /// The scenario that belongs to `seed` in this variant.
     pub fn scenario(&self, seed: u64) -> Scenario {

@@ -34,15 +34,19 @@ fn a_wrong_clock_that_gets_stamps_is_refused_in_time() {
 
 #[test]
 fn a_launch_whose_last_player_was_once_late_expels_in_time() {
-    assert!(!breaks("4c", include_str!("random-44011744.toml").parse().unwrap()));
+    let drawn: Scenario = include_str!("random-44011744.toml").parse().unwrap();
+    for seed in [drawn.seed, 44_011_778] {
+        assert!(!breaks("4c", Scenario { seed, ..drawn.clone() }), "seed {seed}");
+    }
 }
 
-/// The seed that was drawn no longer shows it.
+/// About one stream in 25 shows it, and each change to the protocol makes those others.
 #[test]
 #[should_panic(expected = "known issue: one player expelled a polluter late")]
 fn the_last_player_expels_a_polluter_in_time() {
-    let drawn = include_str!("random-44011744.toml").parse().unwrap();
-    let is_late = breaks("4c", Scenario { seed: 44_011_778, ..drawn });
+    let drawn: Scenario = include_str!("random-44011744.toml").parse().unwrap();
+    let is_late = (44_011_777..44_011_977)
+        .any(|seed| breaks("4c", Scenario { seed, deadline_s: 30.0, ..drawn.clone() }));
     assert!(!is_late, "known issue: one player expelled a polluter late");
 }
 
