@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use patchswarm_attack::Attacker;
+use patchswarm_attack::{Attacker, FolderCoven};
 use patchswarm_protocol::store::Disk;
+use patchswarm_protocol::wire::Message;
 use patchswarm_protocol::{Input, Machine, Node, Now, Output, Time};
 use patchswarm_trust::Manifest;
 
@@ -23,6 +24,7 @@ const COUNT_PERIOD: Duration = Duration::from_millis(250);
 
 pub(crate) struct Hosted {
     attacker: Attacker,
+    coven: Arc<FolderCoven>,
     abuser: Abuser,
     deeds: Deeds,
     calls: Option<CallLog>,
@@ -35,13 +37,14 @@ pub(crate) struct Hosted {
 impl Hosted {
     pub(crate) fn new(
         attacker: Attacker,
+        coven: Arc<FolderCoven>,
         abuser: Abuser,
         deeds: Deeds,
         calls: Option<CallLog>,
         wants_new_identity: Arc<AtomicBool>,
     ) -> Self {
         let (counted, counted_at) = (BTreeMap::new(), Time::ZERO);
-        Self { attacker, abuser, deeds, calls, counted, counted_at, wants_new_identity }
+        Self { attacker, coven, abuser, deeds, calls, counted, counted_at, wants_new_identity }
     }
 
     fn count(&mut self) {
@@ -56,6 +59,11 @@ impl Machine for Hosted {
     fn handle(&mut self, now: Now, input: Input) {
         if let Some(calls) = &mut self.calls {
             calls.follow(&input);
+        }
+        // A colluder has joined the coven before it greets anyone. Taken for a victim until the next
+        // poll, it would be sent a bad block, and its honest node would have us expelled.
+        if matches!(input, Input::Linked { .. } | Input::Message(_, Message::Hello(_))) {
+            self.coven.catch_up().expect("the coven's notes can be read");
         }
         self.attacker.handle(now, input);
         while let Some((link, abuse)) = self.attacker.poll_abuse() {

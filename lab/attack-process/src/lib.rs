@@ -156,8 +156,8 @@ impl Process {
         Ok(Peer::start_with(options, move |settings, now, network| {
             let from = now.monotonic + time_until(from_us);
             let abuser = Abuser::new(network, &settings.manifest, limits, deeds.clone(), seed);
-            let plot = Plot { kind, from, per_s, seed, patch, coven };
-            Hosted::new(Attacker::new(settings, now, plot), abuser, deeds, calls, expelled)
+            let plot = Plot { kind, from, per_s, seed, patch, coven: coven.clone() };
+            Hosted::new(Attacker::new(settings, now, plot), coven, abuser, deeds, calls, expelled)
         })?)
     }
 }
