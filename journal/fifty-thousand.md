@@ -10,3 +10,5 @@ They were written before any run.
 
 One machine cannot answer either. 1,000 real players fill 32 cores, and then the test bed makes expulsions late. At nine peers a core, which earlier runs showed to be just enough at those rates,
 the first needs about 150 machines of 8 cores. The second needs all of the 2,048 cores that we can have, and lines at a thirtieth. A rehearsal on four machines is to show whether 25 peers fit on a core.
+
+3. Added after the second had failed: **was that the protocol, or full processors?** Half the players on the same machines should tell. That is `kestrel-25k`.
