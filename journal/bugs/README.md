@@ -11,6 +11,7 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S1 | [A cache that ignores both `no-cache` and queries says yes to a withdrawn release](a-cache-that-ignores-queries-says-yes.md) | new | partly mended |
 | S1 | [A delta from a played copy that has no record takes saves from their place](a-played-copy-with-no-record-sets-saves-aside.md) | new | partly mended |
 | S1 | [A lone origin with an empty disk says yes to a withdrawn release](a-lone-origin-with-an-empty-disk-says-yes.md) | new | partly mended |
+| S1 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | open |
 | S2 | [A clock that ran fast was never refused](a-fast-clock-was-never-refused.md) | new | partly mended |
 | S2 | [A lone right clock is refused beside a wrong origin and a crowd that is wrong in another way](a-lone-right-clock-beside-a-wrong-crowd.md) | new | no fix is possible |
 | S2 | [A partition, or the loss of two disks, let a proven culprit back in](a-partition-let-a-culprit-back-in.md) | K8 | partly mended |
@@ -30,9 +31,11 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S2 | [On an open patch, proofs filled disks without limit](proofs-filled-disks-on-an-open-patch.md) | K19i | partly mended |
 | S2 | [On slow lines, or among colluders, a bad block can take too long to reach a holder](evidence-is-late-to-reach-a-holder.md) | K15, H3 | partly mended |
 | S2 | [One origin whose clock went wrong got right clocks refused](one-wrong-origin-refuses-right-clocks.md) | H4, C7 | no fix is possible |
+| S2 | [Players that are short of processor time collect proofs at full speed](starved-players-collect-proofs-at-full-speed.md) | new | open |
 | S2 | [Some stress launches miss a deadline, for causes that have not been traced](some-late-launches-are-untraced.md) | new | open |
 | S2 | [The only bridge across a cut died before its link had opened](a-bridge-dies-before-its-link-opens.md) | new | partly mended |
 | S2 | [When a crowd of attackers turns at once, evidence queues on slow lines](evidence-waits-on-slow-lines.md) | K15 | partly mended |
+| S2 | [When a region's servers fail, its players mob some of the others](a-regions-players-mob-the-surviving-seeders.md) | new | open |
 | S2 | [While control messages filled a line, no block left it](control-messages-stopped-every-block.md) | new | partly mended |
 | S2 | [While no keys come, a few colluders could keep an audit from an honest holder](liars-slow-an-audit.md) | new | partly mended |
 | S2 | [With neither a key nor an honest holder in reach, a polluter is not expelled in time](no-key-and-no-holder.md) | C2, C3 | no fix is possible |
@@ -41,7 +44,6 @@ those that the independent reviews gave them. `scripts/index-bugs` writes this p
 | S3 | [A mirror gives up to a generation more than the shortfall](a-mirror-gives-whole-generations.md) | new | no fix is possible |
 | S3 | [A mirror passed `--down-mbit` in bursts](a-mirror-passes-the-limit-in-bursts.md) | new | partly mended |
 | S3 | [A peer with 1,024 logs of culprits fetched no more entries](a-thousand-logs-made-a-peer-deaf.md) | new | partly mended |
-| S3 | [A stale channel takes back what another channel has installed](a-stale-channel-undoes-another.md) | new | open |
 | S3 | [A state folder knows only its last download](a-state-folder-knows-only-its-last-download.md) | new | open |
 | S3 | [A wrong clock is refused late when its way to an origin is found late](a-wrong-clock-finds-an-origin-late.md) | K17 | open |
 | S3 | [A wrong clock passes beside a right origin, if it fits another that doubts itself](a-wrong-clock-fits-a-doubted-origin.md) | new | no fix is possible |

@@ -1,6 +1,6 @@
 # A stale channel takes back what another channel has installed
 
-Found as new. Severity S3. Open.
+Found as new. Severity S1. Open.
 
 **Found by.** An independent attack on pre-loads.
 
