@@ -25,7 +25,7 @@ from loopback import MIB
 Words = Sequence[object]
 Figures = dict[str, float]
 
-SERVER_ADDRESS, PLAYER_ADDRESS = "10.77.0.1", "10.77.0.2"
+SERVER_ADDRESS, PLAYER_ADDRESS = "10.78.0.1", "10.78.0.2"
 URL = f"https://{SERVER_ADDRESS}:8443/patch.bin"
 PATIENCE_S = 300
 
