@@ -79,6 +79,7 @@ Older entries use some words that [the glossary](../docs/protocol/glossary.md) h
 - [Symmetric NATs](symmetric-nats.md)
 - [Blocked UDP, port mapping and housemates](other-home-networks.md)
 - [Near first: regions, and thirty players behind one router](near-first.md)
+- [Five changes, measured together](five-changes-together.md)
 - [Why real launches were slower than simulated ones](one-disk-for-a-hundred.md)
 - [The coding kernel](coding-kernel.md)
 - [One loop, a few workers, one heap](the-runtime-loop.md)

@@ -409,3 +409,30 @@ bench/kernels/run.sh                            # needs libisal-dev
 | `ten-colluders` | 1.196 | 42.3 | 24 |
 
 So this machine's disk kept up, even beside `dd`. The EPYC machine's [often does not](#the-misses).
+
+## Before the five changes were measured together
+
+Real processes on 32 cores, on seeds 9401 to 9403, or 9307 to 9310 for `home-networks`. No run broke a promise.
+
+| launch | build | slowest 1%, s | median, s | score | CPU-seconds a GB | MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `launch-100` | `69248653` | 40.5, 40.4, 41.0 | 40.0, 40.0, 40.2 | 1.136, 1.144, 1.162 | **25.5, 24.0, 24.7** | 52, 50, 52 |
+| | `1607d67b` | 41.1, 43.6, 41.9 | 40.3, 40.2, 40.3 | **1.154, 1.219, 1.171** | **31.0, 26.4, 25.1** | 43, 44, 43 |
+| | `e67521e5`, which is later and ran alone | 40.9, 40.7, 41.6 | 40.3, 40.1, 40.4 | 1.149, 1.150, 1.166 | **30.8, 24.8, 23.7** | 52, 51, 52 |
+| `home-networks` | `7582650b` | 40.3, 41.8, 45.9, 42.4 | 33.7, 34.3, 33.3, 33.6 | 1.533, 1.615, 1.596, 1.637 | 31.6, 32.3, 33.4, 33.3 | 28, 28, 28, 28 |
+| | `1607d67b` | 41.2, 41.6, 41.4, 43.0 | 34.7, 34.8, 32.0, 33.1 | 1.566, 1.556, 1.471, 1.566 | 36.2, 36.8, 34.6, 36.9 | 36, 36, 36, 36 |
+
+**`home-networks` scores worse than before on three seeds of four,** by 4 to 9%. In the simulator that comes with [the handshake's second round trip](uneven-lines.md#why-home-networks-had-got-worse). [Three more seeds](earlier-measurements.md#from-1607d67b-to-4d30443e)
+ran at `4d30443e`, on a machine that was short of processor time. On two of them the slowest 1% waited longer than before, in both `launch-100` and `home-networks`.
+
+Beside `bench/paths/manners.py ping`, `launch-100` scored 1.21 at `f24b8f31` and 1.15 with the rules of `ae5d3a13`, on seed 901.
+
+These are simulated, on seeds from 801, which were not used for tuning. No run broke a promise, and the MAC released at least 86% of the blocks.
+The newer figures have the sharing rules of `ae5d3a13`, but neither the allotment nor the preference for near neighbours.
+
+| launch | seeds | score at `c52e4144`: median; worst | with those rules | target | the studio's share | slowest lines' median wait over their own time |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uneven-lines` | 5 | 1.47; 1.59 | **1.42; 1.50** | 1.30 | 26% | **1.12**, against 1.10 |
+| `home-networks` | 5 | 1.63; 1.67 | **1.64; 1.72** | 1.35 | 29% | |
+| `kestrel-real` | 1 | 1.19 | **1.20** | 1.15 | 52% | **1.13** |
+| `slow-last`, over ideal sharing's score | 1 | 1.26 | **1.23** | 1.15 | 35% | **1.33** |

@@ -24,6 +24,8 @@ Found as new. Severity S2. Open.
 
 We did not check that those stamps answered the peer's own seals.
 
+`slow-last` also [breaks 4a on one seed of three](../five-changes-together.md#what-got-worse), which is untraced and has no test.
+
 **Fix.** Only 44001082 has since been [traced and mended](../seeds-after-tripwires.md). [A later sweep](../short-ids.md#late-stress-launches) sorts 26 more by their slow steps, and has eight trials that did little.
 
 **Test.** The expected failures below, in `lab/sim/tests/untraced/main.rs`. 44010982 runs as it was drawn. 44001082 runs with its wrong clocks only 20 s ahead, since a slow stamp still puts off their refusal.
